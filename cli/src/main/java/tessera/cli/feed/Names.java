@@ -31,6 +31,10 @@ final class Names {
 
   private static final Set<String> MONGO_TYPES =
       Set.of("$oid", "$date", "$numberInt", "$numberLong", "$numberDouble", "$numberDecimal");
+  private static final Set<FieldType> AMOUNTS =
+      Set.of(FieldType.DECIMAL, FieldType.INTEGER, FieldType.NUMBER);
+  private static final Pattern JSON_NUMBER =
+      Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][+-]?\\d+)?");
   private static final int MAX_REMEMBERED = 1000;
 
   private final Schema schema;
@@ -210,7 +214,17 @@ final class Names {
             && value.size() == 1
             && schema.field(field).filter(own -> own.type() != FieldType.ATTRIBUTES).isPresent()
             && MONGO_TYPES.containsAll(value.propertyNames());
-    return isTyped ? plain(value.iterator().next(), field) : value;
+    if (!isTyped) {
+      return value;
+    }
+    JsonNode inner = plain(value.iterator().next(), field);
+    // Such a number is in quotes, but is not written as the file's other numbers in text are.
+    boolean isNumber =
+        inner.isString()
+            && value.propertyNames().stream().allMatch(type -> type.startsWith("$number"))
+            && schema.field(field).filter(own -> AMOUNTS.contains(own.type())).isPresent()
+            && JSON_NUMBER.matcher(inner.asString()).matches();
+    return isNumber ? JsonValues.number(inner.asString()) : inner;
   }
 
   private static String[] pair(String text, String option, String form) throws IOException {

@@ -5,16 +5,12 @@ import static tessera.cli.feed.Dialect.DecimalMark.POINT;
 
 import java.math.BigDecimal;
 import java.text.Normalizer;
-import java.util.Currency;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import tessera.cli.feed.Dialect.DecimalMark;
 
 /**
@@ -32,22 +28,13 @@ record Numeral(String currency, Map<DecimalMark, String> readings) {
   /** The dash of {@code 19,-}. */
   private static final Pattern NO_CENTS = Pattern.compile("(?<=\\d[.,])[-–—]{1,2}");
 
-  /** The stop in {@code Rs.500} or {@code ₹.500} may be the currency's. That in $.99 is not. */
-  private static final Pattern ABBREVIATED = Pattern.compile("[\\p{L}\\p{Sc}&&[^$£€]][.,]");
-
   private static final Pattern PARTS =
       Pattern.compile(
-          "(?<sign>[+-]?) *(?<before>[\\p{L}\\p{Sc}]*) *(?<late>-?)"
+          "(?<sign>[+-]?) *(?<before>[\\p{L}\\p{Sc}]*)(?<gap> *)(?<late>-?)"
               + "(?<digits>[.,]?\\d(?:[\\d.,' ]*\\d)?)(?<exponent>[eE][+-]?\\d{1,9})?"
               + " *(?<after>[\\p{L}\\p{Sc}]*)");
   private static final Map<DecimalMark, Pattern> DIGITS =
       Map.of(POINT, digits(",", "\\."), COMMA, digits(".", ","));
-  private static final Pattern SIGN = Pattern.compile("[A-Z]{0,3}\\p{Sc}");
-  private static final Set<String> CODES =
-      Stream.concat(
-              Currency.availableCurrencies().map(Currency::getCurrencyCode),
-              Stream.of("KR", "ZŁ", "KČ", "FT", "LEI", "FR", "RP", "RS", "RM", "円", "元"))
-          .collect(Collectors.toUnmodifiableSet());
 
   static Optional<Numeral> parse(String text) {
     if (text.length() > MAX_CHARS) {
@@ -63,8 +50,9 @@ record Numeral(String currency, Map<DecimalMark, String> readings) {
     if (!parts.matches() || hasBoth(parts, "before", "after") || hasBoth(parts, "sign", "late")) {
       return Optional.empty();
     }
-    String currency = (parts.group("before") + parts.group("after")).toUpperCase(Locale.ROOT);
-    if ((!currency.isEmpty() && !isCurrency(currency)) || ABBREVIATED.matcher(plain).find()) {
+    String written = parts.group("before") + parts.group("after");
+    String currency = written.toUpperCase(Locale.ROOT);
+    if ((!written.isEmpty() && !Currencies.isName(written)) || hasDoubtfulMark(parts)) {
       return Optional.empty();
     }
     String sign = (parts.group("sign") + parts.group("late")).equals("-") ? "-" : "";
@@ -80,11 +68,6 @@ record Numeral(String currency, Map<DecimalMark, String> readings) {
     return readings.isEmpty() ? Optional.empty() : Optional.of(new Numeral(currency, readings));
   }
 
-  /** Takes upper case. */
-  static boolean isCurrency(String text) {
-    return CODES.contains(text) || SIGN.matcher(text).matches();
-  }
-
   /** With plain digits and spaces for wide ones. Raised digits, as in {@code 19⁹⁹}, stay. */
   static String folded(String text) {
     return text.codePoints().anyMatch(each -> Character.getType(each) == Character.OTHER_NUMBER)
@@ -97,6 +80,14 @@ record Numeral(String currency, Map<DecimalMark, String> readings) {
    */
   static boolean hasThreePlaces(String json) {
     return json.indexOf('.') >= 0 && json.indexOf('.') == json.length() - 4;
+  }
+
+  private static boolean hasDoubtfulMark(Matcher parts) {
+    boolean startsWithMark =
+        !parts.group("late").isEmpty() || !Character.isDigit(parts.group("digits").charAt(0));
+    return startsWithMark
+        && !parts.group("before").isEmpty()
+        && !Currencies.ownsNoMark(parts.group("before"), !parts.group("gap").isEmpty());
   }
 
   private static boolean hasBoth(Matcher parts, String one, String other) {

@@ -10,6 +10,13 @@ final class Splitter {
   private static final Pattern BRACKETED = Pattern.compile("\\[[^\\[\\]]*]");
   private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\(.)");
 
+  /** A set, tuple or vector as a program prints it, or values that are each in single quotes. */
+  private static final Pattern PRINTED =
+      Pattern.compile(
+          "(?s)\\w*+(\\(\\{?|\\{)'.*',?[})]+|\\w*+\\(\".*\",?\\)|'[^']*+'[^'\\w]++'.*'");
+
+  private static final Pattern PARENTHESISED = Pattern.compile("\\([^()]*\\)");
+
   private final Pattern separator;
 
   /** One value of a PostgreSQL array: in quotes, or plain. */
@@ -26,6 +33,10 @@ final class Splitter {
 
   /** The list may stand in brackets, or in braces as PostgreSQL has it. Throws {@link BadRow}. */
   List<String> split(String text) {
+    if (PRINTED.matcher(text).matches()
+        || (PARENTHESISED.matcher(text).matches() && separator.matcher(text).find())) {
+      throw unsplittable(text);
+    }
     if (text.startsWith("{") && text.endsWith("}")) {
       return elements(text);
     }
@@ -63,6 +74,6 @@ final class Splitter {
 
   private static BadRow unsplittable(String text) {
     return BadRow.value(
-        text, "cannot be split, for its quotation marks or braces: write it as a JSON list");
+        text, "cannot be split, for its quotation marks or brackets: write it as a JSON list");
   }
 }

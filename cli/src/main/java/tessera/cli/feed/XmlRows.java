@@ -154,7 +154,7 @@ final class XmlRows implements Rows {
       String value = JsonValues.text(attribute.getValue()).strip();
       if (isNumber && (name.contains("currency") || name.equals("cur") || name.equals("ccy"))) {
         String code = value.toUpperCase(Locale.ROOT);
-        if (!code.isEmpty() && !Numeral.isCurrency(Numeral.folded(code))) {
+        if (!code.isEmpty() && !Currencies.isName(Numeral.folded(value))) {
           // That is no number, so its row is rejected.
           qualified = own + " in the currency " + value;
         } else if (!own.contains(value)) {

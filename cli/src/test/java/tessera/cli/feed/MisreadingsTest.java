@@ -63,6 +63,92 @@ class MisreadingsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1999 GBp",
+        "ZAc 150",
+        "Rs-500",
+        "Rs -500",
+        "₹-500",
+        "INR-500",
+        "Rs .50",
+        "₹ ,50",
+        "45k€",
+        "1,2 Mio€",
+        "T€ 45",
+        "3 M$",
+        "2 bn$",
+        "4 Md€"
+      })
+  void aPriceWhoseLettersOrMarksMayMeanSomethingElseIsRejected(String price) throws IOException {
+    theStopAfterACurrencyIsNoDecimalMark(price);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "5 GBP, 5",
+    "5 gbp, 5",
+    "Eur 5, 5",
+    "Rs 5, 5",
+    "5 zł, 5",
+    "5 Kč, 5",
+    "R$ 5, 5",
+    "5 US$, 5",
+    "CAD$5, 5",
+    "JP¥5, 5",
+    "-Rs 5, -5",
+    "$-5, -5",
+    "EUR -5, -5",
+    "-5 kr, -5"
+  })
+  void anOrdinaryPriceIsRead(String price, String stored) throws IOException {
+    run.of("a.tsv", "id\ttitle\tprice\na\tMug\t" + price + "\n");
+    assertThat(run.listings().toString()).contains("\"price\":" + stored + "}");
+  }
+
+  @Test
+  void penceInAnAttributeAreNotPounds() throws IOException {
+    run.of("a.xml", "<rss><item><id>a</id><price currency='GBp'>£1999</price></item></rss>");
+    assertThat(run.operations).isEmpty();
+    assertThat(run.said()).contains("is not a number");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"$numberDecimal", "$numberDouble"})
+  void aTypedNumberHasAPointWhateverTheRestOfTheFileHas(String type) throws IOException {
+    run.of(
+        "a.ndjson",
+        "{\"id\":\"a\",\"price\":{\"%s\":\"12.990\"}}\n{\"id\":\"b\",\"price\":\"19,99\"}\n"
+            .formatted(type));
+    assertThat(run.listings().toString()).contains("12.99", "19.99");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'gift', 'sale'}",
+        "('gift', 'sale')",
+        "('gift',)",
+        "'gift', 'sale'",
+        "(gift, sale)",
+        "{'red, white'}",
+        "frozenset({'gift', 'sale'})",
+        "c(\"gift\", \"sale\")"
+      })
+  void aListAsAProgramPrintsItIsNotSplitWithItsMarks(String list) throws IOException {
+    run.of("a.tsv", "id\ttags\na\t" + list + "\n", "--split", "tags=,");
+    assertThat(run.operations).isEmpty();
+    assertThat(run.said()).contains("cannot be split");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'80s,hits}", "'80s,rock 'n' roll", "(new) red,blue (dark)"})
+  void marksWithinValuesDoNotStopASplit(String list) throws IOException {
+    run.of("a.tsv", "id\ttags\na\t" + list + "\n", "--split", "tags=,", "--apostrophes", "keep");
+    assertThat(run.operations).hasSize(1);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {".99", "$.99", "US$.99", "€.99", "USD .99", ".99 kr"})
   void aPriceNeedsNoZeroBeforeItsPoint(String price) throws IOException {
     run.of("a.tsv", "id\ttitle\tprice\na\tMug\t" + price + "\n");
