@@ -15,7 +15,8 @@ import tessera.store.env.DiskFullException;
  *
  * <p>A ballast file of zeros holds room for the writes that free a full disk: control records and a
  * checkpoint. Once any of it is spent, no data is written until it can be refilled. It follows the
- * size of the checkpoint, which patches add to, so what it will lack for them is kept free too.
+ * size of the checkpoint, which patches add to. It grows before they are logged, since a quota may
+ * hide that the free space is not there, and what it will lack after them is kept free too.
  *
  * <p>No headroom is kept for a quota until a write has met it. So from then on most of the ballast
  * is <em>lent</em>, as the room in which deletes and merges begin to free more.
@@ -96,6 +97,9 @@ public final class Room {
       grow((int) Math.min(missingBytes, MAX_MARGIN_BYTES));
     }
     spent = ballastBytes < leastBallastBytes() || (spent && !hasRoom);
+    if (mayGrow && isCramped()) {
+      lend(); // The patches for which it once grew may be gone.
+    }
     limitOverruns();
   }
 
@@ -119,6 +123,29 @@ public final class Room {
   /** Counts patches that were logged since then. */
   public void tookPatches(long sizeBytes) {
     patchBytes += sizeBytes;
+  }
+
+  /**
+   * Grows the ballast for the checkpoint that these patches will go into, and throws if that meets
+   * a quota. Where the room is known to be scarce it does nothing, and {@link #fitsListings}
+   * judges.
+   */
+  public void holdForPatches(long sizeBytes, long recordBytes) {
+    // Of what earlier patches lack it makes up one step, so as not to hold up the loop.
+    long missingBytes =
+        Math.min(mostBallastBytes(sizeBytes) - ballastBytes, 2 * sizeBytes + MAX_MARGIN_BYTES);
+    if (sizeBytes == 0 || spent || freeBytes < missingBytes + recordBytes + marginBytes) {
+      return;
+    }
+    try {
+      for (; missingBytes > 0; missingBytes -= MAX_MARGIN_BYTES) {
+        extendBallast((int) Math.min(missingBytes, MAX_MARGIN_BYTES));
+      }
+    } catch (DiskFullException full) {
+      // What it got shows where the quota lies, and is lent out again by the next refresh.
+      ballastBytes = ballast.length();
+      throw full;
+    }
   }
 
   /**
@@ -271,7 +298,7 @@ public final class Room {
 
   /** Makes room for a checkpoint that found none. */
   public void spendOnCheckpoint() {
-    spend(Math.max(2 * checkpointBytes + BLOCK_BYTES, ballastBytes / 2));
+    spend(Math.max(forCheckpointsBytes(0) + BLOCK_BYTES, ballastBytes / 2));
   }
 
   /**
@@ -374,9 +401,11 @@ public final class Room {
 
   /** What the ballast will lack once the next checkpoint has been written. */
   private long owedToBallast(long morePatchBytes) {
-    return Math.max(
-        0,
-        leastBallastBytes() + 2 * (checkpointBytes + patchBytes + morePatchBytes) - ballastBytes);
+    return Math.max(0, ballastAfterCheckpointBytes(morePatchBytes) - ballastBytes);
+  }
+
+  private long ballastAfterCheckpointBytes(long morePatchBytes) {
+    return leastBallastBytes() + 2 * (checkpointBytes + patchBytes + morePatchBytes);
   }
 
   /** Of a {@link Capacity}, which counts a whole ballast whether or not the store has lent any. */
@@ -394,8 +423,7 @@ public final class Room {
 
   /** It keeps whole blocks, since cutting one may itself need room. */
   private void lend() {
-    long keptBytes =
-        Math.ceilDiv(leastBallastBytes() + 2 * checkpointBytes, BLOCK_BYTES) * BLOCK_BYTES;
+    long keptBytes = mostBallastBytes(0);
     if (ballastBytes > keptBytes) {
       try {
         ballast.setLength(keptBytes);
@@ -406,15 +434,27 @@ public final class Room {
     }
   }
 
+  /** Twice the last checkpoint, or the next one if that may be larger. */
+  private long forCheckpointsBytes(long morePatchBytes) {
+    return checkpointBytes + Math.max(checkpointBytes, patchBytes + morePatchBytes);
+  }
+
+  /** Once a quota is known, the room for the checkpoint after the next can be counted on. */
+  private long mostBallastBytes(long morePatchBytes) {
+    long sizeBytes =
+        hasQuota()
+            ? leastBallastBytes() + forCheckpointsBytes(morePatchBytes)
+            : ballastAfterCheckpointBytes(morePatchBytes);
+    return Math.ceilDiv(sizeBytes, BLOCK_BYTES) * BLOCK_BYTES;
+  }
+
   private long usableBytes() {
     return Math.max(0, freeBytes - withheldBytes);
   }
 
   private void grow(int stepBytes) {
     try {
-      ballast.write(ballastBytes, MemorySegment.ofArray(new byte[stepBytes]));
-      ballastBytes += stepBytes;
-      freeBytes -= stepBytes;
+      extendBallast(stepBytes);
     } catch (DiskFullException full) {
       long grownBytes = ballast.length() - ballastBytes;
       if (full.isQuota()) {
@@ -422,6 +462,12 @@ public final class Room {
       }
       ballast.setLength(ballastBytes);
     }
+  }
+
+  private void extendBallast(int stepBytes) {
+    ballast.write(ballastBytes, MemorySegment.ofArray(new byte[stepBytes]));
+    ballastBytes += stepBytes;
+    freeBytes -= stepBytes;
   }
 
   private void spend(long sizeBytes) {

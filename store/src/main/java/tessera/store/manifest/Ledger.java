@@ -92,7 +92,7 @@ public final class Ledger {
         : host.room().fitsListings(partsBytes, patchBytesOf(commit));
   }
 
-  static long patchBytesOf(Edit.Commit commit) {
+  private static long patchBytesOf(Edit.Commit commit) {
     return commit.patchings().stream().mapToLong(each -> each.patches().bytes().length).sum();
   }
 
@@ -100,9 +100,11 @@ public final class Ledger {
     if (!record.needs().stream().allMatch(blobs::holds)) {
       throw new IllegalStateException("record " + record.id() + " needs " + record.needs());
     }
+    long patchBytes = record.edit() instanceof Edit.Commit commit ? patchBytesOf(commit) : 0;
     try {
       if (record.carriesData()) {
         host.room().requireBallast("the log");
+        host.room().holdForPatches(patchBytes, record.bytes().length);
         log.append(record);
       } else {
         host.room().writeEvenIfFull(record.bytes().length, () -> log.append(record));
@@ -112,6 +114,7 @@ public final class Ledger {
       throw full;
     }
     host.room().took(record.bytes().length);
+    host.room().tookPatches(patchBytes);
     record.needs().forEach(blobs::claim);
     blobs.expectCommit(record.id().position(), record.needs());
   }

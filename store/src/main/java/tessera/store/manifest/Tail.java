@@ -95,7 +95,6 @@ public final class Tail {
     write(edit, parts);
     if (edit instanceof Edit.Commit commit) {
       flushedBytes += commit.segments().stream().mapToLong(Part::lengthBytes).sum();
-      host.room().tookPatches(Ledger.patchBytesOf(commit));
     }
     if (!announcing) {
       announcing = true;
