@@ -12,5 +12,20 @@
 
 **Cost.** For that time the ballast covers one checkpoint, where it covered two.
 
-**What may be left.** In one of the tester's rounds, under quotas, only 1 MiB was free, the ballast was empty and the next checkpoint needed about 2 MB. By arithmetic this fix does not get out of that state. Until a quota has been met, the room for the patches since the last checkpoint
-is only counted, and not held in the ballast. Eight tries to reach that state on purpose, with large patches and then puts, all ended with deletes taken, so its test, as `spent-ballast-under-quota`, is the tester's script, which has not shown it since. Growing the ballast before each record of patches should prevent it. That was not tried: it would add writes on every node, with or without a quota.
+## Under a quota that no write had met
+
+**How it showed.** In one of the tester's rounds only 1 MiB was free, the ballast was empty and the next checkpoint needed about 2 MB. Eight tries to reach that state on purpose failed. A later model, fixing it, reached it in both of two ways:
+with a disk that hides its limit, and on real nodes with quotas of 28 MiB and one batch that patched 2 kB into each of 8,000 listings. Patches of 6 kB into 3,000 listings did not show it.
+
+**Cause.** The room for the checkpoint of new patches was only counted, against a free space that leaves out the quota. The log could take all of the quota, and only that checkpoint frees the log.
+
+**Fix.** Every node grows its ballast by twice a record's patches before it logs the record (`Room.holdForPatches`). If that meets a quota, the record is refused like one that does not fit. A checkpoint that finds no room spends enough for those patches,
+and what is lent under a quota leaves them out. A disk that gets cramped takes back what the ballast no longer needs.
+
+**A failed try.** With the patches held once, 2 cases still stuck. Their checkpoint was written, but the ballast could not then be refilled for the next.
+
+**Tests.** `UnmetQuotaTest.deletesMakeRoom` failed in 18 of its 48 cases before. The batch of 8,000 is now refused, whether the primary, the standbys or all have the quota, and deletes and puts go on. The tester's script held for 5 rounds.
+The simulator passed 1,500 seeds of the store and 400 of the cluster.
+
+**Cost.** Zeros are written when the patches since a checkpoint pass their highest mark so far, and the ballast keeps that size while the disk has room. Speed was not measured. A batch of patches that fits the standbys' quotas once but not three times
+now stops writes until a takeover drops it, with [the same risk from a restart](bug-quota-wedges-cluster.md) as one that does not fit at all. A disk that is stuck already needs a larger quota.
