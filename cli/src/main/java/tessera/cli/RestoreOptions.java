@@ -14,6 +14,7 @@ import tessera.cli.backup.Description;
 import tessera.cli.backup.Shelf;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.runtime.Restoration;
+import tessera.store.env.FileDisk;
 import tessera.store.log.Epoch;
 
 /** Which backup a new cluster starts from. */
@@ -41,7 +42,8 @@ final class RestoreOptions {
       throws IOException, InterruptedException {
     var shelf = new Shelf(from);
     Description backup = shelf.find(snapshot);
-    if (!entriesOf(Files.createDirectories(data)).isEmpty()) {
+    FileDisk.createDurably(data.toAbsolutePath());
+    if (!entriesOf(data).isEmpty()) {
       throw new Failure(data + " is not empty; a backup is restored only into a new node");
     }
     out.println("Restoring " + BackupCommand.describe(backup));

@@ -10,6 +10,7 @@ import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributeView;
@@ -52,7 +53,7 @@ public final class SecretsFile {
   public static Secrets change(Path path, UnaryOperator<Secrets> change) throws IOException {
     Path file = path.toRealPath();
     Path draft = file.resolveSibling(file.getFileName() + ".new");
-    FileChannel out = createPrivate(draft);
+    FileChannel out = createDraft(draft);
     Secrets changed;
     try (out) {
       changed = change.apply(read(file));
@@ -69,6 +70,16 @@ public final class SecretsFile {
     }
     syncDirectoryOf(file);
     return changed;
+  }
+
+  private static FileChannel createDraft(Path draft) throws IOException {
+    try {
+      return createPrivate(draft);
+    } catch (FileAlreadyExistsException taken) {
+      throw new IOException(
+          "another change of the secrets is under way, or was killed; if none runs, remove "
+              + draft);
+    }
   }
 
   private static FileChannel createPrivate(Path file) throws IOException {

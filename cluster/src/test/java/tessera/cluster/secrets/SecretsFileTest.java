@@ -35,6 +35,14 @@ class SecretsFileTest {
   }
 
   @Test
+  void theDraftOfAChangeThatWasKilledIsNamedWithItsRemedy() throws IOException {
+    Path draft = Files.createFile(file.resolveSibling("secrets.new")).toRealPath();
+    assertThatThrownBy(() -> SecretsFile.change(file, old -> old.without("search")))
+        .hasMessageContainingAll("killed", "remove " + draft);
+    assertThat(draft).exists();
+  }
+
+  @Test
   void aChangeKeepsThePermissionsAndARefusedOneLeavesNothing() throws IOException {
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
     ApiKey shop = ApiKey.generate("shop", Access.SEARCH);

@@ -6,6 +6,7 @@ import static tessera.sim.cluster.Cluster.carrying;
 
 import java.util.Arrays;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +71,18 @@ class PassingReadErrorsTest extends Scenario {
             return s1.takesPart();
           });
     }
+  }
+
+  @Test
+  void aDiskThatFailsEveryFifthReadDoesNotPassItsTrial() {
+    start(3);
+    int[] reads = {0};
+    s1.disk().failReads(name -> name.startsWith("scratch-") && ++reads[0] % 5 == 0);
+    var passed = new CompletableFuture<Boolean>();
+    s1.loop().execute(() -> s1.store().repairs().examineAgain(passed::complete));
+    cluster.await("the trial ends", passed::isDone);
+
+    assertThat(passed).isCompletedWithValue(false);
   }
 
   @Test

@@ -58,7 +58,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     return writtenBytes.sum();
   }
 
-  private static void createDurably(Path directory) throws IOException {
+  /** Creates a directory, given by its absolute path, so that it outlasts a loss of power. */
+  public static void createDurably(Path directory) throws IOException {
     Path parent = directory.getParent();
     if (parent != null && !Files.isDirectory(directory)) {
       createDurably(parent);

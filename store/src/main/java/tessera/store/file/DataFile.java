@@ -132,6 +132,11 @@ public final class DataFile {
     }
   }
 
+  /** Reads one byte with no second try, to see whether the disk works. */
+  public void probe(long offset) {
+    file.read(offset, MemorySegment.ofArray(new byte[1]));
+  }
+
   public void sync() {
     syncs.run();
   }

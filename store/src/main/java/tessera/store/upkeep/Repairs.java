@@ -157,7 +157,7 @@ public final class Repairs implements Blobs {
   private static boolean readsBack(DataFile trial) {
     try {
       trial.write(0, new byte[1]);
-      IntStream.range(0, TRIAL_READS).forEach(_ -> trial.read(0, 1));
+      IntStream.range(0, TRIAL_READS).forEach(_ -> trial.probe(0));
       return true;
     } catch (DiskFullException full) {
       return true;
