@@ -35,3 +35,9 @@ A redirect that carries a deadline would prove presence, but to a client that do
 The tester's script, pointed at Varnish, holds with the defaults and with the manual's `return (pipe)`.
 
 **Cost.** Behind Varnish, a program without deadlines cannot write until the proxy is set as the manual says. That includes the Java clients of earlier releases. A few look-ups of headers for each write, not measured.
+
+## After an interrupt
+
+The Java client's deadlines cover such a proxy, but for a write whose thread is interrupted: its deadline has been sent and has not passed. That is by the code, and has no script of its own. Two fixes were weighed.
+The client could repeat that batch before its next one. But a node drops it today as the connection closes, so that would apply it late, over other clients' writes, where nothing is wrong now.
+Or it could hold every write until the deadline, which is a minute after each interrupt and orders only its own writes.

@@ -13,4 +13,10 @@
 | All writes, until every node has the new limit or the old one has passed | One dead replica would stop all sellers, for as long as an operator had ever allowed a node to lag. |
 | The answer to the change | It is promised once the change is committed, and requests time out long before a high limit has passed. A repeat after a takeover would be answered at once, unless the log kept the old limit and its time. |
 
-Neither was built. A lower limit binds every node once the old one has passed since the change.
+Neither was built. A lower limit binds every node once the old one has passed since the first batch after the change.
+
+**A cheap way that does not work.** `tessera set` could wait out the old limit before it returns. But the change takes no seq, so a replica that waits for a merge's file before it counts as current for as long as no batch follows, and keeps the old limit meanwhile.
+A repeat of the command would not wait at all.
+
+**What a fix needs.** The log keeps the old limit beside the new, heartbeats vouch for a position as well as a seq, and the primary logs the end of the change once every node has it or the old limit has passed. The answer waits for that record.
+That changes the log, the heartbeat and both checkers. It was not begun, since no tester was left to try it.

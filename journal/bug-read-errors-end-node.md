@@ -16,6 +16,9 @@ it could not read. So a repair wrote zeros over sound bytes. Now each block must
 
 **Tests.** Each of the four in `PassingReadErrorsTest` was seen to fail without its fix. Of the first one's rates, only that with every read failing did. The tester's script holds.
 
+**The trial was too kind.** Its reads went through the second try of the last row, so a disk that failed one read in five passed 7% of the time, and not once in a million. That was found by reading.
+They are single reads now, and `aDiskThatFailsEveryFifthReadDoesNotPassItsTrial` failed before.
+
 **Tried.** Repeating a recovery that fails with nothing damaged did not help, since a recovery that cannot read its last record does not fail.
 
 **Cost and what is left.** A bad sector is read twice, and a node reads its damaged pieces once more before it gives anything up. By reading: a read that fails twice at a start still counts as a bad sector, and a disk that
