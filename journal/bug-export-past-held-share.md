@@ -1,18 +1,18 @@
-# An export of many held values did not import on equal disks
+# An export of many held values does not import on equal disks
 
-**Found by** a model tester of the fixes, in 2 runs of 2. Of 5,000 deleted listings that held 4 kB each, 1,062 were rejected and listed. In one run a row that was split over several batches was restored only in part.
+**Open. A fix was made and undone.**
 
-**Cause.** A delete without a version [may hold values up to half of the disk](bug-plain-deletes-free-nothing.md). If its listing never had a versioned put, it is restored as held patches, which could take only a quarter.
-Each batch of a split row was judged alone. Each also left the row's last form behind, and such replaced rows counted towards the share until a merge.
+**Found by** the last model tester of the fixes, in 2 runs of 2. Of 5,000 deleted listings that held 4 kB each, 1,062 were rejected and listed. In one run a row that was split over several batches was restored only in part.
 
-**Fix.** Patches with `"hold": true`, which a restore sends, may take three quarters. One for a listing that has held patches already is never refused for the share, so a row is refused at its first batch or not at all.
-Replaced rows are taken off every share. Of more than 1,024 in a segment a sample is weighed, and only when the versions as a whole are past the share.
+**Cause.** A delete without a version [may hold values up to half of the disk](bug-plain-deletes-free-nothing.md). If its listing never had a versioned put, it is restored as held patches, which may take only a quarter.
 
-| passed over | why |
-| --- | --- |
-| The deletes' half | The old cluster may be past it by a batch, and by all its small rows, which can come first in the file. |
-| No limit | A feed that sent `hold` would [fill the disk](bug-full-disk-stops-expiry.md) with new ids. |
+**What was tried.** Patches with `"hold": true`, which a restore sends, got three quarters of the disk. A row that was begun was always finished, and replaced rows were taken off every share. The script imported all 5,000.
 
-**Tests.** In `ExpiringDataTest`, `aRestoreHoldsAllThatDeletesLeftOnAnEqualDisk`, `aRowOfWhichARestoreHasTakenOnePartGetsTheRest` and `rowsThatWereReplacedLeaveTheirShareBeforeAnyMerge` failed before. The tester's script imports all 5,000.
+A model tester of that fix then imported 48 MB of held patches into disks of 60 MiB. The disk turned short before the share was reached, so served time stood still, nothing expired, and no put was taken again. Before, such an import had rejected rows and left a working cluster.
 
-**Cost.** An import into smaller disks may leave only a quarter of them for listings, until its rows expire. Rows past three quarters are still rejected and listed.
+Three mendings followed, each falling back to the quarter once under an eighth of the disk was left before it is short. The first left out the size of the batch, and the second counted one line by mistake. The third counted the flush twice, for the log and the segment.
+A store test with small batches passed with the second. On real nodes the third still filled disks of 40, 50 and 60 MiB, and held at 70. Why was not found: the files that it counts as passing may not pass.
+
+So all of it was undone, since rows that are rejected and listed are less harm than a cluster that takes no put.
+
+**To try.** Find what the estimate misses, with `restore_fills_disk` as the check: an export of 12,000 held patches of 4 kB, imported into those disks, must leave puts working.

@@ -43,4 +43,5 @@ The first two are wrong answers, so the product does the third. A reserve for pu
 
 The same holds for the values of held patches. Their refusal past the quarter is choice 2 for a feed that waits on it, so it [is final](bug-refused-batch-holds-up-feed.md).
 
-**Replaced rows counted towards the quarter.** With 53 patches held, a further one was refused until 11 had got their puts, when a merge dropped the rows. [They no longer count](bug-export-past-held-share.md).
+**Replaced rows count towards the quarter.** That lead is true. With 53 patches held, a further one was refused until 11 had got their puts, when a merge dropped the rows. They do take the disk until then, and a
+merge follows once a fifth of the versions is dead. Leaving them out would mean reading every replaced row's size in each flush, so it was left.

@@ -72,38 +72,6 @@ class ExpiringDataTest {
   }
 
   @Test
-  void aRestoreHoldsAllThatDeletesLeftOnAnEqualDisk(@TempDir Path other) {
-    int deleted = fillWithPlainDeletes();
-    close();
-    lead(other);
-
-    int restored = fill(n -> write(restored("k" + n), null));
-
-    assertThat(restored).isGreaterThan(deleted);
-    assertThat(restored * 2000).isLessThan(DISK_BYTES * 8 / 10);
-  }
-
-  @Test
-  void aRowOfWhichARestoreHasTakenOnePartGetsTheRest() {
-    int next = fill(n -> write(restored("k" + n), null));
-    assertThat(write(restored("k" + next), null).toString()).contains("TOO_LARGE");
-
-    rig.save(json("{'patch':{'id':'k0','stock':7},'version':4,'hold':true}"));
-
-    rig.save(json(PUT.formatted(0, 1)));
-    assertThat(rig.stock()).containsEntry("k0", 7L);
-  }
-
-  @Test
-  void rowsThatWereReplacedLeaveTheirShareBeforeAnyMerge() {
-    fill(n -> write(patch("k" + n), null));
-
-    write(lines(4, i -> PUT.formatted(i, 1).strip()), null);
-
-    assertThat(write(patch("another"), null)).isInstanceOf(Saved.class);
-  }
-
-  @Test
   void whatIsHeldForOneIdFitsAListingWithItsNames() {
     rig.quota.leaveFree(100 << 20);
     rig.rest();
@@ -292,10 +260,6 @@ class ExpiringDataTest {
 
   private String patch(String id) {
     return "{'patch':{'id':'%s','details':'%s'},'version':3}".formatted(id, noise(1000));
-  }
-
-  private String restored(String id) {
-    return patch(id).replace("'version':3", "'version':3,'hold':true");
   }
 
   private String noise(int length) {

@@ -213,7 +213,7 @@ final class LineReader implements AutoCloseable {
         yield new Operation.Put(line, version, new Listing(Member.encode(members), schema, key));
       }
       case "patch", "patch_where" ->
-          new Operation.Patch(line, version, key, Member.encode(members), mustBeHeld);
+          new Operation.Patch(line, version, key, Member.encode(members));
       default -> new Operation.Delete(line, version, key);
     };
   }

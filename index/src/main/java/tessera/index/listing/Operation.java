@@ -23,17 +23,8 @@ public sealed interface Operation {
     }
   }
 
-  /**
-   * Sets or removes top-level fields.
-   *
-   * @param isRestored the line's {@code hold}: another cluster has held it for an absent listing
-   */
-  record Patch(int line, long version, byte[] id, byte[] changes, boolean isRestored)
-      implements Operation {
-    public Patch(int line, long version, byte[] id, byte[] changes) {
-      this(line, version, id, changes, false);
-    }
-  }
+  /** Sets or removes top-level fields. */
+  record Patch(int line, long version, byte[] id, byte[] changes) implements Operation {}
 
   record Delete(int line, long version, byte[] id) implements Operation {}
 

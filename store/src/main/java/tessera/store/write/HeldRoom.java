@@ -20,11 +20,6 @@ record HeldRoom(long forPatchesBytes, boolean isDiskShort) {
     return isDiskShort ? forPatchesBytes : 2 * forPatchesBytes;
   }
 
-  /** Past this, a restore begins no further row. It is above all that the other two let in. */
-  long forRestoresBytes() {
-    return 3 * forPatchesBytes;
-  }
-
   /**
    * While time passes, the refusal is final. A feed that waited for the room would wait until rows
    * expire, and its late puts would then find their deletes forgotten.

@@ -32,9 +32,6 @@ final class VersionTable {
   /** What a row takes beside its stored bytes, roughly. */
   private static final int ROW_OVERHEAD_BYTES = 32;
 
-  /** Of more replaced rows in one segment, a sample is weighed. */
-  private static final int MOST_WEIGHED = 1024;
-
   // One commit sweeps no further moment once it has so many of either.
   private static final int ENOUGH_SWEPT_ROWS = 4096;
   private static final int ENOUGH_SWEPT_MOMENTS = 256;
@@ -126,21 +123,9 @@ final class VersionTable {
     return absentBytes.getAsLong() >= sizeBytes;
   }
 
-  /** Rows that were replaced do not count, since a merge frees them while time stands still. */
   private long absentBytesOf(LiveSegment live) {
-    Segment segment = live.segment();
-    int rows = firstAtOrBefore(Math.max(NOT_DELETED, keptFromMillis - 1), segment);
-    int step = Math.max(1, Math.ceilDiv(live.deleted(), MOST_WEIGHED));
-    long replacedBytes = 0;
-    for (int i = 0; i < live.deleted(); i += step) {
-      int row = live.deletes().get(i);
-      replacedBytes += row < rows ? step * bytesOf(segment, row, row + 1) : 0;
-    }
-    return Math.max(0, bytesOf(segment, 0, rows) - replacedBytes);
-  }
-
-  private static long bytesOf(Segment segment, int from, int to) {
-    return segment.storedBytes(from, to) + (long) ROW_OVERHEAD_BYTES * (to - from);
+    int rows = firstAtOrBefore(Math.max(NOT_DELETED, keptFromMillis - 1), live.segment());
+    return live.segment().storedBytes(0, rows) + (long) ROW_OVERHEAD_BYTES * rows;
   }
 
   private Expired nextMoments(long sweptMillis, List<LiveSegment> readers) {

@@ -190,10 +190,9 @@ final class Versioning {
           write(line, now.with(now.versions().after(admitted.get(), schema), NOT_DELETED));
         } else if (listing == null && (sent.rule() == null || sent.rule().precondition() == null)) {
           // Neither an "if" nor the sums have seen the listing that the patch is meant for.
-          Operation.Patch asSent = (Operation.Patch) sent.operation();
           now.versions()
-              .admitted(asSent, schema)
-              .ifPresent(early -> hold(line, now, early, asSent.isRestored()));
+              .admitted((Operation.Patch) sent.operation(), schema)
+              .ifPresent(early -> hold(line, now, early));
         }
         return admitted.orElse(null);
       }
@@ -233,19 +232,14 @@ final class Versioning {
     }
 
     /** Keeps a patch that may have overtaken its put, for as long as a delete is kept. */
-    private void hold(Batch.Line line, Entry now, Operation.Patch patch, boolean isRestored) {
+    private void hold(Batch.Line line, Entry now, Operation.Patch patch) {
       FieldVersions next = now.versions().holdingAlso(patch, schema);
       if (next.heldAsListingBytes(line.id().bytes().length) > Operations.MAX_LISTING_BYTES) {
         throw Refusal.Code.TOO_LARGE.because(
             "line %d: the patches that wait for this listing's put would pass %d bytes"
                 .formatted(patch.line(), Operations.MAX_LISTING_BYTES));
       }
-      // A large row is restored in several batches, and must not be left with only some of them.
-      boolean lacksRoom =
-          isRestored
-              ? !now.versions().hasNewerFields() && lacks(heldRoom.forRestoresBytes())
-              : lacks(heldRoom.forPatchesBytes());
-      if (lacksRoom && !putIds().contains(line.id())) {
+      if (lacks(heldRoom.forPatchesBytes()) && !putIds().contains(line.id())) {
         throw heldRoom.refusal(
             "line %d: the listing is absent, and the disk has no room for more patches that wait for their puts; send the other lines without this one, and this one after its put"
                 .formatted(patch.line()));
