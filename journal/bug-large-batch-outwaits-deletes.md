@@ -22,4 +22,8 @@ A disk that a feed of puts and deletes had filled was still freed by a lower `--
 
 **Cost.** Deletes are kept 11 minutes longer for each spell of refusals. While one client keeps repeating a batch that cannot fit, none expires, and a lower limit does not free those that come meanwhile. They can then [fill the disk](bug-full-disk-stops-expiry.md).
 
+**One refusal can be enough.** A model tester of this fix sent one such batch and gave it up. With `--keep-deletes 2s` and disks of 32 MiB, a steady feed of deletes filled them within the pause, and only more space helped. The build before kept up.
+It takes a disk that cannot hold 11 minutes of deletes, so a limit of about that or less. Ending the pause after `--keep-deletes` would mend it, and would revive a listing for a client that waits longer between tries. A revived listing is worse than refused puts, so the fix stays,
+and this is a second test of `full-disk-stops-expiry`. By that tester's reading, a node that restarts also counts no paused time towards `--max-pin-age`.
+
 **What still counts.** A client's own wait of more than 11 minutes between two tries does, and so does the time from a takeover to its next try. `overloaded` begins no pause: it ends by itself, and a busy cluster would otherwise never forget a delete.

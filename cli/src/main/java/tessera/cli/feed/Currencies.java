@@ -18,9 +18,9 @@ final class Currencies {
   /** Not any letters, since those of {@code 45k€} or {@code 3 M$} are a scale. */
   private static final Set<String> LOCAL_SIGNS =
       Set.of(
-          "A$", "AR$", "AU$", "C$", "CA$", "CAN$", "CDN$", "CL$", "COL$", "EC$", "HK$", "J$",
-          "MEX$", "MX$", "N$", "NT$", "NZ$", "R$", "RD$", "S$", "SG$", "TT$", "U$", "US$", "CN¥",
-          "JP¥", "E£", "GB£", "UK£");
+          "A$", "AR$", "AU$", "AUS$", "BZ$", "C$", "CA$", "CAN$", "CDN$", "CL$", "COL$", "EC$",
+          "HK$", "J$", "MEX$", "MX$", "N$", "NT$", "NZ$", "R$", "RD$", "S$", "SG$", "TT$", "U$",
+          "US$", "CN¥", "JP¥", "E£", "GB£", "UK£");
 
   private static final Pattern SIGN = Pattern.compile("(?<code>[A-Z]{3})?\\p{Sc}");
 

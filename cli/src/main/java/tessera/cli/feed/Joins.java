@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Finds the later headers in tables that were joined into one file. */
 final class Joins {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  private static final Pattern DIGITS = Pattern.compile("\\d+");
 
   /** Room for quotes and spaces around a name. */
   private static final int SLACK_CHARS = 16;
@@ -18,6 +21,7 @@ final class Joins {
   private final Set<String> fields;
   private final Set<String> known;
   private final int longest;
+  private String lastId = "";
 
   Joins(Header header, int idColumn, Names names) {
     this.header = header;
@@ -38,6 +42,7 @@ final class Joins {
   boolean repeatsHeader(List<String> cells, boolean startsQuoted, long line) throws IOException {
     // An export quotes every id, so its rows may hold any text.
     if ((header.look() == Header.Look.EXPORT && startsQuoted) || !isHeader(cells)) {
+      lastId = idIn(cells);
       return false;
     }
     if (!named(cells).equals(columns)) {
@@ -62,19 +67,25 @@ final class Joins {
       }
     }
     long names = found.size();
-    boolean hasAnId = hasDigitIn(cells, idColumn) && !found.contains(Names.ID);
+    boolean hasAnId = isNumberedLikeTheLast(idIn(cells)) && !found.contains(Names.ID);
     // A file that lacks its last line break joins the next one's header to its last row.
     return names >= 2
         && ((!hasAnId && 2 * names > cells.stream().filter(cell -> !cell.isBlank()).count())
             || cells.size() >= header.columns().size() + names);
   }
 
-  private static boolean hasDigitIn(List<String> cells, int column) {
-    return column < cells.size() && cells.get(column).chars().anyMatch(Character::isDigit);
+  /** A digit alone shows nothing, since a column may be called {@code ean13}. */
+  private boolean isNumberedLikeTheLast(String id) {
+    return DIGITS.matcher(id).find()
+        && DIGITS.matcher(id).replaceAll("0").equals(DIGITS.matcher(lastId).replaceAll("0"));
+  }
+
+  private String idIn(List<String> cells) {
+    return idColumn < cells.size() ? cells.get(idColumn).strip() : "";
   }
 
   private boolean hasIdsName(List<String> cells) {
-    String id = idColumn < cells.size() ? cells.get(idColumn).strip() : "";
+    String id = idIn(cells);
     String name = header.columns().get(idColumn);
     return id.equals(name)
         || (id.equalsIgnoreCase(name) && cells.stream().noneMatch(Header::isFigure));

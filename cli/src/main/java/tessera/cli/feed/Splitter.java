@@ -10,10 +10,11 @@ final class Splitter {
   private static final Pattern BRACKETED = Pattern.compile("\\[[^\\[\\]]*]");
   private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\(.)");
 
-  /** A set, tuple or vector as a program prints it, or values that are each in single quotes. */
+  /** A set, tuple or vector as a program prints it, or values that are each in quotes. */
   private static final Pattern PRINTED =
       Pattern.compile(
-          "(?s)\\w*+(\\(\\{?|\\{)'.*',?[})]+|\\w*+\\(\".*\",?\\)|'[^']*+'[^'\\w]++'.*'");
+          "(?s)\\w*+(\\([{\\[]?|\\{)'.*',?[})\\]]+|\\w*+\\(\".*\",?\\)"
+              + "|'[^']*+'[^'\\w]++'.*'|\"[^\"]*+\"[^\"\\w]++\".*\"");
 
   private static final Pattern PARENTHESISED = Pattern.compile("\\([^()]*\\)");
 

@@ -82,13 +82,14 @@ class AmbiguitiesTest {
   }
 
   @Test
-  void aRowWhoseIdHasADigitIsNoHeaderThoughItsValuesAreSpeltLikeFields() throws IOException {
+  void aRowWhoseIdIsNumberedLikeTheLastIsNoHeaderThoughItsValuesAreSpeltLikeFields()
+      throws IOException {
     run.of("a.csv", "id,status,shipped_by\np49,paused,warehouse\np50,stock,brand\n");
     assertThat(run.operations).extracting(Operation::id).containsExactly("p49", "p50");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"line1,brand,id", "b2,Cup,Acmeid,brand,title"})
+  @ValueSource(strings = {"line1,brand,id", "ean13,brand,title", "b2,Cup,Acmeid,brand,title"})
   void aDigitInItsFirstCellDoesNotHideAHeader(String header) {
     aSecondHeaderWithOtherColumnsRefusesTheFile(header);
   }

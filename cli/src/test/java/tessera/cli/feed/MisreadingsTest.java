@@ -132,6 +132,8 @@ class MisreadingsTest {
         "'gift', 'sale'",
         "(gift, sale)",
         "{'red, white'}",
+        "set(['a', 'b'])",
+        "\"\"\"a\"\",\"\"b\"\"\"",
         "frozenset({'gift', 'sale'})",
         "c(\"gift\", \"sale\")"
       })

@@ -33,6 +33,7 @@ import tessera.store.Inventory;
 import tessera.store.Token;
 import tessera.store.env.Disk;
 import tessera.store.log.LogId;
+import tessera.store.write.WriteOutcome;
 
 /** A piece of which no node has a sound copy costs only what it held, and only once it is named. */
 class SalvageTest extends Scenario {
@@ -59,6 +60,30 @@ class SalvageTest extends Scenario {
     assertThat(cluster.save("next").token().seq()).isGreaterThan(last.seq());
     cluster.machines().forEach(Machine::restart);
     assertRecoversWith("next");
+  }
+
+  @Test
+  void aRepeatOfAnEarlierBatchGetsNoTokenThatVouchesForIt() {
+    load();
+    Token first = saveUnderOneKey();
+    cluster.awaitHealthy();
+    String lost = files.getLast().name();
+    cluster.machines().forEach(Machine::kill);
+    cluster.machines().forEach(each -> each.disk().delete(lost));
+    boot(p, s1, s2);
+    force(s1, Set.of(lost));
+    cluster.awaitHealthy();
+
+    Token repeated = saveUnderOneKey();
+
+    assertThat(repeated.seq()).isEqualTo(first.seq());
+    assertThat(refusalOf(p, after(Token.parse(repeated.encode())))).contains(Code.WRITE_LOST);
+  }
+
+  private Token saveUnderOneKey() {
+    byte[] batch = "{\"put\":{\"id\":\"keyed\"}}".getBytes(UTF_8);
+    WriteOutcome outcome = cluster.await(cluster.primary().call(node -> node.write(batch, "key")));
+    return ((WriteOutcome.Saved) outcome).token();
   }
 
   @Test

@@ -49,6 +49,14 @@ public record History(List<Term> terms) {
     return Epoch.NONE;
   }
 
+  /** Whether the seq is from before a {@link Salvage}, so that its batch may be partly lost. */
+  boolean isSalvaged(long seq) {
+    return !terms.isEmpty()
+        && terms.getFirst().jump != Jump.NONE
+        && 0 < seq
+        && seq <= terms.getFirst().seqBefore;
+  }
+
   /** The epoch in which a seq up to the newest was logged, unless a jump passed over it. */
   public Optional<Epoch> epochOf(long seq) {
     for (Term term : terms.reversed()) {

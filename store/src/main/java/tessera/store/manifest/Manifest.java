@@ -16,6 +16,7 @@ import tessera.store.keys.KeyRun;
 import tessera.store.keys.Receipt;
 import tessera.store.keys.RequestKey;
 import tessera.store.log.Edit;
+import tessera.store.log.Epoch;
 import tessera.store.log.LogId;
 import tessera.store.log.Position;
 import tessera.store.part.PartId;
@@ -148,9 +149,10 @@ public record Manifest(
         : segments.stream().filter(each -> !each.hasEdition(next)).toList();
   }
 
-  /** The token of a seq that this state holds. */
+  /** The token of a seq that this state holds. No node honours one from before a salvage. */
   public Token token(long clusterId, long heldSeq) {
-    return new Token(clusterId, history.epochOf(heldSeq).orElseThrow(), heldSeq);
+    Epoch epoch = history.isSalvaged(heldSeq) ? Epoch.NONE : history.epochOf(heldSeq).orElseThrow();
+    return new Token(clusterId, epoch, heldSeq);
   }
 
   public long listings() {
