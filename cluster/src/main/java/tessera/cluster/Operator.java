@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.Coordinator;
@@ -62,7 +63,6 @@ final class Operator {
   /** Stops listing a node that has gone for good. The result is its name. */
   void remove(String name, CompletableFuture<String> result) {
     Coordinator coordinator = parts.coordination().coordinator();
-    Refusal unanswered = Code.UNAVAILABLE.because("the coordinators did not answer");
     coordinator.members(
         registered ->
             coordinator.sightings(
@@ -70,29 +70,53 @@ final class Operator {
                 known -> {
                   Optional<Refusal> objection =
                       registered.isEmpty() || known.isEmpty()
-                          ? Optional.of(unanswered)
+                          ? Optional.of(unanswered())
                           : objectionToRemoving(name, registered.get(), known.get());
                   objection.ifPresentOrElse(
                       result::completeExceptionally,
-                      () ->
-                          coordinator.forget(
-                              name,
-                              forgotten -> {
-                                if (forgotten) {
-                                  result.complete(name);
-                                } else {
-                                  result.completeExceptionally(unanswered);
-                                }
-                              }));
+                      () -> forgetIfSilent(name, known.orElseThrow(), result));
                 }));
+  }
+
+  /** A node that cannot reach the coordinators is not registered, and may serve all the same. */
+  private void forgetIfSilent(String name, List<Sighting> known, CompletableFuture<String> result) {
+    List<Member> named =
+        known.stream().map(Sighting::member).filter(node -> node.name().equals(name)).toList();
+    Consumer<Boolean> onForgotten =
+        forgotten -> {
+          if (forgotten) {
+            result.complete(name);
+          } else {
+            result.completeExceptionally(unanswered());
+          }
+        };
+    parts
+        .polls()
+        .ask(
+            named,
+            Survey.POLL,
+            opinions -> {
+              if (opinions.keySet().stream().anyMatch(node -> node.name().equals(name))) {
+                result.completeExceptionally(running(name));
+              } else {
+                parts.coordination().coordinator().forget(name, onForgotten);
+              }
+            });
+  }
+
+  private static Refusal unanswered() {
+    return Code.UNAVAILABLE.because("the coordinators did not answer");
+  }
+
+  private static Refusal running(String name) {
+    return Code.INVALID_REQUEST.because(
+        "name: " + name + " is running, or was in the last 15 s; stop it first");
   }
 
   private Optional<Refusal> objectionToRemoving(
       String name, List<Member> registered, List<Sighting> known) {
     if (registered.stream().anyMatch(node -> node.name().equals(name))) {
-      return Optional.of(
-          Code.INVALID_REQUEST.because(
-              "name: " + name + " is running, or was in the last 15 s; stop it first"));
+      return Optional.of(running(name));
     }
     if (self.roster().lists(name)) {
       return Optional.of(

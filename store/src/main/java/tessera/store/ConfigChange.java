@@ -66,6 +66,7 @@ public sealed interface ConfigChange {
       requireFormats(config.formats());
       String base = Objects.requireNonNullElse(config.nextSchema(), config.schema());
       Schema changed = Schema.parse(base).changedBy(changes);
+      Schema.parse(config.schema()).requireMayBecome(changed);
       if (changed.analysis().version() > config.formats().analysis()) {
         throw Formats.needsSecondRelease("analysis " + changed.analysis().version());
       }

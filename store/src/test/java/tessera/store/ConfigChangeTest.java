@@ -11,6 +11,19 @@ import tessera.index.schema.Schema;
 
 class ConfigChangeTest {
   @Test
+  void aFieldIsNotChangedUnderAnalysis1ByTwoRequests() {
+    String first = Schema.listings().changedBy("{\"analysis\": 1}").toJson();
+    Config config = new Config(first, Limits.DEFAULT);
+    Config retyping =
+        new ConfigChange.Reindex(
+                "{\"fields\": {\"price\": {\"type\": \"decimal\", \"places\": 3}}}")
+            .applyTo(config, 1);
+
+    assertThatThrownBy(() -> new ConfigChange.Reindex("{\"analysis\": 1}").applyTo(retyping, 1))
+        .hasMessageContaining("needs analysis 2");
+  }
+
+  @Test
   void aRestoredLogTakesTheNewClustersShareOfTheDisk(@TempDir Path directory) {
     try (Rig rig = new Rig(directory)) {
       rig.lead(Limits.DEFAULT.withNodesPerDisk(3), false).save(Rig.put("a", 1));

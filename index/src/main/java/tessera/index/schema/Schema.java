@@ -100,6 +100,11 @@ public final class Schema {
     return SchemaFile.change(this, Json.read(changes.getBytes(UTF_8)));
   }
 
+  /** Refuses a schema that several changes have led to, if one change could not. */
+  public void requireMayBecome(Schema next) {
+    SchemaFile.requireFieldsKept(this, next);
+  }
+
   public String toJson() {
     return json;
   }

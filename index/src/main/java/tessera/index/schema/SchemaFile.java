@@ -122,11 +122,15 @@ final class SchemaFile {
         next.rank().equals(schema.rank()),
         "field %s: orders the listings, so only a new cluster can change it or rank by another"
             .formatted(Json.excerpt(schema.rank().name())));
-    // Under analysis 1 a cursor does not say what type its sort key has.
+    requireFieldsKept(schema, next);
+    return next;
+  }
+
+  /** Under analysis 1 a cursor does not say what type its sort key has. */
+  static void requireFieldsKept(Schema schema, Schema next) {
     require(
         next.analysis().isExtended() || next.fields().containsAll(schema.fields()),
         "changing a field needs analysis 2");
-    return next;
   }
 
   private static Field field(int ordinal, String name, JsonNode definition) {

@@ -71,6 +71,19 @@ class OperatorTest extends Scenario {
   }
 
   @Test
+  void aNodeThatServesIsNotRemovedThoughTheCoordinatorsHaveLostIt() {
+    start(4);
+    cutFromCoordinator(r);
+    cluster.runFor(ofSeconds(40));
+    assertThat(refusalOf(r, after(cluster.save(W).token()))).isEmpty();
+
+    assertThatThrownBy(() -> remove(r.name())).hasMessageContaining("stop it first");
+
+    r.kill();
+    assertThat(remove(r.name())).isEqualTo(r.name());
+  }
+
+  @Test
   void anIdleNodeShowsNoPin() {
     start(3);
     cluster.save(W);
