@@ -11,4 +11,4 @@ Searches do not: a fresh one would then be refused whenever its node waited for 
 In the tester's script the slow replica now answers `too_stale` and no backup is made. The script counts that as "could not run", since it expected one.
 
 **Cost.** A replica that is over 5 s behind only in merges gives no backup. A read of the configuration with a token takes a round trip to the primary, and is refused while there is none. The wire format stays 2: the member is optional,
-and below a node of an earlier release the wait is for the seq alone.
+and below a node of an earlier release the wait is for the seq alone. The same tester showed that, and its script is a test of `mixed-releases-differ`. Refusing every backup below such a node would stop them for the whole upgrade.

@@ -16,6 +16,21 @@
 No checked answer was wrong. The first two ratios lie inside the earlier release's own spread, so these runs cannot tell them from no change. The first load is slower in five pairs of six, by 11 to 26%.
 Analysis 3 and the heap's ledger are the likely causes, and were not timed apart. Nothing was tuned.
 
+## The final code
+
+`7a438ea` and `c8d797f7` took turns in the same way, with `--phases flat,held --tries 1` in the second command.
+
+| | `7a438ea` | `c8d797f7` | ratio of the medians |
+| --- | --- | --- | --- |
+| Top rate, thousands of updates a second | 170, 241, 232 | 172, 179, 160 | 0.74 |
+| Searches a second per core, flat out under 60,000 updates a second | 4,000, 3,880, 4,240 | 3,140, 2,830, 3,620 | 0.79 |
+| The primary's cores at those 60,000 | 2.07, 2.08, 2.00 | 2.50, 2.38, 2.29 | 1.15 |
+| First load, thousands of listings a second, in the first command | 61, 129, 111 | 90, 91, 107 | 0.82 |
+| The same in the second | 120, 125, 122 | 98, 100, 105 | 0.82 |
+
+No checked answer was wrong. Every run of searches is below every one of the earlier release, so that loss is real, and larger than at `6338a51f`. Which of the later fixes cost it was not measured, and nothing was tuned.
+The ballast that now grows before patches is a guess for the primary's share.
+
 ## The gap at a failover
 
 `7a438ea` and `92e31f92` took turns on such a machine. Each run has three faults of each kind, given as median / worst, in ms.
