@@ -29,3 +29,6 @@ The simulator passed 1,500 seeds of the store and 400 of the cluster.
 
 **Cost.** Zeros are written when the patches since a checkpoint pass their highest mark so far, and the ballast keeps that size while the disk has room. Speed was not measured. A batch of patches that fits the standbys' quotas once but not three times
 now stops writes until a takeover drops it, with [the same risk from a restart](bug-quota-wedges-cluster.md) as one that does not fit at all. A disk that is stuck already needs a larger quota.
+
+**What the growing ballast costs on a large run.** With 4.1M listings and 2M patches of 800 bytes during a rewrite, the primary's disk peaked at 10.3 GB, against 8.2 GB on `5998b6da`, in one run of each. The ballast is the likely cause, and was not weighed apart.
+That passes the 9.1 GB which the script `merge_patches_fill_heap` allows itself, so as written it stops without a verdict. In a copy with that allowance raised, no node ended and the segment was rewritten.

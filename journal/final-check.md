@@ -13,6 +13,8 @@ The machine had a load of 40 to 120, so no time target is judged.
 | An earlier tester's, with three rules brought up to date by us | No violation in 57,199 requests. |
 | The operator tester's upgrades from both releases, under load, and their directories and backups | They held, in 13,374 batches and 742 exports. |
 | The scripts of the 92 bugs of `7a438ea`, less the four large ones | 126 of 131 hold. |
+| The four large ones | Three hold. `merge_patches_fill_heap` stops at its own allowance of disk, which [this release passes](bug-spent-ballast-never-refills.md). |
+| Simulation seeds 0 to 19,999 | They pass. |
 
 | the other five | why |
 | --- | --- |
