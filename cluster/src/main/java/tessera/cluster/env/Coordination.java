@@ -145,8 +145,8 @@ public final class Coordination {
 
   /**
    * Reads the record and learns its roster. One that is older than what this node knew beforehand
-   * was rolled back: it is repaired, and the read gives nothing. The same goes for one that was
-   * lost, but only if the group shows that what this node knows is the newest.
+   * was rolled back, and is marked as lost. A lost one is written again only if the group shows
+   * that what this node knows is the newest. A read that changes the record gives nothing.
    */
   public void read(Consumer<Optional<Versioned>> done) {
     Roster known = known();
@@ -157,11 +157,12 @@ public final class Coordination {
             learnAndPass(ours, done);
           } else if (ours.get().record().roster().isLost()) {
             restoreIfNewest(ours.get(), done);
-          } else if (ours.get().record().mayStandInForALostOne()) {
-            // What this node knows may be old, so it does what this release's init would have done.
-            compareAndSet(ours.get(), Roster.LOST, _ -> done.accept(Optional.empty()));
           } else {
-            restore(ours.get(), known, done);
+            // What this node knows may be old too.
+            LOG.warn(
+                "The coordinators' record has gone back to {}, so it counts as lost",
+                ours.get().record().roster());
+            compareAndSet(ours.get(), Roster.LOST, _ -> done.accept(Optional.empty()));
           }
         });
   }

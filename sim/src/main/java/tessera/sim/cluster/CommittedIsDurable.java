@@ -2,6 +2,7 @@ package tessera.sim.cluster;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import tessera.cluster.group.Group;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
@@ -17,6 +18,9 @@ final class CommittedIsDurable implements Invariant {
   private final OneHistory history;
   private final Map<Long, LogId> syncedByIncarnation = new HashMap<>();
   private LogId checked = LogId.START;
+
+  /** The last that was listed, which a record that is lost or has gone back no longer shows. */
+  private Optional<Group> listed = Optional.empty();
 
   CommittedIsDurable(Cluster cluster, OneHistory history) {
     this.cluster = cluster;
@@ -54,15 +58,16 @@ final class CommittedIsDurable implements Invariant {
 
   @Override
   public void afterRoster(Roster roster) {
+    if (!roster.isLost()) {
+      listed = Optional.ofNullable(roster.group());
+    }
     check();
   }
 
   private void check() {
     checked = history.last();
-    if (cluster.coordinator().roster().isLost()) {
-      return;
-    }
-    if (!checked.equals(LogId.START) && cluster.group().filter(this::hasSynced).isEmpty()) {
+
+    if (!checked.equals(LogId.START) && listed.filter(this::hasSynced).isEmpty()) {
       throw cluster.stuck(
           checked + " is committed, but not synced by the listed primary and a listed standby");
     }

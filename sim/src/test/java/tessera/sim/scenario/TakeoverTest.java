@@ -13,7 +13,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.env.Coordinator.Versioned;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Ask;
@@ -23,7 +22,6 @@ import tessera.cluster.env.Message.Follow;
 import tessera.cluster.env.Message.Invite;
 import tessera.cluster.env.Message.Pulse;
 import tessera.cluster.env.Message.Succeed;
-import tessera.cluster.group.Roster;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
@@ -335,42 +333,6 @@ class TakeoverTest extends Scenario {
 
     assertThat(roster().epoch()).isGreaterThan(first.next());
     assertRecoversWith("first");
-  }
-
-  @Test
-  void aWorkingPrimaryRepairsARecordThatRolledBack() {
-    Roster latest = rollBackTheRecordBehindATakeover();
-    cluster.runFor(A_WHILE);
-
-    assertThat(roster()).as("the repaired record").isEqualTo(latest);
-    assertRecoversWith(W);
-  }
-
-  @Test
-  void aStandbyRepairsARecordThatRolledBackBeforeItTakesOver() {
-    Roster latest = rollBackTheRecordBehindATakeover();
-    s1.cutPower();
-    cluster.runFor(A_WHILE);
-
-    assertThat(roster().epoch()).as("the repaired record").isGreaterThan(latest.epoch());
-    assertRecoversWith(W);
-  }
-
-  /** The first group's other members never hear of the second. Gives the second. */
-  private Roster rollBackTheRecordBehindATakeover() {
-    start(5);
-    cluster.leaveFaultModel();
-    Versioned earlier = cluster.coordinator().current();
-    s2.cutPower();
-    takeOver(s1);
-    p.cutPower();
-    cluster.awaitHealthy();
-    cluster.save(W);
-    cluster.runFor(ofSeconds(1));
-    Roster latest = roster();
-    cluster.coordinator().rollBackTo(earlier);
-    assertThat(cluster.primary()).isEqualTo(p);
-    return latest;
   }
 
   /** The primary cannot reach the coordinator, so the group stays as it is. */

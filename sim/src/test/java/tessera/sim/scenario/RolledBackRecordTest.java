@@ -1,0 +1,75 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.Service;
+import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.group.Roster;
+import tessera.sim.cluster.Machine;
+
+/** The coordinators have come back with an old copy of their directories. */
+class RolledBackRecordTest extends Scenario {
+  @Test
+  void aStaleNodeBesideEmptyOnesDoesNotRepairIt() {
+    start(4);
+    Versioned earlier = cluster.coordinator().current();
+    takeOver(s1);
+    cluster.awaitHealthy();
+    cluster.runFor(ofSeconds(1));
+    cast();
+    p.kill();
+    cluster.awaitPrimaryOtherThan(p);
+    cluster.save(W);
+    cluster.runFor(ofSeconds(1));
+    r.kill();
+    List.of(s1, s2).forEach(Machine::wipe);
+    cluster.coordinator().rollBackTo(earlier);
+
+    boot(p, s1, s2);
+    cluster.runFor(A_WHILE);
+
+    assertThat(roster()).as("the record, without evidence").isEqualTo(Roster.LOST);
+    assertThat(cluster.machines()).noneMatch(Machine::isServing);
+    boot(r);
+    cluster.await(r.call(Service::forceRecovery));
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aWorkingPrimaryRepairsIt() {
+    Roster latest = rollBackTheRecordBehindATakeover();
+    cluster.runFor(A_WHILE);
+
+    assertThat(roster()).as("the repaired record").isEqualTo(latest);
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void standbysDoNotRepairItWithoutTheirPrimary() {
+    rollBackTheRecordBehindATakeover();
+    s1.cutPower();
+    cluster.runFor(A_WHILE);
+
+    assertThat(roster()).as("the record, without evidence").isEqualTo(Roster.LOST);
+    assertThat(cluster.await(r.call(Service::cluster)).waitingFor()).containsExactly(s1.name());
+  }
+
+  /** The first group's other members never hear of the second. Gives the second. */
+  private Roster rollBackTheRecordBehindATakeover() {
+    start(5);
+    Versioned earlier = cluster.coordinator().current();
+    s2.cutPower();
+    takeOver(s1);
+    p.cutPower();
+    cluster.awaitHealthy();
+    cluster.save(W);
+    cluster.runFor(ofSeconds(1));
+    Roster latest = roster();
+    cluster.coordinator().rollBackTo(earlier);
+    assertThat(cluster.primary()).isEqualTo(p);
+    return latest;
+  }
+}
