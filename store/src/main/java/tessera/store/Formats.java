@@ -20,10 +20,11 @@ import tessera.index.text.Analysis;
  */
 public record Formats(int wire, int log, int segment, int analysis) {
   public static final int FIRST_WIRE = 1;
-  public static final int WIRE = 2;
+  public static final int WIRE = 3;
   public static final int FIRST_LOG = 1;
   public static final int SECOND_LOG = 2;
-  public static final int LOG = 3;
+  public static final int THIRD_LOG = 3;
+  public static final int LOG = 4;
 
   /** The versions that a release reads and can write. */
   public record Range(Formats oldest, Formats newest) {
@@ -57,6 +58,16 @@ public record Formats(int wire, int log, int segment, int analysis) {
                   least == most ? "only " + least : least + " to " + most,
                   wanted > most ? "a newer" : "an older"));
     }
+  }
+
+  /** Whether the cluster may still have a node of 0.3.0, which must be able to read everything. */
+  public boolean mayHavePreviousRelease() {
+    return log < LOG;
+  }
+
+  /** The refusal of something that such a node could not read. */
+  public static Refusal needsThisRelease(String what) {
+    return needsSecondRelease(what);
   }
 
   /** Whether patches may be logged as overlays. Until then every change indexes its listing. */

@@ -86,7 +86,7 @@ public sealed interface Edit {
     @Override
     public int logFormat() {
       if (!rounds.isEmpty() || (output.isEmpty() && kind() == PartId.Kind.KEYS)) {
-        return Formats.LOG;
+        return Formats.THIRD_LOG;
       }
       return patches.hasOverlays() ? Formats.SECOND_LOG : Formats.FIRST_LOG;
     }
