@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tessera.client.NodeClient;
 import tools.jackson.databind.JsonNode;
@@ -17,21 +18,72 @@ import tools.jackson.databind.node.ObjectNode;
     sortOptions = false,
     description = "Change the limits of a running cluster. With no limit, show them.")
 final class SetCommand implements Callable<Integer> {
+  private static final Duration POLL = Duration.ofMillis(250);
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
   @Mixin Target target;
 
   @Mixin LimitOptions limits;
   @Spec CommandSpec spec;
 
+  @Option(names = "--no-wait", description = "Return while a lower --max-lag is still pending.")
+  boolean noWait;
+
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     ObjectNode changes = limits.toJson();
     if (changes.isEmpty()) {
-      print(target.ask(NodeClient::config).path("limits"), "%-18s  %s%n");
+      JsonNode config = target.ask(NodeClient::config);
+      print(config.path("limits"), "%-18s  %s%n");
+      print(config.path("pending_limits"), "%-18s  %s, pending%n");
     } else {
       target.ask(client -> client.setLimits(changes.toString()));
+      JsonNode maxLag = changes.remove("max_lag_ms");
       print(changes, "%s is now %s.%n");
+      if (maxLag != null) {
+        reportMaxLag(changes.objectNode().set("max_lag_ms", maxLag));
+      }
     }
     return 0;
+  }
+
+  private void reportMaxLag(JsonNode wanted) throws InterruptedException {
+    JsonNode config = freshConfig();
+    if (has(config.path("pending_limits"), wanted)) {
+      print(
+          wanted,
+          "%s %s is pending: a replica that is cut off may serve until the old limit has passed.%n");
+      if (noWait) {
+        return;
+      }
+    }
+    while (has(config.path("pending_limits"), wanted)) {
+      Thread.sleep(POLL);
+      config = freshConfig();
+    }
+    if (!has(config.path("limits"), wanted)) {
+      throw new Failure("someone else has changed --max-lag meanwhile");
+    }
+    print(wanted, "%s is now %s.%n");
+  }
+
+  private static boolean has(JsonNode limits, JsonNode wanted) {
+    return limits.path("max_lag_ms").asLong(0) == wanted.path("max_lag_ms").asLong();
+  }
+
+  /** Outlasts a takeover or a restart of the node. */
+  private JsonNode freshConfig() throws InterruptedException {
+    for (long startNanos = System.nanoTime(); ; Thread.sleep(POLL)) {
+      try {
+        return target.ask(NodeClient::freshConfig);
+      } catch (IOException | Failure failure) {
+        if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+          throw new Failure(
+              Failure.describe(failure)
+                  + "; the limits were set, and `tessera set` shows if they are in force");
+        }
+      }
+    }
   }
 
   private void print(JsonNode values, String format) {

@@ -143,7 +143,7 @@ final class Writes {
   /** Any thread. */
   CompletableFuture<WriteOutcome> reconfigure(ConfigChange change, Caller caller) {
     try {
-      self.store().config().ifPresent(config -> change.requireFormats(config.formats()));
+      self.store().config().ifPresent(change::requireFormats);
     } catch (Refusal refusal) {
       return CompletableFuture.completedFuture(refused(refusal));
     }

@@ -1169,6 +1169,12 @@ components:
         snapshot: {$ref: "#/components/schemas/Seq"}
         token: {$ref: "#/components/schemas/Token"}
         limits: {$ref: "#/components/schemas/Limits"}
+        pending_limits:
+          type: [object, "null"]
+          description: A lower lag limit, until the one in force has passed and it binds every replica.
+          required: [max_lag_ms]
+          properties:
+            max_lag_ms: {type: integer, format: int64}
         schema: {$ref: "#/components/schemas/Schema"}
         schema_since: {$ref: "#/components/schemas/Seq"}
         has_versions: {type: boolean, description: Whether any listing or remembered delete has a version.}

@@ -7,16 +7,26 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.store.Limits;
+import tools.jackson.databind.JsonNode;
 
 class ConfigTest extends ServerFixture {
   @Test
+  void aLowerLagLimitIsShownAsPending() throws IOException {
+    assertThat(ok(client.config()).get("pending_limits").isNull()).isTrue();
+    ok(call("PATCH /v1/config/limits", "{\"max_lag_ms\":2000}"));
+    JsonNode config = ok(client.config());
+    assertThat(config.at("/limits/max_lag_ms").asLong()).isEqualTo(5000);
+    assertThat(config.get("pending_limits")).isEqualTo(json("{\"max_lag_ms\":2000}"));
+  }
+
+  @Test
   void theLimitsThatAreNamedChangeAndTheOthersStay() throws IOException {
-    ok(call("PATCH /v1/config/limits", "{\"max_lag_ms\":2000,\"max_pinned_bytes\":1073741824}"));
+    ok(call("PATCH /v1/config/limits", "{\"max_lag_ms\":7000,\"max_pinned_bytes\":1073741824}"));
     assertThat(ok(client.config()).get("limits"))
         .isEqualTo(
             json(
                 """
-        {"max_lag_ms":2000,"pin_lease_ms":15000,"max_pin_age_ms":300000,
+        {"max_lag_ms":7000,"pin_lease_ms":15000,"max_pin_age_ms":300000,
          "max_pinned_bytes":1073741824,"keep_deletes_ms":86400000}
         """));
 

@@ -5,8 +5,6 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tessera.index.schema.Field;
-import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 
 /**
@@ -22,8 +20,8 @@ public sealed interface ConfigChange {
    */
   Config applyTo(Config config, long nextSeq);
 
-  /** Refuses a change that a primary of an older release could not even decode. */
-  default void requireFormats(Formats formats) {}
+  /** Refuses a change that a primary of the previous release could not decode, or make safely. */
+  default void requireFormats(Config config) {}
 
   /** Moves on to formats that every node reads. No format ever goes back. */
   record RaiseFormats(Formats formats) implements ConfigChange {
@@ -43,14 +41,7 @@ public sealed interface ConfigChange {
     @Override
     public Config applyTo(Config config, long nextSeq) {
       String base = Objects.requireNonNullElse(config.nextSchema(), config.schema());
-      Schema schema = Schema.parse(base).with(definitions);
-      for (Field field : schema.fields()) {
-        if ((field.type() == FieldType.BOOLEAN || field.type() == FieldType.ATTRIBUTES)
-            && config.formats().hasFirstRelease()) {
-          throw Formats.needsSecondRelease("a field of type " + field.type().jsonName());
-        }
-      }
-      String wider = schema.toJson();
+      String wider = Schema.parse(base).with(definitions).toJson();
       return wider.equals(base) ? config : config.withNextSchema(wider);
     }
   }
@@ -63,22 +54,15 @@ public sealed interface ConfigChange {
   record Reindex(String changes) implements ConfigChange {
     @Override
     public Config applyTo(Config config, long nextSeq) {
-      requireFormats(config.formats());
+
       String base = Objects.requireNonNullElse(config.nextSchema(), config.schema());
       Schema changed = Schema.parse(base).changedBy(changes);
       Schema.parse(config.schema()).requireMayBecome(changed);
       if (changed.analysis().version() > config.formats().analysis()) {
-        throw Formats.needsSecondRelease("analysis " + changed.analysis().version());
+        throw Formats.needsThisRelease("analysis " + changed.analysis().version());
       }
       String next = changed.toJson();
       return config.withNextSchema(next.equals(config.schema()) ? null : next);
-    }
-
-    @Override
-    public void requireFormats(Formats formats) {
-      if (formats.hasFirstRelease()) {
-        throw Formats.needsSecondRelease("a re-index");
-      }
     }
   }
 
@@ -110,7 +94,7 @@ public sealed interface ConfigChange {
     }
   }
 
-  /** Sets the limits that are not null. */
+  /** Sets the limits that are not null. A lower lag limit becomes a {@link PendingLag}. */
   record SetLimits(
       @Nullable Duration maxLag,
       @Nullable Duration pinLease,
@@ -120,15 +104,37 @@ public sealed interface ConfigChange {
       implements ConfigChange {
     @Override
     public Config applyTo(Config config, long nextSeq) {
-      Limits old = config.limits();
-      return config.withLimits(
+      requireFormats(config);
+      Config next = maxLag == null ? config : withMaxLag(config, maxLag, nextSeq);
+      Limits old = next.limits();
+      return next.withLimits(
           new Limits(
-              Objects.requireNonNullElse(maxLag, old.maxLag()),
+              old.maxLag(),
               Objects.requireNonNullElse(pinLease, old.pinLease()),
               Objects.requireNonNullElse(maxPinAge, old.maxPinAge()),
               Objects.requireNonNullElse(maxPinnedBytes, old.maxPinnedBytes()),
               old.nodesPerDisk(),
               Objects.requireNonNullElse(keepDeletes, old.keepDeletes())));
+    }
+
+    @Override
+    public void requireFormats(Config config) {
+      if (maxLag != null && isLower(maxLag, config) && config.formats().mayHavePreviousRelease()) {
+        throw Formats.needsThisRelease("a lower max_lag_ms");
+      }
+    }
+
+    private static Config withMaxLag(Config config, Duration wanted, long nextSeq) {
+      if (!isLower(wanted, config)) {
+        return config.withPendingLag(null).withLimits(config.limits().withMaxLag(wanted));
+      }
+      return wanted.equals(config.enforcedMaxLag())
+          ? config
+          : config.withPendingLag(new PendingLag(wanted, nextSeq));
+    }
+
+    private static boolean isLower(Duration wanted, Config config) {
+      return wanted.compareTo(config.limits().maxLag()) < 0;
     }
   }
 }

@@ -39,6 +39,10 @@ public record Limits(
     this(maxLag, pinLease, maxPinAge, maxPinnedBytes, nodesPerDisk, Duration.ofDays(1));
   }
 
+  public Limits withMaxLag(Duration next) {
+    return new Limits(next, pinLease, maxPinAge, maxPinnedBytes, nodesPerDisk, keepDeletes);
+  }
+
   public Limits withNodesPerDisk(int nodes) {
     return new Limits(maxLag, pinLease, maxPinAge, maxPinnedBytes, nodes, keepDeletes);
   }

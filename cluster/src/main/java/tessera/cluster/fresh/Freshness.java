@@ -99,7 +99,7 @@ public final class Freshness {
     if (config.isEmpty()) {
       return;
     }
-    maxLagNanos = config.get().limits().maxLag().toNanos();
+    maxLagNanos = config.get().enforcedMaxLag().toNanos();
     takeReached();
     long lagNanos = lagNanos();
     if (!fenced && lagNanos > maxLagNanos) {

@@ -11,6 +11,7 @@ import tessera.server.http.Exchange;
 import tessera.server.http.Response;
 import tessera.store.Config;
 import tessera.store.Limits;
+import tessera.store.PendingLag;
 import tessera.store.SynonymRules;
 import tessera.store.Token;
 import tools.jackson.databind.JsonNode;
@@ -69,6 +70,12 @@ public final class Configs {
         .put("max_pin_age_ms", limits.maxPinAge().toMillis())
         .put("max_pinned_bytes", limits.maxPinnedBytes())
         .put("keep_deletes_ms", limits.keepDeletes().toMillis());
+    PendingLag pending = config.pendingLag();
+    if (pending == null) {
+      json.putNull("pending_limits");
+    } else {
+      json.putObject("pending_limits").put("max_lag_ms", pending.maxLag().toMillis());
+    }
     json.set("schema", Json.MAPPER.readTree(config.schema()));
     json.put("schema_since", config.schemaSince());
     json.put("has_versions", read.versions().stream().anyMatch(rows -> rows.liveCount() > 0));

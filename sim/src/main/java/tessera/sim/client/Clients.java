@@ -132,6 +132,7 @@ public final class Clients {
   }
 
   private Verdict check() {
+    cluster.addLagLimitsTo(market.history);
     cluster
         .schemaChanges()
         .forEach((seq, schema) -> market.history.add(new History.SchemaChange(seq, schema)));

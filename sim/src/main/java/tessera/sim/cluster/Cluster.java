@@ -35,6 +35,7 @@ import tessera.store.Token;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
+import tessera.verify.history.History;
 
 /**
  * Machines named n1, n2, ..., their network and their coordinator. A scenario reads:
@@ -65,6 +66,7 @@ public final class Cluster {
   private final OneHistory history;
   private final OneSchema schemas = new OneSchema(this);
   private final OneThesaurus synonyms = new OneThesaurus(this);
+  private final ServesWithinLag lag = new ServesWithinLag(this);
   private final List<Machine> machines = new ArrayList<>();
   private final List<Invariant> invariants = new ArrayList<>();
   private final List<Limits> limitsAsked = new ArrayList<>();
@@ -89,7 +91,7 @@ public final class Cluster {
     invariants.add(synonyms);
     invariants.add(new CommittedIsDurable(this, history));
     invariants.add(new SyncedIsKept(this, history));
-    invariants.add(new ServesWithinLag(this));
+    invariants.add(lag);
     invariants.add(new PinsExpire(this));
     invariants.add(new FailedSyncIsFatal(this));
     invariants.add(new Milestones(this));
@@ -297,6 +299,12 @@ public final class Cluster {
   public CompletableFuture<WriteOutcome> setSynonyms(Machine through, String rules, long ifSince) {
     return through.call(
         service -> service.reconfigure(new ConfigChange.SetSynonyms(rules, ifSince)));
+  }
+
+  /** Tells a checker's history which lag limits were in force, and which seqs they took. */
+  public void addLagLimitsTo(History clients) {
+    lag.limits().forEach(clients::add);
+    history.lagSeqs().forEach(seq -> clients.add(new History.LagChange(seq)));
   }
 
   /** The rules of each change of synonyms that a node has committed, under the seq that it took. */

@@ -6,11 +6,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.group.Roster;
 import tessera.index.io.CorruptDataException;
+import tessera.store.Config;
 import tessera.store.Formats;
 import tessera.store.Store;
 import tessera.store.Token;
@@ -37,6 +40,7 @@ final class OneHistory implements Invariant {
   /** The newest seq after each position at which some node's commit point has stood. */
   private final NavigableMap<Position, Long> seqs = new TreeMap<>();
 
+  private final NavigableSet<Long> lagSeqs = new TreeSet<>();
   private Epoch forcedIn = Epoch.NONE;
   private long surelyKeptSeq;
   private long maybeKeptSeq;
@@ -49,6 +53,11 @@ final class OneHistory implements Invariant {
   /** The last record that any node has committed. */
   LogId last() {
     return entries.isEmpty() ? LogId.START : entries.getLast().id();
+  }
+
+  /** The seqs that lower lag limits have taken. */
+  List<Long> lagSeqs() {
+    return List.copyOf(lagSeqs);
   }
 
   boolean contains(LogId id) {
@@ -82,7 +91,14 @@ final class OneHistory implements Invariant {
         checkBytes(machine, id);
       }
     }
+    store.config().ifPresent(this::notePendingLag);
     seqs.putIfAbsent(committed.position(), store.snapshots().newestSeq());
+  }
+
+  private void notePendingLag(Config config) {
+    if (config.pendingLag() != null) {
+      lagSeqs.add(config.pendingLag().since());
+    }
   }
 
   @Override
@@ -123,6 +139,9 @@ final class OneHistory implements Invariant {
       if (!checksums.containsKey(id)) {
         countPatches(record.edit());
         checkFormat(machine, record);
+        if (record.edit() instanceof Edit.Configure(Config config)) {
+          notePendingLag(config);
+        }
       }
       int checksum = Arrays.hashCode(record.bytes());
       if (checksums.computeIfAbsent(id, _ -> checksum) != checksum) {

@@ -1,21 +1,51 @@
 package tessera.sim.cluster;
 
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import tessera.cluster.group.Roster;
+import tessera.store.Store;
+import tessera.store.log.Epoch;
+import tessera.store.log.LogId;
+import tessera.verify.history.History.LagLimit;
 
-/** A node that serves has every batch that was committed more than its own lag limit ago. */
+/**
+ * A node that serves has every batch that was committed more than the lag limit ago. That is the
+ * lower of its own and the one that any node could report as in force, which it may not have heard
+ * of.
+ */
 final class ServesWithinLag implements Invariant {
   private final Cluster cluster;
   private final NavigableMap<Long, Long> firstReachedNanos = new TreeMap<>(Map.of(0L, 0L));
+
+  private final List<LagLimit> limits = new ArrayList<>();
+  private LogId newest = LogId.START;
+  private boolean forced;
 
   ServesWithinLag(Cluster cluster) {
     this.cluster = cluster;
   }
 
+  /** Each limit that has been in force, until any forced recovery. */
+  List<LagLimit> limits() {
+    return List.copyOf(limits);
+  }
+
+  @Override
+  public void afterRoster(Roster roster) {
+    if (!forced && roster.forcedIn().isAfter(Epoch.NONE)) {
+      forced = true;
+      endLimit();
+    }
+  }
+
   @Override
   public void afterTask(Machine machine) {
     long nowNanos = cluster.world().nanos();
+    noteLimit(machine.store());
     long seq = machine.store().snapshots().newestSeq();
     Map.Entry<Long, Long> lacking = firstReachedNanos.higherEntry(seq);
     if (lacking == null) {
@@ -23,11 +53,39 @@ final class ServesWithinLag implements Invariant {
       return;
     }
     long lagNanos = nowNanos - lacking.getValue();
-    if (machine.isServing()
-        && lagNanos > machine.store().config().orElseThrow().limits().maxLag().toNanos()) {
+    if (machine.isServing() && lagNanos > limitNanos(machine)) {
       throw cluster.stuck(
           "%s serves without seq %d, committed %.3f s ago"
               .formatted(machine, lacking.getKey(), lagNanos / 1e9));
+    }
+  }
+
+  private long limitNanos(Machine machine) {
+    long ownNanos = machine.store().config().orElseThrow().enforcedMaxLag().toNanos();
+    return forced || limits.isEmpty()
+        ? ownNanos
+        : Math.min(ownNanos, limits.getLast().maxLag().toNanos());
+  }
+
+  private void noteLimit(Store store) {
+    if (forced || store.committed().compareTo(newest) <= 0 || store.config().isEmpty()) {
+      return;
+    }
+    newest = store.committed();
+    Duration maxLag = store.config().orElseThrow().limits().maxLag();
+    if (limits.isEmpty() || !limits.getLast().maxLag().equals(maxLag)) {
+      if (!limits.isEmpty() && maxLag.compareTo(limits.getLast().maxLag()) < 0) {
+        cluster.world().coverage().count("lag limits lowered");
+      }
+      endLimit();
+      limits.add(new LagLimit(cluster.world().nanos(), Long.MAX_VALUE, maxLag));
+    }
+  }
+
+  private void endLimit() {
+    if (!limits.isEmpty()) {
+      LagLimit last = limits.removeLast();
+      limits.add(new LagLimit(last.fromNanos(), cluster.world().nanos(), last.maxLag()));
     }
   }
 }

@@ -19,13 +19,15 @@ class ConfigTest extends Scenario {
   private static final Limits OTHER = new Limits(ofSeconds(2), ofSeconds(40), ofSeconds(50), 0, 1);
 
   @Test
-  void newLimitsTakeNoSeqAndOutliveTheirRecord() {
+  void onlyALowerLagLimitTakesASeqAndAllLimitsOutliveTheirRecord() {
     start(4);
     long seq = cluster.save(W).token().seq();
-
-    Saved saved = (Saved) cluster.await(cluster.setLimits(r, OTHER));
+    Saved saved = (Saved) cluster.await(cluster.setLimits(r, OTHER.withMaxLag(ofSeconds(9))));
     assertThat(saved.token().seq()).isEqualTo(seq);
-    assertThat(cluster.save("next").token().seq()).isEqualTo(seq + 1);
+    saved = (Saved) cluster.await(cluster.setLimits(r, OTHER));
+    assertThat(saved.token().seq()).isEqualTo(seq + 1);
+    assertThat(cluster.await(cluster.setLimits(r, OTHER))).as("a repeat").isEqualTo(saved);
+    assertThat(cluster.save("next").token().seq()).isEqualTo(seq + 2);
 
     Position logged = p.store().last().position();
     writeFor(ofSeconds(1));
@@ -46,7 +48,39 @@ class ConfigTest extends Scenario {
     drop(around(r));
     cluster.runFor(OTHER.maxLag());
 
-    assertThat(r.isServing()).isFalse();
+    assertThat(r.isServing()).as("whether the replica serves under the old limit").isFalse();
+  }
+
+  @Test
+  void aLowerLagLimitIsInForceOnlyOnceItBindsAReplicaThatIsCutOff() {
+    startWithLongLagLimit();
+    drop(around(r));
+    cluster.await(cluster.setLimits(p, OTHER));
+    takeOver(s1);
+    cluster.save(W);
+    assertThat(r.isServing()).isTrue();
+    cluster.await("the limit is in force", () -> limitsOf(s2).equals(OTHER));
+    assertThat(r.isServing()).as("whether the replica serves under the old limit").isFalse();
+  }
+
+  @Test
+  void heartbeatsAloneKeepNoReplicaUnderTheOldLagLimit() {
+    startWithLongLagLimit();
+    drop(logTo(r));
+    cluster.await(cluster.setLimits(p, OTHER));
+    cluster.await("the limit is in force", () -> limitsOf(p).equals(OTHER));
+    assertThat(limitsOf(r)).isNotEqualTo(OTHER);
+    assertThat(r.isServing()).as("whether the replica serves under the old limit").isFalse();
+  }
+
+  @Test
+  void aPendingLagLimitIsWithdrawnByAskingForTheOneInForce() {
+    start(3);
+    cluster.await(cluster.setLimits(p, OTHER));
+    cluster.await(cluster.setLimits(p, limits()));
+    cluster.runFor(A_WHILE);
+    assertThat(limitsOf(p)).isEqualTo(limits());
+    assertThat(p.store().config().orElseThrow().pendingLag()).isNull();
   }
 
   @Test
@@ -77,6 +111,12 @@ class ConfigTest extends Scenario {
         .as("the answer to a change")
         .isInstanceOf(WriteOutcome.Refused.class);
     assertThat(cluster.machines()).allMatch(each -> limitsOf(each).equals(limits()));
+  }
+
+  private void startWithLongLagLimit() {
+    start(4);
+    cluster.await(cluster.setLimits(p, OTHER.withMaxLag(ofSeconds(30))));
+    cluster.runFor(ofSeconds(1));
   }
 
   private static Limits limitsOf(Machine machine) {

@@ -9,11 +9,13 @@ import java.util.Objects;
 import java.util.Optional;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Prefixed;
 import tessera.index.updates.PatchSet;
 import tessera.store.Config;
 import tessera.store.Formats;
 import tessera.store.Limits;
+import tessera.store.PendingLag;
 import tessera.store.SynonymRules;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
@@ -30,6 +32,7 @@ import tessera.store.part.PartId;
  *             synonyms synonymsSince
  *             maxLag pinLease maxPinAge maxPinnedBytes nodesPerDisk keepDeletes    times in ns
  *             wire log segment analysis                                versions
+ *             pendingSince pendingMaxLag?                              from format 4; 0 for none
  * EPOCH   = 5 jump:i8
  * GROUP   = 6 bytes
  * MERGE   = 7 partId... part? rounds:part... positions patches         if it has rounds
@@ -167,26 +170,47 @@ public final class EditCodec {
     out.writeVInt(formats.log());
     out.writeVInt(formats.segment());
     out.writeVInt(formats.analysis());
+    if (formats.log() > Formats.THIRD_LOG) {
+      writePendingLag(out, config.pendingLag());
+    }
+  }
+
+  private static void writePendingLag(DataOutput out, @Nullable PendingLag pending)
+      throws IOException {
+    out.writeVLong(pending == null ? 0 : pending.since());
+    if (pending != null) {
+      out.writeVLong(pending.maxLag().toNanos());
+    }
+  }
+
+  private static @Nullable PendingLag readPendingLag(DataInput in) throws IOException {
+    long since = in.readVLong();
+    return since == 0 ? null : new PendingLag(Duration.ofNanos(in.readVLong()), since);
   }
 
   private static Config readConfig(DataInput in, boolean skippedSecondRelease) throws IOException {
     String schema = Prefixed.text(in);
     long schemaSince = in.readVLong();
     String nextSchema = Prefixed.text(in);
-    return new Config(
-        schema,
-        schemaSince,
-        nextSchema.isEmpty() ? null : nextSchema,
-        new SynonymRules(Prefixed.text(in), in.readVLong()),
-        new Limits(
-            Duration.ofNanos(in.readVLong()),
-            Duration.ofNanos(in.readVLong()),
-            Duration.ofNanos(in.readVLong()),
-            in.readVLong(),
-            in.readVInt(),
-            Duration.ofNanos(in.readVLong())),
-        new Formats(in.readVInt(), in.readVInt(), in.readVInt(), in.readVInt()),
-        skippedSecondRelease);
+    Config config =
+        new Config(
+            schema,
+            schemaSince,
+            nextSchema.isEmpty() ? null : nextSchema,
+            new SynonymRules(Prefixed.text(in), in.readVLong()),
+            new Limits(
+                Duration.ofNanos(in.readVLong()),
+                Duration.ofNanos(in.readVLong()),
+                Duration.ofNanos(in.readVLong()),
+                in.readVLong(),
+                in.readVInt(),
+                Duration.ofNanos(in.readVLong())),
+            new Formats(in.readVInt(), in.readVInt(), in.readVInt(), in.readVInt()),
+            skippedSecondRelease,
+            null);
+    return config.formats().log() > Formats.THIRD_LOG
+        ? config.withPendingLag(readPendingLag(in))
+        : config;
   }
 
   private static void writePart(DataOutput out, Optional<Part> part) throws IOException {

@@ -184,7 +184,7 @@ final class Replay {
     if (settings == null) {
       reclaimed = new Edit.Reclaim(record.id().position(), seq);
     } else {
-      seq += configure.config().answersAs(settings.config()) ? 0 : 1;
+      seq += configure.config().takesSeqAfter(settings.config()) ? 1 : 0;
       turnoverBytes += record.bytes().length;
     }
     Manifest.Settings next =

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 import tessera.index.Refusal;
 import tessera.store.Config;
 import tessera.store.ConfigChange;
+import tessera.store.PendingLag;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.Host;
 import tessera.store.log.Edit;
@@ -47,6 +48,8 @@ final class Reconfigurer {
   private final Queue<Queued> queued = new ArrayDeque<>();
   private final Queue<Logged> logged = new ArrayDeque<>();
   private OptionalLong exhaustedSince = OptionalLong.empty();
+  private @Nullable PendingLag awaitedLag;
+  private long awaitedSinceNanos;
 
   Reconfigurer(Host host, Tail tail, long clusterId, BooleanSupplier nextSchemaLacksRoom) {
     this.nextSchemaLacksRoom = nextSchemaLacksRoom;
@@ -66,6 +69,7 @@ final class Reconfigurer {
   /** Call it between flushes: one that is under way has chosen its seqs and its schema. */
   void logQueued() {
     giveUpNextSchemaIfItLacksRoom();
+    logLagLimitOnceItBinds();
     while (!queued.isEmpty() && tail.isSound()) {
       log(queued.remove());
     }
@@ -124,6 +128,35 @@ final class Reconfigurer {
 
   void refuse(Consumer<WriteOutcome> done, Refusal.Code code, String detail) {
     host.jobs().later(() -> done.accept(new WriteOutcome.Refused(code, detail)));
+  }
+
+  /**
+   * A replica that lacks the pending limit was last proved fresh before that was committed. Each
+   * primary counts afresh, on its monotonic clock, with a margin for clocks that run at other
+   * rates.
+   */
+  private void logLagLimitOnceItBinds() {
+    PendingLag pending =
+        tail.committed().isReadable() ? tail.committed().config().pendingLag() : null;
+    Config config = tail.staged().config();
+    if (pending == null || !pending.equals(config.pendingLag()) || !tail.isSound()) {
+      return;
+    }
+    if (!pending.equals(awaitedLag)) {
+      awaitedLag = pending;
+      awaitedSinceNanos = host.jobs().nanos();
+    }
+    long oldNanos = config.limits().maxLag().toNanos();
+    if (host.jobs().nanos() - awaitedSinceNanos > oldNanos + oldNanos / 100) {
+      Config next =
+          config.withPendingLag(null).withLimits(config.limits().withMaxLag(pending.maxLag()));
+      try {
+        tail.append(new Edit.Configure(next), List.of());
+        LOG.info("The lag limit of {} ms now binds every replica", pending.maxLag().toMillis());
+      } catch (DiskFullException evenWithBallast) {
+        LOG.debug("The lag limit stays pending until there is room to log it", evenWithBallast);
+      }
+    }
   }
 
   /** It could never be finished, and until it was cancelled it could stop all but deletes. */

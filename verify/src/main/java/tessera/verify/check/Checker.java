@@ -66,7 +66,7 @@ public final class Checker {
   /** Everything that can be checked without knowing what the listings are. */
   private void checkTerms(List<Write> writes, List<Read> reads, Commits commits, Handles handles) {
     Forms forms = new Forms(findings);
-    Freshness freshness = new Freshness(reads, history.restarts(), rules, commits, findings);
+    Freshness freshness = new Freshness(reads, history, rules, commits, findings);
     Pins pins = new Pins(reads, history.faults(), rules, commits, findings);
     forms.checkWrites(
         writes,

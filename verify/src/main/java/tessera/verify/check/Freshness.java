@@ -1,5 +1,6 @@
 package tessera.verify.check;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -7,6 +8,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import tessera.verify.history.Call;
+import tessera.verify.history.History;
 import tessera.verify.history.History.Restart;
 import tessera.verify.history.Read;
 
@@ -15,6 +18,7 @@ final class Freshness {
   private record Incarnation(String node, long restartsBefore) {}
 
   private final Rules rules;
+  private final List<History.LagLimit> lagLimits;
   private final Commits commits;
   private final Findings findings;
   private final Map<String, NavigableMap<Long, Long>> restartCountsByNode = new HashMap<>();
@@ -22,12 +26,12 @@ final class Freshness {
   /** For each process, the reads that showed a newer snapshot than any before, by arrival. */
   private final Map<Incarnation, NavigableMap<Long, Read>> advances = new HashMap<>();
 
-  Freshness(
-      List<Read> reads, List<Restart> restarts, Rules rules, Commits commits, Findings findings) {
+  Freshness(List<Read> reads, History history, Rules rules, Commits commits, Findings findings) {
     this.rules = rules;
     this.commits = commits;
     this.findings = findings;
-    restarts.stream()
+    this.lagLimits = history.lagLimits();
+    history.restarts().stream()
         .sorted(Comparator.comparingLong(Restart::nanos))
         .forEachOrdered(
             restart -> {
@@ -56,11 +60,22 @@ final class Freshness {
       return;
     }
     require(
-        Promise.BOUNDED_LAG, read, commits.newestAckedBefore(sentNanos - rules.maxLag().toNanos()));
+        Promise.BOUNDED_LAG,
+        read,
+        commits.newestAckedBefore(sentNanos - maxLagDuring(read.call()).toNanos()));
     incarnation(read)
         .map(advances::get)
         .map(earlier -> earlier.lowerEntry(sentNanos))
         .ifPresent(latest -> require(Promise.MONOTONIC, read, latest.getValue().answer().seq()));
+  }
+
+  private Duration maxLagDuring(Call call) {
+    return lagLimits.stream()
+        .filter(
+            limit -> limit.fromNanos() < call.sentNanos() && call.receivedNanos() < limit.toNanos())
+        .map(History.LagLimit::maxLag)
+        .findFirst()
+        .orElse(rules.maxLag());
   }
 
   private void require(Promise promise, Read read, long seq) {

@@ -1,5 +1,6 @@
 package tessera.verify.history;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -32,6 +33,14 @@ public final class History {
   /** The batch of this seq was applied by an earlier release, which holds no patch for its put. */
   public record ByEarlierRelease(long seq) {}
 
+  /** A lower lag limit was asked for, and took this seq. */
+  public record LagChange(long seq) {}
+
+  /** A time throughout which this lag limit was in force, in place of that of the rules. */
+  public record LagLimit(long fromNanos, long toNanos, Duration maxLag) {}
+
+  private final Queue<LagLimit> lagLimits = new ConcurrentLinkedQueue<>();
+  private final Queue<LagChange> lagChanges = new ConcurrentLinkedQueue<>();
   private volatile boolean isFromFirstRelease;
   private final Queue<ByEarlierRelease> byEarlierReleases = new ConcurrentLinkedQueue<>();
   private final Queue<SynonymChange> synonymChanges = new ConcurrentLinkedQueue<>();
@@ -68,6 +77,18 @@ public final class History {
     synonymChanges.add(change);
   }
 
+  public void add(LagLimit limit) {
+    lagLimits.add(limit);
+  }
+
+  public List<LagLimit> lagLimits() {
+    return List.copyOf(lagLimits);
+  }
+
+  public void add(LagChange change) {
+    lagChanges.add(change);
+  }
+
   public void add(ByEarlierRelease batch) {
     byEarlierReleases.add(batch);
   }
@@ -91,9 +112,11 @@ public final class History {
 
   /** The seqs that went to changes of the configuration. */
   public Set<Long> configSeqs() {
-    return Stream.concat(
+    return Stream.of(
             schemaChanges.stream().map(SchemaChange::seq),
-            synonymChanges.stream().map(SynonymChange::seq))
+            synonymChanges.stream().map(SynonymChange::seq),
+            lagChanges.stream().map(LagChange::seq))
+        .flatMap(seqs -> seqs)
         .collect(Collectors.toSet());
   }
 

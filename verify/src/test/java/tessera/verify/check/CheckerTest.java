@@ -321,6 +321,15 @@ class CheckerTest {
               s.sleepSeconds(5);
               s.get("b", "{}", B_AT_1);
             }),
+        breaks(
+            Promise.BOUNDED_LAG,
+            "too much lag for a lowered limit",
+            s -> {
+              s.history.add(
+                  new History.LagLimit(s.nowNanos, Long.MAX_VALUE, Duration.ofSeconds(1)));
+              s.sleepSeconds(2);
+              s.get("b", "{}", B_AT_1);
+            }),
         breaks(Promise.TOKEN, "a token is ignored", s -> s.get("b", "{'token':'t2'}", B_AT_1)),
         breaks(
             Promise.FRESH,
