@@ -88,8 +88,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final NodeClock clock;
   private final Pauses pauses;
 
-  /** What is still unread arrived after this many pauses of the process. */
-  private int pausesBeforeUnread;
+  private final RequestDecoder decoder;
+  private final PausedInput input;
 
   private boolean inputEnded;
 
@@ -124,11 +124,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Budgets budgets,
       BooleanSupplier crowded,
       NodeClock clock,
+      Allowance heads,
       Pauses pauses,
       int pausesBeforeConnecting) {
     this.clock = clock;
     this.pauses = pauses;
-    this.pausesBeforeUnread = pausesBeforeConnecting;
+    this.decoder = new RequestDecoder(backlog::isEmpty, heads);
+    int pausesNow = pauses.count();
+    this.input = new PausedInput(channel, decoder, pausesNow, pausesNow != pausesBeforeConnecting);
     this.crowded = crowded;
     this.channel = channel;
     this.application = application;
@@ -136,6 +139,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.deadline = new Deadline(Math.min(LINGER.toNanos(), limits.stall().toNanos() / 4));
     this.budgets = budgets;
     this.loop = (HttpLoop) channel.eventLoop();
+  }
+
+  /** Joins its channel's pipeline, on either side of any TLS that is there. */
+  void install() {
+    channel.pipeline().addFirst(input).addLast(new Silences(), decoder, this);
   }
 
   HttpLoop loop() {
@@ -182,11 +190,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     };
   }
 
-  /** As far as has arrived. A client that has shut only its sending side looks the same. */
+  /**
+   * As far as has arrived. The kernel is asked, since a poll may not have reached this socket. A
+   * client that has shut only its sending side looks the same.
+   */
   boolean hasClientLeft() {
-    return inputEnded
-        || !channel.isActive()
-        || (!wantsMore() && TcpInfo.of(channel).hasPeerClosed());
+    return inputEnded || !channel.isActive() || TcpInfo.of(channel).hasPeerClosed();
   }
 
   /**
@@ -219,25 +228,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return pauses.count();
   }
 
-  int pausesBeforeUnread() {
-    return pausesBeforeUnread;
+  int pausesBeforeRequest() {
+    return input.pausesBeforeRequest();
   }
 
-  /** Once all that came during the pauses so far has been read, later requests are free of them. */
-  void outlivePauses() {
-    if (!backlog.isEmpty()) {
-      // A pipeline may never run empty. Proxies send none, so its client's leaving can be seen.
-      pausesBeforeUnread = Math.max(pausesBeforeUnread, pauses.countOfOld());
-    }
-    int count = pauses.count();
-    if (count != pausesBeforeUnread) {
-      loop.afterNextPoll(
-          () -> {
-            if (backlog.isEmpty() && !(state instanceof Receiving)) {
-              pausesBeforeUnread = count;
-            }
-          });
-    }
+  /** Requests that begin to arrive after this call are free of the pauses so far. */
+  void noticePauses() {
+    input.notice(pauses.count());
   }
 
   ByteBufAllocator allocator() {
@@ -307,7 +304,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void watch() {
-    outlivePauses();
+    noticePauses();
     if (deadline.hasPassed()
         || (state instanceof Waiting
             && deadline.hasRunFor(CROWDED_IDLE)

@@ -41,7 +41,7 @@ public final class Exchange {
   Exchange(
       Connection connection, HttpRequest head, Target target, Endpoint endpoint, Budgets budgets) {
     this.connection = connection;
-    this.pausesBefore = connection.pausesBeforeUnread();
+    this.pausesBefore = connection.pausesBeforeRequest();
     this.head = head;
     this.target = target;
     this.endpoint = endpoint;

@@ -19,6 +19,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.AttributeKey;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -41,9 +42,6 @@ public final class Listener implements AutoCloseable {
 
   private static final AttributeKey<Integer> PAUSES_BEFORE = AttributeKey.valueOf("pausesBefore");
 
-  /** Each is an open file before it can be turned away. */
-  private static final int ACCEPTS_PER_ROUND = 16;
-
   private final Encryption encryption;
   private final Application application;
   private final HttpLimits limits;
@@ -60,13 +58,9 @@ public final class Listener implements AutoCloseable {
   private final Pauses pauses;
   private final NodeClock clock;
 
-  // The acceptor's own: the pauses at its last look, and those whose connections it has all taken.
-  private int pausesSeen;
-  private int pausesBeforeUnaccepted;
-  private int acceptedInRound;
-
-  /** Whether its last round since that look may have left connections in the kernel's queue. */
-  private boolean backlogged;
+  // The acceptor's own.
+  private final AcceptQueue acceptQueue;
+  private int pausesAnnounced;
 
   private final ChannelGroup channels;
   private final Channel socket;
@@ -76,7 +70,8 @@ public final class Listener implements AutoCloseable {
   public Listener(
       InetSocketAddress wanted, Encryption encryption, Application application, HttpLimits limits)
       throws IOException {
-    this(wanted, encryption, application, limits, ElapsedClock.over(System::nanoTime)::nanos);
+    this(
+        wanted, encryption, application, limits, LOOPS, ElapsedClock.over(System::nanoTime)::nanos);
   }
 
   Listener(
@@ -84,10 +79,12 @@ public final class Listener implements AutoCloseable {
       Encryption encryption,
       Application application,
       HttpLimits limits,
+      int loopCount,
       LongSupplier elapsedNanos)
       throws IOException {
     TcpInfo.load();
     this.pauses = new Pauses(elapsedNanos);
+    this.acceptQueue = new AcceptQueue(pauses, NetUtil.SOMAXCONN);
     this.clock = new NodeClock(elapsedNanos);
     this.encryption = encryption;
     this.application = application;
@@ -95,7 +92,7 @@ public final class Listener implements AutoCloseable {
     this.connectionSlots = new Semaphore(limits.connections());
     this.overflowSlots = new Semaphore(limits.overflowConnections());
     this.budgets = new Budgets(limits);
-    this.loops = new HttpLoops(LOOPS, NioIoHandler.newFactory());
+    this.loops = new HttpLoops(loopCount, NioIoHandler.newFactory());
     this.channels = new DefaultChannelGroup(loops.next(), /* stayClosed= */ true);
     ChannelFuture bound = bootstrap().bind(wanted).awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -154,12 +151,12 @@ public final class Listener implements AutoCloseable {
   }
 
   private void watchForPauses() {
-    if (pausesBeforeUnaccepted != pausesSeen && !backlogged) {
-      pausesBeforeUnaccepted = pausesSeen;
-      tellEach(Connection::outlivePauses);
+    acceptQueue.look();
+    int count = pauses.count();
+    if (count != pausesAnnounced) {
+      pausesAnnounced = count;
+      tellEach(Connection::noticePauses);
     }
-    pausesSeen = pauses.count();
-    backlogged = false;
   }
 
   private void windDown(boolean hurried) {
@@ -185,9 +182,11 @@ public final class Listener implements AutoCloseable {
         .group(acceptor, loops)
         .channel(NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
+        .option(ChannelOption.SO_BACKLOG, NetUtil.SOMAXCONN)
         .option(
             ChannelOption.RECVBUF_ALLOCATOR,
-            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_ROUND))
+            new ServerChannelRecvByteBufAllocator()
+                .maxMessagesPerRead(AcceptQueue.ACCEPTS_PER_ROUND))
         .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
         // With less room, a request of the usual size would often take a second system call.
         .childOption(
@@ -196,7 +195,7 @@ public final class Listener implements AutoCloseable {
             new ChannelInboundHandlerAdapter() {
               @Override
               public void channelRead(ChannelHandlerContext context, Object accepted) {
-                acceptedInRound++;
+
                 if (admit((Channel) accepted)) {
                   context.fireChannelRead(accepted);
                 }
@@ -204,8 +203,7 @@ public final class Listener implements AutoCloseable {
 
               @Override
               public void channelReadComplete(ChannelHandlerContext context) {
-                backlogged = acceptedInRound >= ACCEPTS_PER_ROUND;
-                acceptedInRound = 0;
+                acceptQueue.endRound();
                 context.fireChannelReadComplete();
               }
             })
@@ -220,6 +218,7 @@ public final class Listener implements AutoCloseable {
 
   /** On the accepting thread, or sockets on their way to a busy loop would not be bounded. */
   private boolean admit(Channel channel) {
+    channel.attr(PAUSES_BEFORE).set(acceptQueue.accept());
     HeapLedger.Account heap = HeapLedger.OF_THIS_JVM.open();
     boolean fits =
         limits.connections() - connectionSlots.availablePermits()
@@ -230,7 +229,7 @@ public final class Listener implements AutoCloseable {
       if (slots.tryAcquire()) {
         channel.attr(HEAP).set(heap);
         channel.attr(SLOTS).set(slots);
-        channel.attr(PAUSES_BEFORE).set(pausesBeforeUnaccepted);
+
         return true;
       }
     }
@@ -243,20 +242,19 @@ public final class Listener implements AutoCloseable {
     Semaphore slots = channel.attr(SLOTS).get();
     int pausesBefore = channel.attr(PAUSES_BEFORE).get();
     var overflow = new Overflow(application, limits);
-    var connection =
-        slots.equals(connectionSlots)
-            ? new Connection(
-                channel, application, limits, budgets, this::isCrowded, clock, pauses, pausesBefore)
-            : new Connection(
-                channel,
-                overflow,
-                overflow.limits(),
-                budgets,
-                () -> false,
-                clock,
-                pauses,
-                pausesBefore);
+    boolean isServed = slots.equals(connectionSlots);
     var heads = new Allowance(budgets.headBytes());
+    var connection =
+        new Connection(
+            channel,
+            isServed ? application : overflow,
+            isServed ? limits : overflow.limits(),
+            budgets,
+            () -> isServed && isCrowded(),
+            clock,
+            heads,
+            pauses,
+            pausesBefore);
     Runnable giveBack =
         () -> {
           heads.release();
@@ -266,9 +264,7 @@ public final class Listener implements AutoCloseable {
     // A request that outlives its connection keeps its place, or nothing would bound such requests.
     var _ = channel.closeFuture().addListener(_ -> connection.afterLastAnswer(giveBack));
     encryption.addTo(channel);
-    channel
-        .pipeline()
-        .addLast(new Silences(), new RequestDecoder(connection::wantsMore, heads), connection);
+    connection.install();
     channels.add(channel);
   }
 

@@ -13,6 +13,7 @@ final class Pauses {
   private final LongSupplier elapsedNanos;
   private long awakeNanos;
   private long resumedNanos;
+  private long lastLengthNanos;
   private int count;
 
   Pauses(LongSupplier elapsedNanos) {
@@ -25,14 +26,19 @@ final class Pauses {
     long nowNanos = elapsedNanos.getAsLong();
     if (nowNanos - awakeNanos > SHORTEST.toNanos()) {
       count++;
+      lastLengthNanos = nowNanos - awakeNanos;
       resumedNanos = nowNanos;
     }
     awakeNanos = nowNanos;
     return count;
   }
 
-  /** The count, less one if the last pause has ended only within the shortest's length. */
-  synchronized int countOfOld() {
-    return count() - (awakeNanos - resumedNanos > SHORTEST.toNanos() ? 0 : 1);
+  synchronized long lastLengthNanos() {
+    return lastLengthNanos;
+  }
+
+  /** As of the last {@link #count}. */
+  synchronized long nanosSinceLast() {
+    return awakeNanos - resumedNanos;
   }
 }

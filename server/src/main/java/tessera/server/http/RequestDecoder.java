@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -46,6 +47,12 @@ final class RequestDecoder extends HttpRequestDecoder {
   private int longestHeadBytes = UNCOUNTED_BYTES;
   private boolean isRefused;
 
+  // Offsets in all of its input.
+  private long receivedBytes;
+  private long decodedBytes;
+  private long requestStartBytes;
+  private long requestEndBytes;
+
   /**
    * Bytes stay bytes while nothing more is {@code wanted}, and from then until {@link #resume}.
    *
@@ -74,6 +81,22 @@ final class RequestDecoder extends HttpRequestDecoder {
     }
   }
 
+  /** How much it has been given, whether or not that is decoded. */
+  long receivedBytes() {
+    return receivedBytes;
+  }
+
+  /** Where the request began whose head it decoded last. */
+  long requestStartBytes() {
+    return requestStartBytes;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+    receivedBytes += ((ByteBuf) bytes).readableBytes();
+    super.channelRead(context, bytes);
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {
@@ -82,7 +105,18 @@ final class RequestDecoder extends HttpRequestDecoder {
     } else if (wanted.getAsBoolean()) {
       int start = in.readerIndex();
       super.decode(context, in, out);
+      locate(in.readerIndex() - start, out);
       count(in.readerIndex() - start, out);
+    }
+  }
+
+  private void locate(int readBytes, List<Object> decoded) {
+    decodedBytes += readBytes;
+    if (!decoded.isEmpty() && decoded.getFirst() instanceof HttpMessage) {
+      requestStartBytes = requestEndBytes;
+    }
+    if (!decoded.isEmpty() && decoded.getLast() instanceof LastHttpContent) {
+      requestEndBytes = decodedBytes;
     }
   }
 

@@ -8,6 +8,7 @@ import static java.time.temporal.ChronoUnit.MICROS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.nio.AbstractNioChannel;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -15,6 +16,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.nio.channels.SelectableChannel;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 
 /** Asks Linux about a connection, which the JDK has no call for. */
@@ -46,7 +48,7 @@ record TcpInfo(Duration roundTrip, boolean hasPeerClosed) {
       return UNKNOWN;
     }
     try (Arena arena = Arena.ofConfined()) {
-      int descriptor = (int) DESCRIPTOR.invokeExact(((AbstractNioChannel) channel).unsafe().ch());
+      int descriptor = (int) DESCRIPTOR.invokeExact(socketOf(channel));
       MemorySegment info = arena.allocate(RTT_OFFSET + Integer.BYTES, Integer.BYTES);
       MemorySegment length = arena.allocateFrom(JAVA_INT, (int) info.byteSize());
       int failed = (int) GET_OPTION.invokeExact(descriptor, IPPROTO_TCP, TCP_INFO, info, length);
@@ -58,6 +60,19 @@ record TcpInfo(Duration roundTrip, boolean hasPeerClosed) {
     } catch (Throwable impossible) {
       throw new IllegalStateException(impossible);
     }
+  }
+
+  /** What has arrived and not been read. Call it on the channel's loop. */
+  static long unreadBytes(Channel channel) {
+    try {
+      return ((SocketChannel) socketOf(channel)).socket().getInputStream().available();
+    } catch (IOException closed) {
+      return 0;
+    }
+  }
+
+  private static SelectableChannel socketOf(Channel channel) {
+    return ((AbstractNioChannel) channel).unsafe().ch();
   }
 
   /** How long to wait for what the peer's kernel sends in reply. */

@@ -94,9 +94,10 @@ final class WaitingClient implements Caller {
     HttpLoop loop = connection.loop();
     Runnable poll =
         () -> {
-          connection.outlivePauses();
+          connection.noticePauses();
           loop.afterNextPoll(task);
         };
+
     try {
       var _ = loop.schedule(poll, nanos, NANOSECONDS);
     } catch (RejectedExecutionException stopped) {

@@ -5,6 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -12,6 +15,8 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -19,6 +24,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,11 +33,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.Caller;
 import tessera.cluster.net.Encryption;
+import tessera.cluster.secrets.Certificates;
 import tessera.index.Json;
 
 @Timeout(60)
 class WaitingClientTest {
   private static final String WAITING = "waiting";
+
+  /** More than one poll of the JDK's selector reports. */
+  private static final int MANY = 2500;
 
   private record Change(Exchange exchange, Caller caller, CompletableFuture<String> atOnce) {}
 
@@ -39,10 +49,15 @@ class WaitingClientTest {
   private final BlockingQueue<Change> changes = new LinkedBlockingQueue<>();
   private final Semaphore stuck = new Semaphore(0);
   private final Semaphore unstuck = new Semaphore(0);
+  private final List<Socket> many = new ArrayList<>();
   private Listener listener;
 
   @BeforeEach
   void listen() throws IOException {
+    listen(Encryption.NONE);
+  }
+
+  private void listen(Encryption encryption) throws IOException {
     Application application =
         new Application() {
           @Override
@@ -58,13 +73,16 @@ class WaitingClientTest {
           public void answered(String route, String code, long elapsedNanos) {}
         };
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    listener = new Listener(anyPort, Encryption.NONE, application, HttpLimits.DEFAULT, clock::get);
+    listener = new Listener(anyPort, encryption, application, HttpLimits.DEFAULT, 1, clock::get);
   }
 
   @AfterEach
-  void close() {
+  void close() throws IOException {
     unstuck.release();
     listener.close();
+    for (Socket client : many) {
+      client.close();
+    }
   }
 
   @Test
@@ -164,6 +182,97 @@ class WaitingClientTest {
   }
 
   @Test
+  void aPauseIsNoticedOnMoreSocketsThanOnePollReports() throws Exception {
+    List<Socket> clients = connectMany();
+    standStill(clients.getLast());
+    for (Socket client : clients) {
+      send(client, "/change", "");
+    }
+    pause();
+    unstuck.release();
+    for (Socket _ : clients) {
+      assertThat(changes.take().atOnce().get()).contains("stood still");
+    }
+  }
+
+  @Test
+  void leavingIsNoticedOnMoreSocketsThanOnePollReports() throws Exception {
+    List<Socket> clients = connectMany();
+    Socket last = clients.removeLast();
+    List<Change> held = new ArrayList<>();
+    for (Socket client : clients) {
+      send(client, "/change", "");
+      held.add(changes.take());
+    }
+    standStill(last);
+    for (Socket client : clients) {
+      client.close();
+    }
+    var verdicts = held.stream().map(change -> verdictOn(change.caller())).toList();
+    unstuck.release();
+    assertThat(verdicts).allMatch(verdict -> verdict.join().contains("has left"));
+  }
+
+  @Test
+  void aRequestWhoseHeadStraddlesAPauseIsRefused() throws Exception {
+    try (Socket client = connect()) {
+      client.getOutputStream().write("POST /change HTTP/1.1\r\n".getBytes(UTF_8));
+      pause();
+      client.getOutputStream().write("\r\n".getBytes(UTF_8));
+      assertThat(changes.take().atOnce().get()).contains("stood still");
+    }
+  }
+
+  /** A proxy holds its request until the handshake ends. */
+  @Test
+  void aRequestWhoseHandshakeStraddlesAPauseIsRefused() throws Exception {
+    listener.close();
+    var own = Certificates.issue(Certificates.newAuthority(), List.of("127.0.0.1"));
+    listen(new Https(SslContextBuilder.forServer(own.key(), own.certificate()).build()));
+    var trusting =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(own.certificate())
+                .build();
+    try (var proxy =
+        (SSLSocket)
+            trusting.context().getSocketFactory().createSocket(connect(), "127.0.0.1", 0, true)) {
+      proxy.startHandshake();
+      pause();
+      send(proxy, "/change", "");
+      Change change = changes.take();
+      assertThat(change.atOnce().get()).contains("stood still");
+      answer(change.exchange());
+      readAnswer(proxy);
+
+      pause();
+      send(proxy, "/change", "");
+      assertThat(changes.take().atOnce().get()).isEqualTo(WAITING);
+    }
+  }
+
+  @Test
+  void allThatWasSentAheadInAPauseIsRefusedHoweverLongItsTurnTakes() throws Exception {
+    try (Socket client = connect()) {
+      standStill(client);
+      for (int i = 0; i < 20; i++) {
+        send(client, "/change", "");
+      }
+      pause();
+      unstuck.release();
+      for (int i = 0; i < 20; i++) {
+        Change change = changes.take();
+        assertThat(change.atOnce().get()).contains("stood still");
+        clock.addAndGet(Pauses.PERIOD.toNanos());
+        answer(change.exchange());
+      }
+      send(client, "/change", "");
+      assertThat(changes.take().atOnce().get()).isEqualTo(WAITING);
+    }
+  }
+
+  @Test
   void aPauseEndsTheRequestsInHandAndSparesLaterOnes() throws Exception {
     try (Socket before = connect()) {
       send(before, "/change", "");
@@ -221,6 +330,19 @@ class WaitingClientTest {
       verdict = change.atOnce().get();
       answer(change.exchange());
     }
+  }
+
+  private List<Socket> connectMany() throws IOException {
+    for (int i = 0; i < MANY; i++) {
+      many.add(connect());
+    }
+    return new ArrayList<>(many);
+  }
+
+  /** Moves the clock, and leaves the listener time to notice. */
+  private void pause() throws InterruptedException {
+    clock.addAndGet(SECONDS.toNanos(2));
+    Thread.sleep(Pauses.PERIOD.multipliedBy(10));
   }
 
   /** Stops the connection's loop, until it is unstuck. */
