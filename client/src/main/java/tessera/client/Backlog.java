@@ -77,13 +77,8 @@ final class Backlog {
     List<Entry> batch = new ArrayList<>();
     Long name = queued.element().number;
     long bytes = 0;
-    int lines = 0;
-    while (!queued.isEmpty() && bytes < batchBytes) {
+    while (!queued.isEmpty() && bytes < batchBytes && batch.size() < MAX_BATCH_OPERATIONS) {
       Operation next = queued.element().operation;
-      lines += next.lines();
-      if (lines > MAX_BATCH_OPERATIONS && !batch.isEmpty()) {
-        break;
-      }
       Long holder = batchById.putIfAbsent(next.id(), name);
       if (holder != null && !holder.equals(name)) {
         break;

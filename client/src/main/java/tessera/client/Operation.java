@@ -1,14 +1,12 @@
 package tessera.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.exc.InvalidDefinitionException;
@@ -23,22 +21,20 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Operation {
   private final String id;
 
-  /** Its line, but for the ending. That of a {@link #restore} has other lines before it. */
+  /** Its line, but for the ending. */
   private final byte[] verbAndListing;
 
-  /** The line's other members; null if it takes none, as a {@link #restore} does. */
-  private final @Nullable ObjectNode others;
+  /** The line's other members. */
+  private final ObjectNode others;
 
   private final byte[] ending;
-  private final int lines;
 
-  private Operation(String id, byte[] verbAndListing, @Nullable ObjectNode others, int lines) {
-    this.lines = lines;
+  private Operation(String id, byte[] verbAndListing, ObjectNode others) {
     this.id = id;
     this.verbAndListing = verbAndListing;
     this.others = others;
-    if (others == null || others.isEmpty()) {
-      ending = others == null ? new byte[0] : new byte[] {'}'};
+    if (others.isEmpty()) {
+      ending = new byte[] {'}'};
     } else {
       ending = Reply.JSON.writeValueAsBytes(others);
       ending[0] = ',';
@@ -47,8 +43,7 @@ public final class Operation {
 
   private static Operation of(String id, ObjectNode line) {
     byte[] json = Reply.JSON.writeValueAsBytes(line);
-    return new Operation(
-        id, Arrays.copyOf(json, json.length - 1), Reply.JSON.createObjectNode(), 1);
+    return new Operation(id, Arrays.copyOf(json, json.length - 1), Reply.JSON.createObjectNode());
   }
 
   private static Operation of(String verb, String id, ObjectNode members) {
@@ -103,9 +98,8 @@ public final class Operation {
 
   /**
    * Puts an exported listing, or deletes a deleted one, and gives it the versions that it had. What
-   * the cluster has of a later version stays. It takes several lines of one batch. That is refused
-   * with {@code precondition_failed} if the delete had no version and the cluster has the listing,
-   * and with {@code invalid_request} if the primary is of a release that would drop its patches.
+   * the cluster has of a later version stays. It is refused with {@code precondition_failed} if the
+   * delete had no version and the cluster has the listing, or if it lies below the version floor.
    */
   public static Operation restore(Object listing, Versions versions) {
     return restore(listing, versions, List.of());
@@ -113,9 +107,8 @@ public final class Operation {
 
   /** The same, for a listing that has {@linkplain #withMisfits misfits}. */
   public static Operation restore(Object listing, Versions versions, Collection<String> misfits) {
-    List<Operation> steps = versions.steps(put(listing).id, tree(listing), misfits);
-    String text = steps.stream().map(Operation::toString).collect(joining("\n"));
-    return new Operation(steps.get(0).id, text.getBytes(UTF_8), null, steps.size());
+    String id = put(listing).id;
+    return of(id, versions.restoring(id, tree(listing))).withMisfits(misfits);
   }
 
   public static Operation delete(String id) {
@@ -123,8 +116,18 @@ public final class Operation {
   }
 
   /**
+   * Deletes the listing and drops its versions, so that a put of a lower version is taken again. So
+   * is a late one.
+   */
+  public static Operation forget(String id) {
+    return delete(id).with(Reply.JSON.createObjectNode().put("forget", true));
+  }
+
+  /**
    * This operation, applied only to the fields in which it is newer than all before it. If there
-   * are none, its id is among the answer's {@link Written#stale}.
+   * are none, its id is among the answer's {@link Written#stale}. One that {@linkplain #andAdd
+   * adds} is refused with a version. One below the cluster's version floor gets {@code
+   * precondition_failed}, unless the cluster knows the version of the listing's last put or delete.
    *
    * @param version from 0 up: a counter or a time of the system that owns the listing
    */
@@ -183,11 +186,6 @@ public final class Operation {
         : with(copyOfOthers().set("misfits", Reply.JSON.valueToTree(fields)));
   }
 
-  /** This versioned patch, which a primary refuses if it holds none for absent listings. */
-  Operation held() {
-    return with(copyOfOthers().put("hold", true));
-  }
-
   /** Empty if a filter selects its listings. */
   public String id() {
     return id;
@@ -199,9 +197,9 @@ public final class Operation {
     return new String(verbAndListing, UTF_8) + new String(ending, UTF_8);
   }
 
-  /** How many of a batch's lines it takes. */
+  /** How many of a batch's lines it takes, which is always one. */
   public int lines() {
-    return lines;
+    return 1;
   }
 
   /** Whether a filter selects its listings. */
@@ -218,14 +216,11 @@ public final class Operation {
   }
 
   private ObjectNode copyOfOthers() {
-    if (others == null) {
-      throw new IllegalStateException("a restored listing has its versions already");
-    }
     return others.deepCopy();
   }
 
   private Operation with(ObjectNode more) {
-    return new Operation(id, verbAndListing, more, lines);
+    return new Operation(id, verbAndListing, more);
   }
 
   private static ObjectNode changesIn(Object changes) {

@@ -1,11 +1,6 @@
 package tessera.client;
 
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -56,50 +51,20 @@ public final class Versions {
     return json.toString();
   }
 
-  /** The writes that give a listing these versions. */
-  List<Operation> steps(String id, ObjectNode listing, Collection<String> misfits) {
-    long whole = json.path("whole").asLong(-1);
-    List<Operation> patches = patches(id, isDeleted() ? json.path("held") : listing, misfits);
-    List<Operation> steps = new ArrayList<>();
-    if (!isDeleted()) {
-      steps.add(at(whole, Operation.put(listing).withMisfits(misfits)));
-      steps.addAll(patches);
-    } else if (patches.isEmpty() && whole >= 0) {
-      steps.add(Operation.delete(id).version(whole));
-    } else if (whole > 0) {
-      // A primary of an earlier release takes patches only of a listing that exists.
-      steps.add(at(whole - 1, Operation.put(Map.of("id", id))));
-      steps.addAll(patches);
-      steps.add(at(whole, Operation.delete(id)));
+  /**
+   * The line that gives a listing these versions. Held values go beside the id, where they nest no
+   * deeper than in the patches that brought them.
+   */
+  ObjectNode restoring(String id, ObjectNode listing) {
+    ObjectNode line = Reply.JSON.createObjectNode();
+    if (isDeleted()) {
+      json.path("held").forEachEntry(line.putObject("restore")::set);
+      line.withObjectProperty("restore").put("id", id);
     } else {
-      if (whole == 0) {
-        steps.add(Operation.delete(id).version(0));
-      }
-      patches.stream().map(Operation::held).forEach(steps::add);
-      if (whole < 0 && !isEarly(json)) {
-        // Nothing tells whether a listing that is there came before this delete or after it.
-        steps.add(Operation.delete(id).onlyIf(Filter.not(Filter.exists("id"))));
-      }
+      line.set("restore", listing);
     }
-    return steps;
-  }
-
-  /** One for each version. A field that has a version and no value was removed. */
-  private List<Operation> patches(String id, JsonNode values, Collection<String> misfits) {
-    Map<Long, ObjectNode> byVersion = new TreeMap<>();
-    for (Map.Entry<String, JsonNode> field : json.path("fields").properties()) {
-      byVersion
-          .computeIfAbsent(field.getValue().longValue(), version -> Reply.JSON.createObjectNode())
-          .set(field.getKey(), values.get(field.getKey()));
-    }
-    return byVersion.entrySet().stream()
-        .map(each -> Operation.patch(id, each.getValue()).version(each.getKey()))
-        .map(patch -> patch.withMisfits(misfits))
-        .toList();
-  }
-
-  private static Operation at(long version, Operation operation) {
-    return version < 0 ? operation : operation.version(version);
+    line.putObject("versions").setAll((ObjectNode) json).remove("held");
+    return line;
   }
 
   /** Those of patches alone, of an absent listing. */

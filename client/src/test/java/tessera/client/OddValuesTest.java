@@ -59,33 +59,12 @@ class OddValuesTest {
   }
 
   @Test
-  void everyStepOfARestoredDeleteHasAVersion() {
-    var versions =
-        Versions.parse("{\"deleted\":true,\"whole\":0,\"fields\":{\"n\":1},\"held\":{\"n\":2}}");
-    assertThat(Operation.restore(Map.of("id", "a"), versions).toString().lines())
-        .hasSize(2)
-        .allMatch(step -> step.contains("\"version\":"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"", "\"whole\":0,", "\"early\":true,"})
-  void patchesThatMeetNoListingAreRefusedByAPrimaryThatWouldDropThem(String kind) {
-    var versions = Versions.parse("{\"deleted\":true," + kind + "\"fields\":{\"n\":7}}");
-    assertThat(Operation.restore(Map.of("id", "a"), versions).toString().lines())
-        .filteredOn(step -> step.startsWith("{\"patch\""))
-        .singleElement()
-        .matches(step -> step.contains("\"hold\":true"));
-  }
-
-  @Test
-  void theNewerPatchesOfARestoredDeleteMeetAListing() {
+  void aRestoreIsOneLine() {
     var versions =
         Versions.parse("{\"deleted\":true,\"whole\":5,\"fields\":{\"n\":7},\"held\":{\"n\":0}}");
-    assertThat(Operation.restore(Map.of("id", "a"), versions).toString().lines())
-        .containsExactly(
-            Operation.put(Map.of("id", "a")).version(4).toString(),
-            Operation.patch("a", Map.of("n", 0)).version(7).toString(),
-            Operation.delete("a").version(5).toString());
+    assertThat(Operation.restore(Map.of("id", "a"), versions).toString().replace('"', '\''))
+        .isEqualTo(
+            "{'restore':{'n':0,'id':'a'},'versions':{'deleted':true,'whole':5,'fields':{'n':7}}}");
   }
 
   @ParameterizedTest

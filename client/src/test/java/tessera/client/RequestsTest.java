@@ -47,17 +47,16 @@ class RequestsTest {
   @Test
   void operationsTakeFiltersAndAmounts() {
     Filter seller = Filter.where("seller", "é");
-    Operation sale =
-        Operation.add("a", "stock", -1).onlyIf(Filter.where("stock", Range.above(0))).version(3);
+    Operation sale = Operation.add("a", "stock", -1).onlyIf(Filter.where("stock", Range.above(0)));
     assertThat(
             Stream.of(
                     sale,
-                    Operation.deleteWhere(seller),
+                    Operation.deleteWhere(seller).version(3),
                     Operation.patchWhere(seller, Map.of("stock", 0)).andAdd("price", 1))
                 .map(operation -> operation.toString().replace('"', '\'')))
         .containsExactly(
-            "{'patch':{'id':'a'},'add':{'stock':-1},'if':{'$and':[{'stock':[{'gt':0}]}]},'version':3}",
-            "{'delete_where':{'seller':['é']}}",
+            "{'patch':{'id':'a'},'add':{'stock':-1},'if':{'$and':[{'stock':[{'gt':0}]}]}}",
+            "{'delete_where':{'seller':['é']},'version':3}",
             "{'patch_where':{'seller':['é']},'set':{'stock':0},'add':{'price':1}}");
     assertThat(sale.isBulk()).isFalse();
     assertThat(Operation.deleteWhere(seller).isBulk()).isTrue();
@@ -86,12 +85,12 @@ class RequestsTest {
   }
 
   @Test
-  void aBatchIsBoundedByItsLinesAndNotByItsOperations() {
+  void aBatchIsBoundedByItsLines() {
     var backlog = new Backlog(1);
     Versions versions = Versions.parse("{\"whole\":1,\"fields\":{\"a\":2,\"b\":3}}");
-    for (int n = 0; n < 5000; n++) {
+    for (int n = 0; n < 15_000; n++) {
       var unused = backlog.add(Operation.restore(Collections.singletonMap("id", n), versions));
     }
-    assertThat(backlog.takeBatch()).hasSize(10_000 / 3);
+    assertThat(backlog.takeBatch()).hasSize(10_000);
   }
 }

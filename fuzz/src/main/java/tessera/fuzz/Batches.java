@@ -34,6 +34,7 @@ final class Batches implements Target {
             Shop.put(3)
                 + "{\"patch\": {\"id\": \"k3\"}, \"add\": {\"stock\": -1}, \"if\": {\"stock\": {\"gt\": 0}}}",
             "{\"patch_where\": {\"$or\": [{\"tags\": {\"all\": [\"a\"]}}]}, \"set\": {\"stock\": 0}}",
+            "{\"restore\": {\"id\": 7}, \"versions\": {\"deleted\": true, \"whole\": 5, \"fields\": {\"stock\": 7}, \"held\": {\"stock\": 0}}}",
             "{\"delete\": {\"id\": \"k\\ud83e\\uded6\"}}"));
   }
 
@@ -80,7 +81,7 @@ final class Batches implements Target {
         .filter(Objects::nonNull)
         .forEach(filter -> ListingFilter.parse(filter, Shop.SCHEMA).holdsFor(listing));
     if (operation.increments() != null && operation.plain() instanceof Operation.Patch patch) {
-      operation.increments().addedTo(patch, listing, _ -> true);
+      operation.increments().addedTo(patch, listing);
     }
   }
 }

@@ -35,10 +35,12 @@ class BulkDraftTest {
   private static final List<String> BATCHES =
       List.of(
           "{'patch_where':" + MOST + ",'set':{'price':3}}",
-          "{'patch_where':" + MOST + ",'add':{'stock':1},'version':50}",
+          "{'patch_where':" + MOST + ",'set':{'stock':1},'version':50}",
+          "{'patch_where':" + MOST + ",'add':{'stock':1}}",
           "{'patch_where':" + MOST + ",'set':{'brand':'new'},'version':50}",
           "{'delete_where':" + MOST + ",'version':50}",
           "{'delete_where':" + MOST + "}",
+          "{'delete_where':" + MOST + ",'forget':true}",
           """
           {'patch':{'id':'k3','stock':9}}
           {'patch_where':{'stock':{'lte':5}},'add':{'stock':2}}

@@ -91,19 +91,26 @@ class DependentWritesTest {
     assertThat(get("a"))
         .isEqualTo("{'id':'a','price':20.00,'stock':9223372036854775807,'popularity':2,'note':1}");
     assertRefused(write("{'patch':{'id':'a'},'add':{'stock':1}}"), INVALID_REQUEST, "out of range");
-    assertThat(save("{'patch':{'id':'b'},'add':{'stock':1},'version':1}"))
-        .extracting(Saved::missing, Saved::stale)
-        .containsExactly(List.of("b"), List.of());
+    assertThat(save("{'patch':{'id':'b'},'add':{'stock':1}}").missing()).containsExactly("b");
   }
 
   @Test
-  void aStaleAmountRefusesNothing() {
-    save("{'put':{'id':'a','stock':9223372036854775807},'version':5}");
+  void anAmountTakesNoVersionAndTheFormThatItsRefusalNamesCountsEachOnce() {
+    save("{'put':{'id':'a1','stock':9,'sale':6},'version':1}");
+    String eighth =
+        "{'patch': {'id': 'a1', 'sale': 8}, 'add': {'stock': -1}, 'if': {'$stored': {'sale': 7}}}";
+    String seventh = eighth.replace('7', '6').replace('8', '7');
+    for (String line : List.of("'patch':{'id':'a1'}", "'patch_where':{'id':'a1'}")) {
+      assertRefused(
+          write("{" + line + ",'add':{'stock':-1},'version':4}"), INVALID_REQUEST, json(eighth));
+    }
 
-    assertThat(save("{'patch':{'id':'a'},'add':{'stock':1},'version':4}").stale())
-        .containsExactly("a");
-    assertThat(save("{'patch_where':{'id':'a'},'add':{'stock':1},'version':4}").matched())
-        .containsExactly(1);
+    assertRefused(write(eighth), PRECONDITION_FAILED, "does not hold");
+    save(seventh);
+    save(eighth);
+    assertRefused(write(seventh), PRECONDITION_FAILED, "does not hold");
+
+    assertThat(rig.stock()).containsEntry("a1", 7L);
   }
 
   @Test

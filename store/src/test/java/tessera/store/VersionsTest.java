@@ -111,8 +111,8 @@ class VersionsTest {
   }
 
   @Test
-  void anEarlyPatchOutlivesARestartWithoutItsSumsAndGoesInTime() {
-    String early = "{'patch':{'id':'a','price':8},'add':{'stock':-1},'version':2}\n";
+  void anEarlyPatchOutlivesARestartAndGoesInTime() {
+    String early = "{'patch':{'id':'a','price':8},'version':2}\n";
     assertThat(save(early, early.replace("'a'", "'b'")).missing()).containsExactly("a", "b");
     assertThat(get()).isEmpty();
     rig.restart();
@@ -193,6 +193,45 @@ class VersionsTest {
         .extracting(part -> part.id().kind())
         .containsExactly(PartId.Kind.VERSIONS);
     assertThat(get()).isEqualTo("{'id':'a','title':'kettle','price':10.50,'stock':1}");
+  }
+
+  @Test
+  void aRestoreIsMergedFieldByFieldAndIsStaleTheSecondTime() {
+    save(op("put", 1, "'title':'old'"), op("patch", 9, "'price':9"), op("patch", 4, "'stock':4"));
+    String restore =
+        "{'restore':{'id':'a','title':'new','price':5,'stock':6},'versions':{'whole':3,'fields':{'price':5,'stock':6,'note':7}}}\n";
+
+    assertThat(save(restore, restore).stale()).containsExactly("a");
+
+    assertThat(get()).isEqualTo("{'id':'a','title':'new','price':9,'stock':6}");
+    assertThat(save(op("patch", 6, "'stock':0,'note':0"), op("put", 3, "")).stale()).hasSize(2);
+  }
+
+  @Test
+  void aRestoreTakesTheLargestListingWithTheMostVersions() {
+    String fields =
+        IntStream.range(0, 60_000)
+            .mapToObj(n -> "'%x':%d".formatted(n, Long.MAX_VALUE - n))
+            .collect(Collectors.joining(","));
+    String value = "x".repeat(1_040_000);
+
+    save(
+        "{'restore':{'id':'a'},'versions':{'deleted':true,'whole':1,'fields':{%s},'held':{'0':'%s'}}}"
+            .formatted(fields, value));
+
+    assertThat(save(op("put", 2, "'ff':1,'stock':2")).stale()).isEmpty();
+    assertThat(get()).isEqualTo("{'id':'a','stock':2,'0':'" + value + "'}");
+  }
+
+  @Test
+  void aDeleteThatForgetsLetsALowerVersionIn() {
+    save(op("put", Long.MAX_VALUE - 1, "'stock':1"), op("patch", Long.MAX_VALUE, "'stock':2"));
+
+    save("{'delete':{'id':'a'},'forget':true}");
+    assertThat(get()).isEmpty();
+    save(op("put", 1, "'stock':3"));
+
+    assertThat(get()).isEqualTo("{'id':'a','stock':3}");
   }
 
   @Test

@@ -34,7 +34,7 @@ final class RestoreParts {
   /** For nearly every row there is just one. */
   static List<Operation> of(ObjectNode row, Versions versions, List<String> misfits) {
     Operation whole = Operation.restore(row, versions, misfits);
-    if (whole.lines() == 1 && !versions.isDeleted()) {
+    if (whole.lines() == 1) {
       return List.of(whole);
     }
     String text = whole.toString();

@@ -51,14 +51,22 @@ public final class FieldVersions {
     this.newer = newer;
   }
 
+  /** As an export gives them, with no values. Names are escaped for JSON. */
+  static FieldVersions of(long whole, boolean isEarly, Map<String, Long> fields) {
+    SortedMap<String, Newer> newer = new TreeMap<>();
+    fields.forEach((name, version) -> newer.put(name, new Newer(version, Member.NONE)));
+    newer.values().removeIf(field -> field.version <= whole);
+    return new FieldVersions(isEarly ? EARLY : whole, newer);
+  }
+
   /** Whether a put or a delete of this version would be newer in any field. */
   public boolean admits(long version) {
     return version > whole;
   }
 
-  /** Whether a patch of this version would be newer in a field. */
-  public boolean admits(long version, Field field) {
-    return version > of(field.name());
+  /** Whether a put or a delete had a version. */
+  public boolean hasWhole() {
+    return whole >= 0;
   }
 
   /** Whether any field has a later version than the last put or delete. */
@@ -104,7 +112,25 @@ public final class FieldVersions {
     for (Member change : Members.decode(patch.changes())) {
       next.put(change.nameIn(schema), new Newer(patch.version(), change.value()));
     }
+    return awaitingPut(next);
+  }
+
+  /** The same, for fields that are {@linkplain #newerThan newer}, each with its own version. */
+  public FieldVersions holdingAlso(FieldVersions fields) {
+    SortedMap<String, Newer> next = new TreeMap<>(newer);
+    next.putAll(fields.newer);
+    return awaitingPut(next);
+  }
+
+  private FieldVersions awaitingPut(SortedMap<String, Newer> next) {
     return new FieldVersions(whole < 0 && newer.isEmpty() ? EARLY : whole, next);
+  }
+
+  /** With just the fields whose patches the others would admit. */
+  public FieldVersions newerThan(FieldVersions others) {
+    SortedMap<String, Newer> next = new TreeMap<>(newer);
+    next.entrySet().removeIf(field -> field.getValue().version <= others.of(field.getKey()));
+    return new FieldVersions(whole, next);
   }
 
   /** The size of the values that it holds. */
@@ -148,8 +174,12 @@ public final class FieldVersions {
 
   /** With the newer fields' values, from the listing that is about to be replaced or deleted. */
   public FieldVersions holding(Listing listing, Schema schema) {
+    return holding(Members.decode(listing.stored()), schema);
+  }
+
+  FieldVersions holding(List<Member> members, Schema schema) {
     SortedMap<String, Newer> next = withoutValues().newer;
-    for (Member member : Members.decode(listing.stored())) {
+    for (Member member : members) {
       next.computeIfPresent(
           member.nameIn(schema), (_, field) -> new Newer(field.version, member.value()));
     }
@@ -165,11 +195,17 @@ public final class FieldVersions {
 
   /** The put, with the newer fields as they are {@linkplain #holding held} here. */
   public Operation.Put amended(Operation.Put put, Schema schema) {
+    return new Operation.Put(
+        put.line(), put.version(), put.listing().patched(asPatch(put, schema)));
+  }
+
+  /** A patch in an operation's place, which sets the newer fields as they are held here. */
+  public Operation.Patch asPatch(Operation instead, Schema schema) {
     List<Member> changes = new ArrayList<>();
     newer.forEach((name, field) -> changes.add(member(name, field.value, schema)));
     Collections.sort(changes);
-    var patch = new Operation.Patch(put.line(), put.version(), put.id(), Member.encode(changes));
-    return new Operation.Put(put.line(), put.version(), put.listing().patched(patch));
+    return new Operation.Patch(
+        instead.line(), instead.version(), instead.id(), Member.encode(changes));
   }
 
   /** As an export gives them. A field that is no newer than the whole makes no difference. */

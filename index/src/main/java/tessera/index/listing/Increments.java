@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
@@ -48,15 +47,13 @@ public final class Increments {
   /**
    * The patch, made to set the sums as well. A value that is absent counts as 0.
    *
-   * @param isNewerIn where it is not, its version will drop the sum, which so must not refuse it
    * @throws Refusal if a field cannot hold its sum, or the value that it has
    */
-  public Operation.Patch addedTo(
-      Operation.Patch patch, @Nullable Listing listing, Predicate<Field> isNewerIn) {
+  public Operation.Patch addedTo(Operation.Patch patch, @Nullable Listing listing) {
     List<Member> changes = Members.decode(patch.changes());
     amounts.forEach(
         (field, amount) -> {
-          long before = listing == null || !isNewerIn.test(field) ? 0 : valueOf(field, listing);
+          long before = listing == null ? 0 : valueOf(field, listing);
           changes.add(
               new Member(field.ordinal(), Member.NONE, new BytesRef(sum(field, before, amount))));
         });

@@ -33,13 +33,17 @@ import tools.jackson.core.TokenStreamLocation;
 /** Checks one line of a batch in one pass, noting where each value's bytes lie. Used once. */
 final class LineReader implements AutoCloseable {
   private static final List<String> VERBS =
-      List.of("put", "patch", "delete", "patch_where", "delete_where");
+      List.of("put", "patch", "delete", "patch_where", "delete_where", "restore");
+  private static final List<String> RESTORE_PARTS = List.of("restore", "versions", "misfits");
   private static final String SHAPE =
-      "must be an object with one member: \"put\", \"patch\", \"delete\", \"patch_where\" or \"delete_where\","
-          + " and perhaps a \"version\", an \"if\", an \"add\", a \"set\", a \"hold\" or \"misfits\"";
+      "must be an object with one member: \"put\", \"patch\", \"delete\", \"patch_where\", \"delete_where\" or \"restore\","
+          + " and perhaps a \"version\", an \"if\", an \"add\", a \"set\", a \"hold\", a \"forget\", \"versions\" or \"misfits\"";
 
-  /** A listing with room for its wrapping. A longer line is refused unread. */
+  /** A listing with room for its wrapping. Only a restore may be longer. */
   private static final int MAX_LINE_BYTES = Operations.MAX_LISTING_BYTES + 1024;
+
+  /** As JSON, versions take up to four times their room in a row. */
+  private static final int MAX_RESTORE_BYTES = MAX_LINE_BYTES + 4 * Operations.MAX_VERSIONS_BYTES;
 
   /** An exponent needs ten digits to be out of range. */
   private static final int MIN_VAST_CHARS = 12;
@@ -56,6 +60,9 @@ final class LineReader implements AutoCloseable {
   private byte @Nullable [] where;
   private byte @Nullable [] precondition;
   private byte @Nullable [] add;
+  private @Nullable RestoredVersions restored;
+  private int partCount;
+  private boolean forgets;
   private boolean hasSet;
   private boolean mustBeHeld;
   private boolean hasMisfits;
@@ -79,7 +86,7 @@ final class LineReader implements AutoCloseable {
   }
 
   static Operation read(int line, BytesRef text, Schema schema) {
-    if (text.length > MAX_LINE_BYTES) {
+    if (text.length > MAX_RESTORE_BYTES) {
       throw listingTooLarge();
     }
     try {
@@ -185,6 +192,18 @@ final class LineReader implements AutoCloseable {
     if (parser.nextToken() != null) {
       throw INVALID_REQUEST.because("holds more than one JSON value");
     }
+    Collections.sort(members);
+    if (verb.equals("restore") || restored != null) {
+      return restore(line);
+    }
+    requirePartsAgree(verb);
+    Operation plain = plain(verb, line, where == null ? key() : new byte[0]);
+    return where == null && precondition == null && add == null && !forgets
+        ? plain
+        : new Operation.Dependent(plain, where, precondition, increments(plain), null, forgets);
+  }
+
+  private void requirePartsAgree(String verb) {
     if (hasSet ? !verb.equals("patch_where") : verb.equals("patch_where") && add == null) {
       throw INVALID_REQUEST.because(
           "\"patch_where\" needs a \"set\" or an \"add\", and no other operation takes a \"set\"");
@@ -195,13 +214,29 @@ final class LineReader implements AutoCloseable {
           "only a \"patch\" with a \"version\", and no \"if\" or \"add\", takes a \"hold\"");
     }
     if (hasMisfits && !verb.equals("put") && !verb.equals("patch")) {
-      throw INVALID_REQUEST.because("only a \"put\" or a \"patch\" takes \"misfits\"");
+      throw INVALID_REQUEST.because(
+          "only a \"put\", a \"patch\" or a \"restore\" takes \"misfits\"");
     }
-    Collections.sort(members);
-    Operation plain = plain(verb, line, where == null ? key() : new byte[0]);
-    return where == null && precondition == null && add == null
-        ? plain
-        : new Operation.Dependent(plain, where, precondition, increments(plain));
+    if (forgets && (!verb.startsWith("delete") || version >= 0)) {
+      throw INVALID_REQUEST.because("only a delete with no \"version\" takes a \"forget\"");
+    }
+    if (add != null && version >= 0) {
+      throw INVALID_REQUEST.because(
+          "\"add\" takes no \"version\", since an amount that came late would not count;"
+              + " leave it out and give the batch an Idempotency-Key, or number the amounts, as in"
+              + " {\"patch\": {\"id\": \"a1\", \"sale\": 8}, \"add\": {\"stock\": -1}, \"if\": {\"$stored\": {\"sale\": 7}}}");
+    }
+  }
+
+  private Operation restore(int line) {
+    if (restored == null || !Objects.equals(verb, "restore") || partCount != (hasMisfits ? 3 : 2)) {
+      throw INVALID_REQUEST.because(
+          "\"restore\" and \"versions\" stand together, and beside nothing but \"misfits\"");
+    }
+    byte[] versions = restored.encode(members);
+    version = restored.whole();
+    Operation plain = plain(restored.isDeleted() ? "delete" : "put", line, key());
+    return new Operation.Dependent(plain, null, null, null, versions, false);
   }
 
   private Operation plain(String name, int line, byte[] key) {
@@ -247,6 +282,10 @@ final class LineReader implements AutoCloseable {
 
   /** The members of a line may come in any order. */
   private void readPart(String name) {
+    if (text.length > MAX_LINE_BYTES && !RESTORE_PARTS.contains(name)) {
+      throw listingTooLarge();
+    }
+    partCount++;
     switch (name) {
       case "version" -> readVersion();
       case "if" -> precondition = parser.nextToken() == JsonToken.VALUE_NULL ? null : object(name);
@@ -255,18 +294,22 @@ final class LineReader implements AutoCloseable {
         hasSet = true;
         readListing(name);
       }
-      case "hold" -> {
-        if (parser.nextToken() != JsonToken.VALUE_TRUE) {
-          throw INVALID_REQUEST.because("\"hold\" must be true, or left out");
-        }
-        mustBeHeld = true;
-      }
+      case "hold" -> mustBeHeld = readTrue(name);
+      case "forget" -> forgets = readTrue(name);
+      case "versions" -> restored = new RestoredVersions(parser, schema, () -> readListing("held"));
       case "misfits" -> {
         hasMisfits = true;
         var _ = readMisfits();
       }
       default -> readVerb(name);
     }
+  }
+
+  private boolean readTrue(String name) {
+    if (parser.nextToken() != JsonToken.VALUE_TRUE) {
+      throw INVALID_REQUEST.because('"' + name + "\" must be true, or left out");
+    }
+    return true;
   }
 
   private Set<String> readMisfits() {
@@ -298,13 +341,19 @@ final class LineReader implements AutoCloseable {
 
   private void readVersion() {
     if (parser.nextToken() != JsonToken.VALUE_NULL) {
-      if (!parser.hasToken(JsonToken.VALUE_NUMBER_INT)
-          || parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
-          || parser.getLongValue() < 0) {
-        throw INVALID_REQUEST.because("\"version\" must be an integer from 0 to " + Long.MAX_VALUE);
-      }
-      version = parser.getLongValue();
+      version = versionAt(parser, "version");
     }
+  }
+
+  /** The present token, which is the value of the member with this name. */
+  static long versionAt(JsonParser parser, String name) {
+    if (!parser.hasToken(JsonToken.VALUE_NUMBER_INT)
+        || parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+        || parser.getLongValue() < 0) {
+      throw INVALID_REQUEST.because(
+          Json.excerpt(name) + " must be an integer from 0 to " + Long.MAX_VALUE);
+    }
+    return parser.getLongValue();
   }
 
   /** The text of the object that starts at the present token. */
@@ -318,7 +367,7 @@ final class LineReader implements AutoCloseable {
   }
 
   private void readListing(String part) {
-    boolean isSet = part.equals("set");
+    boolean isSet = part.equals("set") || part.equals("held");
     if (parser.nextToken() != JsonToken.START_OBJECT) {
       throw INVALID_REQUEST.because(
           '"' + part + "\" must be an object" + (isSet ? "" : " with an \"id\""));
@@ -330,6 +379,9 @@ final class LineReader implements AutoCloseable {
       }
       if (isSet && name.equals("id")) {
         throw INVALID_REQUEST.because("cannot be set").at(field(name));
+      }
+      if (text.length > MAX_LINE_BYTES && tokenStart() - start > Operations.MAX_LISTING_BYTES) {
+        throw listingTooLarge();
       }
       try {
         readMember(name);
@@ -491,7 +543,7 @@ final class LineReader implements AutoCloseable {
   }
 
   /** Half a surrogate pair has no UTF-8 form, and strict clients would reject a page holding it. */
-  private static void requireWholeCharacters(String value, String name) {
+  static void requireWholeCharacters(String value, String name) {
     if (!UnicodeUtil.validUTF16String(value)) {
       throw INVALID_REQUEST.because("holds half of a surrogate pair").at(field(name));
     }

@@ -35,12 +35,17 @@ public sealed interface Operation {
    * @param plain the line without its other members. With a {@code where}, its id is empty.
    * @param where selects the listings, for {@code delete_where} and {@code patch_where}
    * @param precondition the line's {@code if}
+   * @param restored the {@link FieldVersions} that it restores, encoded with their values. The
+   *     plain operation is its put, or a delete if its listing is absent.
+   * @param forgets whether a delete also drops its id's versions
    */
   record Dependent(
       Operation plain,
       byte @Nullable [] where,
       byte @Nullable [] precondition,
-      @Nullable Increments increments)
+      @Nullable Increments increments,
+      byte @Nullable [] restored,
+      boolean forgets)
       implements Operation {
     @Override
     public byte[] id() {

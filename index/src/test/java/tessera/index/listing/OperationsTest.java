@@ -59,6 +59,20 @@ class OperationsTest {
           {"put": null}                             | "put" must be an object
           {"put": {"id": "a"}, "delete": {}}        | unknown member "delete"
           {"put": {"id": "a"}} {"put": {"id": "b"}} | more than one JSON value
+          {"restore": {"id": "a"}}                  | stand together
+          {"put": {"id": "a"}, "versions": {}}      | stand together
+          {"restore": {"id": "a"}, "versions": {}, "version": 1} | stand together
+          {"restore": {"id": "a"}, "versions": []}  | "versions" must be an object
+          {"restore": {"id": "a"}, "versions": {"whole": -1}} | "whole" must be an integer
+          {"restore": {"id": "a"}, "versions": {"fields": {"x": 1.5}}} | "x" must be an integer
+          {"restore": {"id": "a"}, "versions": {"fields": {"id": 1}}} | cannot give the id
+          {"restore": {"id": "a"}, "versions": {"held": {}}} | only beside "deleted"
+          {"restore": {"id": "a"}, "versions": {"deleted": true, "early": true}} | has "early" only
+          {"restore": {"id": "a"}, "versions": {"deleted": true, "held": {"id": "b"}}} | cannot be set
+          {"restore": {"id": "a"}, "versions": {"deleted": true, "held": {"price": []}}} | field "price"
+          {"restore": {"id": "a"}, "versions": {"floor": 1}} | unknown member "floor"
+          {"put": {"id": "a"}, "forget": true}      | takes a "forget"
+          {"delete": {"id": "a"}, "forget": true, "version": 1} | takes a "forget"
           {"put": {"id": "a"}} junk                 | not valid JSON
           {"put": {"id": "a"}                       | not valid JSON
           {"put": {"title": "a"}}                   | field "id": is required

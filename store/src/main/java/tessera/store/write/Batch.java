@@ -60,7 +60,16 @@ public final class Batch {
       return rule == null ? null : rule.where();
     }
 
-    /** The same line for one of those. */
+    /** The versions that it restores, if it does. */
+    byte @Nullable [] restored() {
+      return rule == null ? null : rule.restored();
+    }
+
+    boolean hasVersions() {
+      return operation.version() != Operation.UNVERSIONED || restored() != null;
+    }
+
+    /** The same line for one of the listings that its filter selects. */
     Line of(Id listing) {
       return new Line(listing, operation, document, overlay, rule);
     }
@@ -135,7 +144,8 @@ public final class Batch {
   }
 
   boolean onlyDeletes() {
-    return lines.stream().allMatch(line -> line.operation instanceof Operation.Delete);
+    return lines.stream()
+        .allMatch(line -> line.operation instanceof Operation.Delete && line.restored() == null);
   }
 
   /** The same request, parsed for another schema. */

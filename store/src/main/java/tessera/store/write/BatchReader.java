@@ -70,6 +70,7 @@ final class BatchReader {
     if (operation instanceof Operation.Dependent dependent) {
       plain = dependent.plain();
       otherBytes += PATCH_COPIES * (length(dependent.where()) + length(dependent.precondition()));
+      otherBytes += PATCH_COPIES * length(dependent.restored());
     }
     if (plain instanceof Operation.Put put) {
       effort.analyse(put.listing(), schema);

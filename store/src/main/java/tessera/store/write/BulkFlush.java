@@ -16,7 +16,6 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tessera.index.listing.Operation;
 import tessera.index.memory.HeapBudget;
 import tessera.index.segment.Reading;
 import tessera.index.write.Document;
@@ -217,8 +216,7 @@ final class BulkFlush {
       stale.putAll(share.stale);
       Arrays.setAll(matched, line -> matched[line] + share.matched[line]);
     }
-    boolean hasVersions =
-        batch.lines.stream().anyMatch(line -> line.operation().version() != Operation.UNVERSIONED);
+    boolean hasVersions = batch.lines.stream().anyMatch(Batch.Line::hasVersions);
     return new Receipt(
         batch.digest,
         base.seq() + 1,

@@ -222,11 +222,10 @@ final class BulkShare {
       if (rule != null && rule.readsListing()) {
         effort.test(Math.max(0, rule.conditionCount() - FREE_CONDITIONS));
         Listing listing = now.exists() ? own.read(updater.listingOf(now)) : null;
-        line = rule.resolve(sent, listing, versions, base.schema());
+        line = rule.resolve(sent, listing, base.schema());
       }
       Operation operation = line.operation();
-      Operation admitted =
-          versions.admit(line, sent, now.exists() ? () -> updater.listingOf(now) : null);
+      Operation admitted = versions.admit(line, now.exists() ? () -> updater.listingOf(now) : null);
       own.handleVersions(versions.takeRowBytes());
       if (admitted == null && isNamed) {
         stale.put(operation.line(), new String(operation.id(), UTF_8));

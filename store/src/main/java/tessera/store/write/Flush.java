@@ -310,20 +310,16 @@ final class Flush {
       Batch.Line line = lines.get(index);
       Change now = changes.find(index);
       Rule rule = line.rule();
-      if (rule != null) {
+      if (rule != null && rule.readsListing()) {
         effort.test(rule.conditionCount());
         line =
             rule.resolve(
-                line,
-                now.exists() ? effort.read(listings.listingOf(now)) : null,
-                versions,
-                base.schema());
+                line, now.exists() ? effort.read(listings.listingOf(now)) : null, base.schema());
       }
       Operation sent = line.operation();
-      Operation admitted =
-          versions.admit(line, lines.get(index), now.exists() ? () -> listingFor(sent, now) : null);
+      Operation admitted = versions.admit(line, now.exists() ? () -> listingFor(sent, now) : null);
       effort.handleVersions(versions.takeRowBytes());
-      hasVersions |= sent.version() != Operation.UNVERSIONED;
+      hasVersions |= line.hasVersions();
       if (admitted == null) {
         stale.add(new String(sent.id(), UTF_8));
       }

@@ -17,11 +17,14 @@ import tessera.index.search.request.ListingFilter;
  *
  * @param where selects its listings, if it names none
  * @param precondition must hold for each of its listings
+ * @param restored see {@link Operation.Dependent}, also for {@code forgets}
  */
 record Rule(
     @Nullable ListingFilter where,
     @Nullable Precondition precondition,
-    @Nullable Increments increments) {
+    @Nullable Increments increments,
+    byte @Nullable [] restored,
+    boolean forgets) {
   static Rule of(Operation.Dependent operation, Schema schema) {
     String verb = operation.plain() instanceof Operation.Delete ? "delete_where" : "patch_where";
     try {
@@ -33,7 +36,12 @@ record Rule(
                 + ": has no condition, or an empty part that lets any listing through;"
                 + " every listing is {\"id\": {\"exists\": true}}");
       }
-      return new Rule(where, precondition(operation, schema), operation.increments());
+      return new Rule(
+          where,
+          precondition(operation, schema),
+          operation.increments(),
+          operation.restored(),
+          operation.forgets());
     } catch (Refusal refusal) {
       throw refusal.at("line " + operation.line());
     }
@@ -58,18 +66,14 @@ record Rule(
    *
    * @throws Refusal if the precondition fails, or a sum cannot be made
    */
-  Batch.Line resolve(
-      Batch.Line line, @Nullable Listing listing, Versioning.Pending versions, Schema schema) {
+  Batch.Line resolve(Batch.Line line, @Nullable Listing listing, Schema schema) {
     try {
       if (precondition != null && !precondition.holdsFor(listing, schema)) {
         throw Refusal.Code.PRECONDITION_FAILED.because(
             listing == null ? "does not exist, so \"if\" does not hold" : "\"if\" does not hold");
       }
       return increments != null && line.operation() instanceof Operation.Patch patch
-          ? Batch.line(
-                  increments.addedTo(patch, listing, field -> versions.isNewerIn(line, field)),
-                  schema)
-              .of(line.id())
+          ? Batch.line(increments.addedTo(patch, listing), schema).of(line.id())
           : line;
     } catch (Refusal refusal) {
       String id = Json.excerpt(new String(line.id().bytes(), UTF_8));

@@ -1,5 +1,6 @@
 package tessera.store.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toCollection;
 import static tessera.index.listing.Operation.UNVERSIONED;
 import static tessera.store.write.VersionTable.NOT_DELETED;
@@ -17,13 +18,14 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.listing.FieldVersions;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
-import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.segment.IdFinder;
 import tessera.index.updates.PatchSet;
@@ -118,7 +120,7 @@ final class Versioning {
   }
 
   boolean hasRows() {
-    return !changes.isEmpty();
+    return changes.values().stream().anyMatch(this::needsRow);
   }
 
   /** About how large its rows are. */
@@ -140,6 +142,7 @@ final class Versioning {
 
   List<Rows.Row> rows() {
     return changes.entrySet().stream()
+        .filter(each -> needsRow(each.getValue()))
         .map(
             each ->
                 new Rows.Row(
@@ -147,6 +150,10 @@ final class Versioning {
                     each.getValue().entry.deletedMillis(),
                     each.getValue().bytes))
         .toList();
+  }
+
+  private boolean needsRow(Written written) {
+    return written.entry.versions().hasWhole() || written.entry.versions().hasNewerFields();
   }
 
   static boolean needsEntry(Batch.Line line) {
@@ -171,13 +178,15 @@ final class Versioning {
     /**
      * What the operation comes to, or null if it is newer in no field.
      *
-     * @param sent the line before its rule was resolved
      * @param listing gives the listing as it is, or is null if there is none
      */
-    @Nullable Operation admit(
-        Batch.Line line, Batch.Line sent, @Nullable Supplier<Listing> listing) {
+    @Nullable Operation admit(Batch.Line line, @Nullable Supplier<Listing> listing) {
       Operation operation = line.operation();
       Entry now = needsEntry(line) ? entryOf(line.id()) : Entry.NONE;
+      byte[] restored = line.restored();
+      if (restored != null) {
+        return restore(line, FieldVersions.decode(new BytesRef(restored), schema), now, listing);
+      }
       if (operation.version() == UNVERSIONED) {
         if (!now.versions().equals(FieldVersions.NONE)) {
           noteUnversioned(line, now, listing);
@@ -188,11 +197,9 @@ final class Versioning {
         Optional<Operation.Patch> admitted = now.versions().admitted(patch, schema);
         if (admitted.isPresent() && listing != null) {
           write(line, now.with(now.versions().after(admitted.get(), schema), NOT_DELETED));
-        } else if (listing == null && (sent.rule() == null || sent.rule().precondition() == null)) {
-          // Neither an "if" nor the sums have seen the listing that the patch is meant for.
-          now.versions()
-              .admitted((Operation.Patch) sent.operation(), schema)
-              .ifPresent(early -> hold(line, now, early));
+        } else if (admitted.isPresent() && line.rule() == null) {
+          // One with an "if" is not held: that has not seen the listing for which it is meant.
+          hold(line, now, now.versions().holdingAlso(admitted.get(), schema));
         }
         return admitted.orElse(null);
       }
@@ -207,12 +214,6 @@ final class Versioning {
       FieldVersions next = holding(now.versions().afterDelete(operation.version()), listing);
       write(line, now.with(next, deletedMillis));
       return operation;
-    }
-
-    /** Whether a patch would set a field. */
-    boolean isNewerIn(Batch.Line line, Field field) {
-      long version = line.operation().version();
-      return version == UNVERSIONED || entryOf(line.id()).versions().admits(version, field);
     }
 
     long sizeBytes() {
@@ -231,18 +232,67 @@ final class Versioning {
       acceptedBytes += sizeBytes;
     }
 
+    /** Does at once what its put or delete, and then a patch for each of its fields, would do. */
+    private @Nullable Operation restore(
+        Batch.Line line, FieldVersions restored, Entry now, @Nullable Supplier<Listing> listing) {
+      Operation whole = line.operation();
+      boolean isPut = whole instanceof Operation.Put;
+      boolean applies = restored.hasWhole() ? now.versions().admits(whole.version()) : isPut;
+      if (!restored.hasWhole() && !isPut && !restored.isEarly() && listing != null) {
+        throw refusal(
+            line,
+            "exists, and nothing tells whether it came before or after a delete with no version");
+      }
+      FieldVersions own = now.versions();
+      if (applies && restored.hasWhole()) {
+        own =
+            holding(
+                isPut ? own.afterPut(whole.version()) : own.afterDelete(whole.version()), listing);
+      }
+      FieldVersions newer = restored.newerThan(own);
+      boolean isStale = !applies && !newer.hasNewerFields();
+      if (isStale && (restored.isEarly() || !own.isEarly())) {
+        return null;
+      }
+      FieldVersions next = own.holdingAlso(newer);
+      if (applies ? !isPut : listing == null) {
+        next = restored.isEarly() ? next : next.afterUnversioned();
+        if (own.hasNewerFields() && newer.hasNewerFields()) {
+          hold(line, now, next);
+        } else {
+          write(line, now.with(next, deletedMillis));
+        }
+        return isPut || isStale ? null : whole;
+      }
+      write(line, now.with(next.afterUnversioned().withoutValues(), NOT_DELETED));
+      if (!applies) {
+        return newer.asPatch(whole, schema);
+      }
+      return restored.hasWhole() && own.hasNewerFields()
+          ? next.amended((Operation.Put) whole, schema)
+          : whole;
+    }
+
+    private static Refusal refusal(Batch.Line line, String detail) {
+      String id = Json.excerpt(new String(line.id().bytes(), UTF_8));
+      return Refusal.Code.PRECONDITION_FAILED
+          .because(detail)
+          .at("line " + line.operation().line() + ": listing " + id);
+    }
+
     /** Keeps a patch that may have overtaken its put, for as long as a delete is kept. */
-    private void hold(Batch.Line line, Entry now, Operation.Patch patch) {
-      FieldVersions next = now.versions().holdingAlso(patch, schema);
+    private void hold(Batch.Line line, Entry now, FieldVersions next) {
       if (next.heldAsListingBytes(line.id().bytes().length) > Operations.MAX_LISTING_BYTES) {
         throw Refusal.Code.TOO_LARGE.because(
             "line %d: the patches that wait for this listing's put would pass %d bytes"
-                .formatted(patch.line(), Operations.MAX_LISTING_BYTES));
+                .formatted(line.operation().line(), Operations.MAX_LISTING_BYTES));
       }
-      if (lacks(heldRoom.forPatchesBytes()) && !putIds().contains(line.id())) {
+      if (line.restored() == null
+          && lacks(heldRoom.forPatchesBytes())
+          && !putIds().contains(line.id())) {
         throw heldRoom.refusal(
             "line %d: the listing is absent, and the disk has no room for more patches that wait for their puts; send the other lines without this one, and this one after its put"
-                .formatted(patch.line()));
+                .formatted(line.operation().line()));
       }
       write(line, now.with(next, deletedMillis));
     }
@@ -250,7 +300,9 @@ final class Versioning {
     private void noteUnversioned(Batch.Line line, Entry now, @Nullable Supplier<Listing> listing) {
       boolean isPut = line.operation() instanceof Operation.Put;
       FieldVersions versions = now.versions().afterUnversioned();
-      if (isPut && listing == null) {
+      if (line.rule() != null && line.rule().forgets()) {
+        write(line, now.forgotten());
+      } else if (isPut && listing == null) {
         write(line, now.with(versions.withoutValues(), NOT_DELETED));
       } else if (!isPut && listing != null) {
         FieldVersions next = holding(versions, listing);
@@ -318,7 +370,7 @@ final class Versioning {
       rowBytes += bytes.length;
       // A delete is never too large: all that it adds is values, and a listing's are bounded.
       if (bytes.length > Operations.MAX_VERSIONS_BYTES
-          && !(line.operation() instanceof Operation.Delete)
+          && !(line.operation() instanceof Operation.Delete && line.restored() == null)
           && bytes.length - entry.versions().heldBytes() > Operations.MAX_VERSIONS_BYTES) {
         throw Refusal.Code.TOO_LARGE.because(
             "line %d: the names and versions of the listing's patched fields would pass %d bytes; put it whole, with a newer version"

@@ -50,15 +50,11 @@ record DependentLine(ObjectNode json, Schema schema) {
     return Set.copyOf(json.path("add").propertyNames());
   }
 
-  /**
-   * Puts the sums into a plain patch, and says whether the fields can hold them all. The amounts of
-   * fields in which it is stale start from nothing.
-   */
-  boolean addSums(ObjectNode plain, @Nullable Item listing, List<String> newer) {
+  /** Puts the sums into a plain patch, and says whether the fields can hold them all. */
+  boolean addSums(ObjectNode plain, @Nullable Item listing) {
     for (Map.Entry<String, JsonNode> amount : json.path("add").properties()) {
       Field field = schema.field(amount.getKey()).orElseThrow();
-      BigDecimal before =
-          listing == null || !newer.contains(field.name()) ? null : listing.number(field);
+      BigDecimal before = listing == null ? null : listing.number(field);
       JsonNode sum = sum(field, before == null ? BigDecimal.ZERO : before, amount.getValue());
       if (!Fit.fits(field, sum)) {
         return false;

@@ -39,7 +39,11 @@ public final class Oracle {
 
     /** Whether what the listings hold can have it refused. */
     public boolean isDependent() {
-      return lines.stream().anyMatch(line -> line.dependent != null);
+      return lines.stream().anyMatch(line -> line.dependent != null || line.restore != null);
+    }
+
+    private boolean hasVersionBelow(long floor) {
+      return lines.stream().anyMatch(line -> line.isBelow(floor));
     }
   }
 
@@ -55,16 +59,31 @@ public final class Oracle {
   /**
    * If it is {@code dependent}, the other components are those of its plain form.
    *
-   * @param unheld those of its names that are not held for an absent listing: its sums, or all if
-   *     it had an {@code if}
+   * @param forgets whether it is a delete that drops the id's versions
+   * @param steps the plain lines that a {@code restore} stands for
    */
   private record Line(
       String verb,
       List<String> names,
       Item members,
       OptionalLong version,
-      Set<String> unheld,
-      @Nullable DependentLine dependent) {}
+      boolean forgets,
+      @Nullable DependentLine dependent,
+      @Nullable RestoreLine restore,
+      List<Line> steps) {
+    Line with(DependentLine rule) {
+      return new Line(verb, names, members, version, forgets, rule, restore, steps);
+    }
+
+    boolean isBelow(long floor) {
+      return version.orElse(floor) < floor || steps.stream().anyMatch(step -> step.isBelow(floor));
+    }
+
+    /** A patch with an {@code if} is not held for an absent listing. */
+    boolean mayBeHeld() {
+      return dependent == null;
+    }
+  }
 
   /** The last schema, for which every listing is analysed when it is written. */
   private final Schema last;
@@ -79,6 +98,7 @@ public final class Oracle {
   private final List<Versions> byNumber = new ArrayList<>();
   private final NavigableMap<Long, JsonNode> synonymsBySeq = new TreeMap<>();
   private final Set<Long> seqsThatHoldNoPatch = new HashSet<>();
+  private final NavigableMap<Long, Long> floorsBySeq = new TreeMap<>(Map.of(0L, 0L));
   private boolean isFromFirstRelease;
   private long seq;
 
@@ -174,19 +194,34 @@ public final class Oracle {
       throw new IllegalArgumentException("seq " + batchSeq + " is not after " + seq);
     }
     seq = batchSeq;
-    return new Application(batch, _ -> {}).outcome();
+    return new Application(batch, floorAt(seq), _ -> {}).outcome();
   }
 
-  /** Whether a valid batch would be refused now, for an {@code if} or a sum. It changes nothing. */
+  /** Gives the version floor that holds from a seq on, which need not have been reached. */
+  public void setVersionFloor(long floor, long since) {
+    floorsBySeq.put(since, floor);
+  }
+
+  /** Whether some state could refuse a valid batch. */
+  public boolean mayRefuse(Prepared batch) {
+    return batch.isDependent() || batch.hasVersionBelow(floorsBySeq.lastEntry().getValue());
+  }
+
+  /**
+   * Whether a valid batch would be refused now, for an {@code if}, a sum or the version floor. It
+   * changes nothing.
+   */
   public boolean refuses(Prepared batch) {
-    if (!batch.isDependent()) {
+    if (!mayRefuse(batch)) {
       return false;
     }
     Map<String, Stamps> before = new HashMap<>();
-    seq++;
+    long floor = floorAt(seq++);
     Application trial =
         new Application(
-            batch, id -> before.putIfAbsent(id, stampsById.getOrDefault(id, new Stamps()).copy()));
+            batch,
+            floor,
+            id -> before.putIfAbsent(id, stampsById.getOrDefault(id, new Stamps()).copy()));
     before.keySet().stream()
         .map(byId::get)
         .filter(Objects::nonNull)
@@ -196,35 +231,49 @@ public final class Oracle {
     return trial.isRefused;
   }
 
+  private long floorAt(long snapshot) {
+    return Objects.requireNonNull(floorsBySeq.floorEntry(snapshot)).getValue();
+  }
+
   /** One batch, applied at the present seq as if nothing could refuse it. */
   private final class Application {
     private final Prepared batch;
+    private final long floor;
     private final Consumer<String> beforeChanging;
     private final List<String> missing = new ArrayList<>();
     private final List<String> stale = new ArrayList<>();
     private final List<Integer> matched = new ArrayList<>();
     boolean isRefused;
 
-    Application(Prepared batch, Consumer<String> beforeChanging) {
+    Application(Prepared batch, long floor, Consumer<String> beforeChanging) {
+      this.floor = floor;
       this.batch = batch;
       this.beforeChanging = beforeChanging;
       batch.lines.forEach(this::run);
     }
 
     Outcome outcome() {
-      boolean versioned = batch.lines.stream().anyMatch(line -> line.version().isPresent());
+      boolean versioned =
+          batch.lines.stream().anyMatch(line -> line.version().isPresent() || line.restore != null);
       return new Outcome(missing, versioned ? stale : null, matched.isEmpty() ? null : matched);
     }
 
     private void run(Line line) {
       DependentLine dependent = line.dependent();
       String id = line.members().id();
+      if (line.restore != null) {
+        restore(line, line.restore);
+        return;
+      }
       if (dependent == null || dependent.where().isEmpty()) {
+        isRefused |= !canBeJudged(line);
+        noteIfMissing(line);
         if (!runPlain(dependent == null ? line : resolve(dependent, id))) {
           stale.add(id);
         }
         return;
       }
+      isRefused |= line.isBelow(floor);
       JsonNode request = Json.object().set("filter", dependent.where().orElseThrow());
       List<Match> selected = matches(seq, selection(seq, seq, request));
       selected.forEach(match -> runPlain(resolve(dependent, match.item().id())));
@@ -234,17 +283,50 @@ public final class Oracle {
     private Line resolve(DependentLine dependent, String id) {
       ObjectNode plain = dependent.plain(id);
       Item listing = find(seq, id);
-      List<String> newer = List.copyOf(dependent.added());
-      if (plain.hasNonNull("version") && stampsById.containsKey(id)) {
-        newer = stampsById.get(id).olderThan(plain.path("version").longValue(), newer);
-      }
-      isRefused |= !dependent.addSums(plain, listing, newer) || !dependent.admits(listing);
+      isRefused |= !dependent.addSums(plain, listing) || !dependent.admits(listing);
       isRefused |=
-          listing != null && newer.stream().anyMatch(under(schemaAt(seq), listing)::onlyStores);
-      Line line = line(plain);
-      Set<String> unheld =
-          dependent.json().hasNonNull("if") ? Set.copyOf(line.names) : dependent.added();
-      return new Line(line.verb, line.names, line.members, line.version, unheld, null);
+          listing != null
+              && dependent.added().stream().anyMatch(under(schemaAt(seq), listing)::onlyStores);
+      return line(plain).with(dependent);
+    }
+
+    /** It first forgets an absent listing whose versions all lie below the floor. */
+    private boolean canBeJudged(Line line) {
+      String id = line.members().id();
+      beforeChanging.accept(id);
+      Stamps stamps = stampsById.get(id);
+      if (stamps != null && stamps.areAllBelow(floor) && find(seq, id) == null) {
+        stampsById.remove(id);
+        stamps = null;
+      }
+      return !line.isBelow(floor) || (stamps != null && stamps.hasOneForEveryField());
+    }
+
+    private void noteIfMissing(Line line) {
+      if (!line.verb().equals("put") && find(seq, line.members().id()) == null) {
+        missing.add(line.members().id());
+      }
+    }
+
+    private void restore(Line line, RestoreLine restore) {
+      String id = line.members().id();
+      boolean existed = find(seq, id) != null;
+      noteIfMissing(line);
+      isRefused |= existed && restore.needsAbsence();
+      boolean isNewer = false;
+      if (canBeJudged(line)) {
+        for (Line step : line.steps) {
+          isNewer |= runPlain(step);
+        }
+      } else {
+        isRefused |=
+            existed
+                || !restore.isOfAbsentListing()
+                || !line.steps.stream().allMatch(step -> step.isBelow(floor));
+      }
+      if (!isNewer || (!restore.isOfAbsentListing() && find(seq, id) == null)) {
+        stale.add(id);
+      }
     }
 
     /** Returns false if it is stale. */
@@ -252,8 +334,8 @@ public final class Oracle {
       String id = line.members().id();
       beforeChanging.accept(id);
       Item current = find(seq, id);
-      if (current == null && !line.verb().equals("put")) {
-        missing.add(id);
+      if (line.forgets) {
+        stampsById.remove(id);
       }
       if (line.version().isPresent()) {
         return applyIfNewer(line, line.version().getAsLong(), current);
@@ -281,8 +363,7 @@ public final class Oracle {
       List<String> newer = stamps.olderThan(version, line.names());
       if (current == null) {
         boolean holds = !seqsThatHoldNoPatch.contains(seq);
-        List<String> set =
-            newer.stream().filter(name -> holds && !line.unheld().contains(name)).toList();
+        List<String> set = newer.stream().filter(_ -> holds && line.mayBeHeld()).toList();
         Item early = members.only(set);
         stamps.stamp(set, version);
         stamps.held = stamps.held == null ? early : stamps.held.patched(set, early);
@@ -398,9 +479,21 @@ public final class Oracle {
   private Line line(ObjectNode line) {
     if (DependentLine.isOne(line)) {
       DependentLine dependent = new DependentLine(line, last);
-      Line plain = line(dependent.plain(""));
-      return new Line(plain.verb, plain.names, plain.members, plain.version, Set.of(), dependent);
+      return line(dependent.plain("")).with(dependent);
     }
+    if (line.has("restore")) {
+      RestoreLine restore = new RestoreLine(line);
+      return new Line(
+          restore.isOfAbsentListing() ? "delete" : "put",
+          List.of(),
+          Item.of(restore.values(), last, vocabulary),
+          OptionalLong.empty(),
+          false,
+          null,
+          restore,
+          restore.steps().stream().map(this::line).toList());
+    }
+    boolean forgets = line.remove("forget") != null;
     JsonNode version = line.remove("version");
     Map.Entry<String, JsonNode> operation = line.properties().iterator().next();
     JsonNode object = operation.getValue();
@@ -411,8 +504,10 @@ public final class Oracle {
         version == null || version.isNull()
             ? OptionalLong.empty()
             : OptionalLong.of(version.longValue()),
-        Set.of(),
-        null);
+        forgets,
+        null,
+        null,
+        List.of());
   }
 
   private void addVersion(Item written, @Nullable Item result) {

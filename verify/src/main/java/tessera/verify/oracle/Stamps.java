@@ -5,10 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The greatest {@code version} with which each field of one id has been written. They are kept for
- * ever, so a history must be shorter than the time for which the cluster keeps deletes.
- */
+/** The greatest {@code version} with which each field of one id has been written. */
 final class Stamps {
   private long ofEveryField = -1;
   private final Map<String, Long> byField = new HashMap<>();
@@ -22,6 +19,14 @@ final class Stamps {
     copy.held = held;
     copy.byField.putAll(byField);
     return copy;
+  }
+
+  boolean hasOneForEveryField() {
+    return ofEveryField >= 0;
+  }
+
+  boolean areAllBelow(long floor) {
+    return ofEveryField < floor && byField.values().stream().allMatch(version -> version < floor);
   }
 
   /** Those of a patch's fields in which it is newer. */

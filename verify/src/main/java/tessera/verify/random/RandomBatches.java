@@ -54,6 +54,7 @@ public final class RandomBatches {
   private long versionsDrawn;
   private double dependentShare;
   private boolean mayBeRefused;
+  private boolean mayRestore;
   private Predicate<JsonNode> isInSchema = _ -> true;
 
   /** Draws on {@code idCount} ids, of which about three quarters come to exist at any time. */
@@ -73,6 +74,20 @@ public final class RandomBatches {
   public RandomBatches withVersions(double share) {
     versionedShare = share;
     return this;
+  }
+
+  /**
+   * Where there are versions, some lines restore them, and some deletes forget them. Those may be
+   * refused.
+   */
+  public RandomBatches withRestores() {
+    mayRestore = true;
+    return this;
+  }
+
+  /** About the greatest version so far. */
+  public long newestVersion() {
+    return versionsDrawn / 8;
   }
 
   /** Makes this share of the puts repeat their id's last, with at most its numbers changed. */
@@ -122,12 +137,41 @@ public final class RandomBatches {
       setPriceOrStock(listing);
     }
     if (versionedShare > 0 && random.nextDouble() < versionedShare) {
-      operation.put("version", Math.max(0, versionsDrawn++ / 8 - random.nextInt(12)));
+      operation.put("version", version());
+    }
+    if (mayRestore && versionedShare > 0 && !operation.has("patch") && values.oneIn(4)) {
+      if (operation.has("put") || !values.oneIn(4)) {
+        return restore(operation, listing);
+      }
+      operation.put("forget", true).remove("version");
     }
     if (dependentShare > 0 && random.nextDouble() < dependentShare) {
       makeDependent(operation, listing);
     }
     return operation;
+  }
+
+  private long version() {
+    return Math.max(0, versionsDrawn++ / 8 - random.nextInt(12));
+  }
+
+  private ObjectNode restore(ObjectNode putOrDelete, ObjectNode listing) {
+    ObjectNode line = Json.object().set("restore", listing);
+    ObjectNode versions = line.putObject("versions");
+    putOrDelete.optional("version").ifPresent(whole -> versions.set("whole", whole));
+    boolean isAbsent = putOrDelete.has("delete");
+    for (int i = random.nextInt(3); i > 0; i--) {
+      String field = values.pick(values.oneIn(2) ? FIELDS : Values.NUMERIC_FIELDS);
+      versions.withObjectProperty("fields").put(field, version());
+      if (isAbsent) {
+        set(versions.withObjectProperty("held"), field);
+      }
+    }
+    if (isAbsent) {
+      versions.put("deleted", true);
+      versions.put("early", versions.has("fields") && !versions.has("whole") && values.oneIn(2));
+    }
+    return line;
   }
 
   private void makeDependent(ObjectNode operation, ObjectNode listing) {
@@ -137,7 +181,7 @@ public final class RandomBatches {
       ObjectNode add = Json.object().set(field, amount);
       if (isInSchema.test(add)) {
         listing.remove(field);
-        operation.set("add", add);
+        operation.set("add", add).remove("version");
       }
     }
     if (mayBeRefused && values.oneIn(3)) {

@@ -24,6 +24,7 @@ class DependentLinesTest {
     RandomBatches dependent =
         new RandomBatches(~seed, idCount)
             .withVersions(seed % 3 == 0 ? 0.5 : 0)
+            .withRestores()
             .withDependentLines(0.6, true, _ -> true);
     RandomRequests requests = new RandomRequests(seed, idCount);
     try (Catalogue catalogue = new Catalogue(directory)) {

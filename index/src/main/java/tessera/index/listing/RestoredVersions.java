@@ -1,0 +1,98 @@
+package tessera.index.listing;
+
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tessera.index.Json;
+import tessera.index.schema.Schema;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** Reads the {@code versions} of a {@code restore}, which are as an export gives them. */
+final class RestoredVersions {
+  /** The least that a row takes for a field outside the schema, beside its name. */
+  private static final int LEAST_FIELD_BYTES = 4;
+
+  private final JsonParser parser;
+  private final Schema schema;
+
+  /** By name, escaped for JSON. */
+  private final Map<String, Long> fields = new HashMap<>();
+
+  private long whole = Operation.UNVERSIONED;
+  private boolean isDeleted;
+  private boolean isEarly;
+
+  /** Reads the parser's next value. {@code readHeld} reads that of its member {@code held}. */
+  RestoredVersions(JsonParser parser, Schema schema, Runnable readHeld) {
+    this.parser = parser;
+    this.schema = schema;
+    require(parser.nextToken() == JsonToken.START_OBJECT, "must be an object");
+    boolean hasHeld = false;
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      switch (name) {
+        case "deleted" -> isDeleted = readFlag(name);
+        case "early" -> isEarly = readFlag(name);
+        case "whole" -> whole = readVersion(name);
+        case "fields" -> readFields();
+        case "held" -> {
+          hasHeld = true;
+          readHeld.run();
+        }
+        default -> require(false, "has the unknown member " + Json.excerpt(name));
+      }
+    }
+    require(isDeleted || !hasHeld, "has \"held\" only beside \"deleted\"");
+    require(
+        !isEarly || (isDeleted && whole == Operation.UNVERSIONED && !fields.isEmpty()),
+        "has \"early\" only beside \"deleted\" and \"fields\", and with no \"whole\"");
+  }
+
+  boolean isDeleted() {
+    return isDeleted;
+  }
+
+  long whole() {
+    return whole;
+  }
+
+  /** As {@link FieldVersions#encode} gives them, holding their values among these members. */
+  byte[] encode(List<Member> members) {
+    return FieldVersions.of(whole, isEarly, fields).holding(members, schema).encode(schema);
+  }
+
+  private void readFields() {
+    require(parser.nextToken() == JsonToken.START_OBJECT, "must have an object as its \"fields\"");
+    long leastBytes = 0;
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      require(!name.equals("id"), "cannot give the id a version");
+      LineReader.requireWholeCharacters(name, name);
+      fields.put(Member.escape(name), readVersion(name));
+      leastBytes += schema.field(name).isPresent() ? 0 : LEAST_FIELD_BYTES + name.length();
+      if (leastBytes > Operations.MAX_VERSIONS_BYTES) {
+        throw TOO_LARGE.because(
+            "the names and versions of a listing's patched fields may take up to %d bytes"
+                .formatted(Operations.MAX_VERSIONS_BYTES));
+      }
+    }
+  }
+
+  private long readVersion(String name) {
+    parser.nextToken();
+    return LineReader.versionAt(parser, name);
+  }
+
+  private boolean readFlag(String name) {
+    require(parser.nextToken().isBoolean(), "must have a boolean as its \"" + name + '"');
+    return parser.getBooleanValue();
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw INVALID_REQUEST.because("\"versions\" " + otherwise);
+    }
+  }
+}

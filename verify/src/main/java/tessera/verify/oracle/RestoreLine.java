@@ -1,0 +1,54 @@
+package tessera.verify.oracle;
+
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A {@code restore}, as the plain lines that it stands for. */
+record RestoreLine(ObjectNode json) {
+  boolean isOfAbsentListing() {
+    return versions().path("deleted").asBoolean(false);
+  }
+
+  /** Whether it restores a delete with no version, which must find no listing. */
+  boolean needsAbsence() {
+    return isOfAbsentListing()
+        && !versions().has("whole")
+        && !versions().path("early").asBoolean(false);
+  }
+
+  /** Its listing, with any held values. */
+  ObjectNode values() {
+    ObjectNode values = json.path("restore").asObject().deepCopy();
+    versions().path("held").forEachEntry(values::set);
+    return values;
+  }
+
+  /** Its put or versioned delete, if it has one, and a patch for each field that is newer. */
+  List<ObjectNode> steps() {
+    List<ObjectNode> steps = new ArrayList<>();
+    ObjectNode values = values();
+    JsonNode whole = versions().get("whole");
+    if (!isOfAbsentListing()) {
+      steps.add(Json.object().set("put", values).set("version", whole));
+    } else if (whole != null) {
+      steps.add(Json.object().set("delete", justTheId()).set("version", whole));
+    }
+    for (var field : versions().path("fields").properties()) {
+      if (whole == null || field.getValue().longValue() > whole.longValue()) {
+        ObjectNode patch = justTheId().set(field.getKey(), values.get(field.getKey()));
+        steps.add(Json.object().set("patch", patch).set("version", field.getValue()));
+      }
+    }
+    return steps;
+  }
+
+  private ObjectNode justTheId() {
+    return Json.object().set("id", json.path("restore").get("id"));
+  }
+
+  private JsonNode versions() {
+    return json.path("versions");
+  }
+}
