@@ -133,6 +133,7 @@ public final class Clients {
 
   private Verdict check() {
     cluster.addLagLimitsTo(market.history);
+    market.order.check();
     cluster
         .schemaChanges()
         .forEach((seq, schema) -> market.history.add(new History.SchemaChange(seq, schema)));

@@ -33,6 +33,7 @@ final class Market {
   final World world;
   final Dice dice;
   final History history = new History();
+  final WriteOrder order;
   final RandomBatches batches;
   final RandomRequests requests;
   final List<Token> acknowledged = new ArrayList<>();
@@ -49,6 +50,7 @@ final class Market {
     this.cluster = cluster;
     world = cluster.world();
     dice = world.dice().fork();
+    order = new WriteOrder(world);
     bulkyShare = dice.chance(0.02) ? 0.1 : 0;
     int idCount = (int) dice.spread(4, 60);
     batches =

@@ -16,7 +16,8 @@ import tessera.verify.history.Write;
 
 /**
  * Writes one batch at a time, and repeats it with its key until its outcome is known. It abandons
- * some that were refused, so that one that was applied all the same leaves a gap in the seqs.
+ * some that were refused, so that one that was applied all the same leaves a gap in the seqs. It
+ * also goes on from some that got no answer, and asks for their outcome only at the end.
  */
 final class Seller {
   private static final int MAX_PATIENCE_MILLIS = 3_000;
@@ -31,6 +32,8 @@ final class Seller {
    * Those that were refused for what the listings held, while an earlier try could still commit.
    */
   private final Deque<SentBatch> doubtful = new ArrayDeque<>();
+
+  private final Deque<SentBatch> unanswered = new ArrayDeque<>();
 
   private int batchCount;
   private @Nullable SentBatch batch;
@@ -52,13 +55,13 @@ final class Seller {
   }
 
   boolean hasDoubts() {
-    return !doubtful.isEmpty();
+    return !doubtful.isEmpty() || !unanswered.isEmpty();
   }
 
   /** Repeats a doubtful batch, if it has one. No earlier try may still be on its way. */
   void askAgain() {
-    batch = doubtful.poll();
-    mayBeApplied = false;
+    mayBeApplied = !unanswered.isEmpty();
+    batch = mayBeApplied ? unanswered.poll() : doubtful.poll();
   }
 
   private void goOn() {
@@ -82,11 +85,13 @@ final class Seller {
 
   private void send(SentBatch sent, Visit visit) {
     awaited = visit;
+    Caller caller = market.order.watch(sent, callerOf(visit));
     visit.ask(
-        service -> service.write(sent.body(), sent.key(), callerOf(visit)),
+        service -> service.write(sent.body(), sent.key(), caller),
         outcome -> {
           if (outcome instanceof WriteOutcome.Saved acknowledged) {
             market.acknowledged.add(acknowledged.token());
+            market.order.noteSaved(sent, acknowledged.token().seq());
           }
           answered(sent, visit, Answers.of(outcome));
         },
@@ -109,6 +114,11 @@ final class Seller {
       patience = Duration.ofMillis(MAX_PATIENCE_MILLIS);
     }
     answered(sent, visit, Answer.NONE);
+    if (market.open && market.dice.chance(0.4)) {
+      market.world.coverage().count("writes abandoned");
+      unanswered.add(sent);
+      batch = null;
+    }
   }
 
   /** Every second batch goes as through a proxy, which hides it when the seller gives a try up. */

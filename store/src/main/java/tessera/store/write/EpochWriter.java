@@ -47,6 +47,7 @@ public final class EpochWriter implements Writer {
   private final Tail tail;
   private final KeptStates kept;
   private final BlobStore blobs;
+  private final WriteQueue queue = new WriteQueue();
   private final Answers answers;
   private final Flusher flusher;
   private final BulkWriter bulk;
@@ -56,7 +57,6 @@ public final class EpochWriter implements Writer {
   private final StalledKeys stalledKeys = new StalledKeys();
   private final AwaitedRepeats repeats = new AwaitedRepeats();
   private boolean forcingReclaims;
-  private boolean lastWasBulk;
   private Phase phase = Phase.WAITING;
   private Edit.@Nullable Group unloggedGroup;
   private long servedMillis;
@@ -74,12 +74,12 @@ public final class EpochWriter implements Writer {
     this.servedMillis = tail.staged().servedMillis();
     this.answers = new Answers(host, tail, clusterId, repeats);
     this.flusher =
-        new Flusher(host, tail, answers, () -> servedMillis, this::logged, this::advance);
+        new Flusher(host, tail, queue, answers, () -> servedMillis, this::logged, this::advance);
     this.merges = new Merges(host, tail, blobs, this::advance);
-    this.reconfigurer = new Reconfigurer(host, tail, clusterId, merges::nextSchemaLacksRoom);
-    this.rereading = new Rereading(host, tail, answers, this::submit);
+    this.reconfigurer = new Reconfigurer(host, tail, queue, clusterId, merges::nextSchemaLacksRoom);
+    this.rereading = new Rereading(host, tail, queue, answers, this::admit, this::advance);
     this.bulk =
-        new BulkWriter(host, tail, blobs, answers, rereading, () -> servedMillis, this::advance);
+        new BulkWriter(host, tail, blobs, queue, answers, () -> servedMillis, this::advance);
     host.jobs().after(TICK, this::tick);
   }
 
@@ -94,13 +94,18 @@ public final class EpochWriter implements Writer {
 
   @Override
   public void submit(Batch batch, Consumer<WriteOutcome> done) {
-    Request request = new Request(batch, done);
+    admit(new Request(batch, done));
+    advance();
+  }
+
+  /** Queues a request or refuses it, and starts nothing. */
+  private void admit(Request request) {
+    Batch batch = request.batch();
     if (phase == Phase.CLOSED) {
-      host.jobs()
-          .later(
-              () -> done.accept(new WriteOutcome.Refused(UNAVAILABLE, "the primary has changed")));
+      var refusal = new WriteOutcome.Refused(UNAVAILABLE, "the primary has changed");
+      host.jobs().later(() -> request.done().accept(refusal));
     } else if (batch.schema.fingerprint() != tail.staged().schema().fingerprint()) {
-      rereading.add(request);
+      queue.add(new WriteQueue.Outdated(request));
     } else if (batch.refusal != null) {
       answers.refuseInvalid(request, batch.refusal);
     } else if (batch.hasRules && tail.staged().config().formats().hasFirstRelease()) {
@@ -119,16 +124,15 @@ public final class EpochWriter implements Writer {
       answers.refuse(request, OVERLOADED, "the standbys are behind");
     } else if (merges.isBehind()) {
       answers.refuse(request, OVERLOADED, "merges are behind");
-    } else if (flusher.isFull()) {
+    } else if (queue.isFull()) {
       answers.refuse(request, OVERLOADED, "too many writes are queued");
     } else {
       lastRequestNanos = host.jobs().nanos();
       if (batch.isBulk()) {
         bulk.add(request);
       } else {
-        flusher.add(request);
+        queue.add(new WriteQueue.Plain(request));
       }
-      advance();
     }
   }
 
@@ -150,11 +154,11 @@ public final class EpochWriter implements Writer {
   @Override
   public boolean isDrained() {
     return phase == Phase.CLOSED
-        || (flusher.isEmpty()
+        || (queue.isEmpty()
+            && !flusher.isFlushing()
             && bulk.isEmpty()
             && !answers.holdsRefusals()
             && reconfigurer.isEmpty()
-            && rereading.isEmpty()
             && tail.committed().seq() == tail.staged().seq());
   }
 
@@ -252,9 +256,7 @@ public final class EpochWriter implements Writer {
     if (phase != Phase.CLOSED) {
       phase = Phase.CLOSED;
       repeats.close();
-      flusher.refuseAll("the primary has changed");
-      bulk.close();
-      rereading.close();
+      refuseAll("the primary has changed");
       answers.close();
       reconfigurer.close();
       merges.close();
@@ -272,7 +274,6 @@ public final class EpochWriter implements Writer {
     committedSinceTick = true;
     answers.release();
     reconfigurer.release();
-    rereading.advance();
     planMerges();
     advance();
   }
@@ -289,13 +290,13 @@ public final class EpochWriter implements Writer {
     }
     reconfigurer.logQueued();
     if (reconfigurer.logNextSchema()) {
-      flusher.takeAll().forEach(rereading::add);
+      queue.outdate();
     }
     if (tail.isSound()) {
-      flushIfDue();
+      bulk.advance();
+      startTurn();
     } else {
-      flusher.refuseAll("the primary found damaged data");
-      bulk.refuseQueued("the primary found damaged data");
+      refuseAll("the primary found damaged data");
     }
   }
 
@@ -303,17 +304,30 @@ public final class EpochWriter implements Writer {
     bulk.note(batch);
   }
 
-  /** Bulk batches and the others take turns, so that neither kind can shut the other out. */
-  private void flushIfDue() {
-    if (!lastWasBulk || flusher.isEmpty()) {
-      bulk.advance();
+  private void startTurn() {
+    switch (queue.first()) {
+      case WriteQueue.Plain _ -> flusher.flushIfDue();
+      case WriteQueue.Bulk(BulkTask task) -> bulk.flush(task);
+      case WriteQueue.Outdated _ -> rereading.start();
+      case WriteQueue.Configure _ -> {} // Those that came first have been logged.
+      case null -> {}
     }
-    if (!bulk.isFlushing()) {
-      flusher.flushIfDue();
-    }
-    if (bulk.isFlushing() || flusher.isFlushing()) {
-      lastWasBulk = bulk.isFlushing();
-    }
+  }
+
+  /** Refuses all that is not yet logged. */
+  private void refuseAll(String why) {
+    flusher.refuseRunning(why);
+    bulk.refuseAll(why);
+    queue.drain(
+        entry -> {
+          switch (entry) {
+            case WriteQueue.Plain(Request request) -> answers.refuse(request, UNAVAILABLE, why);
+            case WriteQueue.Outdated(Request request) -> answers.refuse(request, UNAVAILABLE, why);
+            case WriteQueue.Configure change ->
+                reconfigurer.refuse(change.done(), UNAVAILABLE, why);
+            case WriteQueue.Bulk _ -> {}
+          }
+        });
   }
 
   /**

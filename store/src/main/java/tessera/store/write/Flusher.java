@@ -5,9 +5,7 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -16,7 +14,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.memory.HeapLedger;
-import tessera.store.SizeLimits;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
@@ -25,11 +22,8 @@ import tessera.store.keys.Receipt;
 import tessera.store.log.RecordTooLargeException;
 import tessera.store.manifest.Tail;
 
-/** Group commit: queues requests, and runs one {@link Flush} at a time on the staged manifest. */
+/** Group commit: runs one {@link Flush} at a time, of the plain batches that are first in order. */
 final class Flusher {
-  private static final int MAX_QUEUED_LINES = 100_000;
-  private static final long MAX_QUEUED_BYTES = SizeLimits.UNANSWERED_BATCH_BYTES;
-
   /** No further batch joins a flush of this many lines. */
   private static final int FULL_LINES = 16_384;
 
@@ -39,9 +33,7 @@ final class Flusher {
   private final LongSupplier servedMillis;
   private final Consumer<Batch> onLogged;
   private final Runnable onGap;
-  private final Deque<Request> queue = new ArrayDeque<>();
-  private long queuedLines;
-  private long queuedBytes;
+  private final WriteQueue queue;
   private @Nullable Run running;
   private long dueNanos;
   private boolean timerSet;
@@ -58,6 +50,7 @@ final class Flusher {
   Flusher(
       Host host,
       Tail tail,
+      WriteQueue queue,
       Answers answers,
       LongSupplier servedMillis,
       Consumer<Batch> onLogged,
@@ -65,6 +58,7 @@ final class Flusher {
     this.onLogged = onLogged;
     this.host = host;
     this.tail = tail;
+    this.queue = queue;
     this.answers = answers;
     this.servedMillis = servedMillis;
     this.onGap = onGap;
@@ -72,43 +66,31 @@ final class Flusher {
     answers.rememberRefusalsBy(this::addRefused);
   }
 
-  boolean isFull() {
-    return queuedLines >= MAX_QUEUED_LINES || queuedBytes >= MAX_QUEUED_BYTES;
-  }
-
   boolean isFlushing() {
     return running != null;
   }
 
-  boolean isEmpty() {
-    return running == null && queue.isEmpty();
-  }
-
-  void add(Request request) {
-    queue.addLast(request);
-    count(request, 1);
-  }
-
   private void addRefused(Request request) {
-    if (isFull()) {
+    if (queue.isFull()) {
       answers.refuse(request, OVERLOADED, "too many writes are queued");
     } else {
-      add(request);
+      queue.add(new WriteQueue.Plain(request));
       host.jobs().later(onGap);
     }
   }
 
   /**
-   * Starts a flush if one is due. A lone writer never waits; when there are several, waiting out
-   * the interval makes fewer and larger segments.
+   * Starts a flush if one is due. The first in the queue must be plain. A lone writer never waits;
+   * when there are several, waiting out the interval makes fewer and larger segments, unless
+   * nothing more can join.
    */
   void flushIfDue() {
-    if (running != null || queue.isEmpty() || tail.isFull()) {
+    if (tail.isFull()) {
       return;
     }
     long now = host.jobs().nanos();
     boolean idle = lastWasAlone && answers.isEmpty();
-    if (idle || now - dueNanos >= 0 || queuedLines >= FULL_LINES) {
+    if (idle || now - dueNanos >= 0 || queue.plainLines() >= FULL_LINES || !queue.isAllPlain()) {
       dueNanos = now + host.tuning().flushInterval().toNanos();
       Run run = new Run(take());
       running = run;
@@ -119,21 +101,11 @@ final class Flusher {
     }
   }
 
-  /** Refuses all that is not yet logged. */
-  void refuseAll(String why) {
+  /** Refuses the batches of the flush that is under way, if one is. */
+  void refuseRunning(String why) {
     if (running != null) {
       running.refuse(why);
     }
-    takeAll().forEach(request -> answers.refuse(request, UNAVAILABLE, why));
-  }
-
-  /** Gives back all that is queued. */
-  List<Request> takeAll() {
-    List<Request> all = new ArrayList<>();
-    while (!queue.isEmpty()) {
-      all.addAll(take());
-    }
-    return all;
   }
 
   private void onTimer() {
@@ -143,9 +115,9 @@ final class Flusher {
 
   private List<Request> take() {
     List<Request> taken = new ArrayList<>();
-    for (int lines = 0; lines < FULL_LINES && !queue.isEmpty(); ) {
-      Request request = queue.removeFirst();
-      count(request, -1);
+    for (int lines = 0;
+        lines < FULL_LINES && queue.first() instanceof WriteQueue.Plain(Request request); ) {
+      queue.removeFirst();
       taken.add(request);
       lines += request.batch().lines.size();
       if (flushedAlone > 0) {
@@ -155,11 +127,6 @@ final class Flusher {
     }
     lastWasAlone = taken.size() == 1;
     return taken;
-  }
-
-  private void count(Request request, long sign) {
-    queuedLines += sign * request.batch().lines.size();
-    queuedBytes += sign * request.batch().sizeBytes;
   }
 
   /** One flush on its way through the lanes. Once it is not the running one, it is ignored. */
@@ -200,9 +167,7 @@ final class Flusher {
 
     private void requeueAfter(int kept) {
       while (requests.size() > kept) {
-        Request untaken = requests.removeLast();
-        queue.addFirst(untaken);
-        count(untaken, 1);
+        queue.putBack(new WriteQueue.Plain(requests.removeLast()));
       }
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +90,7 @@ final class Prebuild {
         .run(
             Lane.MERGE,
             List.of(),
-            () -> Targets.find(base, batch, caches, heap),
+            () -> new Targets(Selection.find(base, batch, caches, heap, this::stopIfCancelled)),
             targets -> {
               if (indexesAll) {
                 targets.indexAll();
@@ -97,6 +98,12 @@ final class Prebuild {
               index(targets, ROOM_FACTOR * (targets.sizeBytes() + batch.sizeBytes));
             },
             this::fail);
+  }
+
+  private void stopIfCancelled() {
+    if (cancelled.getAsBoolean()) {
+      throw new CancellationException("the batch has ended");
+    }
   }
 
   private void index(Targets targets, long roomBytes) {

@@ -36,8 +36,6 @@ final class Reconfigurer {
   /** Longer than merges take to give back room that is only passing. */
   private static final Duration EXHAUSTED = Duration.ofSeconds(5);
 
-  private record Queued(ConfigChange change, Consumer<WriteOutcome> done) {}
-
   private record Logged(
       Position position, long seq, @Nullable Refusal refusal, Consumer<WriteOutcome> done) {}
 
@@ -45,33 +43,39 @@ final class Reconfigurer {
   private final Tail tail;
   private final long clusterId;
   private final BooleanSupplier nextSchemaLacksRoom;
-  private final Queue<Queued> queued = new ArrayDeque<>();
+  private final WriteQueue queue;
   private final Queue<Logged> logged = new ArrayDeque<>();
   private OptionalLong exhaustedSince = OptionalLong.empty();
   private @Nullable PendingLag awaitedLag;
   private long awaitedSinceNanos;
 
-  Reconfigurer(Host host, Tail tail, long clusterId, BooleanSupplier nextSchemaLacksRoom) {
+  Reconfigurer(
+      Host host, Tail tail, WriteQueue queue, long clusterId, BooleanSupplier nextSchemaLacksRoom) {
     this.nextSchemaLacksRoom = nextSchemaLacksRoom;
     this.host = host;
     this.tail = tail;
+    this.queue = queue;
     this.clusterId = clusterId;
   }
 
   void add(ConfigChange change, Consumer<WriteOutcome> done) {
-    if (queued.size() + logged.size() < MAX_UNANSWERED) {
-      queued.add(new Queued(change, done));
+    if (queue.all(WriteQueue.Configure.class).size() + logged.size() < MAX_UNANSWERED) {
+      queue.add(new WriteQueue.Configure(change, done));
     } else {
       refuse(done, OVERLOADED, "too many changes of the configuration are under way");
     }
   }
 
-  /** Call it between flushes: one that is under way has chosen its seqs and its schema. */
+  /**
+   * Logs the changes that are first in the queue. Call it between flushes: one that is under way
+   * has chosen its seqs and its schema.
+   */
   void logQueued() {
     giveUpNextSchemaIfItLacksRoom();
     logLagLimitOnceItBinds();
-    while (!queued.isEmpty() && tail.isSound()) {
-      log(queued.remove());
+    while (tail.isSound() && queue.first() instanceof WriteQueue.Configure next) {
+      queue.removeFirst();
+      log(next);
     }
     release();
   }
@@ -113,16 +117,14 @@ final class Reconfigurer {
   }
 
   boolean isEmpty() {
-    return queued.isEmpty() && logged.isEmpty();
+    return logged.isEmpty();
   }
 
   void close() {
-    queued.forEach(change -> refuse(change.done, UNAVAILABLE, "the primary has changed"));
     logged.forEach(
         change ->
             refuse(
                 change.done, OUTCOME_UNKNOWN, "the primary changed before the change committed"));
-    queued.clear();
     logged.clear();
   }
 
@@ -167,11 +169,11 @@ final class Reconfigurer {
     }
     long now = host.jobs().nanos();
     exhaustedSince = OptionalLong.of(exhaustedSince.orElse(now));
-    if (now - exhaustedSince.getAsLong() >= EXHAUSTED.toNanos()) {
+    if (now - exhaustedSince.getAsLong() >= EXHAUSTED.toNanos() && tail.isSound()) {
       LOG.error(
           "Giving up the change of the schema, whose index does not fit the disk or the heap. Add space, or see to the listing that the last error names, and ask for it again");
       exhaustedSince = OptionalLong.empty();
-      queued.add(new Queued(new ConfigChange.CancelFields(), _ -> {}));
+      log(new WriteQueue.Configure(new ConfigChange.CancelFields(), _ -> {}));
     }
   }
 
@@ -179,11 +181,11 @@ final class Reconfigurer {
    * A change that changes nothing, or is refused, is logged all the same: only its commit shows
    * that this node is still the primary, and that no later one has set something else.
    */
-  private void log(Queued next) {
+  private void log(WriteQueue.Configure next) {
     Config config = tail.staged().config();
     Refusal refusal = null;
     try {
-      Config changed = next.change.applyTo(config, tail.staged().seq() + 1);
+      Config changed = next.change().applyTo(config, tail.staged().seq() + 1);
       if (changed.nextSchema() != null && !changed.nextSchema().equals(config.nextSchema())) {
         ReindexRoom.require(tail.staged(), host.room());
       }
@@ -194,15 +196,15 @@ final class Reconfigurer {
     try {
       tail.append(new Edit.Configure(config), List.of());
     } catch (DiskFullException evenWithBallast) {
-      refuse(next.done, UNAVAILABLE, "the primary's disk is full");
+      refuse(next.done(), UNAVAILABLE, "the primary's disk is full");
       return;
     }
     if (refusal == null) {
       LOG.info(
           "Record {} changes the configuration: {}",
           tail.staged().id(),
-          next.change.getClass().getSimpleName());
+          next.change().getClass().getSimpleName());
     }
-    logged.add(new Logged(tail.staged().position(), tail.staged().seq(), refusal, next.done));
+    logged.add(new Logged(tail.staged().position(), tail.staged().seq(), refusal, next.done()));
   }
 }

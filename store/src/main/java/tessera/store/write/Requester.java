@@ -3,8 +3,9 @@ package tessera.store.write;
 import java.util.function.Consumer;
 
 /**
- * Takes a batch's outcome, and can be asked whether anyone still waits for it. Other writes
- * overtake a batch with a filter, so that is asked before each of its flushes.
+ * Takes a batch's outcome, and can be asked whether anyone still waits for it. A batch with a
+ * filter waits and is prepared outside the {@link WriteQueue}, so that is asked before it gets a
+ * place.
  */
 public interface Requester extends Consumer<WriteOutcome> {
   /** Who is asked. While one is slow to answer, the batches of others pass its own. */

@@ -1,10 +1,7 @@
 package tessera.store.write;
 
-import static tessera.index.Refusal.Code.UNAVAILABLE;
-
-import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tessera.index.schema.Schema;
 import tessera.store.env.Loop.Lane;
@@ -12,61 +9,63 @@ import tessera.store.file.Host;
 import tessera.store.manifest.Tail;
 
 /**
- * Reads again the batches that were parsed for a schema which the log has since left. They wait
- * until that is committed, so that no batch is refused for a schema that then never comes.
+ * Reads again the batches that were parsed for a schema which the log has since left. They stay in
+ * the queue meanwhile, so nothing passes them. They wait until the new schema is committed, so that
+ * no batch is refused for a schema that then never comes.
  */
 final class Rereading {
   private final Host host;
   private final Tail tail;
+  private final WriteQueue queue;
   private final Answers answers;
-  private final BiConsumer<Batch, Consumer<WriteOutcome>> submit;
-  private final List<Request> waiting = new ArrayList<>();
+  private final Consumer<Request> admit;
+  private final Runnable onGap;
+
+  /** What is to take the place of each entry that has been read. */
+  private final IdentityHashMap<WriteQueue.Entry, Runnable> results = new IdentityHashMap<>();
+
   private int running;
 
   Rereading(
-      Host host, Tail tail, Answers answers, BiConsumer<Batch, Consumer<WriteOutcome>> submit) {
+      Host host,
+      Tail tail,
+      WriteQueue queue,
+      Answers answers,
+      Consumer<Request> admit,
+      Runnable onGap) {
     this.host = host;
     this.tail = tail;
+    this.queue = queue;
     this.answers = answers;
-    this.submit = submit;
+    this.admit = admit;
+    this.onGap = onGap;
   }
 
-  void add(Request request) {
-    waiting.add(request);
-    advance();
-  }
-
-  /** Call it after each commit. */
-  void advance() {
-    if (waiting.isEmpty() || !tail.committed().schema().equals(tail.staged().schema())) {
+  /** Starts on all such batches in the queue, unless it has or must wait. */
+  void start() {
+    Schema schema = tail.committed().schema();
+    if (running > 0 || !schema.equals(tail.staged().schema())) {
       return;
     }
-    Schema schema = tail.committed().schema();
-    for (Request request : waiting) {
+    for (WriteQueue.Outdated entry : queue.all(WriteQueue.Outdated.class)) {
+      Request request = entry.request();
       running++;
       host.jobs()
           .run(
               Lane.PARSE,
               List.of(),
               () -> request.batch().under(schema),
-              batch -> {
-                running--;
-                submit.accept(batch, request.done());
-              },
-              bug -> {
-                running--;
-                answers.refuseInvalid(request, Faults.refusalFor(bug));
-              });
+              batch -> finish(entry, () -> admit.accept(new Request(batch, request.done()))),
+              bug -> finish(entry, () -> answers.refuseInvalid(request, Faults.refusalFor(bug))));
     }
-    waiting.clear();
   }
 
-  boolean isEmpty() {
-    return waiting.isEmpty() && running == 0;
-  }
-
-  void close() {
-    waiting.forEach(request -> answers.refuse(request, UNAVAILABLE, "the primary has changed"));
-    waiting.clear();
+  private void finish(WriteQueue.Entry entry, Runnable result) {
+    results.put(entry, result);
+    if (--running == 0) {
+      queue.drain(each -> results.getOrDefault(each, () -> queue.add(each)).run());
+      results.clear();
+      onGap.run();
+    }
   }
 }

@@ -1,6 +1,9 @@
 package tessera.store.write;
 
-import static tessera.index.Refusal.Code.TOO_LARGE;
+import static tessera.store.write.Selection.contains;
+import static tessera.store.write.Selection.countBefore;
+import static tessera.store.write.Selection.docOf;
+import static tessera.store.write.Selection.segmentOf;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,25 +12,14 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Operation;
-import tessera.index.memory.HeapBudget;
-import tessera.index.memory.HeapLedger;
-import tessera.index.search.plan.Demand;
-import tessera.index.search.plan.DocBatch;
-import tessera.index.search.plan.Plan;
-import tessera.index.search.plan.Planner;
-import tessera.index.search.request.Query;
-import tessera.index.segment.Derived;
 import tessera.index.segment.IdFinder;
-import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Reading;
 import tessera.index.segment.Segment;
@@ -41,88 +33,36 @@ import tessera.store.part.StoredSegment;
  * thread.
  */
 final class Targets {
-  private static final int MAX_SELECTED = HeapBudget.OF_THIS_JVM.selectedListings();
-
   /** The overlays of one commit. */
   private static final int OVERLAY_BYTES = 32 << 20;
-
-  // What is kept of each until its record is logged, unless it is indexed again.
-  private static final long LISTING_BYTES = 64;
-  private static final long VERSIONED_LISTING_BYTES = 128;
 
   /** One listing, and the lines that may concern it, in order. */
   record Target(int index, Id id, Change original, List<Batch.Line> lines) {}
 
+  private final Selection selection;
   private final Manifest base;
-  private final Batch batch;
-  private final HeapLedger.Account heap;
   private final AtomicLong madeBytes = new AtomicLong();
-  private final boolean usesVersions;
-  private final List<Batch.Line> selecting;
-
-  /** For each of those lines, the {@linkplain #place places} that it selects, ascending. */
-  private final long[][] selected;
-
   private final List<Target> named = new ArrayList<>();
-  private long[] unnamed = {};
+
+  /** Their {@linkplain Selection places}, ascending. */
+  private final long[] unnamed;
 
   /** By index, a bit for each filter that has selected the listing when its turn came. */
-  private int[] matches = {};
+  private final int[] matches;
 
-  /** How many further listings a draft has. */
-  private int draftedCount;
+  /** Those of the draft that these complete, if they do. */
+  private @Nullable Targets drafted;
 
   private boolean indexesAll;
 
-  /** For a job. Throws {@code too_large} if the filters select too many, or {@code overloaded}. */
-  static Targets find(Manifest base, Batch batch, Derived caches, HeapLedger.Account heap) {
-    return Reading.of(
-        segmentsOf(base),
-        readers -> {
-          Targets all = new Targets(base, batch, readers, caches, heap);
-          all.setUnnamed(Stream.of(all.selected).flatMapToLong(LongStream::of).toArray());
-          return all;
-        });
-  }
-
-  /** The batch's targets in a later state, but of the unnamed only those that have these ids. */
-  Targets among(List<Id> ids, Manifest later, Derived caches) {
-    return Reading.of(
-        segmentsOf(later),
-        readers -> {
-          Targets some = new Targets(later, batch, readers, caches, heap);
-          IdFinder found = new IdFinder(readers, ids.stream().map(Id::bytes).toList());
-          some.draftedCount = size();
-          some.setUnnamed(
-              IntStream.range(0, ids.size())
-                  .mapToLong(i -> place(found.segment(i), found.doc(i)))
-                  .filter(place -> Stream.of(some.selected).anyMatch(of -> contains(of, place)))
-                  .toArray());
-          return some;
-        });
-  }
-
-  private Targets(
-      Manifest base,
-      Batch batch,
-      List<LiveSegment> readers,
-      Derived caches,
-      HeapLedger.Account heap) {
-    this.base = base;
-    this.batch = batch;
-    this.heap = heap;
-    usesVersions = batch.lines.stream().anyMatch(Versioning::needsEntry);
-    selecting = batch.lines.stream().filter(line -> line.where() != null).toList();
-    selected = new long[selecting.size()][];
-    IndexView view = new IndexView(base.schema(), readers, base.synonyms(), caches);
-    for (int i = 0, room = MAX_SELECTED; i < selected.length; room -= selected[i++].length) {
-      selected[i] = select(selecting.get(i), view, room);
-    }
-    findNamed(batch, readers);
-  }
-
-  private void setUnnamed(long[] places) {
+  /** For a job. */
+  Targets(Selection selection) {
+    this.selection = selection;
+    base = selection.base;
+    findNamed();
     long[] ofNamed = named.stream().mapToLong(each -> placeOf(each.original)).sorted().toArray();
+    long[] places =
+        IntStream.range(0, selectingLines()).boxed().flatMapToLong(selection::of).toArray();
     Arrays.sort(places);
     unnamed =
         IntStream.range(0, places.length)
@@ -132,8 +72,22 @@ final class Targets {
     matches = new int[size()];
   }
 
+  /** The batch's targets in a later state, but of the unnamed only those that have these ids. */
+  Targets among(List<Id> ids, Manifest later, Runnable checkpoint) {
+    Stream<Id> ofLines =
+        batch().lines.stream().filter(line -> line.where() == null).map(Batch.Line::id);
+    List<Id> tested = Stream.concat(ids.stream(), ofLines).distinct().toList();
+    Targets some = new Targets(selection.among(tested, later, checkpoint));
+    some.drafted = this;
+    return some;
+  }
+
+  Selection selection() {
+    return selection;
+  }
+
   Batch batch() {
-    return batch;
+    return selection.batch;
   }
 
   /** Leaves those that the batch names to its flush. Before any job has them. */
@@ -147,8 +101,8 @@ final class Targets {
   }
 
   /** Visits the filters that were noted for an unnamed listing. There are none for any other. */
-  void forEachMatch(int segment, int doc, IntConsumer visitor) {
-    int index = Arrays.binarySearch(unnamed, place(segment, doc));
+  void forEachMatch(long place, IntConsumer visitor) {
+    int index = Arrays.binarySearch(unnamed, place);
     for (int bits = index < 0 ? 0 : matches[named.size() + index]; bits != 0; bits &= bits - 1) {
       visitor.accept(Integer.numberOfTrailingZeros(bits));
     }
@@ -158,30 +112,19 @@ final class Targets {
   Set<PartId> parts() {
     Set<PartId> parts = new HashSet<>();
     for (int segment = 0; segment < base.segments().size(); segment++) {
-      if (firstFrom(place(segment, 0)) < firstFrom(place(segment + 1, 0))) {
+      if (countBefore(unnamed, segment) < countBefore(unnamed, segment + 1)) {
         parts.add(base.segments().get(segment).id());
       }
     }
-    if (usesVersions) {
+    if (selection.usesVersions) {
       base.versions().forEach(rows -> parts.add(rows.id()));
     }
     return parts;
   }
 
-  private int firstFrom(long place) {
-    int index = Arrays.binarySearch(unnamed, place);
-    return index < 0 ? -index - 1 : index;
-  }
-
   /** Makes room for more that the batch has made of them, or throws {@code overloaded}. */
   void hold(long bytes) {
-    cover(wholeSize(), madeBytes.addAndGet(bytes));
-  }
-
-  private void cover(long listings, long moreBytes) {
-    long listingBytes = usesVersions ? VERSIONED_LISTING_BYTES : LISTING_BYTES;
-    long bytes = batch.heapBytes + listings * listingBytes + moreBytes;
-    heap.cover(Math.min(bytes, HeapBudget.OF_THIS_JVM.batchBytes()));
+    selection.cover(wholeSize(), madeBytes.addAndGet(bytes));
   }
 
   static List<LiveSegment> segmentsOf(Manifest manifest) {
@@ -207,38 +150,46 @@ final class Targets {
   }
 
   /** With those of its draft. */
-  private int wholeSize() {
-    return size() + draftedCount;
+  int wholeSize() {
+    return size() + (drafted == null ? 0 : drafted.size());
   }
 
   int namedCount() {
     return named.size();
   }
 
+  int unnamedCount() {
+    return unnamed.length;
+  }
+
   int selectingLines() {
-    return selecting.size();
+    return selection.lines.size();
   }
 
   /** About how much of the disk the selected listings take, with what the batch sets in them. */
   long sizeBytes() {
     long sizeBytes = 0;
-    for (int i = 0; i < selected.length; i++) {
-      if (selecting.get(i).operation() instanceof Operation.Patch patch) {
-        sizeBytes += (long) selected[i].length * patch.changes().length;
+    for (int i = 0; i < selectingLines(); i++) {
+      if (selection.lines.get(i).operation() instanceof Operation.Patch patch) {
+        sizeBytes += selection.of(i).count() * patch.changes().length;
       }
     }
     for (long place : unnamed) {
-      Segment segment = base.segments().get((int) (place >>> Integer.SIZE)).live().segment();
+      Segment segment = base.segments().get(segmentOf(place)).live().segment();
       sizeBytes += segment.sizeBytes() / segment.size();
     }
     return sizeBytes;
   }
 
-  /** For a job. */
+  /** With those of its draft. For a job. */
   List<Id> ids() {
+    List<Id> ids = drafted == null ? new ArrayList<>() : drafted.ids();
     return Reading.of(
         segmentsOf(base),
-        readers -> IntStream.range(0, size()).mapToObj(index -> get(index, readers).id).toList());
+        readers -> {
+          IntStream.range(0, size()).forEach(index -> ids.add(get(index, readers).id));
+          return ids;
+        });
   }
 
   /** Takes readers of the base's segments. */
@@ -247,52 +198,26 @@ final class Targets {
       return named.get(index);
     }
     long place = unnamed[index - named.size()];
-    Change original = Change.untouched((int) (place >>> Integer.SIZE), (int) place);
-    BytesRefBuilder id = new BytesRefBuilder();
-    readers.get(original.segment()).segment().id(original.doc(), id);
-    return new Target(index, new Id(Arrays.copyOf(id.bytes(), id.length())), original, selecting);
+    Change original = Change.untouched(segmentOf(place), docOf(place));
+    return new Target(index, Selection.idAt(place, readers), original, selection.lines);
   }
 
   /**
    * Whether the filter with this index, among the batch's, selects a listing as the base has it.
    */
   boolean selects(int filter, Change original) {
-    return contains(selected[filter], placeOf(original));
+    return selection.selects(filter, placeOf(original));
   }
 
-  private long[] select(Batch.Line line, IndexView view, int room) {
-    Query query = Objects.requireNonNull(line.where()).query();
-    Demand noWords = new Demand(List.of(), List.of());
-    DocBatch batch = new DocBatch();
-    LongStream.Builder places = LongStream.builder();
-    long count = 0;
-    for (int segment = 0; segment < view.segments().size(); segment++) {
-      Plan plan = Planner.plan(view, view.segments().get(segment), query, noWords, batch, () -> {});
-      for (int next = plan == null ? 0 : plan.start(); plan != null && next < plan.end(); ) {
-        next = plan.read(next, plan.end(), DocBatch.CAPACITY, batch);
-        count += batch.count;
-        if (count > room) {
-          throw TOO_LARGE.because(
-              "line %d: the filters of a batch may select up to %d listings; narrow them"
-                  .formatted(line.operation().line(), MAX_SELECTED));
-        }
-        cover(MAX_SELECTED - room + count, 0);
-        for (int i = 0; i < batch.count; i++) {
-          places.add(place(segment, batch.docs[i]));
-        }
-      }
-    }
-    return places.build().toArray();
-  }
-
-  private void findNamed(Batch batch, List<LiveSegment> readers) {
+  private void findNamed() {
     Map<Id, List<Batch.Line>> byId = new LinkedHashMap<>();
-    for (Batch.Line line : batch.lines) {
+    for (Batch.Line line : batch().lines) {
       if (line.where() == null) {
-        byId.computeIfAbsent(line.id(), _ -> new ArrayList<>(selecting)).add(line);
+        byId.computeIfAbsent(line.id(), _ -> new ArrayList<>(selection.lines)).add(line);
       }
     }
-    IdFinder found = new IdFinder(readers, byId.keySet().stream().map(Id::bytes).toList());
+    List<byte[]> ids = byId.keySet().stream().map(Id::bytes).toList();
+    IdFinder found = Reading.of(segmentsOf(base), readers -> new IdFinder(readers, ids));
     byId.forEach(
         (id, lines) -> {
           int i = named.size();
@@ -302,15 +227,6 @@ final class Targets {
   }
 
   private static long placeOf(Change original) {
-    return place(original.segment(), original.doc());
-  }
-
-  /** A segment's index in the base, above a doc. */
-  private static long place(int segment, int doc) {
-    return ((long) segment << Integer.SIZE) | Integer.toUnsignedLong(doc);
-  }
-
-  private static boolean contains(long[] places, long place) {
-    return Arrays.binarySearch(places, place) >= 0;
+    return Selection.place(original.segment(), original.doc());
   }
 }

@@ -1,9 +1,10 @@
 /**
  * How do batches become records?
  *
- * <p>One flush runs at a time, against the staged manifest, and no merge is logged while it does. A
- * batch is answered once, and as saved only when it is committed. Belongs to the loop, but for
- * parsing a batch and the steps of a flush.
+ * <p>Writes of every kind are logged in the order of one {@code WriteQueue}. One flush runs at a
+ * time, against the staged manifest, and no merge is logged while it does. A batch is answered
+ * once, and as saved only when it is committed. Belongs to the loop, but for parsing a batch and
+ * the steps of a flush.
  *
  * <p>A <i>bulk</i> batch selects listings by a filter. {@code BulkWriter} gives it a flush of its
  * own.

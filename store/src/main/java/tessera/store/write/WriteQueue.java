@@ -1,0 +1,107 @@
+package tessera.store.write;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.store.ConfigChange;
+import tessera.store.SizeLimits;
+
+/**
+ * The one order of an epoch's writes, of every kind. It is what keeps an old request from undoing a
+ * newer one.
+ *
+ * <p>A write joins at the end, and only when its client has just been seen waiting. It is logged
+ * only from the front, and one turn runs at a time. So whatever a client sends after it has given a
+ * write up comes later in the log. A write that leaves the queue without being logged has lost its
+ * place, and must have its client seen again to get another.
+ */
+final class WriteQueue {
+  private static final int MAX_LINES = 100_000;
+  private static final long MAX_BYTES = SizeLimits.UNANSWERED_BATCH_BYTES;
+
+  sealed interface Entry {}
+
+  /** A batch that may share a flush with its neighbours. */
+  record Plain(Request request) implements Entry {}
+
+  /** A batch with a filter. */
+  record Bulk(BulkTask task) implements Entry {}
+
+  /** A batch that was parsed for a schema which the log has since left. */
+  record Outdated(Request request) implements Entry {}
+
+  record Configure(ConfigChange change, Consumer<WriteOutcome> done) implements Entry {}
+
+  private final Deque<Entry> entries = new ArrayDeque<>();
+  private int plainCount;
+  private long plainLines;
+  private long plainBytes;
+
+  void add(Entry entry) {
+    entries.addLast(entry);
+    count(entry, 1);
+  }
+
+  /** Gives an entry its place back. Only during the turn that took it. */
+  void putBack(Entry entry) {
+    entries.addFirst(entry);
+    count(entry, 1);
+  }
+
+  @Nullable Entry first() {
+    return entries.peekFirst();
+  }
+
+  void removeFirst() {
+    count(entries.removeFirst(), -1);
+  }
+
+  /** Empties it, and passes on each entry in order. One that is added again keeps its place. */
+  void drain(Consumer<Entry> taker) {
+    List<Entry> all = List.copyOf(entries);
+    all.forEach(_ -> removeFirst());
+    all.forEach(taker);
+  }
+
+  /**
+   * Notes a change of the schema. A batch that is only a refusal has had its turn, and stays so.
+   */
+  void outdate() {
+    drain(
+        entry ->
+            add(
+                entry instanceof Plain(Request request) && request.batch().refusal == null
+                    ? new Outdated(request)
+                    : entry));
+  }
+
+  <T extends Entry> List<T> all(Class<T> kind) {
+    return entries.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  boolean isFull() {
+    return plainLines >= MAX_LINES || plainBytes >= MAX_BYTES;
+  }
+
+  boolean isAllPlain() {
+    return plainCount == entries.size();
+  }
+
+  long plainLines() {
+    return plainLines;
+  }
+
+  private void count(Entry entry, int sign) {
+    if (entry instanceof Plain(Request request)) {
+      plainCount += sign;
+      plainLines += (long) sign * request.batch().lines.size();
+      plainBytes += (long) sign * request.batch().sizeBytes;
+    }
+  }
+}
