@@ -3,6 +3,7 @@ package tessera.cli.feed;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -15,10 +16,20 @@ import tools.jackson.databind.JsonNode;
 
 /** The listings that an import may replace. Any thread may ask. */
 public interface Catalogue {
-  Catalogue EMPTY = (_, _, _) -> {};
-
   /** Passes on those that exist, each as an {@linkplain Carried#line export's line}. */
   void find(Collection<String> ids, boolean withVersions, Consumer<String> found);
+
+  /** Whether it is known to have no listing. */
+  default boolean isEmpty() {
+    return false;
+  }
+
+  /** Those of some ids that have a listing. */
+  default Set<String> present(Collection<String> ids) {
+    Set<String> present = new HashSet<>();
+    find(ids, false, line -> present.add(JsonValues.read(line).path(Names.ID).asString()));
+    return present;
+  }
 
   /** Passes on the listings that the rows name, one at a time, since they may be large. */
   default void forEachOf(Stream<Draft> rows, boolean withVersions, Consumer<JsonNode> found) {
@@ -35,13 +46,18 @@ public interface Catalogue {
   }
 
   static Catalogue of(Tessera tessera) {
-    if (tessera.search(Query.all().fresh().limit(1).fields(Names.ID)).hits().isEmpty()) {
-      return EMPTY;
-    }
-    return (ids, withVersions, found) -> {
-      Query query = Query.all().fresh().where(Names.ID, ids);
-      try (ExportStream listings = tessera.export(withVersions ? query.withVersions() : query)) {
-        listings.forEach(listing -> found.accept(Carried.line(listing)));
+    return new Catalogue() {
+      @Override
+      public boolean isEmpty() {
+        return tessera.search(Query.all().fresh().limit(1).fields(Names.ID)).hits().isEmpty();
+      }
+
+      @Override
+      public void find(Collection<String> ids, boolean withVersions, Consumer<String> found) {
+        Query query = Query.all().fresh().where(Names.ID, ids);
+        try (ExportStream listings = tessera.export(withVersions ? query.withVersions() : query)) {
+          listings.forEach(listing -> found.accept(Carried.line(listing)));
+        }
       }
     };
   }

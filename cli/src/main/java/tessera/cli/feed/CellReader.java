@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.cli.feed.Dialect.Apostrophes;
+import tessera.cli.feed.Dialect.Backslashes;
 import tessera.index.Json;
 import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
@@ -30,7 +31,12 @@ final class CellReader {
   private static final ObjectReader LISTS =
       Json.MAPPER.reader().with(JsonReadFeature.ALLOW_SINGLE_QUOTES);
 
+  /** In a keyword these may be a version or a size. */
+  private static final Pattern FLOAT_ID = Pattern.compile("\\d+[.,]0+|\\d{1,3}(,\\d{3})+");
+
   private final Schema schema;
+  private final Names names;
+  private final @Nullable Backslashes backslashes;
   private final Set<String> split;
   private final boolean isExport;
   private final boolean isTyped;
@@ -42,8 +48,11 @@ final class CellReader {
   private final @Nullable Apostrophes apostrophes;
   private final @Nullable List<String> nulls;
 
-  CellReader(Header header, boolean isExport, Dialect dialect, Schema schema, Set<String> split) {
-    this.split = split;
+  CellReader(Header header, boolean isExport, Dialect dialect, Schema schema, Names names) {
+    this.names = names;
+    this.split = names.separators().keySet();
+    this.backslashes =
+        dialect.backslashes == null && isExport ? Backslashes.KEEP : dialect.backslashes;
     this.schema = schema;
     this.isExport = isExport;
     this.isTyped = header.look() == Header.Look.EXPORT;
@@ -62,21 +71,65 @@ final class CellReader {
             .or(() -> isExport ? Optional.empty() : Attributes.resolve(name, schema))
             .orElse(null);
     boolean isNumeric = field != null && field.type().isNumeric();
-    String text = cell.strip();
+    String text = (isExport ? cell : Cells.withoutTextFormula(cell)).strip();
+    if (text.isEmpty()) {
+      return;
+    }
     // A database puts the text NULL in quotes, but so does a program that quotes every cell.
     boolean isMarker = Cells.NULLS.contains(text);
     Optional<JsonNode> misfit = Cells.misfitIn(text);
     if (misfit.isPresent()) {
       members.set(name, misfit.get()).withArrayProperty(Carried.MISFITS).add(name);
     } else if (text.startsWith("'") && isGuard(cell, name, isNumeric)) {
-      members.put(name, cell.substring(cell.indexOf('\'') + 1));
+      members.put(name, unescaped(cell.substring(cell.indexOf('\'') + 1), name));
+      requireNoEscapes(members.get(name), name);
     } else if (nulls == null ? isMarker && (!quoted || isNumeric) : nulls.contains(text)) {
       members.putNull(name);
     } else {
-      if (nulls == null && field != null) {
+      String plain =
+          backslashes == Backslashes.UNESCAPE
+              ? unescaped(Cells.withoutTextFormula(cell), name).strip()
+              : text;
+      if (nulls == null && field != null && plain.equals(text)) {
         Cells.requireValue(text, name, field);
       }
-      readValue(text, name, field, members);
+      readValue(plain, name, field, members);
+      JsonNode value = members.get(name);
+      requireNoEscapes(value, name);
+      if (field != null && names.checksCodesIn(field) && (!isExport || name.equals(Names.ID))) {
+        requireIntact(text, name);
+      }
+      if (value.isContainer()) {
+        members.set(name, names.withNulls(value, name));
+      }
+    }
+  }
+
+  private static void requireIntact(String code, String name) {
+    if (Cells.isDamagedCode(code) || (name.equals(Names.ID) && FLOAT_ID.matcher(code).matches())) {
+      throw Cells.damagedCode(name, code);
+    }
+  }
+
+  /** Text that is to be split keeps its escapes until then, since a separator may be one. */
+  private String unescaped(String text, String name) {
+    return backslashes == Backslashes.UNESCAPE && !split.contains(name)
+        ? Escapes.unescape(text)
+        : text;
+  }
+
+  /** JSON that is stored as text has escapes of its own, and so has a PostgreSQL array. */
+  private void requireNoEscapes(JsonNode value, String name) {
+    if (backslashes == null) {
+      JsonValues.forEachText(
+          value,
+          text -> {
+            boolean isArray = split.contains(name) && text.startsWith("{") && text.endsWith("}");
+            if (Escapes.mayBeIn(isArray ? text.replaceAll("\\\\[\\\\\"]", "") : text)
+                && !Cells.readTyped(text).isContainer()) {
+              throw Escapes.doubtAbout(text).in(name);
+            }
+          });
     }
   }
 

@@ -2,6 +2,7 @@ package tessera.cli.feed;
 
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tessera.index.schema.Field;
 import tools.jackson.core.JacksonException;
@@ -67,7 +68,37 @@ final class Cells {
               + String.join("|", "$", FORMULA, LIST, NUMBER_OR_DATE, WORDED_DATE, WORD, MISFIT)
               + ")");
 
+  /** A formula that only keeps a spreadsheet from converting its text. */
+  private static final Pattern TEXT_FORMULA =
+      Pattern.compile("=(?:T\\((?=.*\\)$))?\"([^\"]*+(?:\"\"[^\"]*+)*+)\"\\)?");
+
+  /** What a spreadsheet makes of a code: a rounded, float or grouped number, a date, a formula. */
+  private static final Pattern DAMAGED_CODE =
+      Pattern.compile(
+          ("\\d([.,]\\d+)?[Ee]\\+\\d+|\\d[.,]\\d+[Ee]\\d\\d|\\d{6,}[.,]00?|\\d{1,3}(,\\d{3}){3,9}"
+                  + "|\\d\\d?-(_)|(_)-\\d\\d|=[A-Z]*[(\"].*")
+              .replace("_", "Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec"));
+
+  static final String DAMAGED = "looks like a code that a spreadsheet has rounded or reformatted";
+
   private Cells() {}
+
+  /** The text of {@code ="007"}. Any other cell is left as it is. */
+  static String withoutTextFormula(String cell) {
+    if (!cell.stripLeading().startsWith("=")) {
+      return cell;
+    }
+    Matcher formula = TEXT_FORMULA.matcher(cell.strip());
+    return formula.matches() ? formula.group(1).replace("\"\"", "\"") : cell;
+  }
+
+  static boolean isDamagedCode(String text) {
+    return DAMAGED_CODE.matcher(text).matches();
+  }
+
+  static BadRow damagedCode(String name, String text) {
+    return BadRow.value(name, text, DAMAGED + ": save that column as text, or give --trust-codes");
+  }
 
   static String write(JsonNode value) {
     if (!value.isString()) {
@@ -115,7 +146,7 @@ final class Cells {
   }
 
   static String unguarded(String cell) {
-    return isGuarded(cell) ? cell.substring(GUARD.length()) : cell.strip();
+    return isGuarded(cell) ? cell.substring(GUARD.length()) : withoutTextFormula(cell).strip();
   }
 
   /** An export guards all text that is also JSON, so in its cells JSON stands for itself. */

@@ -19,6 +19,11 @@ public final class Dialect {
     KEEP
   }
 
+  enum Backslashes {
+    UNESCAPE,
+    KEEP
+  }
+
   enum DateStyle {
     DMY,
     MDY,
@@ -58,6 +63,12 @@ public final class Dialect {
   @Nullable Apostrophes apostrophes;
 
   @Option(
+      names = "--backslashes",
+      paramLabel = "unescape|keep",
+      description = "Whether \\n, \\t and \\, are escapes, in a table or in text that is split.")
+  @Nullable Backslashes backslashes;
+
+  @Option(
       names = "--encoding",
       paramLabel = "NAME",
       description =
@@ -67,21 +78,21 @@ public final class Dialect {
 
   @Option(
       names = "--decimal",
-      paramLabel = "point|comma",
-      description = "The decimal mark. Default: the one that the file proves.")
-  @Nullable DecimalMark decimalMark;
+      paramLabel = "[FIELD=]point|comma",
+      description = "The decimal mark. Default: the one that each column proves.")
+  List<String> decimalMarks = new ArrayList<>();
 
   @Option(
       names = "--currency",
       paramLabel = "SIGN",
-      description = "The sign or code that numbers may bear. Default: one that a whole column has.")
+      description = "Reject rows in any other currency. Default: one that a whole column has.")
   @Nullable String currency;
 
   @Option(
       names = "--dates",
-      paramLabel = "dmy|mdy|seconds|millis",
-      description = "How to read 01/02/2026, or a count from 1970. Default: as the file proves.")
-  @Nullable DateStyle dateStyle;
+      paramLabel = "[FIELD=]dmy|mdy|seconds|millis",
+      description = "How to read 01/02/2026, or a count from 1970. Default: as each column proves.")
+  List<String> dateStyles = new ArrayList<>();
 
   @Option(
       names = "--time-zone",
@@ -96,6 +107,12 @@ public final class Dialect {
       names = "--trust-quotes",
       description = "A quoted cell of several lines is one cell, even if its lines look like rows.")
   boolean trustsQuotes;
+
+  @Option(
+      names = "--trust-codes",
+      description =
+          "Keep ids, keywords and attributes that look damaged, such as 4.1E+12 or 1-Mar.")
+  boolean trustsCodes;
 
   /** The members that lead to the listings. */
   List<String> path() {

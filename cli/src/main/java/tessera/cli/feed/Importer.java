@@ -31,6 +31,7 @@ public final class Importer implements AutoCloseable {
       @Nullable Draft given,
       @Nullable Draft draft,
       @Nullable List<Operation> parts,
+      boolean isDelete,
       String fault) {}
 
   private final Format format;
@@ -81,7 +82,7 @@ public final class Importer implements AutoCloseable {
           "--from-line %d is past the last row, which starts on line %d"
               .formatted(fromLine, survey.lastLine()));
     }
-    if (mode.isGuarded() && !catalogue.equals(Catalogue.EMPTY)) {
+    if (mode.isGuarded() && !catalogue.isEmpty()) {
       var check = new LossCheck(schema, names, mode, catalogue, repeats, fromLine);
       while (!check.isDone()) {
         try (Text text = open()) {
@@ -115,9 +116,12 @@ public final class Importer implements AutoCloseable {
                 ledger.reject(row.line, fault);
               }
             }
+            ledger.lookUpStale(catalogue);
             progress.update(ledger.imported(), ", " + percentRead(text) + "% read");
           });
     }
+    ledger.awaitOutcomes();
+    ledger.lookUpStale(catalogue);
     source.requireUnchanged();
   }
 
@@ -139,7 +143,7 @@ public final class Importer implements AutoCloseable {
           });
     }
     widths.settle();
-    survey.requireSound();
+    survey.requireSound(format);
     if (mode.isGuarded() && !repeats.isComplete()) {
       throw new IOException(
           "over %,d ids may occur twice, which is too many to check: split the file, or give --replace"
@@ -179,7 +183,7 @@ public final class Importer implements AutoCloseable {
   }
 
   private Listings listings(Survey survey, Rows rows) {
-    return new Listings(schema, survey.conventions(formOf(rows)), dialect.zone, names, mode);
+    return new Listings(schema, survey.conventions(formOf(rows)), dialect, names, mode);
   }
 
   private static Conventions.Form formOf(Rows rows) {
@@ -235,12 +239,12 @@ public final class Importer implements AutoCloseable {
       Draft read = Draft.of(row, schema, names);
       Draft draft = mode.patch ? read : read.withoutNulls();
       given = mode.isGuarded() ? draft.copy() : draft;
-      boolean isSkipped =
-          row.line() < fromLine || (mode.noVersions && draft.members().has(Carried.DELETED));
+      boolean isDelete = draft.members().has(Carried.DELETED);
+      boolean isSkipped = row.line() < fromLine || (mode.noVersions && isDelete);
       return new Verdict(
-          row.line(), given, draft, isSkipped ? null : listings.operation(draft), "");
+          row.line(), given, draft, isSkipped ? null : listings.operation(draft), isDelete, "");
     } catch (BadRow fault) {
-      return new Verdict(row.line(), given, null, null, String.valueOf(fault.getMessage()));
+      return new Verdict(row.line(), given, null, null, false, String.valueOf(fault.getMessage()));
     }
   }
 
@@ -263,7 +267,7 @@ public final class Importer implements AutoCloseable {
                 ? RestoreParts.write(row.parts, writer)
                 : writer.apply(attributes.complete(draft));
         attributes.sent(draft, outcome);
-        ledger.sent(row.line, draft.id(), mode.patch, outcome);
+        ledger.sent(row.line, draft.id(), mode.patch, row.isDelete, outcome);
       }
       return row.fault;
     } catch (BadRow fault) {

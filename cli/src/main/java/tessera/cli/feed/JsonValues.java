@@ -1,5 +1,6 @@
 package tessera.cli.feed;
 
+import java.util.function.Consumer;
 import tessera.index.Json;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -54,6 +55,15 @@ final class JsonValues {
       case VALUE_TRUE, VALUE_FALSE -> NODES.booleanNode(parser.getBooleanValue());
       case null, default -> NODES.nullNode();
     };
+  }
+
+  /** Gives the text of each string and number in a value, at any depth. */
+  static void forEachText(JsonNode value, Consumer<String> action) {
+    if (value.isContainer()) {
+      value.forEach(inner -> forEachText(inner, action));
+    } else if (value.isString() || value.isPojo()) {
+      action.accept(text(value));
+    }
   }
 
   static JsonNode number(String literal) {

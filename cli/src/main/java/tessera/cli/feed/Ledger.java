@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import tessera.client.RefusedException;
@@ -16,6 +17,10 @@ import tessera.index.Json;
 /** What became of each of an import's rows. */
 public final class Ledger {
   private static final int MAX_REPEATS_LISTED = 10;
+  private static final int IDS_PER_LOOK_UP = 1000;
+  private static final String ABSENT =
+      " stays absent, as it was deleted and the row's version is no newer: to bring it"
+          + " back, import the row with --no-versions";
   private static final String CHANGED =
       "its listing has changed since it was read, so it is left as it is";
   private static final String MAY_BE_DELETED =
@@ -25,6 +30,11 @@ public final class Ledger {
       ThreadLocal.withInitial(() -> Map.entry(List.of(), Set.of()));
 
   private record Sent(long line, CompletableFuture<?> settling) {}
+
+  private record Stale(long line, String id) {}
+
+  /** Rows whose listings are only imported if they turn out to be there. */
+  private final Queue<Stale> doubtful = new ConcurrentLinkedQueue<>();
 
   private final Progress progress;
   private final Queue<Sent> unsettled = new ArrayDeque<>();
@@ -63,7 +73,9 @@ public final class Ledger {
   public synchronized long resumeLine() {
     dropSettled();
     long firstOpen = unsettled.isEmpty() ? nextLine : unsettled.element().line;
-    return Math.min(firstOpen, firstUnwritten.get());
+    return doubtful.stream()
+        .mapToLong(Stale::line)
+        .reduce(Math.min(firstOpen, firstUnwritten.get()), Math::min);
   }
 
   private void dropSettled() {
@@ -83,7 +95,7 @@ public final class Ledger {
   }
 
   synchronized void sent(
-      long line, String id, boolean isPatch, CompletableFuture<Written> outcome) {
+      long line, String id, boolean isPatch, boolean isDelete, CompletableFuture<Written> outcome) {
     hasSent = true;
     // The next row may share this line, so the line itself is read again.
     nextLine = line;
@@ -91,7 +103,7 @@ public final class Ledger {
         outcome.whenComplete(
             (written, failure) -> {
               if (failure == null) {
-                settle(line, id, isPatch, written);
+                settle(line, id, isPatch, isDelete, written);
               } else if (failure instanceof RefusedException refusal && refusal.isAboutContent()) {
                 reject(
                     line,
@@ -106,6 +118,33 @@ public final class Ledger {
     unsettled.add(new Sent(line, settling));
   }
 
+  /** Waits for every row that was sent. For the thread that sends them. */
+  void awaitOutcomes() {
+    List<Sent> open;
+    synchronized (this) {
+      open = List.copyOf(unsettled);
+    }
+    open.forEach(sent -> sent.settling.handle((_, _) -> true).join());
+  }
+
+  /** Rejects the rows, of those written so far, that were too old to create their listings. */
+  void lookUpStale(Catalogue catalogue) {
+    // After a failed write the import ends with that failure, and goes on before these rows.
+    while (!doubtful.isEmpty() && firstUnwritten.get() == Long.MAX_VALUE) {
+      List<Stale> rows = doubtful.stream().limit(IDS_PER_LOOK_UP).toList();
+      Set<String> present = catalogue.present(rows.stream().map(Stale::id).distinct().toList());
+      for (Stale row : rows) {
+        if (present.contains(row.id)) {
+          imported.incrementAndGet();
+          stale.incrementAndGet();
+        } else {
+          reject(row.line, "the listing " + Json.excerpt(row.id) + ABSENT);
+        }
+        doubtful.remove();
+      }
+    }
+  }
+
   void repeat(long line, long earlierLine, String id) {
     if (++repeats <= MAX_REPEATS_LISTED) {
       progress.say(
@@ -114,14 +153,17 @@ public final class Ledger {
     }
   }
 
-  private void settle(long line, String id, boolean isPatch, Written batch) {
+  private void settle(long line, String id, boolean isPatch, boolean isDelete, Written batch) {
     if (isPatch && lists(batch.missing(), id)) {
       reject(line, "no listing has the id " + Json.excerpt(id) + ", and a patch creates none");
       return;
     }
-    imported.incrementAndGet();
-    if (lists(batch.stale(), id)) {
-      stale.incrementAndGet();
+    boolean isStale = lists(batch.stale(), id);
+    if (isStale && !isDelete) {
+      doubtful.add(new Stale(line, id));
+    } else {
+      imported.incrementAndGet();
+      stale.addAndGet(isStale ? 1 : 0);
     }
   }
 

@@ -42,18 +42,20 @@ final class Listings {
   private final Schema schema;
   private final Map<String, Conventions> conventions;
   private final @Nullable ZoneId zone;
+  private final @Nullable String currency;
   private final Names names;
   private final Mode mode;
 
   Listings(
       Schema schema,
       Map<String, Conventions> conventions,
-      @Nullable ZoneId zone,
+      Dialect dialect,
       Names names,
       Mode mode) {
     this.schema = schema;
     this.conventions = conventions;
-    this.zone = zone;
+    this.zone = dialect.zone;
+    this.currency = dialect.currency;
     this.names = names;
     this.mode = mode;
   }
@@ -75,7 +77,9 @@ final class Listings {
         .separators()
         .forEach(
             (field, separator) ->
-                draft.locate(field, schema, (holder, name) -> split(holder, name, separator)));
+                draft.locate(
+                    field, schema, (holder, name) -> split(holder, name, field, separator)));
+    Denominations.forEach(Denominations.Kind.CURRENCY, row, names, this::requireCurrency);
     for (Field field : schema.fields()) {
       JsonNode value = draft.toRead(field);
       try {
@@ -122,12 +126,41 @@ final class Listings {
         (mode.patch ? Operation.patch(id, row) : Operation.put(row)).withMisfits(misfits));
   }
 
-  private static void split(ObjectNode row, String field, Splitter splitter) {
-    if (row.path(field).isString()) {
-      try {
-        splitter.split(row.path(field).asString().strip()).forEach(row.putArray(field)::add);
-      } catch (BadRow fault) {
-        throw fault.in(field);
+  /** A row's own currency must be the one that was chosen, or else one that the numbers bear. */
+  private void requireCurrency(String column, String own) {
+    List<String> expected =
+        currency != null
+            ? List.of(currency)
+            : conventions.values().stream()
+                .map(Conventions::currency)
+                .filter(sign -> !sign.isEmpty())
+                .toList();
+    if (!expected.isEmpty()
+        && (currency != null || Currencies.isName(own))
+        && expected.stream().noneMatch(sign -> Denominations.agree(sign, own))) {
+      throw BadRow.value(
+          column, own, "is not the prices' currency, " + expected.getFirst() + ": convert the row");
+    }
+  }
+
+  private void split(ObjectNode holder, String name, String field, Splitter splitter) {
+    JsonNode value = holder.path(name);
+    if (value instanceof ObjectNode object) {
+      List.copyOf(object.propertyNames()).forEach(inner -> split(object, inner, field, splitter));
+    } else if (value.isString() || value.isArray()) {
+      ArrayNode list = holder.putArray(name);
+      for (JsonNode element : value.isArray() ? value : List.of(value)) {
+        if (!element.isString()) {
+          list.add(element);
+          continue;
+        }
+        try {
+          splitter.split(element.asString().strip()).stream()
+              .filter(part -> !names.isNull(part))
+              .forEach(list::add);
+        } catch (BadRow fault) {
+          throw fault.in(field);
+        }
       }
     }
   }
@@ -169,8 +202,8 @@ final class Listings {
       case TEXT, KEYWORD -> value.isString() ? value : StringNode.valueOf(text);
       case DECIMAL, INTEGER, NUMBER ->
           JsonValues.number(
-              withoutFloatError(value.isString() ? number(text, of(field)) : text, field));
-      case TIME -> StringNode.valueOf(time(text, of(field)));
+              withoutFloatError(value.isString() ? number(text, field) : text, field));
+      case TIME -> StringNode.valueOf(time(text, field));
       case BOOLEAN -> BooleanNode.valueOf(flag(text));
       case ATTRIBUTES -> value;
     };
@@ -184,7 +217,8 @@ final class Listings {
     };
   }
 
-  private static String number(String text, Conventions written) {
+  private String number(String text, Field field) {
+    Conventions written = of(field);
     Numeral numeral = Numeral.parse(text).orElseThrow(() -> BadRow.value(text, "is not a number"));
     if (!numeral.currency().isEmpty() && !numeral.currency().equals(written.currency())) {
       throw BadRow.value(
@@ -192,9 +226,11 @@ final class Listings {
           "is in a currency that other rows are not: convert it, or if all are, give --currency "
               + numeral.currency());
     }
-    String json = meaning(text, numeral.readings(), written.mark(), "--decimal", "point or comma");
+    String json =
+        meaning(text, numeral.readings(), written.mark(), "--decimal", "point or comma", field);
     if (Numeral.hasThreePlaces(json) && !written.mayHaveThreePlaces()) {
-      return meaning(text, numeral.readings(), Optional.empty(), "--decimal", "point or comma");
+      return meaning(
+          text, numeral.readings(), Optional.empty(), "--decimal", "point or comma", field);
     }
     return json;
   }
@@ -215,7 +251,8 @@ final class Listings {
     return isFloatError ? sure.stripTrailingZeros().toPlainString() : json;
   }
 
-  private String time(String text, Conventions written) {
+  private String time(String text, Field field) {
+    Conventions written = of(field);
     if (Moment.isRfc3339(text)) {
       return text;
     }
@@ -235,7 +272,7 @@ final class Listings {
                 () -> BadRow.value(text, "is not a date with a four-digit year, like 2026-01-31"));
     Optional<DateStyle> order =
         written.dates().filter(Set.of(DateStyle.DMY, DateStyle.MDY)::contains);
-    LocalDate date = meaning(text, moment.readings(), order, "--dates", "dmy or mdy");
+    LocalDate date = meaning(text, moment.readings(), order, "--dates", "dmy or mdy", field);
     LocalDateTime local = date.atTime(moment.time());
     ZoneOffset offset = moment.offset() != null ? moment.offset() : offsetAt(local, text);
     return ISO_OFFSET_DATE_TIME.format(local.atOffset(offset));
@@ -254,20 +291,37 @@ final class Listings {
 
   /** The reading by the file's convention, or without one, the only reading that there is. */
   private static <K extends Enum<K>, V> V meaning(
-      String text, Map<K, V> readings, Optional<K> convention, String option, String choices) {
+      String text,
+      Map<K, V> readings,
+      Optional<K> convention,
+      String option,
+      String choices,
+      Field field) {
     if (convention.isEmpty()) {
       return Conventions.only(Set.copyOf(readings.values()))
           .orElseThrow(
               () ->
                   BadRow.value(
                       text,
-                      "could mean any of %s: give %s %s"
-                          .formatted(readings.values(), option, choices)));
+                      "could mean any of %s: give %s %s, or for this field alone, %s %s=%s"
+                          .formatted(
+                              readings.values(), option, choices, option, field.name(), choices)));
     }
     V meaning = readings.get(convention.get());
     if (meaning == null) {
       String name = convention.get().name().toLowerCase(Locale.ROOT);
-      throw BadRow.value(text, "does not fit the rest of the file, read as " + option + " " + name);
+      throw BadRow.value(
+          text,
+          "does not fit the rest of the file, read as "
+              + option
+              + " "
+              + name
+              + ": a field may have its own, as in "
+              + option
+              + " "
+              + field.name()
+              + "="
+              + choices);
     }
     return meaning;
   }

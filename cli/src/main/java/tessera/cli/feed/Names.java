@@ -3,6 +3,7 @@ package tessera.cli.feed;
 import java.io.IOException;
 import java.text.Normalizer;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,15 +15,18 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tessera.cli.feed.Dialect.DateStyle;
+import tessera.cli.feed.Dialect.DecimalMark;
 import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Which field a column or a member is for. */
+/** Which field a column or a member is for, and what the options say of that field. */
 final class Names {
   static final String ID = "id";
 
@@ -43,6 +47,10 @@ final class Names {
   private final Map<String, String> renamesByLooseName = new HashMap<>();
   private final Map<String, String> unmetByLooseName = new ConcurrentHashMap<>();
   private final Map<String, Splitter> separators = new LinkedHashMap<>();
+  private final Map<String, Denominations.Kind> denominations = new ConcurrentHashMap<>();
+  private final Map<String, DecimalMark> decimalMarks;
+  private final Map<String, DateStyle> dateStyles;
+  private final boolean trustsCodes;
   private final Map<String, String> remembered = new ConcurrentHashMap<>();
 
   Names(Schema schema, Dialect dialect) throws IOException {
@@ -68,7 +76,68 @@ final class Names {
       String separator = pair[1].equals("\\n") ? "\\R" : Pattern.quote(pair[1]);
       patterns.merge(field, separator, (a, b) -> a + "|" + b);
     }
-    patterns.forEach((field, pattern) -> separators.put(field, new Splitter(pattern)));
+    patterns.forEach(
+        (field, pattern) -> separators.put(field, new Splitter(pattern, dialect.backslashes)));
+    decimalMarks = choices("--decimal", dialect.decimalMarks, DecimalMark.class, AMOUNTS);
+    dateStyles = choices("--dates", dialect.dateStyles, DateStyle.class, Set.of(FieldType.TIME));
+    trustsCodes = dialect.trustsCodes;
+  }
+
+  /** By field, from options that each name one field of some types, or else stand for the rest. */
+  private <T extends Enum<T>> Map<String, T> choices(
+      String option, List<String> given, Class<T> kind, Set<FieldType> types) throws IOException {
+    List<String> fields =
+        schema.fields().stream()
+            .filter(own -> types.contains(own.type()))
+            .map(Field::name)
+            .toList();
+    Map<String, T> byField = new HashMap<>();
+    for (String text : given) {
+      int equals = text.lastIndexOf('=');
+      T choice;
+      try {
+        choice = Enum.valueOf(kind, text.substring(equals + 1).toUpperCase(Locale.ROOT));
+      } catch (IllegalArgumentException unknown) {
+        String all = EnumSet.allOf(kind).toString().toLowerCase(Locale.ROOT);
+        throw new IOException(option + " takes one of " + all + ", not " + text);
+      }
+      if (equals < 0) {
+        fields.forEach(field -> byField.putIfAbsent(field, choice));
+      } else if (fields.contains(resolve(text.substring(0, equals)))) {
+        byField.put(resolve(text.substring(0, equals)), choice);
+      } else {
+        throw new IOException(option + " " + text + " names none of the fields " + fields);
+      }
+    }
+    return byField;
+  }
+
+  Optional<DecimalMark> decimalMarkOf(Field field) {
+    return Optional.ofNullable(decimalMarks.get(field.name()));
+  }
+
+  Optional<DateStyle> dateStyleOf(Field field) {
+    return Optional.ofNullable(dateStyles.get(field.name()));
+  }
+
+  /** Whether a field holds codes, and the user has not vouched for them. */
+  boolean checksCodesIn(Field field) {
+    return !trustsCodes && field.type() != FieldType.TEXT && !field.type().isNumeric();
+  }
+
+  boolean isAmount(String column) {
+    return schema.field(resolve(column)).filter(own -> AMOUNTS.contains(own.type())).isPresent();
+  }
+
+  Denominations.Kind denominationIn(String column) {
+    Denominations.Kind kind = denominations.get(column);
+    if (kind == null) {
+      kind = Denominations.kindOf(column, this);
+      if (denominations.size() < MAX_REMEMBERED) {
+        denominations.put(column, kind);
+      }
+    }
+    return kind;
   }
 
   /** The field that says what a listing is: the first text field, or else the id. */
@@ -102,7 +171,10 @@ final class Names {
         field = exactFieldOf(name);
       }
       boolean dropped = field.equals(DROPPED) && !name.isEmpty();
-      JsonNode value = misfits.contains(name) ? member.getValue() : plain(member.getValue(), field);
+      JsonNode value =
+          misfits.contains(name)
+              ? member.getValue()
+              : withNulls(plain(member.getValue(), field), field);
       if (!dropped && members.replace(field, value) != null) {
         throw new BadRow("has two members for the field " + field + ": drop one with --map NAME=");
       }
@@ -118,13 +190,16 @@ final class Names {
     String field = remembered.get(column);
     if (field == null) {
       unmetByLooseName.remove(loose(column));
-      String name = renamesByLooseName.getOrDefault(loose(column), column);
-      field = spelt(name);
+      field = resolve(column);
       if (remembered.size() < MAX_REMEMBERED) {
         remembered.put(column, field);
       }
     }
     return field;
+  }
+
+  private String resolve(String column) {
+    return spelt(renamesByLooseName.getOrDefault(loose(column), column));
   }
 
   /** A field's name, also where it stands before an attribute's, as the schema spells it. */
@@ -202,13 +277,39 @@ final class Names {
   }
 
   /**
-   * Applies {@code --null}. MongoDB's exports give a value's type as an object around it, such as
-   * {@code {"$oid": ...}}.
+   * Applies {@code --null} at any depth, and may change the value. A list outside the schema keeps
+   * a null in the place, which may have a meaning there.
+   */
+  JsonNode withNulls(JsonNode value, String field) {
+    if (nulls == null || Carried.isCarried(field)) {
+      return value;
+    }
+    if (value instanceof ObjectNode object) {
+      object
+          .properties()
+          .removeIf(own -> !own.getValue().isNull() && withNulls(own.getValue(), field).isNull());
+    } else if (value instanceof ArrayNode list && !list.isEmpty()) {
+      boolean keepsPlaces = !isIndexed(field) && !isAttribute(field);
+      List<JsonNode> elements = list.valueStream().toList();
+      list.removeAll();
+      for (JsonNode element : elements) {
+        if (element.isNull() || !withNulls(element, field).isNull()) {
+          list.add(element);
+        } else if (keepsPlaces) {
+          list.addNull();
+        }
+      }
+      return list.isEmpty() ? list.nullNode() : list;
+    }
+    return value.isString() && isNull(value.asString())
+        ? JsonNodeFactory.instance.nullNode()
+        : value;
+  }
+
+  /**
+   * MongoDB's exports give a value's type as an object around it, such as {@code {"$oid": ...}}.
    */
   private JsonNode plain(JsonNode value, String field) {
-    if (value.isString() && isNull(value.asString())) {
-      return JsonNodeFactory.instance.nullNode();
-    }
     boolean isTyped =
         value.isObject()
             && value.size() == 1
@@ -223,6 +324,7 @@ final class Names {
         inner.isString()
             && value.propertyNames().stream().allMatch(type -> type.startsWith("$number"))
             && schema.field(field).filter(own -> AMOUNTS.contains(own.type())).isPresent()
+            && !isNull(inner.asString())
             && JSON_NUMBER.matcher(inner.asString()).matches();
     return isNumber ? JsonValues.number(inner.asString()) : inner;
   }

@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.cli.feed.Dialect.Backslashes;
 
 /** Makes a list of a text, for {@code --split}. Any thread may use it. */
 final class Splitter {
@@ -23,7 +26,14 @@ final class Splitter {
   /** One value of a PostgreSQL array: in quotes, or plain. */
   private final Pattern element;
 
-  Splitter(String separatorPattern) {
+  /** A separator, an escaped one, or another escape. */
+  private final Pattern separatorOrEscape;
+
+  private final @Nullable Backslashes backslashes;
+
+  Splitter(String separatorPattern, @Nullable Backslashes backslashes) {
+    this.backslashes = backslashes;
+    separatorOrEscape = Pattern.compile("(?s)(%s)|\\\\(%<s)|\\\\.".formatted(separatorPattern));
     separator = Pattern.compile(separatorPattern);
     element =
         Pattern.compile(
@@ -39,12 +49,11 @@ final class Splitter {
       throw unsplittable(text);
     }
     if (text.startsWith("{") && text.endsWith("}")) {
-      return elements(text);
+      return elements(backslashes == Backslashes.UNESCAPE ? Escapes.unescape(text) : text);
     }
     boolean isBracketed = BRACKETED.matcher(text).matches();
     List<String> values =
-        separator
-            .splitAsStream(isBracketed ? text.substring(1, text.length() - 1) : text)
+        cut(isBracketed ? text.substring(1, text.length() - 1) : text)
             .map(String::strip)
             .filter(value -> !value.isEmpty())
             .toList();
@@ -55,6 +64,34 @@ final class Splitter {
       }
     }
     return values;
+  }
+
+  private Stream<String> cut(String text) {
+    if (backslashes == Backslashes.KEEP || text.indexOf('\\') < 0) {
+      return separator.splitAsStream(text);
+    }
+    Matcher next = separatorOrEscape.matcher(text);
+    if (backslashes == null) {
+      if (next.results().anyMatch(found -> found.group(2) != null)) {
+        throw Escapes.doubtAbout(text);
+      }
+      return separator.splitAsStream(text);
+    }
+    List<StringBuilder> values = new ArrayList<>(List.of(new StringBuilder()));
+    while (next.find()) {
+      String kept = next.group(2) != null ? "$2" : "$0";
+      // A table may have no other way than \n to write a line's end that separates.
+      boolean separates =
+          next.group(1) != null
+              || (next.group(2) == null
+                  && separator.matcher(Escapes.unescape(next.group())).matches());
+      next.appendReplacement(values.getLast(), separates ? "" : kept);
+      if (separates) {
+        values.add(new StringBuilder());
+      }
+    }
+    next.appendTail(values.getLast());
+    return values.stream().map(value -> Escapes.unescape(value.toString()));
   }
 
   private List<String> elements(String text) {

@@ -32,6 +32,7 @@ final class Survey {
   private final Names names;
   private final Map<Field, Evidence> evidence = new LinkedHashMap<>();
   private final Wrappers wrappers;
+  private final Denominations denominations;
   private final LongArrayList idHashes = new LongArrayList();
   private final Set<String> dropped = new LinkedHashSet<>();
   private final Set<String> members = new LinkedHashSet<>();
@@ -44,6 +45,9 @@ final class Survey {
   /** For each keyword field, a note of the first value that may be a list. */
   private final Map<String, String> listNotes = new LinkedHashMap<>();
 
+  /** For each field, a note of the first code that looks damaged and is stored all the same. */
+  private final Map<String, String> codeNotes = new LinkedHashMap<>();
+
   private long rows;
   private long lastLine;
   private long firstLineWithNull;
@@ -54,6 +58,7 @@ final class Survey {
     this.mode = mode;
     this.names = names;
     this.wrappers = new Wrappers(schema, names);
+    this.denominations = new Denominations(names);
     schema.fields().stream()
         .filter(field -> field.type().isNumeric())
         .forEach(field -> evidence.put(field, new Evidence()));
@@ -92,6 +97,8 @@ final class Survey {
     later.evidence.forEach(
         (field, found) -> Objects.requireNonNull(evidence.get(field)).add(found));
     wrappers.add(later.wrappers);
+    denominations.add(later.denominations);
+    later.codeNotes.forEach(codeNotes::putIfAbsent);
     if (members.size() < Schema.MAX_FIELDS) {
       members.addAll(later.members);
     }
@@ -111,20 +118,28 @@ final class Survey {
   }
 
   /** Throws if the file as a whole would store something other than its owner means. */
-  void requireSound() throws IOException {
+  void requireSound(Format format) throws IOException {
     Optional<String> complaint = wrappers.complaint(mode.patch);
     if (dialect.wrapper == null && complaint.isPresent()) {
       throw new IOException(complaint.get());
     }
+    // JSON may be an export, which must import as it is, so it only gets a note.
+    if ((format.isTable() || format == Format.XML) && denominations.complaint().isPresent()) {
+      throw new IOException(denominations.complaint().get());
+    }
   }
 
-  /** For each numeric field. */
-  Map<String, Conventions> conventions(Conventions.Form form) {
+  /** For each numeric field. Another's decimal comma proves nothing, but may raise a doubt. */
+  Map<String, Conventions> conventions(Conventions.Form seeming) {
+    boolean isBelied =
+        seeming == Conventions.Form.COMMA_SEPARATED
+            && evidence.values().stream()
+                .anyMatch(own -> own.marks.contains(Dialect.DecimalMark.COMMA));
+    Conventions.Form form = isBelied ? Conventions.Form.OTHER : seeming;
     Map<String, Conventions> byField = new LinkedHashMap<>();
     evidence.forEach(
         (field, own) ->
-            byField.put(
-                field.name(), Conventions.of(field, own, evidence.values(), dialect, form)));
+            byField.put(field.name(), Conventions.of(field, own, names, dialect, form)));
     return byField;
   }
 
@@ -158,6 +173,8 @@ final class Survey {
     if (!isExport) {
       notes.addAll(listNotes.values());
     }
+    notes.addAll(codeNotes.values());
+    denominations.complaint().ifPresent(notes::add);
     names.unmet().forEach(name -> notes.add("no row has " + name + ", which --map names"));
     names.separators().keySet().stream()
         .filter(name -> !split.contains(name))
@@ -179,14 +196,27 @@ final class Survey {
     evidence.forEach((field, found) -> found.see(field, draft.toRead(field)));
     if (!draft.isVerbatim()) {
       wrappers.see(line, row);
+      denominations.see(Denominations.Kind.UNIT, line, row);
+      if (dialect.currency == null) {
+        denominations.see(Denominations.Kind.CURRENCY, line, row);
+      }
     }
     for (Field field : schema.fields()) {
+      if (!draft.isVerbatim() && names.checksCodesIn(field)) {
+        JsonValues.forEachText(draft.toRead(field), code -> noteCode(line, field.name(), code));
+      }
       if (field.type() == FieldType.KEYWORD && draft.toRead(field).isString()) {
         noteList(line, field.name(), row.path(field.name()).asString());
       }
     }
     for (JsonNode value : row) {
       firstLineWithNull = firstLineWithNull == 0 && value.isNull() ? line : firstLineWithNull;
+    }
+  }
+
+  private void noteCode(long line, String field, String code) {
+    if (!codeNotes.containsKey(field) && Cells.isDamagedCode(code)) {
+      codeNotes.put(field, "%s on line %d %s".formatted(Json.excerpt(code), line, Cells.DAMAGED));
     }
   }
 

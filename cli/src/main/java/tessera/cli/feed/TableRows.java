@@ -20,11 +20,10 @@ import tools.jackson.databind.node.ObjectNode;
 /** The rows under the header of a CSV or TSV file. */
 final class TableRows implements Rows {
   private static final int HEADER_CHARS = 1 << 16;
-  private static final Pattern ROUNDED_ID = Pattern.compile("\\d([.,]\\d+)?[Ee]\\+\\d+");
-  private static final Pattern FLOAT_ID = Pattern.compile("\\d+[.,]0+|\\d{1,3}(,\\d{3})+");
   private static final Pattern FURNITURE = Pattern.compile("(?i)(grand |sub)?total:?|[-=]{3,}");
   private static final String QUOTE_ADVICE =
-      "double each quotation mark inside a quoted cell, or if no cell is quoted, give --no-quotes";
+      "double each quotation mark inside a quoted cell, or if no cell is quoted, give --no-quotes;"
+          + " for \\\" give --backslashes unescape";
 
   private final Text text;
   private final Names names;
@@ -66,7 +65,7 @@ final class TableRows implements Rows {
         header.columns().stream().map(isExport ? names::exactFieldOf : names::fieldOf).toList();
     requireUsableHeader();
     joins = new Joins(header, fields.indexOf(Names.ID), names);
-    cellReader = new CellReader(header, isExport, dialect, schema, names.separators().keySet());
+    cellReader = new CellReader(header, isExport, dialect, schema, names);
     feed = new LineFeed(reader);
   }
 
@@ -94,13 +93,16 @@ final class TableRows implements Rows {
     Iterator<CsvRecord> records =
         Header.reader(header.separator(), !dialect.unquoted, header.padded())
             .skipEmptyLines(false)
-            .build(CsvRecordHandler.builder().fieldModifier(new QuoteNoter()).build(), feed)
+            .build(
+                CsvRecordHandler.builder().fieldModifier(new QuoteNoter()).build(),
+                unescapes() ? Escapes.masking(feed) : feed)
             .iterator();
     long line = linesBefore + 1;
     try {
       for (text.startRow(); records.hasNext(); text.startRow()) {
         CsvRecord record = records.next();
-        line = linesBefore + record.getStartingLineNumber();
+        // The parser does not count escaped line ends.
+        line = Math.max(line, linesBefore + record.getStartingLineNumber());
         List<String> cells = record.getFields();
         // The parser may have read on, to see whether a line feed follows a carriage return.
         long breaks = feed.line() == line ? 0 : breaksIn(cells);
@@ -128,8 +130,12 @@ final class TableRows implements Rows {
     @Override
     public String modify(long line, int column, boolean quoted, String cell) {
       quotedCells.set(column, quoted);
-      return cell;
+      return unescapes() ? Escapes.unmask(cell) : cell;
     }
+  }
+
+  private boolean unescapes() {
+    return dialect.backslashes == Dialect.Backslashes.UNESCAPE;
   }
 
   /** The lines between may be rows or a cell's text, so none of them can be trusted. */
@@ -140,7 +146,8 @@ final class TableRows implements Rows {
   }
 
   private Row row(List<String> cells, long line, long lastLine) throws IOException {
-    if (lastLine > line && !isExport && !dialect.trustsQuotes) {
+    BitSet quoted = quotedCells.get(0, cells.size());
+    if (lastLine > line && !quoted.isEmpty() && !isExport && !dialect.trustsQuotes) {
       long stray = StrayQuotes.lineOfStray(cells, line, header, fields.indexOf(Names.ID));
       if (stray > 0) {
         throw new IOException(
@@ -153,7 +160,6 @@ final class TableRows implements Rows {
     for (String cell : cells) {
       sizeChars += cell.length() + 1L;
     }
-    BitSet quoted = quotedCells.get(0, cells.size());
     return new Row(line, sizeChars, () -> members(cells, quoted, line, lastLine));
   }
 
@@ -187,7 +193,7 @@ final class TableRows implements Rows {
       if (isUnnamed || !field.equals(Names.DROPPED)) {
         text.requireDecoded(cell);
         if (field.equals(Names.ID)) {
-          requireIntactId(cell.strip());
+          requireNoFurniture(cell.strip());
         }
         cellReader.read(cell, quoted.get(i), field, members);
       }
@@ -195,11 +201,7 @@ final class TableRows implements Rows {
     return isExport ? members.put(Carried.VERBATIM, true) : members;
   }
 
-  private static void requireIntactId(String id) {
-    if (ROUNDED_ID.matcher(id).matches() || FLOAT_ID.matcher(id).matches()) {
-      throw BadRow.value(
-          id, "looks like an id that was reformatted as a number: save that column as text");
-    }
+  private static void requireNoFurniture(String id) {
     if (FURNITURE.matcher(id).matches()) {
       throw BadRow.value(
           id,
@@ -212,7 +214,10 @@ final class TableRows implements Rows {
   private BadRow wrongWidth(List<String> cells, long line, long lastLine) {
     return new BadRow(
         "has %d cells, where the header names %d".formatted(cells.size(), header.namedWidth())
-            + (lastLine > line ? ", and a quotation mark makes it run to line " + lastLine : ""));
+            + (lastLine > line ? ", and a quotation mark makes it run to line " + lastLine : "")
+            + (dialect.backslashes == null && cells.stream().anyMatch(cell -> cell.endsWith("\\"))
+                ? ": if a backslash escapes what follows it, give --backslashes unescape"
+                : ""));
   }
 
   private void requireUsableHeader() throws IOException {

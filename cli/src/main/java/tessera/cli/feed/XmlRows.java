@@ -18,6 +18,7 @@ import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import tessera.index.Json;
 import tessera.index.schema.Attributes;
+import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -104,30 +105,41 @@ final class XmlRows implements Rows {
   /** XML has no null of its own, so its text is as doubtful as a table's. */
   private ObjectNode members(JsonNode item) {
     ObjectNode members = names.byField(item);
-    if (!names.hasNulls()) {
-      members.forEachEntry(
-          (name, value) ->
-              schema
-                  .field(name)
-                  .or(() -> Attributes.resolve(name, schema))
-                  .filter(_ -> value.isString())
-                  .ifPresent(field -> Cells.requireValue(value.asString(), name, field)));
-    }
+    members.forEachEntry(
+        (name, value) ->
+            schema
+                .field(name)
+                .or(() -> Attributes.resolve(name, schema))
+                .ifPresent(
+                    field -> JsonValues.forEachText(value, own -> requireSound(own, name, field))));
     return members;
+  }
+
+  private void requireSound(String value, String name, Field field) {
+    if (!names.hasNulls()) {
+      Cells.requireValue(value, name, field);
+    }
+    if (names.checksCodesIn(field) && Cells.isDamagedCode(value)) {
+      throw Cells.damagedCode(name, value);
+    }
   }
 
   /** Its text, or if it has none, its attributes and the elements in it. */
   private JsonNode element(XMLStreamReader xml, int depth) throws XMLStreamException, IOException {
-    ObjectNode members = JsonNodeFactory.instance.objectNode();
+    var children = new Children();
+    ObjectNode members = children.members;
     for (int i = 0; i < xml.getAttributeCount(); i++) {
-      add(members, xml.getAttributeLocalName(i), StringNode.valueOf(xml.getAttributeValue(i)));
+      children.add(
+          "@" + xml.getAttributeNamespace(i),
+          xml.getAttributeLocalName(i),
+          StringNode.valueOf(xml.getAttributeValue(i)));
     }
     var characters = new StringBuilder();
     boolean hasElements = false;
     while (xml.next() != XMLStreamConstants.END_ELEMENT) {
       if (xml.isStartElement()) {
         hasElements = true;
-        add(members, xml.getLocalName(), element(xml, depth + 1));
+        children.add(xml.getName().getNamespaceURI(), xml.getLocalName(), element(xml, depth + 1));
       } else if (xml.isCharacters()) {
         characters.append(xml.getText());
       }
@@ -194,15 +206,32 @@ final class XmlRows implements Rows {
     }
   }
 
-  private static void add(ObjectNode members, String name, JsonNode value) {
-    JsonNode earlier = members.get(name);
-    if ((value.isObject() && value.isEmpty()) || value.equals(earlier)) {
-      return;
-    }
-    switch (earlier) {
-      case null -> members.set(name, value);
-      case ArrayNode list -> list.add(value);
-      default -> members.putArray(name).add(earlier).add(value);
+  /**
+   * An element's attributes and elements. Repeats within a namespace are a list. What another
+   * namespace only says again, as {@code g:title} does beside {@code title}, is kept once.
+   */
+  private static final class Children {
+    private record Child(String name, JsonNode value) {}
+
+    private record Origin(String namespace, Child child) {}
+
+    final ObjectNode members = JsonNodeFactory.instance.objectNode();
+    private final Map<Origin, Integer> met = new HashMap<>();
+    private final Map<Child, Integer> kept = new HashMap<>();
+
+    void add(String namespace, String name, JsonNode value) {
+      var child = new Child(name, value);
+      int count = met.merge(new Origin(namespace, child), 1, Integer::sum);
+      if ((value.isObject() && value.isEmpty()) || count <= kept.getOrDefault(child, 0)) {
+        return;
+      }
+      kept.put(child, count);
+      JsonNode earlier = members.get(name);
+      switch (earlier) {
+        case null -> members.set(name, value);
+        case ArrayNode list -> list.add(value);
+        default -> members.putArray(name).add(earlier).add(value);
+      }
     }
   }
 }

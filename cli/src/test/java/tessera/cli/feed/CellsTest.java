@@ -2,8 +2,8 @@ package tessera.cli.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
@@ -23,7 +23,8 @@ class CellsTest {
             '\'', '=', '1', 'a', ' ', '\n', '[', ']', '"', '.', '\u2003', 'N', 'A', '\\', ','
           })
           @StringLength(max = 6)
-          String text) {
+          String text)
+      throws IOException {
     assertThat(readBack(text, Header.Look.EXPORT)).isEqualTo(text);
     try {
       assertThat(readBack(text, Header.Look.QUOTED)).isEqualTo(text);
@@ -33,12 +34,19 @@ class CellsTest {
     }
   }
 
-  private static String readBack(String text, Header.Look look) {
+  private static String readBack(String text, Header.Look look) throws IOException {
     String cell = Cells.write(StringNode.valueOf(text));
     assertThat(cell).isNotBlank();
     var header = new Header(1, ',', List.of("id", "title"), false, look);
     ObjectNode row = Json.MAPPER.createObjectNode();
-    new CellReader(header, look == Header.Look.EXPORT, new Dialect(), Schema.listings(), Set.of())
+    var dialect = new Dialect();
+    dialect.backslashes = look == Header.Look.EXPORT ? null : Dialect.Backslashes.KEEP;
+    new CellReader(
+            header,
+            look == Header.Look.EXPORT,
+            dialect,
+            Schema.listings(),
+            new Names(Schema.listings(), dialect))
         .read(cell, /* quoted= */ true, "title", row);
     return row.path("title").stringValue();
   }

@@ -68,14 +68,14 @@ class ImporterTest {
             """
             sep=;
             ID; Title ;PRICE;Stock;Created;
-            007;Café table;1.234,50 €;1.200;31.01.2026 09:30 UTC;
+            007;Café table;1.234,50 €;1 200;31.01.2026 09:30 UTC;
             a2;"Mug, ""large""\";9,99\u00A0€;;01.02.2026 00:00 UTC;
             """),
         new Saved(
             "american.tsv",
             """
             id\ttitle\tprice\tstock\tcreated
-            007\tCafé table\t$1,234.50 \t1,200\t1/31/2026 9:30 AM GMT
+            007\tCafé table\t$1,234.50 \t1200\t1/31/2026 9:30 AM GMT
             a2\tMug, "large"\t$9.99\t\tFeb 1, 2026 12:00:00 am +0000
             """),
         new Saved("lines.jsonl", CLEAN_JSON.replace("\n", "\r\n\r\n")),
@@ -193,7 +193,7 @@ class ImporterTest {
     assertThat(run.said())
         .containsSubsequence(
             "line 4: field \"price\": \"69.71 gbp\" is in a currency",
-            "line 5: \"1.23457E+12\" looks like an id that was reformatted",
+            "line 5: field \"id\": \"1.23457E+12\" looks like a code that a spreadsheet has",
             "line 6: has 2 cells",
             "line 7: has 4 cells",
             "line 8: has no id",

@@ -1,0 +1,81 @@
+package tessera.cli.feed;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The backslash escapes that PostgreSQL, MySQL and WooCommerce write in tables. */
+final class Escapes {
+  static final String ADVICE = "give --backslashes unescape or keep";
+
+  /** Any other backslash is text, as in AC\DC, since some programs do not escape their own. */
+  private static final Pattern ESCAPE =
+      Pattern.compile("\\\\([bfnrtv\\\\,;|\"'\t\r\n]|u\\p{XDigit}{4})");
+
+  /** What may end a cell. While it is parsed, an escaped one is a noncharacter from here on. */
+  private static final String SYNTAX = ",;|\t\"\r\n";
+
+  private static final char FIRST_MASK = '\uFDD0';
+  private static final Pattern MASKED = Pattern.compile("[\uFDD0-\uFDD6]");
+
+  private Escapes() {}
+
+  static boolean mayBeIn(String text) {
+    return text.indexOf('\\') >= 0 && (text.endsWith("\\") || ESCAPE.matcher(text).find());
+  }
+
+  static BadRow doubtAbout(String text) {
+    return BadRow.value(text, "has a backslash that may escape what follows it: " + ADVICE);
+  }
+
+  static String unescape(String text) {
+    return ESCAPE.matcher(text).replaceAll(escape -> Matcher.quoteReplacement(meaning(escape)));
+  }
+
+  private static String meaning(MatchResult escape) {
+    return switch (escape.group(1).charAt(0)) {
+      case 'b', 'f', 'n', 'r', 't' -> escape.group().translateEscapes();
+      case 'v' -> "\013";
+      case 'u' -> Character.toString(Integer.parseInt(escape.group(1).substring(1), 16));
+      default -> escape.group(1);
+    };
+  }
+
+  /** Hides escaped separators, quotation marks and line ends from a parser that knows no escape. */
+  static Reader masking(Reader table) {
+    return new Reader() {
+      private boolean isEscaped;
+      private boolean followsEscapedReturn;
+
+      @Override
+      public int read(char[] into, int offset, int length) throws IOException {
+        int count = table.read(into, offset, length);
+        for (int at = offset; at < offset + count; at++) {
+          char next = into[at];
+          if ((isEscaped || (followsEscapedReturn && next == '\n')) && SYNTAX.indexOf(next) >= 0) {
+            into[at] = (char) (FIRST_MASK + SYNTAX.indexOf(next));
+          }
+          followsEscapedReturn = isEscaped && next == '\r';
+          isEscaped = !isEscaped && next == '\\';
+        }
+        return count;
+      }
+
+      @Override
+      public void close() throws IOException {
+        table.close();
+      }
+    };
+  }
+
+  /** A cell as it was before {@link #masking}. */
+  static String unmask(String cell) {
+    return cell.indexOf('\\') < 0
+        ? cell
+        : MASKED
+            .matcher(cell)
+            .replaceAll(mask -> String.valueOf(SYNTAX.charAt(mask.group().charAt(0) - FIRST_MASK)));
+  }
+}
