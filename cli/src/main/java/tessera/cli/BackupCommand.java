@@ -79,7 +79,17 @@ final class BackupCommand {
               .printf(
                   "Backed up %s, of which %s had to be copied.%n",
                   describe(backup), Units.roughly(download.fetchedBytes()));
-          for (String name : new Shelf(directory).contents().damaged()) {
+          Shelf.Contents contents = new Shelf(directory).contents();
+          for (Shelf.Entry entry : contents.readable()) {
+            if (keep != Integer.MAX_VALUE && !backup.sharesHistoryWith(entry.backup())) {
+              spec.commandLine()
+                  .getOut()
+                  .printf(
+                      "note: %s has writes that this cluster did not inherit, so it is kept until it is deleted.%n",
+                      entry.name());
+            }
+          }
+          for (String name : contents.damaged()) {
             spec.commandLine()
                 .getOut()
                 .printf(
@@ -108,9 +118,12 @@ final class BackupCommand {
       PrintWriter out = spec.commandLine().getOut();
       var shelf = new Shelf(directory);
       Shelf.Contents contents = shelf.contents();
-      if (contents.damaged().isEmpty()) {
-        shelf.find(null);
+      if (contents.damaged().isEmpty() && contents.readable().isEmpty()) {
+        throw new Failure(directory + " holds no backup");
       }
+      boolean shared =
+          contents.readable().stream().map(entry -> entry.backup().clusterId()).distinct().count()
+              > 1;
       Map<Description.File, Boolean> sound = new HashMap<>();
       for (Shelf.Entry entry : contents.readable()) {
         Description backup = entry.backup();
@@ -125,7 +138,9 @@ final class BackupCommand {
                 .map(Description.File::nameOnShelf)
                 .toList();
         out.println(
-            describe(backup) + (damaged.isEmpty() ? ": sound" : ": missing or damaged " + damaged));
+            (shared ? "cluster " + backup.clusterId() + ", " : "")
+                + describe(backup)
+                + (damaged.isEmpty() ? ": sound" : ": missing or damaged " + damaged));
       }
       contents.damaged().forEach(name -> out.println(name + ": damaged, or describes no backup"));
       if (sound.containsValue(false) || !contents.damaged().isEmpty()) {

@@ -28,16 +28,12 @@ final class ClusterOptions {
 
   /** The first record of a new cluster. */
   ClusterRecord newCluster(int nodesPerDisk) throws IOException {
-    return firstRecord(newClusterId(), Roster.INITIAL, nodesPerDisk);
+    return firstRecord(ClusterRecord.newId(new SecureRandom()), Roster.INITIAL, nodesPerDisk);
   }
 
   /** What stands in for the lost record of a cluster that has run before. */
   ClusterRecord inPlaceOfLost(long clusterId) throws IOException {
     return firstRecord(clusterId, Roster.LOST, 1);
-  }
-
-  static long newClusterId() {
-    return new SecureRandom().nextLong(1, Long.MAX_VALUE);
   }
 
   private ClusterRecord firstRecord(long clusterId, Roster roster, int nodesPerDisk)

@@ -1,9 +1,9 @@
 package tessera.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -13,7 +13,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tessera.client.NodeClient;
 import tessera.client.Reply;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "recover",
@@ -37,6 +39,18 @@ final class RecoverCommand implements Callable<Integer> {
       description = "Lost pieces and silent nodes to go on without. A refusal names them.")
   @Nullable List<String> giveUp;
 
+  @Option(
+      names = "--new-cluster",
+      description = "Go on under a new cluster id, when the old group cannot be fenced.")
+  boolean newCluster;
+
+  @Option(
+      names = "--nodes",
+      split = ",",
+      paramLabel = "NAME",
+      description = "The running nodes that join the new cluster with their data.")
+  @Nullable List<String> nodes;
+
   @Spec CommandSpec spec;
 
   @Override
@@ -48,19 +62,29 @@ final class RecoverCommand implements Callable<Integer> {
     }
     try (var client =
         new NodeClient(target.address.toString(), PATIENCE, target.login.credentials())) {
-      String primary = target.require(client, this::send).json().path("primary").asString();
-      spec.commandLine().getOut().println(primary + " is now the primary.");
+      JsonNode answer = target.require(client, this::send).json();
+      PrintWriter out = spec.commandLine().getOut();
+      out.println(answer.path("primary").asString() + " is now the primary.");
+      if (newCluster) {
+        out.printf(
+            "This is cluster %s. Reconnect the applications, and start any other nodes on empty directories.%n",
+            answer.path("cluster_id").asString());
+      }
     }
     return 0;
   }
 
   private Reply send(NodeClient client) throws IOException {
-    return giveUp == null
-        ? client.recover()
-        : client.send(
-            "POST",
-            "/v1/cluster/recover",
-            JsonMapper.shared()
-                .writeValueAsString(Map.of("accept_data_loss", true, "give_up", giveUp)));
+    ObjectNode body = JsonMapper.shared().createObjectNode().put("accept_data_loss", true);
+    if (giveUp != null) {
+      body.putPOJO("give_up", giveUp);
+    }
+    if (newCluster) {
+      body.put("new_cluster", true);
+    }
+    if (nodes != null) {
+      body.putPOJO("nodes", nodes);
+    }
+    return client.send("POST", "/v1/cluster/recover", body.toString());
   }
 }

@@ -53,6 +53,7 @@ final class RestoreCommand implements Callable<Integer> {
     if (!Coordinators.await(() -> keeper.createIfAbsent(first), PATIENCE).equals(first)) {
       throw new Failure("another cluster was created on these coordinators meanwhile");
     }
+    out.printf("This is cluster %d, so applications must connect anew.%n", first.clusterId());
     out.printf("Now start %s on %s, and the other nodes on empty directories.%n", name, data);
     return 0;
   }

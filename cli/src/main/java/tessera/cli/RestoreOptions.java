@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,6 @@ import tessera.cli.backup.Shelf;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.runtime.Restoration;
 import tessera.store.env.FileDisk;
-import tessera.store.log.Epoch;
 
 /** Which backup a new cluster starts from. */
 final class RestoreOptions {
@@ -33,15 +32,22 @@ final class RestoreOptions {
   @Nullable Long snapshot;
 
   @Option(
+      names = "--of-cluster",
+      paramLabel = "ID",
+      description =
+          "Whose backup, if DIR has several clusters'. Default: the last to be backed up.")
+  @Nullable Long ofCluster;
+
+  @Option(
       names = "--clone",
-      description = "Make another cluster, to run beside the first. It refuses the first's tokens.")
+      description = "Make an unrelated cluster, as for staging. It refuses the first's tokens.")
   boolean clone;
 
   /** Fills an empty directory for the first node, and gives the cluster's first record. */
   ClusterRecord restore(String nodeName, Path data, int nodesPerDisk, PrintWriter out)
       throws IOException, InterruptedException {
     var shelf = new Shelf(from);
-    Description backup = shelf.find(snapshot);
+    Description backup = shelf.find(snapshot, ofCluster);
     FileDisk.createDurably(data.toAbsolutePath());
     if (!entriesOf(data).isEmpty()) {
       throw new Failure(data + " is not empty; a backup is restored only into a new node");
@@ -49,12 +55,8 @@ final class RestoreOptions {
     out.println("Restoring " + BackupCommand.describe(backup));
     try {
       shelf.copyTo(data, backup);
-      Epoch epoch = shelf.epochOfRestore(Instant.now());
-      if (!clone) {
-        noteRestore(shelf, epoch, out);
-      }
-      long clusterId = clone ? ClusterOptions.newClusterId() : backup.clusterId();
-      return Restoration.install(data, backup.image(), epoch, clusterId, nodeName, nodesPerDisk);
+      OptionalLong parent = clone ? OptionalLong.empty() : OptionalLong.of(backup.clusterId());
+      return Restoration.install(data, backup.image(), parent, nodeName, nodesPerDisk);
     } catch (IOException | InterruptedException | RuntimeException e) {
       for (Path made : entriesOf(data)) {
         PathUtils.delete(made);
@@ -67,18 +69,6 @@ final class RestoreOptions {
   private static List<Path> entriesOf(Path data) throws IOException {
     try (Stream<Path> entries = Files.list(data)) {
       return entries.filter(entry -> !entry.endsWith("lost+found")).toList();
-    }
-  }
-
-  /** Backups are often mounted read-only, and that must not stop a restore. */
-  private static void noteRestore(Shelf shelf, Epoch epoch, PrintWriter out) {
-    try {
-      shelf.noteRestore(epoch);
-    } catch (IOException unwritable) {
-      out.println(
-          "note: this restore could not be recorded beside the backups, so the next one needs a"
-              + " clock that is not behind this machine's: "
-              + Failure.describe(unwritable));
     }
   }
 }

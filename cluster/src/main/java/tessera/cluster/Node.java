@@ -48,6 +48,7 @@ import tessera.cluster.env.Polls;
 import tessera.cluster.env.Self;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.fresh.LatestQueries;
+import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Member;
 import tessera.cluster.post.Aside;
 import tessera.cluster.post.Fallback;
@@ -174,6 +175,9 @@ public final class Node implements Network.Listener, AutoCloseable {
 
   @Override
   public void received(Envelope envelope) {
+    if (!closed && envelope.clusterId() != store.clusterId()) {
+      parts.coordination().doubt();
+    }
     if (closed
         || store.clusterId() == 0
         || envelope.clusterId() != store.clusterId()
@@ -409,6 +413,17 @@ public final class Node implements Network.Listener, AutoCloseable {
       if (!closed && !(post instanceof Aside)) {
         parts.freshness().forget();
         moveTo(new Bystander(why));
+      }
+    }
+
+    @Override
+    public void otherCluster(ClusterRecord record) {
+      var change = new ClusterSwitch(parts, reads);
+      if (!closed && change.isCalledFor(record)) {
+        if (!(post instanceof Aside)) {
+          moveTo(new Replica(parts));
+        }
+        change.moveTo(record);
       }
     }
   }

@@ -98,6 +98,12 @@ record NodeService(
   }
 
   @Override
+  public CompletableFuture<String> foundCluster(
+      Set<String> nodes, Set<String> mayGiveUp, Caller caller) {
+    return onLoop(result -> operator.foundCluster(nodes, mayGiveUp, caller, result));
+  }
+
+  @Override
   public CompletableFuture<Boolean> leave() {
     return onLoop(result -> new Departure(parts, post, result).step());
   }

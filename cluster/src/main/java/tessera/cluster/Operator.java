@@ -184,6 +184,12 @@ final class Operator {
     new Forcing(parts, survey, post, mayGiveUp, caller, result).start();
   }
 
+  void foundCluster(
+      Set<String> nodes, Set<String> mayGiveUp, Caller caller, CompletableFuture<String> result) {
+    Runnable salvage = () -> forceRecovery(mayGiveUp, caller, result);
+    new Founding(parts, survey, nodes, mayGiveUp, caller, result, salvage).start();
+  }
+
   private void awaitPrimaryAfter(Epoch epoch, long since, CompletableFuture<String> result) {
     Optional<Member> primary = self.primary();
     if (primary.isPresent() && self.epoch().isAfter(epoch)) {

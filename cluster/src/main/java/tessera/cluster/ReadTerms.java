@@ -34,6 +34,11 @@ public record ReadTerms(
         : this;
   }
 
+  /** Whether {@code at} comes without its token, and so does not say whose seq it is. */
+  boolean hasBareSeq() {
+    return at.isPresent() && tokens.stream().noneMatch(token -> token.seq() == at.getAsLong());
+  }
+
   /** The same terms, once a token is known that names every write before the read. */
   ReadTerms freshAsOf(Token latest) {
     return new ReadTerms(

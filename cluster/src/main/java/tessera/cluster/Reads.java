@@ -90,9 +90,16 @@ final class Reads {
 
   /** Call it before the store gives up its snapshots. */
   void rememberFloor() {
-    if (self.store().config().isPresent() && !self.holdsOnlyASalvage()) {
+    // Such a log may be an ancestor's, whose seqs say nothing of this cluster's.
+    boolean superseded = self.roster().forcedIn().isAfter(self.store().committed().epoch());
+    if (self.store().config().isPresent() && !self.holdsOnlyASalvage() && !superseded) {
       floorSeq = Math.max(floorSeq, self.store().snapshots().newestSeq());
     }
+  }
+
+  /** Call it when the node moves to a new cluster. */
+  void forgetFloor() {
+    floorSeq = 0;
   }
 
   private long nowNanos() {
@@ -135,6 +142,10 @@ final class Reads {
 
   private boolean hasReached(ReadTerms terms) {
     Snapshots snapshots = self.store().snapshots();
+    if (!snapshots.ancestors().isEmpty() && terms.hasBareSeq()) {
+      throw Code.INVALID_REQUEST.because(
+          "at: must be the token that a read returned. This cluster was made from another, in which the same number may name other listings");
+    }
     for (Token token : terms.tokens()) {
       if (!snapshots.reached(token)) {
         return false;

@@ -42,7 +42,7 @@ public interface Service {
     return reconfigure(change, Caller.PATIENT);
   }
 
-  /** 0 until the node has joined a cluster, and fixed from then on. */
+  /** 0 until the node has joined a cluster. It then changes only by {@link #foundCluster}. */
   long clusterId();
 
   boolean isServing();
@@ -86,6 +86,17 @@ public interface Service {
 
   /** The same, unless the caller has left by the time that all nodes have been heard. */
   CompletableFuture<String> forceRecovery(Set<String> mayGiveUp, Caller caller);
+
+  /**
+   * Makes these running nodes a new cluster, with another id and the best of their logs; gives the
+   * new primary's name.
+   */
+  default CompletableFuture<String> foundCluster(Set<String> nodes, Set<String> mayGiveUp) {
+    return foundCluster(nodes, mayGiveUp, Caller.PATIENT);
+  }
+
+  /** The same, unless the caller has left by the time that they have been heard. */
+  CompletableFuture<String> foundCluster(Set<String> nodes, Set<String> mayGiveUp, Caller caller);
 
   /**
    * Prepares the node to stop: it hands over if it is the primary, and has itself replaced if it is

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import tessera.index.io.CorruptDataException;
 import tessera.index.text.Synonyms;
 import tessera.index.updates.PatchSet;
+import tessera.store.Ancestor;
 import tessera.store.Config;
 import tessera.store.Limits;
 import tessera.store.file.DataFile;
@@ -68,7 +69,7 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
               10,
               3,
               new Edit.Reclaim(new Position(2), 1),
-              new History(List.of(new History.Term(id, 0, Jump.NONE))),
+              new History(List.of(new History.Term(id, 0, Jump.NONE)), List.of(new Ancestor(7, 0))),
               new Manifest.Settings(
                   new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT),
                   Shop.SCHEMA,

@@ -46,6 +46,7 @@ final class LogRecords implements Target {
         record(new Edit.Reclaim(new Position(8), 3)),
         record(new Edit.Configure(new Config("{\"é\": 1}", Limits.DEFAULT))),
         record(new Edit.Lead(Jump.BY_EPOCH)),
+        record(new Edit.Ancestors(List.of(7L))),
         record(new Edit.Group(inline)));
   }
 

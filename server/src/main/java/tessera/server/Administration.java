@@ -114,18 +114,33 @@ final class Administration {
   void recover(Exchange exchange) {
     Arguments arguments = Arguments.of(exchange);
     boolean accepted = arguments.takeFlag("accept_data_loss");
-    List<String> giveUp = arguments.takeTexts("give_up");
+    Set<String> mayGiveUp = takeNames(arguments, "give_up");
+    boolean newCluster = arguments.takeFlag("new_cluster");
+    Set<String> nodes = takeNames(arguments, "nodes");
     arguments.refuseRest();
     if (!accepted) {
       throw INVALID_REQUEST.because(
           "accept_data_loss: must be true, since writes that only absent nodes hold are given up");
     }
-    Set<String> mayGiveUp = giveUp == null ? Set.of() : Set.copyOf(giveUp);
+    if (!newCluster && !nodes.isEmpty()) {
+      throw INVALID_REQUEST.because("nodes: goes only with new_cluster");
+    }
     exchange.change(
         SETTLING,
         caller ->
             exchange.respondWhen(
-                service.forceRecovery(mayGiveUp, caller), Administration::namePrimary));
+                newCluster
+                    ? service.foundCluster(nodes, mayGiveUp, caller)
+                    : service.forceRecovery(mayGiveUp, caller),
+                primary ->
+                    newCluster
+                        ? Response.json(namingCluster().put("primary", primary))
+                        : namePrimary(primary)));
+  }
+
+  private static Set<String> takeNames(Arguments arguments, String member) {
+    List<String> names = arguments.takeTexts(member);
+    return names == null ? Set.of() : Set.copyOf(names);
   }
 
   /** For an action that tests for itself, when it acts, that the cluster still calls for it. */

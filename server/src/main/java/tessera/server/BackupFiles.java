@@ -11,6 +11,7 @@ import tessera.index.Json;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.server.http.Response;
+import tessera.store.Ancestor;
 import tessera.store.Backup;
 import tessera.store.Blob;
 import tools.jackson.databind.node.ArrayNode;
@@ -76,6 +77,13 @@ final class BackupFiles {
             .put("listings", contents.listings())
             .put("epoch", contents.image().at().epoch().value())
             .put("position", contents.image().at().position().value());
+    ArrayNode ancestors = json.putArray("ancestors");
+    for (Ancestor ancestor : contents.ancestors()) {
+      ancestors
+          .addObject()
+          .put("cluster_id", Long.toString(ancestor.clusterId()))
+          .put("last_seq", ancestor.lastSeq());
+    }
     ArrayNode files = json.putArray("files");
     for (Blob blob : contents.image().blobs()) {
       files

@@ -488,6 +488,11 @@ paths:
                   type: array
                   items: {type: string}
                   description: Lost pieces and silent nodes to go on without, as a refusal names them.
+                new_cluster: {type: boolean, description: "Go on under a new `cluster_id`, when the old group cannot be fenced."}
+                nodes:
+                  type: array
+                  items: {type: string}
+                  description: With `new_cluster`, the running nodes that join it with their data. At least two.
       responses:
         "200": {$ref: "#/components/responses/Primary"}
         default: {$ref: "#/components/responses/Problem"}
@@ -700,7 +705,12 @@ components:
       description: The new primary.
       content:
         application/json:
-          schema: {type: object, required: [primary], properties: {primary: {type: string}}}
+          schema:
+            type: object
+            required: [primary]
+            properties:
+              primary: {type: string}
+              cluster_id: {type: string, description: Only of a new cluster.}
     Problem:
       description: A refusal.
       headers:
@@ -720,10 +730,12 @@ components:
       type: string
       description: Opaque. A read that carries it sees at least what it names, or is refused.
     At:
-      type: integer
-      format: int64
-      minimum: 0
-      description: Answer from exactly this snapshot, which an earlier read named.
+      description: >-
+        Answer from exactly this snapshot: the `token` that an earlier read returned, or its `snapshot`.
+        A cluster that was restored or founded from another takes the number only beside that token.
+      oneOf:
+        - {type: string}
+        - {type: integer, format: int64, minimum: 0}
     Fresh:
       type: boolean
       description: See every write that was acknowledged before the read arrived.
@@ -1331,6 +1343,15 @@ components:
         token: {$ref: "#/components/schemas/Token"}
         listings: {type: integer, format: int64}
         digests: {type: boolean, description: "The node takes `digest`."}
+        ancestors:
+          type: array
+          description: The clusters that this one was restored or founded from, and the last seq that each passed on.
+          items:
+            type: object
+            required: [cluster_id, last_seq]
+            properties:
+              cluster_id: {type: string}
+              last_seq: {$ref: "#/components/schemas/Seq"}
         epoch: {type: integer, format: int64}
         position: {type: integer, format: int64}
         files:

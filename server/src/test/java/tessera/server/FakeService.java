@@ -14,6 +14,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -323,6 +324,12 @@ final class FakeService implements Service {
   @Override
   public CompletableFuture<String> forceRecovery(Set<String> mayGiveUp, Caller caller) {
     return ifWaiting(caller, () -> completedFuture("survivor"));
+  }
+
+  @Override
+  public CompletableFuture<String> foundCluster(
+      Set<String> nodes, Set<String> mayGiveUp, Caller caller) {
+    return ifWaiting(caller, () -> completedFuture(Collections.min(nodes)));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package tessera.store;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -21,12 +22,16 @@ public final class Backup {
   private final Lease lease;
 
   /** What a backup holds. */
-  public record Contents(Token snapshot, long listings, Image image) {}
+  public record Contents(Token snapshot, List<Ancestor> ancestors, long listings, Image image) {}
 
   Backup(BlobStore blobs, long clusterId, Manifest manifest, Image image) {
     this.blobs = blobs;
     this.contents =
-        new Contents(manifest.token(clusterId, manifest.seq()), manifest.listings(), image);
+        new Contents(
+            manifest.token(clusterId, manifest.seq()),
+            manifest.history().ancestors(),
+            manifest.listings(),
+            image);
     manifest.parts().forEach(stored -> files.put(stored.id().name(), stored.extent()));
     files.put(image.checkpoint().name(), blobs.locate(image.checkpoint()));
     this.lease = new Lease(files.values().stream().map(Extent::file).toList());

@@ -3,6 +3,7 @@ package tessera.store;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -161,6 +162,12 @@ public final class Store implements AutoCloseable {
     identity.join(clusterId);
   }
 
+  /** Durably passes the disk, with its log, to a new cluster, and promises that one's epoch. */
+  public void moveTo(long clusterId, Epoch epoch) {
+    requireNoWriter();
+    identity.moveTo(clusterId, epoch);
+  }
+
   /** A random id that lasts until the store knowingly loses records. */
   public long diskId() {
     return identity.diskId() + identity.logNote().losses();
@@ -238,7 +245,9 @@ public final class Store implements AutoCloseable {
     requireNoWriter();
     if (fallback != null
         && !fallback.since().isAfter(record.id().epoch())
-        && !(record.edit() instanceof Edit.Lead || record.edit() instanceof Edit.Configure)) {
+        && !(record.edit() instanceof Edit.Lead
+            || record.edit() instanceof Edit.Configure
+            || record.edit() instanceof Edit.Ancestors)) {
       // It is past the opening of its epoch, and may be acknowledged.
       dropFallback();
     }
@@ -315,17 +324,33 @@ public final class Store implements AutoCloseable {
    * @param onAppend runs after the writer has appended any further records
    */
   public Writer lead(Config initial, boolean forced, Runnable onAppend) {
+    return lead(initial, List.of(), forced, onAppend);
+  }
+
+  /** The same in a cluster that has these ancestors, which it logs unless the log has them. */
+  public Writer lead(Config initial, List<Long> ancestors, boolean forced, Runnable onAppend) {
     requireNoWriter();
     Tail tail =
-        reportingDamage(() -> Tail.open(host, ledger(), promised(), initial, forced, onAppend));
+        reportingDamage(
+            () -> Tail.open(host, ledger(), promised(), initial, ancestors, forced, onAppend));
     writer = new EpochWriter(host, tail, kept, blobs, clusterId());
     return writer;
   }
 
-  /** Opens the promised epoch as a forced one, under this configuration, and writes no more. */
-  public void openRestored(Config config) {
+  /**
+   * Opens the promised epoch as the first of a new cluster, under this configuration, and writes no
+   * more.
+   *
+   * @param parent the cluster that the log is from. Without it the new one has no ancestors.
+   */
+  public void openRestored(Config config, OptionalLong parent) {
     requireNoWriter();
-    Tail tail = Tail.open(host, ledger(), promised(), config, /* forced= */ true, () -> {});
+    List<Long> ancestors = parent.stream().boxed().toList();
+    Tail tail =
+        Tail.open(host, ledger(), promised(), config, ancestors, /* forced= */ false, () -> {});
+    if (parent.isEmpty()) {
+      tail.append(new Edit.Ancestors(List.of()), List.of());
+    }
     if (!tail.staged().config().equals(config)) {
       tail.append(new Edit.Configure(config), List.of());
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.index.Refusal;
@@ -29,7 +30,8 @@ class ConfigChangeTest {
       rig.lead(Limits.DEFAULT.withNodesPerDisk(3), false).save(Rig.put("a", 1));
       rig.restart();
       rig.store.promise(rig.store.promised().next());
-      rig.store.openRestored(rig.store.config().orElseThrow().withLimits(Limits.DEFAULT));
+      rig.store.openRestored(
+          rig.store.config().orElseThrow().withLimits(Limits.DEFAULT), OptionalLong.empty());
       rig.store.syncNow();
       rig.restart();
       rig.lead().save(Rig.put("b", 1));

@@ -1,6 +1,12 @@
 package tessera.cli.backup;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonFormat.Shape;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import java.util.stream.Stream;
 import tessera.store.Blob;
 import tessera.store.Image;
 import tessera.store.Token;
@@ -8,12 +14,15 @@ import tessera.store.log.Epoch;
 import tessera.store.log.LogId;
 import tessera.store.log.Position;
 import tessera.store.part.PartId;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * One backup, as its JSON file has it.
  *
  * @param taken when it began, in RFC 3339
  * @param epoch with {@code position}, the last record of the log that it has
+ * @param ancestors the clusters that its own descends from
+ * @param generation counts from 0 the clusters that have been backed up into its directory
  */
 public record Description(
     int format,
@@ -23,8 +32,18 @@ public record Description(
     long listings,
     long epoch,
     long position,
-    List<File> files) {
-  static final int FORMAT = 1;
+    List<File> files,
+    @JsonInclude(Include.NON_EMPTY) List<Inherited> ancestors,
+    @JsonInclude(Include.NON_DEFAULT) int generation) {
+  /** That of a cluster with no ancestors, which has neither of the last two members. */
+  static final int FIRST_FORMAT = 1;
+
+  static final int FORMAT = 2;
+
+  /** An ancestor, and the last seq that it passed on. */
+  public record Inherited(
+      @JsonProperty("cluster_id") @JsonFormat(shape = Shape.STRING) long clusterId,
+      @JsonProperty("last_seq") long lastSeq) {}
 
   /** One of its files. The name is the one that a node gives it. */
   public record File(String name, long bytes, long crc32c) {
@@ -34,7 +53,7 @@ public record Description(
       }
     }
 
-    /** A restored cluster may use a name again, so the checksum is part of it. */
+    /** Related clusters may use one name, so the checksum is part of it. */
     public String nameOnShelf() {
       return "%s.%08x".formatted(name, crc32c);
     }
@@ -46,13 +65,39 @@ public record Description(
   }
 
   public Description {
-    if (format != FORMAT) {
+    if (format != FIRST_FORMAT && format != FORMAT) {
       throw new IllegalArgumentException("its format, " + format + ", is unknown");
     }
   }
 
   public long clusterId() {
     return Token.parse(token).clusterId();
+  }
+
+  static Description of(ObjectNode json) {
+    json.putIfAbsent("ancestors", json.arrayNode());
+    json.putIfAbsent("generation", json.numberNode(0));
+    return Shelf.JSON.treeToValue(json, Description.class);
+  }
+
+  /** The same, as a backup of this generation. */
+  Description in(int next) {
+    return new Description(
+        format, taken, snapshot, token, listings, epoch, position, files, ancestors, next);
+  }
+
+  /** The ids of its cluster's ancestors, and that cluster's own. */
+  List<Long> lineage() {
+    return Stream.concat(ancestors.stream().map(Inherited::clusterId), Stream.of(clusterId()))
+        .toList();
+  }
+
+  /** Whether another backup is of this one's cluster, or of what that has inherited. */
+  public boolean sharesHistoryWith(Description other) {
+    return other.clusterId() == clusterId()
+        || ancestors.stream()
+            .anyMatch(
+                each -> each.clusterId == other.clusterId() && other.snapshot <= each.lastSeq);
   }
 
   public long bytes() {

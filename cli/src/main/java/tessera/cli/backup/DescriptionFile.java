@@ -14,7 +14,6 @@ import tessera.index.Refusal;
 import tessera.store.Token;
 import tessera.store.file.Checksums;
 import tessera.store.log.Epoch;
-import tessera.store.log.Jump;
 import tessera.store.part.PartId;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -23,12 +22,14 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * The file of one {@link Description}.
  *
+ * @param generation is in the name too, so that a damaged one keeps its place among the others
  * @param number counts from 1 the backups of one snapshot. Those differ by what takes no seq, such
  *     as a change of the limits or a rise of the formats.
  */
-record DescriptionFile(long snapshot, int number) {
+record DescriptionFile(int generation, long snapshot, int number) {
   private static final Pattern NAME =
-      Pattern.compile("backup-(0|[1-9][0-9]{0,17})(?:-([2-9]|[1-9][0-9]{1,8}))?\\.json");
+      Pattern.compile(
+          "backup-(?:g([1-9][0-9]{0,8})-)?(0|[1-9][0-9]{0,17})(?:-([2-9]|[1-9][0-9]{1,8}))?\\.json");
   private static final String CHECKSUM = "checksum";
 
   static Optional<DescriptionFile> named(String name) {
@@ -36,12 +37,17 @@ record DescriptionFile(long snapshot, int number) {
     if (!match.matches()) {
       return Optional.empty();
     }
-    int number = match.group(2) == null ? 1 : Integer.parseInt(match.group(2));
-    return Optional.of(new DescriptionFile(Long.parseLong(match.group(1)), number));
+    int generation = match.group(1) == null ? 0 : Integer.parseInt(match.group(1));
+    int number = match.group(3) == null ? 1 : Integer.parseInt(match.group(3));
+    return Optional.of(new DescriptionFile(generation, Long.parseLong(match.group(2)), number));
   }
 
   String name() {
-    return "backup-" + snapshot + (number == 1 ? "" : "-" + number) + ".json";
+    return "backup-"
+        + (generation == 0 ? "" : "g" + generation + "-")
+        + snapshot
+        + (number == 1 ? "" : "-" + number)
+        + ".json";
   }
 
   static byte[] encode(Description backup) {
@@ -53,8 +59,8 @@ record DescriptionFile(long snapshot, int number) {
   Optional<Description> read(Path directory) throws IOException {
     try {
       JsonNode json = Shelf.JSON.readTree(Files.readAllBytes(directory.resolve(name())));
-      Description backup = Shelf.JSON.treeToValue(json, Description.class);
-      return Optional.ofNullable(backup)
+      Description backup = Description.of(json.asObject());
+      return Optional.of(backup)
           .filter(_ -> !json.has(CHECKSUM) || json.get(CHECKSUM).asLong() == checksumOf(backup))
           .filter(this::agreesWithItself);
     } catch (JacksonException | Refusal | DateTimeException | IllegalArgumentException damaged) {
@@ -68,9 +74,10 @@ record DescriptionFile(long snapshot, int number) {
   /** Earlier releases wrote no checksum, but nearly all that a restore reads is said twice. */
   private boolean agreesWithItself(Description backup) {
     var epoch = new Epoch(backup.epoch());
-    var _ = Jump.restoredAfter(epoch, Instant.parse(backup.taken()).toEpochMilli());
+    var _ = Instant.parse(backup.taken());
     String image = new PartId(PartId.Kind.IMAGE, epoch, backup.position()).name();
-    return backup.snapshot() == snapshot
+    return backup.generation() == generation
+        && backup.snapshot() == snapshot
         && Token.parse(backup.token()).seq() == snapshot
         && !backup.files().isEmpty()
         && backup.files().getLast().name().equals(image);

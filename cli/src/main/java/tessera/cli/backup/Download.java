@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -60,7 +61,7 @@ public final class Download implements AutoCloseable {
     try (var held = new Held(node, started, RENEWAL, bytesPerSecond)) {
       backup = describe(started);
       if (last.isPresent()) {
-        requireToFollow(last.get(), backup);
+        backup = backup.in(generationAfter(last.get(), backup));
       }
       for (Description.File file : backup.files()) {
         if (!sound.contains(file) && !shelf.isSound(file, held::noteProgress)) {
@@ -92,20 +93,36 @@ public final class Download implements AutoCloseable {
   }
 
   private static Description describe(ObjectNode started) {
-    started.put("format", Description.FORMAT);
+    started.put(
+        "format",
+        started.path("ancestors").isEmpty() ? Description.FIRST_FORMAT : Description.FORMAT);
     started.put("taken", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
-    return Shelf.JSON.treeToValue(started, Description.class);
+    return Description.of(started);
   }
 
   /** A backup that came before the newest would be neither restored by default, nor kept. */
-  private void requireToFollow(Description newest, Description backup) throws IOException {
+  private int generationAfter(Description newest, Description backup) throws IOException {
     if (newest.clusterId() != backup.clusterId()) {
-      throw new IOException(shelf.directory() + " holds the backups of another cluster");
+      requireToReplace(newest, backup);
+      return newest.generation() + 1;
     }
     if (backup.snapshot() < newest.snapshot()) {
       throw new IOException(
           "%s holds a backup of snapshot %d, and this cluster is only at %d, so that one is of a restore or recovery which this cluster has not been through; use another directory, or move away the later backup-*.json"
               .formatted(shelf.directory(), newest.snapshot(), backup.snapshot()));
+    }
+    return newest.generation();
+  }
+
+  /** A directory passes on to a related cluster, and never back: both may be running. */
+  private void requireToReplace(Description newest, Description backup) throws IOException {
+    if (Collections.disjoint(newest.lineage(), backup.lineage())) {
+      throw new IOException(shelf.directory() + " holds the backups of another cluster");
+    }
+    if (shelf.backups().stream().anyMatch(each -> each.lineage().contains(backup.clusterId()))) {
+      throw new IOException(
+          "%s has passed to cluster %d, which came after this one; use another directory, or move away the later backup-g*.json"
+              .formatted(shelf.directory(), newest.clusterId()));
     }
   }
 
@@ -164,11 +181,14 @@ public final class Download implements AutoCloseable {
     }
     int last =
         shelf.descriptionFiles().stream()
-            .filter(file -> file.snapshot() == backup.snapshot())
+            .filter(
+                file ->
+                    file.generation() == backup.generation()
+                        && file.snapshot() == backup.snapshot())
             .mapToInt(DescriptionFile::number)
             .max()
             .orElse(0);
-    return new DescriptionFile(backup.snapshot(), last + 1).name();
+    return new DescriptionFile(backup.generation(), backup.snapshot(), last + 1).name();
   }
 
   private void publish(Description backup) throws IOException {

@@ -12,25 +12,29 @@ final class Pruning {
   private Pruning() {}
 
   /**
-   * Keeps this backup and the newest others, so many in all. While a description is damaged, no
-   * file but a description goes, since nobody can tell which ones it needs.
+   * Keeps this backup and the newest others of its history, so many in all. It keeps all of any
+   * other history, since they may be the last copy of writes that a restore passed by. While a
+   * description is damaged, no file but a description goes, since nobody can tell which ones it
+   * needs.
    */
   static void keep(Shelf shelf, FileDisk files, Description taken, int count) throws IOException {
     Shelf.Contents contents = shelf.contents();
     List<Shelf.Entry> newestFirst = contents.readable().reversed();
-    List<Shelf.Entry> wanted =
+    List<Shelf.Entry> unwanted =
         Stream.concat(
                 newestFirst.stream().filter(entry -> entry.backup().equals(taken)),
                 newestFirst.stream())
             .distinct()
+            .filter(entry -> taken.sharesHistoryWith(entry.backup()))
+            .skip(count)
             .toList();
     // Descriptions first, so that a crash leaves none without its files.
-    wanted.stream().skip(count).forEach(entry -> files.delete(entry.name()));
+    unwanted.forEach(entry -> files.delete(entry.name()));
     files.syncDirectory();
     if (contents.damaged().isEmpty()) {
       Set<String> used = new HashSet<>();
-      wanted.stream()
-          .limit(count)
+      newestFirst.stream()
+          .filter(entry -> !unwanted.contains(entry))
           .forEach(entry -> entry.backup().files().forEach(file -> used.add(file.nameOnShelf())));
       files.list().stream()
           .filter(name -> isOurs(name) && !used.contains(name))

@@ -9,33 +9,28 @@ import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
-import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
-import tessera.store.log.Epoch;
-import tessera.store.log.Jump;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * A directory of one cluster's backups. It need not be writable, except to note a restore.
+ * A directory of the backups of one cluster, and of those that it has replaced. It is only read
+ * here.
  *
  * <pre>
  * backup-SNAPSHOT.json   a {@link Description}
  * backup-SNAPSHOT-N.json another of the same snapshot
+ * backup-gG-SNAPSHOT...  the same, of the cluster that came G after the first
  * NAME.CRC32C            a file of one backup or of several
  * NAME.CRC32C.part       the start of one, which the next backup goes on with
- * restore-EPOCH          an empty file, for each restore that was made from here
  * </pre>
  */
 public record Shelf(Path directory) {
@@ -45,13 +40,6 @@ public record Shelf(Path directory) {
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
           .build();
-
-  private static final String RESTORE = "restore-";
-
-  /** Sets apart even the restores under a clock that has stopped. */
-  private static final int CHANCE_MILLIS = 1_000;
-
-  private static final Duration MOST_SKEW = Duration.ofDays(1);
 
   /** A backup, and the name of its description. */
   public record Entry(String name, Description backup) {}
@@ -73,7 +61,9 @@ public record Shelf(Path directory) {
               backup -> readable.add(new Entry(file.name(), backup)),
               () -> damaged.add(file.name()));
     }
-    readable.sort(Comparator.comparing(entry -> entry.backup().image().at()));
+    readable.sort(
+        Comparator.comparingInt((Entry entry) -> entry.backup().generation())
+            .thenComparing(entry -> entry.backup().image().at()));
     return new Contents(readable, damaged);
   }
 
@@ -87,19 +77,44 @@ public record Shelf(Path directory) {
       return entries
           .flatMap(entry -> DescriptionFile.named(entry.getFileName().toString()).stream())
           .sorted(
-              Comparator.comparingLong(DescriptionFile::snapshot)
+              Comparator.comparingInt(DescriptionFile::generation)
+                  .thenComparingLong(DescriptionFile::snapshot)
                   .thenComparingInt(DescriptionFile::number))
           .toList();
     }
   }
 
-  /** The newest backup of a snapshot, or of all. An older one never stands in for it unasked. */
   public Description find(@Nullable Long snapshot) throws IOException {
+    return find(snapshot, null);
+  }
+
+  /**
+   * The newest backup of a snapshot and a cluster, where null stands for any. An older one never
+   * stands in for it unasked.
+   */
+  public Description find(@Nullable Long snapshot, @Nullable Long clusterId) throws IOException {
     Contents contents = contents();
-    Optional<Entry> found =
+    List<Entry> matching =
         contents.readable().reversed().stream()
             .filter(entry -> snapshot == null || entry.backup().snapshot() == snapshot)
-            .findFirst();
+            .filter(entry -> clusterId == null || entry.backup().clusterId() == clusterId)
+            .toList();
+    Optional<Entry> found = matching.stream().findFirst();
+    List<Long> clusters =
+        matching.stream()
+            .map(Entry::backup)
+            .filter(
+                each ->
+                    snapshot != null
+                        || each.generation() == matching.getFirst().backup().generation())
+            .map(Description::clusterId)
+            .distinct()
+            .toList();
+    if (clusters.size() > 1) {
+      throw new IOException(
+          "%s holds such a backup of each of the clusters %s; choose one with --of-cluster"
+              .formatted(directory, clusters));
+    }
     for (DescriptionFile file : descriptionFiles().reversed()) {
       if (found.isPresent() && found.get().name().equals(file.name())) {
         break;
@@ -111,47 +126,12 @@ public record Shelf(Path directory) {
                 + " is damaged or describes no backup; move it away, or give another --snapshot");
       }
     }
-    String wanted = snapshot == null ? "" : " of snapshot " + snapshot;
+    String wanted =
+        (snapshot == null ? "" : " of snapshot " + snapshot)
+            + (clusterId == null ? "" : " of cluster " + clusterId);
     return found
         .orElseThrow(() -> new IOException(directory + " holds no backup" + wanted))
         .backup();
-  }
-
-  /**
-   * The epoch for a restore of any of these backups. It follows every backup and every noted
-   * restore, even if the clock is behind them.
-   */
-  public Epoch epochOfRestore(Instant now) throws IOException {
-    long known;
-    try (Stream<Path> entries = Files.list(directory)) {
-      known =
-          entries
-              .map(entry -> entry.getFileName().toString())
-              .filter(name -> name.matches(RESTORE + "[0-9]{1,18}"))
-              .mapToLong(name -> Long.parseLong(name.substring(RESTORE.length())))
-              .max()
-              .orElse(0);
-    }
-    long takenMillis = Long.MIN_VALUE;
-    for (Description backup : backups()) {
-      known = Math.max(known, backup.epoch());
-      takenMillis = Math.max(takenMillis, Instant.parse(backup.taken()).toEpochMilli());
-    }
-    long millis = now.toEpochMilli();
-    if (millis <= Math.max(known, takenMillis)) {
-      // Another restore may have been made from a copy of this directory, which looked the same.
-      millis += ThreadLocalRandom.current().nextInt(CHANCE_MILLIS);
-    }
-    // Of two clocks that nearly agree either may be right, and a jump would pass later restores.
-    boolean isAbsurd = millis + MOST_SKEW.toMillis() < takenMillis;
-    return Jump.restoredAfter(
-        new Epoch(known), isAbsurd ? Jump.notBefore(takenMillis, millis) : millis);
-  }
-
-  /** Durably tells later restores of this one, before its cluster can issue a seq. */
-  public void noteRestore(Epoch epoch) throws IOException {
-    Files.createFile(directory.resolve(RESTORE + epoch.value()));
-    IOUtils.fsync(directory, /* isDir= */ true);
   }
 
   /** Whether a file is here, whole and unchanged. */

@@ -37,6 +37,8 @@ class DownloadTest {
   @TempDir Path directory;
   private boolean givesDigests = true;
   private boolean hasRot;
+  private long clusterId = 7;
+  private List<Description.Inherited> ancestors = List.of();
   private long bytesPerSecond = Long.MAX_VALUE;
 
   @Test
@@ -46,7 +48,7 @@ class DownloadTest {
     Description last = take(1, 12, 5, "kettle", ALL);
 
     assertThat(shelf().backups()).containsExactly(first, last);
-    assertThat(new DescriptionFile(5, 1).read(directory)).contains(first);
+    assertThat(new DescriptionFile(0, 5, 1).read(directory)).contains(first);
     assertThat(shelf().find(5L)).isEqualTo(last);
     assertAllSound();
   }
@@ -59,6 +61,65 @@ class DownloadTest {
         .isThrownBy(() -> take(2, 20, 9, "lamp", 1))
         .withMessageContaining("has not been through");
     assertThat(shelf().backups()).containsExactly(ofARestore);
+  }
+
+  @Test
+  void aRestoredClustersBackupIsTheNewestAndRemovesOnlyWhatItInherited() throws IOException {
+    take(1, 10, 5, "kettle", ALL);
+    Description passedBy = take(2, 90, 50, "lamp", ALL);
+    becomeRestoreOf(5, 8);
+
+    take(3, 12, 6, "sofa", 1);
+    Description last = take(4, 13, 7, "desk", 1);
+
+    assertThat(shelf().backups()).containsExactly(passedBy, last);
+    assertThat(shelf().find(null)).isEqualTo(last);
+    assertThat(shelf().find(null, 7L)).isEqualTo(passedBy);
+    assertAllSound();
+    Files.writeString(directory.resolve("backup-g1-7.json"), "{");
+    assertThatIOException().isThrownBy(() -> shelf().find(null)).withMessageContaining("damaged");
+  }
+
+  @Test
+  void aSeqThatTwoClustersHaveNamesNoBackupByItself() throws IOException {
+    Description old = take(1, 10, 9, "kettle", ALL);
+    becomeRestoreOf(5, 8);
+    Description restored = take(2, 10, 9, "lamp", ALL);
+
+    assertThatIOException()
+        .isThrownBy(() -> shelf().find(9L))
+        .withMessageContaining("--of-cluster");
+    assertThat(shelf().find(9L, 7L)).isEqualTo(old);
+    assertThat(shelf().find(9L, 8L)).isEqualTo(restored);
+  }
+
+  @Test
+  void aDirectoryPassesToALaterRestoreButNeverBackNorToAStranger() throws IOException {
+    take(1, 10, 5, "kettle", ALL);
+    becomeRestoreOf(5, 8);
+    take(9, 20, 15, "lamp", 1);
+    becomeRestoreOf(5, 9);
+    Description last = take(2, 12, 6, "sofa", 1);
+
+    becomeRestoreOf(5, 8);
+    assertThatIOException()
+        .isThrownBy(() -> take(9, 21, 16, "lamp", 1))
+        .withMessageContaining("has passed to cluster 9");
+    clusterId = 7;
+    ancestors = List.of();
+    assertThatIOException()
+        .isThrownBy(() -> take(1, 99, 70, "kettle", 1))
+        .withMessageContaining("has passed to cluster 9");
+    clusterId = 10;
+    assertThatIOException()
+        .isThrownBy(() -> take(5, 99, 70, "desk", 1))
+        .withMessageContaining("another cluster");
+    assertThat(shelf().backups()).hasSize(2).endsWith(last);
+  }
+
+  private void becomeRestoreOf(long seq, long newId) {
+    clusterId = newId;
+    ancestors = List.of(new Description.Inherited(7, seq));
   }
 
   @Test
@@ -275,10 +336,11 @@ class DownloadTest {
             .createObjectNode()
             .put("id", "1")
             .put("snapshot", seq)
-            .put("token", new Token(7, new Epoch(epoch), seq).encode())
+            .put("token", new Token(clusterId, new Epoch(epoch), seq).encode())
             .put("listings", 1)
             .put("epoch", epoch)
             .put("position", position);
+    started.set("ancestors", Shelf.JSON.valueToTree(ancestors));
     if (givesDigests) {
       started.put("digests", true);
     }

@@ -112,15 +112,22 @@ public final class Coordination {
   }
 
   /**
-   * Whether to heed a node that is in this epoch. A restore keeps the cluster's id, so a leap may
-   * be another history's, and is believed only from the coordinators.
+   * Whether to heed a node that is in this epoch. An earlier release's restore kept the cluster's
+   * id, so a leap may be another history's, and is believed only from the coordinators.
    */
   public boolean believes(Epoch heard) {
     boolean doubtful = heard.leapsFrom(self.epoch()) && !lost;
-    if (doubtful && joined && doubts.isDue()) {
-      glance();
+    if (doubtful) {
+      doubt();
     }
     return !doubtful;
+  }
+
+  /** Looks at the record, unless it just has, since that may not be what this node thinks. */
+  public void doubt() {
+    if (joined && doubts.isDue()) {
+      glance();
+    }
   }
 
   private void glance() {
@@ -244,6 +251,7 @@ public final class Coordination {
   private boolean isOurs(Versioned read, Epoch promised) {
     ClusterRecord record = read.record();
     if (record.clusterId() != self.store().clusterId()) {
+      self.metOtherCluster(record);
       if (complaints.isDue()) {
         LOG.error(
             "The data directory belongs to cluster {}, but the coordinators serve cluster {}",

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.cluster.Environment;
 import tessera.cluster.NodeSettings;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.cluster.group.RosterCodec;
@@ -37,6 +38,9 @@ public final class Self {
 
     /** The cluster uses a format that this node does not read. */
     void unreadable(String why);
+
+    /** The coordinators hold the record of another cluster, which this node may be named in. */
+    void otherCluster(ClusterRecord record);
   }
 
   private final NodeSettings settings;
@@ -112,6 +116,14 @@ public final class Self {
 
   public void cannotRead(String why) {
     loop().execute(() -> listener.unreadable(why));
+  }
+
+  void metOtherCluster(ClusterRecord record) {
+    loop().execute(() -> listener.otherCluster(record));
+  }
+
+  public long newClusterId() {
+    return ClusterRecord.newId(environment.random());
   }
 
   public Store store() {

@@ -1,16 +1,42 @@
 package tessera.cluster.group;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import tessera.store.Config;
 import tessera.store.Formats;
 
-/** The coordinator's one compare-and-set record. Only the roster changes after {@code init}. */
-public record ClusterRecord(long clusterId, Config config, Roster roster) {
+/**
+ * The coordinator's one compare-and-set record. Only the roster changes, until a new cluster's
+ * record takes its place.
+ *
+ * @param origin only of a cluster that was founded from the running nodes of another
+ */
+public record ClusterRecord(
+    long clusterId,
+    Config config,
+    Roster roster,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Origin origin) {
+  public ClusterRecord(long clusterId, Config config, Roster roster) {
+    this(clusterId, config, roster, null);
+  }
+
+  public static long newId(RandomGenerator random) {
+    return random.nextLong(1, Long.MAX_VALUE);
+  }
+
+  /** The ancestors that a primary must log, unless the log has them. */
+  public List<Long> ancestors() {
+    return origin == null ? List.of() : origin.ancestors();
+  }
+
   /** An earlier release's {@code init} writes a new cluster's record in place of a lost one too. */
   public boolean mayStandInForALostOne() {
     return roster.equals(Roster.INITIAL) && config.formats().log() <= Formats.SECOND_LOG;
   }
 
   public ClusterRecord with(Roster next) {
-    return new ClusterRecord(clusterId, config, next);
+    return new ClusterRecord(clusterId, config, next, origin);
   }
 }

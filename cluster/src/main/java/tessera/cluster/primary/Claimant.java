@@ -120,12 +120,8 @@ public final class Claimant implements Post {
         : record.roster().claimedBy(self.member());
   }
 
-  /** Once the record is lost nobody knows how far the epochs went, just as after a backup. */
   public static Epoch forcedEpoch(Self self, Roster recorded) {
-    long wallMillis = self.loop().wallMillis();
-    return recorded.isLost()
-        ? Jump.restoredAfter(self.epoch(), wallMillis)
-        : Jump.forcedAfter(recorded.epoch(), wallMillis);
+    return Jump.forcedAfter(recorded.isLost() ? self.epoch() : recorded.epoch());
   }
 
   @Override

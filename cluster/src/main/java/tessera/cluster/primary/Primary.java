@@ -103,6 +103,7 @@ public final class Primary implements Post {
     this.writer =
         store.lead(
             initial.withFormats(initial.formats().min(self.reads().newest())),
+            claim.record().ancestors(),
             forced,
             this::onAppend);
     this.rooms = new ChildRooms(self, parts.children(), writer::wouldFitIn);

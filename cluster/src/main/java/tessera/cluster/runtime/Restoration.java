@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import tessera.cluster.group.ClusterRecord;
@@ -18,25 +19,23 @@ import tessera.store.env.ThreadLoop;
 import tessera.store.log.Epoch;
 
 /**
- * Turns a directory of an image's files into the first node of a cluster. Its log opens a forced
- * epoch, so that whatever the old cluster did after the image is reported as lost.
+ * Turns a directory of an image's files into the first node of a new cluster, with an id of its
+ * own.
  */
 public final class Restoration {
   private static final Duration POLL = Duration.ofMillis(20);
 
   private final ThreadLoop loop;
   private final Image image;
-  private final Epoch epoch;
-  private final long clusterId;
+  private final OptionalLong parent;
   private final String nodeName;
   private final int nodesPerDisk;
   private final CompletableFuture<ClusterRecord> result = new CompletableFuture<>();
 
-  private Restoration(Image image, Epoch epoch, long clusterId, String nodeName, int nodesPerDisk) {
+  private Restoration(Image image, OptionalLong parent, String nodeName, int nodesPerDisk) {
     this.loop = new ThreadLoop("restore", /* indexMemoryBytes= */ 0, result::completeExceptionally);
     this.image = image;
-    this.epoch = epoch;
-    this.clusterId = clusterId;
+    this.parent = parent;
     this.nodeName = nodeName;
     this.nodesPerDisk = nodesPerDisk;
   }
@@ -45,13 +44,13 @@ public final class Restoration {
    * Gives the record with which the coordinators must start: it makes every other node wait for
    * this one, so that no empty node can lead.
    *
-   * @param epoch one that {@link tessera.store.log.Jump#restoredAfter} chose
+   * @param parent the cluster that the image is from, unless the new one is to refuse its tokens
    * @param nodesPerDisk as the new cluster will run, which need not be as the old one did
    */
   public static ClusterRecord install(
-      Path data, Image image, Epoch epoch, long clusterId, String nodeName, int nodesPerDisk)
+      Path data, Image image, OptionalLong parent, String nodeName, int nodesPerDisk)
       throws IOException, InterruptedException {
-    var restoration = new Restoration(image, epoch, clusterId, nodeName, nodesPerDisk);
+    var restoration = new Restoration(image, parent, nodeName, nodesPerDisk);
     try (FileDisk disk = FileDisk.open(data);
         ThreadLoop loop = restoration.loop) {
       loop.execute(() -> restoration.open(disk));
@@ -77,12 +76,14 @@ public final class Restoration {
   }
 
   private ClusterRecord install(Store store) {
+    long clusterId = ClusterRecord.newId(new SecureRandom());
+    Epoch epoch = image.at().epoch().ofNewCluster(clusterId);
     store.join(clusterId);
     store.install(image);
     Config saved = store.config().orElseThrow();
     Config config = saved.withLimits(saved.limits().withNodesPerDisk(nodesPerDisk));
     store.promise(epoch);
-    store.openRestored(config);
+    store.openRestored(config, parent);
     store.syncNow();
     // The log has the synonyms, which may be too many for a coordinator's record.
     return new ClusterRecord(

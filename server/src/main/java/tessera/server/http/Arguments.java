@@ -153,6 +153,10 @@ public final class Arguments {
     }
   }
 
+  public boolean hasText(String name) {
+    return members.path(name).isString();
+  }
+
   public @Nullable String takeText(String name) {
     JsonNode value = take(name);
     if (value != null && !value.isString()) {

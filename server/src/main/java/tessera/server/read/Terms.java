@@ -5,9 +5,11 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.ReadTerms;
+import tessera.index.Refusal;
 import tessera.server.http.Arguments;
 import tessera.store.Token;
 
@@ -25,7 +27,7 @@ final class Terms {
 
   Terms(Arguments arguments) {
     String token = arguments.takeText("token");
-    askedAt = arguments.takeNumber("at", Long.MAX_VALUE);
+    askedAt = takeAt(arguments);
     // The read then sees every acknowledged write. Off, since it waits for a round trip to the
     // primary, and fails while there is none: turn it on for checkout. Its cost was not measured by
     // itself. See journal/one-loop.md.
@@ -34,6 +36,19 @@ final class Terms {
     if (token != null) {
       tokens.add(Token.parse(token));
     }
+  }
+
+  /** Takes a snapshot's token, or its number. */
+  private OptionalLong takeAt(Arguments arguments) {
+    if (!arguments.hasText("at")) {
+      return arguments.takeNumber("at", Long.MAX_VALUE);
+    }
+    try {
+      tokens.add(Token.parse(Objects.requireNonNull(arguments.takeText("at"))));
+    } catch (Refusal malformed) {
+      throw INVALID_REQUEST.because("at: must be an integer, or the token that a read returned");
+    }
+    return OptionalLong.of(tokens.getLast().seq());
   }
 
   static @Nullable Cursor takeCursor(Arguments arguments) {

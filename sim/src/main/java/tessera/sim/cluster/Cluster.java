@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tessera.cluster.NodeSettings;
@@ -63,12 +65,15 @@ public final class Cluster {
   private final Layout layout;
   private final SimulatedNetwork network;
   private final SimulatedCoordinator coordinator;
-  private final OneHistory history;
+  private OneHistory history;
+  private long clusterId = CLUSTER_ID;
   private final OneSchema schemas = new OneSchema(this);
   private final OneThesaurus synonyms = new OneThesaurus(this);
   private final ServesWithinLag lag = new ServesWithinLag(this);
   private final List<Machine> machines = new ArrayList<>();
   private final List<Invariant> invariants = new ArrayList<>();
+  private final Map<Invariant, Long> watchedClusters = new HashMap<>();
+  private boolean isWithinFaultModel = true;
   private final List<Limits> limitsAsked = new ArrayList<>();
 
   /** A cluster just after {@code init}, with no node started. */
@@ -86,16 +91,48 @@ public final class Cluster {
       machines.add(new Machine(this, new NodeSettings(name, name, name, zone, layout.tuning())));
     }
     history = new OneHistory(this);
-    invariants.add(history);
+    watchThisCluster(history);
     invariants.add(schemas);
     invariants.add(synonyms);
-    invariants.add(new CommittedIsDurable(this, history));
-    invariants.add(new SyncedIsKept(this, history));
-    invariants.add(lag);
+    watchThisCluster(new CommittedIsDurable(this, history));
+    watchThisCluster(new SyncedIsKept(this, history));
+    watchThisCluster(lag);
+    invariants.add(new OneStatePerSeq(this));
     invariants.add(new PinsExpire(this));
     invariants.add(new FailedSyncIsFatal(this));
     invariants.add(new Milestones(this));
-    coordinator.observe(roster -> invariants.forEach(each -> each.afterRoster(roster)));
+    coordinator.observe(this::afterRoster);
+  }
+
+  private void watchThisCluster(Invariant invariant) {
+    invariants.add(invariant);
+    watchedClusters.put(invariant, clusterId);
+  }
+
+  /** The nodes of a cluster that has been replaced are still held to its own history. */
+  private void afterRoster(Roster roster) {
+    long recorded = coordinator.current().record().clusterId();
+    if (recorded != clusterId) {
+      clusterId = recorded;
+      history = history.ofNewCluster();
+      if (isWithinFaultModel) {
+        watchThisCluster(history);
+        watchThisCluster(new CommittedIsDurable(this, history));
+        watchThisCluster(new SyncedIsKept(this, history));
+        watchThisCluster(new ServesWithinLag(this));
+      }
+    }
+    check(clusterId, invariant -> invariant.afterRoster(roster));
+  }
+
+  /** A node that has joined no cluster yet counts as one of the newest. */
+  private void check(long ofCluster, Consumer<Invariant> step) {
+    long id = ofCluster == 0 ? clusterId : ofCluster;
+    for (Invariant invariant : invariants) {
+      if (watchedClusters.getOrDefault(invariant, id) == id) {
+        step.accept(invariant);
+      }
+    }
   }
 
   /**
@@ -148,7 +185,7 @@ public final class Cluster {
   }
 
   public Machine machine(Member member) {
-    return machine(member.peer());
+    return machine(member.peer().isEmpty() ? member.name() : member.peer());
   }
 
   /** The group in the coordinator's record. */
@@ -206,6 +243,7 @@ public final class Cluster {
 
   /** Stops checking the invariants, for a scenario that loses a committed record on purpose. */
   public void leaveFaultModel() {
+    isWithinFaultModel = false;
     invariants.removeIf(each -> !(each instanceof Milestones));
   }
 
@@ -251,7 +289,7 @@ public final class Cluster {
    */
   public boolean isHealthy() {
     Roster roster = coordinator.roster();
-    List<Machine> running = running();
+    List<Machine> running = running().stream().filter(each -> !isLeftBehind(each)).toList();
     return roster.members().size() == Math.min(3, running.size())
         && roster.members().stream().allMatch(member -> machine(member).is(member))
         && roster.primary().isPresent()
@@ -260,6 +298,11 @@ public final class Cluster {
             .allMatch(
                 each ->
                     each.isServing() && each.store().committed().equals(primary().store().last()));
+  }
+
+  /** Whether a machine that is up belongs to a cluster which another has replaced. */
+  public boolean isLeftBehind(Machine machine) {
+    return machine.store().clusterId() != 0 && machine.store().clusterId() != clusterId;
   }
 
   /** Starts to put a listing with this id, through this machine, with the id as its key. */
@@ -349,12 +392,10 @@ public final class Cluster {
   }
 
   void taskInterrupted(Machine machine) {
-    invariants.forEach(invariant -> invariant.taskInterrupted(machine));
+    check(machine.store().clusterId(), invariant -> invariant.taskInterrupted(machine));
   }
 
   void afterTask(Machine machine) {
-    for (Invariant invariant : invariants) {
-      invariant.afterTask(machine);
-    }
+    check(machine.store().clusterId(), invariant -> invariant.afterTask(machine));
   }
 }

@@ -33,21 +33,37 @@ final class OneHistory implements Invariant {
 
   private final Cluster cluster;
   private final List<Entry> entries = new ArrayList<>();
-  private final List<Entry> everCommitted = new ArrayList<>();
-  private final Map<LogId, Integer> checksums = new HashMap<>();
+  private final List<Entry> everCommitted;
+  private final Map<LogId, Integer> checksums;
   private final Map<Machine, LogId> checked = new HashMap<>();
 
   /** The newest seq after each position at which some node's commit point has stood. */
-  private final NavigableMap<Position, Long> seqs = new TreeMap<>();
+  private final NavigableMap<Position, Long> seqs;
 
   private final NavigableSet<Long> lagSeqs = new TreeSet<>();
   private Epoch forcedIn = Epoch.NONE;
+  private Epoch judgedIn = Epoch.NONE;
   private long surelyKeptSeq;
   private long maybeKeptSeq;
 
   OneHistory(Cluster cluster) {
+    this(cluster, new ArrayList<>(), new HashMap<>(), new TreeMap<>(Map.of(Position.START, 0L)));
+  }
+
+  private OneHistory(
+      Cluster cluster,
+      List<Entry> everCommitted,
+      Map<LogId, Integer> checksums,
+      NavigableMap<Position, Long> seqs) {
     this.cluster = cluster;
-    seqs.put(Position.START, 0L);
+    this.everCommitted = everCommitted;
+    this.checksums = checksums;
+    this.seqs = seqs;
+  }
+
+  /** That of a cluster which goes on from the records of this one that its first primary has. */
+  OneHistory ofNewCluster() {
+    return new OneHistory(cluster, everCommitted, checksums, seqs);
   }
 
   /** The last record that any node has committed. */
@@ -103,8 +119,13 @@ final class OneHistory implements Invariant {
 
   @Override
   public void afterRoster(Roster roster) {
-    if (roster.claimant() == null && roster.forcedIn().isAfter(forcedIn)) {
+    if (roster.claimant() == null && roster.forcedIn().isAfter(judgedIn)) {
       forcedIn = roster.forcedIn();
+      if (roster.members().getFirst().peer().isEmpty()) {
+        // A new cluster's first roster names only a disk. Its log is chosen by the takeover.
+        return;
+      }
+      judgedIn = forcedIn;
       Store kept = cluster.primary().store();
       // The log that is kept may hold records that an earlier recovery gave up.
       entries.clear();

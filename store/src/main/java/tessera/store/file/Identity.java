@@ -70,6 +70,14 @@ public final class Identity {
     store(cluster, diskId, promised.value());
   }
 
+  /** Changes both in one step. */
+  public void moveTo(long cluster, Epoch epoch) {
+    if (!epoch.isAfter(promised)) {
+      throw new IllegalArgumentException("epoch " + promised + " is promised, not " + epoch);
+    }
+    store(cluster, diskId, epoch.value());
+  }
+
   public void promise(Epoch epoch) {
     if (promised.isAfter(epoch)) {
       throw new IllegalArgumentException("epoch " + promised + " is promised, not " + epoch);

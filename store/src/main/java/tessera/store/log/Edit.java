@@ -120,5 +120,19 @@ public sealed interface Edit {
     }
   }
 
+  /**
+   * Names the clusters that this one descends from. Those that the log did not name before pass on
+   * the seqs up to this epoch's opening. It takes a seq, which is the new cluster's first.
+   */
+  record Ancestors(List<Long> clusterIds) implements Edit {
+    /** A new cluster has no node of an earlier release, whatever formats it has inherited. */
+    public static final int LOG_FORMAT = 4;
+
+    @Override
+    public int logFormat() {
+      return LOG_FORMAT;
+    }
+  }
+
   record Group(byte[] group) implements Edit {}
 }

@@ -37,6 +37,7 @@ import tessera.store.part.PartId;
  * GROUP   = 6 bytes
  * MERGE   = 7 partId... part? rounds:part... positions patches         if it has rounds
  * CONFIG  = 8 as 4                                                     if the log skipped format 2
+ * ANCESTORS = 10 clusterId:i64...
  *
  * part      = partId length crc32c:i32 inline:i8
  * partId    = kind:i8 epoch number
@@ -53,6 +54,7 @@ public final class EditCodec {
   private static final byte GROUP = 6;
   private static final byte MERGE_WITH_ROUNDS = 7;
   private static final byte CONFIG_PAST_SECOND_RELEASE = 8;
+  private static final byte ANCESTORS = 10;
 
   private EditCodec() {}
 
@@ -70,6 +72,13 @@ public final class EditCodec {
         out.writeByte(EPOCH);
         jump.write(out);
       }
+      case Edit.Ancestors(List<Long> clusterIds) -> {
+        out.writeByte(ANCESTORS);
+        out.writeVInt(clusterIds.size());
+        for (long clusterId : clusterIds) {
+          out.writeLong(clusterId);
+        }
+      }
       case Edit.Group(byte[] group) -> {
         out.writeByte(GROUP);
         out.writeVInt(group.length);
@@ -86,9 +95,18 @@ public final class EditCodec {
       case RECLAIM -> new Edit.Reclaim(new Position(in.readVLong()), in.readVLong());
       case CONFIG, CONFIG_PAST_SECOND_RELEASE -> new Edit.Configure(readConfig(in, type != CONFIG));
       case EPOCH -> new Edit.Lead(Jump.read(in));
+      case ANCESTORS -> readAncestors(in);
       case GROUP -> new Edit.Group(Prefixed.bytes(in));
       default -> throw new IOException("unknown record type " + type);
     };
+  }
+
+  private static Edit readAncestors(DataInput in) throws IOException {
+    List<Long> clusterIds = new ArrayList<>();
+    for (int left = in.readVInt(); left > 0; left--) {
+      clusterIds.add(in.readLong());
+    }
+    return new Edit.Ancestors(clusterIds);
   }
 
   private static void writeCommit(DataOutput out, Edit.Commit commit) throws IOException {

@@ -8,6 +8,8 @@ public record Epoch(long value) implements Comparable<Epoch> {
   /** More claims than a record that has gone back could hide, and fewer than any {@link Jump}. */
   private static final long LEAP = 1_000;
 
+  private static final long NEW_CLUSTER_EPOCHS = 1_000_000_000;
+
   /** More claims than a cluster makes in its life. */
   private static final long APART = 1_000_000;
 
@@ -22,6 +24,15 @@ public record Epoch(long value) implements Comparable<Epoch> {
   /** Whether it is so far after another that claims alone cannot have led from that to it. */
   public boolean isApartFrom(Epoch earlier) {
     return value - earlier.value > APART;
+  }
+
+  /**
+   * The first epoch of a new cluster whose nodes know of none after this one. It {@linkplain
+   * #leapsFrom leaps}, and by a random amount, because files are named after their epoch and
+   * related clusters may share a directory of backups.
+   */
+  public Epoch ofNewCluster(long clusterId) {
+    return new Epoch(value + 2 * LEAP + Math.floorMod(clusterId, NEW_CLUSTER_EPOCHS));
   }
 
   public Epoch next() {

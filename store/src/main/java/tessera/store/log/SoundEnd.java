@@ -19,10 +19,15 @@ public record SoundEnd(LogId last, LogId beforeOpening) {
     while (true) {
       Position at = end.position().equals(FIRST_CONFIG) ? Position.START.next() : end.position();
       LogRecord record = at.isAfter(floor) ? records.apply(at) : null;
-      if (record == null || !(record.edit() instanceof Edit.Lead(Jump jump)) || jump == Jump.NONE) {
+      if (record == null || !onlyOpens(record.edit())) {
         return new SoundEnd(last, end);
       }
       end = record.previous();
     }
+  }
+
+  private static boolean onlyOpens(Edit edit) {
+    return edit instanceof Edit.Ancestors
+        || (edit instanceof Edit.Lead(Jump jump) && jump != Jump.NONE);
   }
 }

@@ -23,6 +23,7 @@ import tessera.index.segment.LegacyPatches;
 import tessera.index.segment.LiveSegment;
 import tessera.index.updates.Deletes;
 import tessera.index.updates.PatchSet;
+import tessera.store.Ancestor;
 import tessera.store.Formats;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
@@ -46,10 +47,11 @@ import tessera.store.part.StoredSegment;
  * <pre>
  * file    = logId seq turnoverBytes servedMillis RECLAIM CONFIG
  *           deletesKeptFromMillis    only if CONFIG has log format 3 or later
- *           GROUP? term...
+ *           has:i8 GROUP? ancestor...? term...     has: 1 for the GROUP, and 2 for ancestors
  *           (placed deletes patches)... placed... footer   segments of both kinds, then runs of keys
  * logId   = epoch position
  * term    = logId seqBefore jump:i8
+ * ancestor = clusterId:i64 lastSeq
  * placed  = part logFile:string offset                     "" and 0 for a file of its own
  * deletes = the gaps between the deleted positions, ascending
  * patches = {@link PatchSet}s with each live listing's overlay, ended by an empty one;
@@ -62,6 +64,8 @@ import tessera.store.part.StoredSegment;
  */
 public final class CheckpointCodec {
   private static final Stamp FOOTER = footer(Formats.LOG);
+  private static final int HAS_GROUP = 1;
+  private static final int HAS_ANCESTORS = 2;
   private static final long BLOCK_BYTES = 1 << 16;
 
   /** So much of a segment's patches is on the heap at a time. */
@@ -99,9 +103,14 @@ public final class CheckpointCodec {
     if (manifest.config().formats().log() > Formats.SECOND_LOG) {
       out.writeVLong(manifest.deletesKeptFromMillis());
     }
-    out.writeVInt(manifest.group().isPresent() ? 1 : 0);
+    List<Ancestor> ancestors = manifest.history().ancestors();
+    out.writeVInt(
+        (manifest.group().isPresent() ? HAS_GROUP : 0) | (ancestors.isEmpty() ? 0 : HAS_ANCESTORS));
     if (manifest.group().isPresent()) {
       EditCodec.write(out, manifest.group().get());
+    }
+    if (!ancestors.isEmpty()) {
+      writeAncestors(out, ancestors);
     }
     writeHistory(out, manifest.history());
     out.writeVInt(manifest.allSegments().size());
@@ -174,9 +183,11 @@ public final class CheckpointCodec {
         Manifest.Settings.of(((Edit.Configure) EditCodec.read(in)).config(), null, id.position());
     long deletesKeptFromMillis =
         settings.config().formats().log() > Formats.SECOND_LOG ? in.readVLong() : 0;
+    int has = in.readVInt();
     Optional<Edit.Group> group =
-        in.readVInt() == 0 ? Optional.empty() : Optional.of((Edit.Group) EditCodec.read(in));
-    History history = readHistory(in);
+        (has & HAS_GROUP) == 0 ? Optional.empty() : Optional.of((Edit.Group) EditCodec.read(in));
+    List<Ancestor> ancestors = (has & HAS_ANCESTORS) == 0 ? List.of() : readAncestors(in);
+    History history = new History(readTerms(in), ancestors);
     List<StoredSegment> segments = new ArrayList<>();
     for (int left = in.readVInt(); left > 0; left--) {
       Part part = Part.read(in);
@@ -229,12 +240,28 @@ public final class CheckpointCodec {
     }
   }
 
-  private static History readHistory(DataInput in) throws IOException {
+  private static void writeAncestors(DataOutput out, List<Ancestor> ancestors) throws IOException {
+    out.writeVInt(ancestors.size());
+    for (Ancestor ancestor : ancestors) {
+      out.writeLong(ancestor.clusterId());
+      out.writeVLong(ancestor.lastSeq());
+    }
+  }
+
+  private static List<Ancestor> readAncestors(DataInput in) throws IOException {
+    List<Ancestor> ancestors = new ArrayList<>();
+    for (int left = in.readVInt(); left > 0; left--) {
+      ancestors.add(new Ancestor(in.readLong(), in.readVLong()));
+    }
+    return List.copyOf(ancestors);
+  }
+
+  private static List<History.Term> readTerms(DataInput in) throws IOException {
     List<History.Term> terms = new ArrayList<>();
     for (int left = in.readVInt(); left > 0; left--) {
       terms.add(new History.Term(readId(in), in.readVLong(), Jump.read(in)));
     }
-    return new History(List.copyOf(terms));
+    return List.copyOf(terms);
   }
 
   private static void writePlaced(DataOutput out, Stored stored, Use use) throws IOException {

@@ -3,15 +3,17 @@ package tessera.store.manifest;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import tessera.store.Ancestor;
 import tessera.store.Formats;
+import tessera.store.log.Edit;
 import tessera.store.log.Epoch;
 import tessera.store.log.Jump;
 import tessera.store.log.LogId;
 import tessera.store.log.Position;
 
-/** The epochs that a log has passed through, oldest first. */
-public record History(List<Term> terms) {
-  static final History EMPTY = new History(List.of());
+/** The epochs and the earlier clusters that a log has passed through, oldest first. */
+public record History(List<Term> terms, List<Ancestor> ancestors) {
+  static final History EMPTY = new History(List.of(), List.of());
 
   /**
    * One epoch.
@@ -32,11 +34,35 @@ public record History(List<Term> terms) {
   }
 
   History with(Term term) {
-    return new History(Stream.concat(terms.stream(), Stream.of(term)).toList());
+    return new History(Stream.concat(terms.stream(), Stream.of(term)).toList(), ancestors);
+  }
+
+  /** With just these ancestors. A new one passes on what the last epoch inherited. */
+  History descendingFrom(List<Long> clusterIds) {
+    long inherited = terms.getLast().seqBefore;
+    return new History(
+        terms,
+        clusterIds.stream().map(id -> ancestor(id).orElse(new Ancestor(id, inherited))).toList());
+  }
+
+  public List<Long> ancestorIds() {
+    return ancestors.stream().map(Ancestor::clusterId).toList();
+  }
+
+  /** Whether a seq of another cluster is among those that this one has inherited from it. */
+  public boolean inherits(long clusterId, long seq) {
+    return ancestor(clusterId).filter(ancestor -> seq <= ancestor.lastSeq()).isPresent();
+  }
+
+  private Optional<Ancestor> ancestor(long clusterId) {
+    return ancestors.stream().filter(ancestor -> ancestor.clusterId() == clusterId).findAny();
   }
 
   /** The first version of the log that can express it. */
   int logFormat() {
+    if (!ancestors.isEmpty()) {
+      return Edit.Ancestors.LOG_FORMAT;
+    }
     return terms.stream().mapToInt(term -> term.jump.logFormat()).max().orElse(Formats.FIRST_LOG);
   }
 

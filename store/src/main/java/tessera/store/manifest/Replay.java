@@ -89,6 +89,10 @@ final class Replay {
       case Edit.Reclaim reclaim -> reclaimed = reclaim;
       case Edit.Configure configure -> configure(configure);
       case Edit.Lead lead -> lead(lead);
+      case Edit.Ancestors(List<Long> clusterIds) -> {
+        history = history.descendingFrom(clusterIds);
+        seq++;
+      }
       case Edit.Group next -> group = Optional.of(next);
     }
     segments.sort(LARGEST_FIRST);

@@ -44,7 +44,7 @@ public final class Salvage implements Replay.Parts {
         left.servedMillis(),
         left.deletesKeptFromMillis(),
         new Edit.Reclaim(left.position(), term.openingSeq()),
-        new History(List.of(term)),
+        new History(List.of(term), left.history().ancestors()),
         left.settings(),
         left.group(),
         left.segments(),

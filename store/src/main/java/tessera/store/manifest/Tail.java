@@ -1,6 +1,7 @@
 package tessera.store.manifest;
 
 import java.util.List;
+import java.util.stream.Stream;
 import tessera.index.io.CorruptDataException;
 import tessera.store.Config;
 import tessera.store.SizeLimits;
@@ -39,9 +40,18 @@ public final class Tail {
     this.onAppend = onAppend;
   }
 
-  /** Opens an epoch, and configures the log if nobody has. If it throws it has changed nothing. */
+  /**
+   * Opens an epoch, and gives the log its configuration and these ancestors if nobody has. If it
+   * throws it has changed nothing.
+   */
   public static Tail open(
-      Host host, Ledger ledger, Epoch epoch, Config initial, boolean forced, Runnable onAppend) {
+      Host host,
+      Ledger ledger,
+      Epoch epoch,
+      Config initial,
+      List<Long> ancestors,
+      boolean forced,
+      Runnable onAppend) {
     if (!epoch.isAfter(ledger.log().last().epoch())) {
       throw new IllegalStateException("epoch " + epoch + " has been led before");
     }
@@ -52,6 +62,11 @@ public final class Tail {
       tail.write(new Edit.Lead(forced ? Jump.BY_EPOCH : Jump.NONE), List.of());
       if (!ledger.staged().isReadable()) {
         tail.write(new Edit.Configure(initial), List.of());
+      }
+      List<Long> logged = ledger.staged().history().ancestorIds();
+      if (!logged.containsAll(ancestors)) {
+        List<Long> all = Stream.concat(logged.stream(), ancestors.stream()).distinct().toList();
+        tail.write(new Edit.Ancestors(all), List.of());
       }
       return tail;
     } catch (DiskFullException | CorruptDataException failure) {

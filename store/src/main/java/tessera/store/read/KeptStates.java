@@ -28,6 +28,7 @@ import tessera.index.Refusal;
 import tessera.index.segment.Derived;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
+import tessera.store.Ancestor;
 import tessera.store.Config;
 import tessera.store.Inventory;
 import tessera.store.Token;
@@ -302,9 +303,17 @@ public final class KeptStates implements Snapshots {
   }
 
   @Override
+  public Optional<Token> newestToken() {
+    return Optional.ofNullable(newest)
+        .map(State::manifest)
+        .map(last -> last.token(clusterId.getAsLong(), last.seq()));
+  }
+
+  @Override
   public boolean reached(Token token) {
     long cluster = clusterId.getAsLong();
-    if (cluster != 0 && token.clusterId() != cluster) {
+    boolean foreign = cluster != 0 && token.clusterId() != cluster;
+    if (foreign && ancestors().isEmpty()) {
       throw INVALID_REQUEST.because("token: it comes from another cluster");
     }
     State state = newest;
@@ -312,9 +321,13 @@ public final class KeptStates implements Snapshots {
       return false;
     }
     Manifest manifest = state.manifest();
+    if (foreign && !manifest.history().inherits(token.clusterId(), token.seq())) {
+      throw WRITE_LOST.because(
+          "this cluster has not inherited seq " + token.seq() + " of cluster " + token.clusterId());
+    }
     Epoch epoch = manifest.id().epoch();
     boolean ahead = token.seq() > manifest.seq();
-    if (token.epoch().isAfter(epoch) || (ahead && token.epoch().equals(epoch))) {
+    if (!foreign && (token.epoch().isAfter(epoch) || (ahead && token.epoch().equals(epoch)))) {
       return false;
     }
     if (token.seq() == 0
@@ -322,6 +335,12 @@ public final class KeptStates implements Snapshots {
       return true;
     }
     throw WRITE_LOST.because("seq " + token.seq() + " of epoch " + token.epoch() + " was given up");
+  }
+
+  @Override
+  public List<Ancestor> ancestors() {
+    State state = newest;
+    return state == null ? List.of() : state.manifest().history().ancestors();
   }
 
   @Override
@@ -404,6 +423,7 @@ public final class KeptStates implements Snapshots {
 
   private final class Pin implements Snapshot {
     private final State state;
+    private final long pinnedInCluster = clusterId.getAsLong();
     private final AtomicBoolean closed = new AtomicBoolean();
 
     Pin(State state) {
@@ -415,7 +435,7 @@ public final class KeptStates implements Snapshots {
 
     @Override
     public Token token() {
-      return state.manifest().token(clusterId.getAsLong(), state.manifest().seq());
+      return state.manifest().token(pinnedInCluster, state.manifest().seq());
     }
 
     @Override

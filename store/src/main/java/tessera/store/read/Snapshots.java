@@ -2,6 +2,8 @@ package tessera.store.read;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import tessera.store.Ancestor;
 import tessera.store.Token;
 import tessera.store.log.Position;
 
@@ -26,11 +28,18 @@ public interface Snapshots {
   /** The newest snapshot's number. */
   long newestSeq();
 
+  /** Its token, if there is a snapshot. This does not count as a use of it. */
+  Optional<Token> newestToken();
+
   /**
-   * Whether the newest snapshot holds all that the token names. Throws {@code invalid_request} for
-   * another cluster's token, and {@code write_lost} if this history went another way.
+   * Whether the newest snapshot holds all that the token names. Throws {@code write_lost} if this
+   * history went another way. Another cluster's token that was not inherited gets that too, or
+   * {@code invalid_request} if this cluster has no ancestors.
    */
   boolean reached(Token token);
+
+  /** The clusters that this one descends from, oldest first. */
+  List<Ancestor> ancestors();
 
   /** The oldest position that is pinned now, or was pinned or the newest since the last call. */
   Position takeOldestUsed();
