@@ -18,12 +18,12 @@ import tessera.store.env.ThreadLoop;
 /** It is here because the store's own tests have no logger. */
 class LostLogTest {
   @Test
-  void aStoreThatGivesUpItsLogSaysSoAsAnError(@TempDir Path directory) {
+  void aStoreThatCannotRecoverItsLogSaysSoAsAnError(@TempDir Path directory) {
     try (FileDisk disk = FileDisk.open(directory)) {
-      assertThat(logOfAStart(disk)).doesNotContain("Starting empty");
+      assertThat(logOfAStart(disk)).doesNotContain("cannot be recovered");
       disk.list().stream().filter(name -> name.startsWith("log-")).forEach(disk::delete);
 
-      assertThat(logOfAStart(disk)).containsPattern("ERROR.* Starting empty, since .*log");
+      assertThat(logOfAStart(disk)).containsPattern("ERROR.* This log cannot be recovered: .*log");
     }
   }
 

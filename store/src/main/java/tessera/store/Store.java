@@ -116,8 +116,7 @@ public final class Store implements AutoCloseable {
 
   /**
    * Recovers what the disk holds, and applies the records that it knows to be committed. If damage
-   * prevents that, the store {@linkplain #isWrecked is wrecked}; and if no peer could help, it does
-   * as {@link #reset} does.
+   * prevents that, the store {@linkplain #isWrecked is wrecked}.
    *
    * @param onDamage told when a checksum fails in the background, or in a call on the loop
    */
@@ -521,11 +520,18 @@ public final class Store implements AutoCloseable {
   }
 
   private boolean switchToSalvage(Set<String> mayGiveUp) {
+    boolean givesUpAll =
+        repairs.wanted().contains(Repairs.CHECKPOINT)
+            && mayGiveUp.contains(Repairs.CHECKPOINT.name());
     upkeep.stop();
     repairs.forget();
     boolean switched = false;
     try {
-      recovery.switchToSalvage(mayGiveUp, promised());
+      if (givesUpAll) {
+        recovery.switchToEmpty();
+      } else {
+        recovery.switchToSalvage(mayGiveUp, promised());
+      }
       switched = true;
     } catch (CorruptDataException damage) {
       wreck = recovery.wreck();
@@ -645,10 +651,10 @@ public final class Store implements AutoCloseable {
         throw new UnknownFormatException(
             damage.source() + " is sound, but of a format that this release does not read");
       }
-      LOG.error("Starting empty, since this log cannot be recovered: {}", damage.getMessage());
-      wreck = null;
-      recovery.switchToEmpty();
-      return recovery.recover();
+      LOG.error("This log cannot be recovered: {}", damage.getMessage());
+      wreck = wreck.withoutLog();
+      repairs.lackCheckpoint();
+      return recovery.placeholder();
     }
   }
 

@@ -29,6 +29,7 @@ import tessera.store.log.Epoch;
 import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
 import tessera.store.log.Position;
+import tessera.store.upkeep.Repairs;
 
 class RecoveryTest {
   private Rig rig;
@@ -111,12 +112,16 @@ class RecoveryTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"checkpoint", "log"})
-  void aMissingFileThatNoPeerCouldHaveEmptiesTheStore(String kind) throws IOException {
+  void aMissingFileThatNoPeerCouldHaveCostsNothingUntilAReset(String kind) throws IOException {
     load();
     rig.store.close();
     Files.delete(rig.path.resolve(rig.files(kind).getLast()));
+    List<String> left = rig.files("");
     rig.open();
 
+    assertThat(rig.store.repairs().wanted()).containsExactly(Repairs.CHECKPOINT);
+    assertThat(rig.files("")).containsAll(left);
+    rig.store.reset();
     assertStartedEmpty();
   }
 

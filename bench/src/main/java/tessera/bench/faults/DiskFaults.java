@@ -17,7 +17,7 @@ import tessera.verify.oracle.Json;
 /** Scripts that lose, roll back, damage or fill one server's files. */
 final class DiskFaults {
   private static final String DAMAGE =
-      "Standing aside for a repair|Recovery waits for a repair|Starting empty|Discarding ";
+      "Standing aside for a repair|Recovery waits for a repair|log cannot be recovered|Discarding ";
 
   /** A coordinator's log has a few kilobytes to spare in its last page. */
   private static final int MAX_CHANGES_TO_FILL_A_PAGE = 40;

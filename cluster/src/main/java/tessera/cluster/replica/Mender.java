@@ -48,15 +48,18 @@ public final class Mender implements Aside {
 
   /** One try of each peer that answered, for each piece that was wanted. */
   private static final class Round {
-    final Map<Member, Opinion> opinions;
+    final Set<Member> asked;
     final List<Blob> pieces;
     final Deque<Attempt> attempts = new ArrayDeque<>();
+
+    /** The peers whose copy was damaged too, which they may have yet to find. */
+    final Set<Member> damaged = new HashSet<>();
 
     /** False if a peer fell silent that may have had a piece. */
     boolean conclusive = true;
 
-    Round(Map<Member, Opinion> opinions, List<Blob> pieces) {
-      this.opinions = opinions;
+    Round(Set<Member> asked, List<Blob> pieces) {
+      this.asked = asked;
       this.pieces = pieces;
     }
   }
@@ -75,6 +78,7 @@ public final class Mender implements Aside {
   private @Nullable Member inviter;
 
   private long invitedAt;
+  private long damagedCopies;
   private boolean polling;
   private boolean closed;
 
@@ -82,6 +86,7 @@ public final class Mender implements Aside {
     this.parts = parts;
     this.self = parts.self();
     this.repairs = self.store().repairs();
+    this.damagedCopies = repairs.damagedCopies();
     this.fetcher = new Fetcher(self, repairs, () -> this);
     this.rounds = new Pace(self, BETWEEN_ROUNDS);
     this.examinations = new Pace(self, BETWEEN_EXAMINATIONS);
@@ -138,6 +143,10 @@ public final class Mender implements Aside {
 
   @Override
   public void spoiled(Blob blob) {
+    if (round != null && !round.attempts.isEmpty() && repairs.damagedCopies() > damagedCopies) {
+      round.damaged.add(round.attempts.getFirst().peer());
+    }
+    damagedCopies = repairs.damagedCopies();
     tryNext();
   }
 
@@ -152,7 +161,7 @@ public final class Mender implements Aside {
     if (closed) {
       return;
     }
-    Round next = new Round(opinions, repairs.wanted());
+    Round next = new Round(opinions.keySet(), repairs.wanted());
     List<Member> sound = Opinion.witnesses(opinions);
     // Of the sound ones the primary has the most to do, so it comes last.
     List<Member> peers =
@@ -162,8 +171,9 @@ public final class Mender implements Aside {
                 Comparator.comparing((Member node) -> !sound.contains(node))
                     .thenComparing(node -> self.primary().equals(Optional.of(node))))
             .toList();
-    next.pieces.forEach(
-        piece -> peers.forEach(peer -> next.attempts.add(new Attempt(peer, piece))));
+    next.pieces.stream()
+        .filter(piece -> !piece.equals(Repairs.CHECKPOINT))
+        .forEach(piece -> peers.forEach(peer -> next.attempts.add(new Attempt(peer, piece))));
     round = next;
     examinations.postpone(BETWEEN_EXAMINATIONS);
     tick();
@@ -197,7 +207,7 @@ public final class Mender implements Aside {
         fruitless ? Collections.min(List.of(rest.multipliedBy(2), LONGEST_REST)) : BETWEEN_ROUNDS;
     rounds.postpone(rest);
     if (fruitless && diskReads) {
-      nobodyHasThem(ended.opinions);
+      nobodyHasThem(ended);
     } else if (!diskReads && complaints.isDue()) {
       LOG.error("This node's disk cannot read what it has just written, so it waits with its log");
     }
@@ -215,12 +225,24 @@ public final class Mender implements Aside {
     tick();
   }
 
-  private void nobodyHasThem(Map<Member, Opinion> opinions) {
+  private void nobodyHasThem(Round ended) {
     if (repairs.doWithout()) {
       return;
     }
+    // A peer that could not read its copy said that it had none, and has stood aside since.
+    polling = true;
+    parts.polls().ask(self.others().toList(), POLL, opinions -> giveUpLogIfSafe(ended, opinions));
+  }
+
+  private void giveUpLogIfSafe(Round ended, Map<Member, Opinion> opinions) {
+    polling = false;
+    if (closed || repairs.isExamining() || repairs.wanted().isEmpty()) {
+      return;
+    }
     String reason = "it " + trouble() + ", and no peer has one";
-    if (opinions.size() > 1 && isDispensable(opinions)) {
+    if (opinions.size() > 1
+        && ended.asked.containsAll(opinions.keySet())
+        && isDispensable(opinions, ended.damaged)) {
       parts.host().startOver(reason);
     } else if (inviter != null
         && !self.passed(INVITATION, invitedAt)
@@ -232,11 +254,15 @@ public final class Mender implements Aside {
     }
   }
 
-  /** Whether there would be evidence even if every node that is in trouble came back empty. */
-  private boolean isDispensable(Map<Member, Opinion> opinions) {
+  /**
+   * Whether there would be evidence even if every node in trouble or with damage came back empty.
+   */
+  private boolean isDispensable(Map<Member, Opinion> opinions, Set<Member> damaged) {
     List<Member> after = new ArrayList<>();
     opinions.forEach(
-        (node, opinion) -> after.add(opinion.trouble() == null ? node : node.emptied()));
+        (node, opinion) ->
+            after.add(
+                opinion.trouble() == null && !damaged.contains(node) ? node : node.emptied()));
     return parts.coordination().weigh(after).suffices();
   }
 }

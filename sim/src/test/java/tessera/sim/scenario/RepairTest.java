@@ -10,6 +10,7 @@ import static tessera.sim.cluster.Cluster.sentBy;
 
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.Service;
@@ -286,6 +287,72 @@ class RepairTest extends Scenario {
     s2.flipByte(file.name(), BODY);
     assertRecoversWith("batch1-0");
     assertThat(diskIds()).isEqualTo(diskIds);
+  }
+
+  @Test
+  void theFirstToFindDamageThatAllShareKeepsItsLog() {
+    start(3);
+    Blob file = largeFile();
+    List<Long> diskIds = diskIds();
+    cluster.machines().forEach(each -> each.flipByte(file.name(), BODY));
+    s1.service().reportDamage(new CorruptDataException(file.name(), "wrong checksum"));
+    cluster.runFor(ofMillis(500));
+    assertThat(List.of(p, s2)).as("those that have yet to find it").anyMatch(Machine::takesPart);
+
+    cluster.runFor(A_WHILE);
+    assertThat(diskIds()).as("the disk ids").isEqualTo(diskIds);
+    s1.flipByte(file.name(), BODY);
+    assertRecoversWith("batch1-0");
+  }
+
+  @Test
+  void nodesThatAllStartWithADamagedCheckpointKeepTheirLogs() {
+    List<Long> diskIds = startWithEveryCheckpointDamaged();
+    assertThat(diskIds()).as("the disk ids").isEqualTo(diskIds);
+
+    // As when an operator puts the files back from a copy of the disks.
+    for (Machine machine : cluster.machines()) {
+      flipCheckpointAtRest(machine);
+    }
+    assertRecoversWith("batch1-0");
+  }
+
+  @Test
+  void anOperatorCanGiveUpLogsThatAllLackTheirCheckpoint() {
+    startWithEveryCheckpointDamaged();
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> cluster.await(s1.call(Service::forceRecovery)))
+        .withMessageContaining("--give-up checkpoint");
+    cluster.await(s1.call(service -> service.forceRecovery(Set.of("checkpoint", "catalogue"))));
+    assertRecoversWithout("batch1-0");
+  }
+
+  @Test
+  void oneNodeThatStartsWithADamagedCheckpointCopiesTheOthers() {
+    startWithoutTheFirstRecords();
+    flipCheckpointAtRest(s1);
+    assertRecoversWith("batch1-0");
+  }
+
+  private List<Long> startWithEveryCheckpointDamaged() {
+    startWithoutTheFirstRecords();
+    List<Long> diskIds = diskIds();
+    cluster.leaveFaultModel();
+    cluster.machines().forEach(RepairTest::flipCheckpointAtRest);
+    boot(p, s1, s2);
+    cluster.runFor(A_WHILE);
+    return diskIds;
+  }
+
+  private void startWithoutTheFirstRecords() {
+    start(3);
+    writeFor(A_WHILE);
+    cluster.runFor(limits().maxPinAge());
+  }
+
+  private static void flipCheckpointAtRest(Machine machine) {
+    machine.kill();
+    machine.flipByte(fileOf(machine, "checkpoint-"), 10);
   }
 
   @Test

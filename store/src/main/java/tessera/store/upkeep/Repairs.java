@@ -43,6 +43,9 @@ public final class Repairs implements Blobs {
   /** A disk that fails one read in five passes so many less than once in a million tries. */
   private static final int TRIAL_READS = 64;
 
+  /** What a log lacks that has nothing to start from. It is this node's own, so no peer has it. */
+  public static final Blob CHECKPOINT = new Blob("checkpoint", 0, 0);
+
   private final Host host;
   private final Disk disk;
   private final Mendings mendings;
@@ -53,6 +56,8 @@ public final class Repairs implements Blobs {
   private @Nullable Gap gap;
   private final Set<String> unreadable = new HashSet<>();
   private @Nullable Copy copy;
+  private boolean lacksCheckpoint;
+  private long damagedCopies;
   private boolean writing;
   private boolean examiningAgain;
 
@@ -105,6 +110,16 @@ public final class Repairs implements Blobs {
             .filter(found -> found.blob().name().equals(report.source()))
             .orElse(null);
     return gap != null || !damaged.isEmpty();
+  }
+
+  /** Notes that the log cannot be recovered, though no piece that a peer could send is damaged. */
+  public void lackCheckpoint() {
+    lacksCheckpoint = true;
+  }
+
+  /** How many of the copies that peers have sent were damaged too. */
+  public long damagedCopies() {
+    return damagedCopies;
   }
 
   /**
@@ -180,6 +195,9 @@ public final class Repairs implements Blobs {
 
   /** The damaged pieces that the store still has a use for. */
   public List<Blob> wanted() {
+    if (lacksCheckpoint) {
+      return List.of(CHECKPOINT);
+    }
     if (!damaged.isEmpty()) {
       damaged.retainAll(new HashSet<>(holdings.get().pieces()));
     }
@@ -198,7 +216,7 @@ public final class Repairs implements Blobs {
     for (Blob blob : wanted()) {
       String name = "%s.%08x".formatted(blob.name(), blob.checksum());
       Optional<DataFile> found = writing ? Optional.empty() : wholeFile(name, blob.lengthBytes());
-      if (found.isPresent() && !isGap(blob)) {
+      if (found.isPresent() && findDamaged(blob).isPresent()) {
         dropCopy();
         copy = new Copy(findDamaged(blob).orElseThrow(), found.get());
         copy.receivedBytes = blob.lengthBytes();
@@ -232,6 +250,7 @@ public final class Repairs implements Blobs {
   /** Forgets all damage, because the store has given up what it was in. */
   public void forget() {
     damaged.clear();
+    lacksCheckpoint = false;
     gap = null;
     dropCopy();
   }
@@ -313,6 +332,7 @@ public final class Repairs implements Blobs {
               writing = false;
               dropCopy();
               if (failure instanceof CorruptDataException) {
+                damagedCopies++;
                 LOG.warn(
                     "A peer's copy of {} is damaged too, or this disk cannot read it", blob.name());
               } else {

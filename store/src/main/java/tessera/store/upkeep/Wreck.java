@@ -9,6 +9,7 @@ import tessera.store.Blob;
 import tessera.store.file.Directory;
 import tessera.store.file.Extent;
 import tessera.store.log.Gap;
+import tessera.store.log.LogId;
 import tessera.store.log.SoundEnd;
 import tessera.store.part.PartId;
 import tessera.store.part.Piece;
@@ -54,6 +55,11 @@ public final class Wreck implements Holdings {
 
   public SoundEnd soundEnd() {
     return soundEnd;
+  }
+
+  /** The same, for a log of which no prefix can be replayed. */
+  public Wreck withoutLog() {
+    return new Wreck(directory, pieces, new SoundEnd(LogId.START, LogId.START), gap);
   }
 
   private boolean hasFile(Blob blob) {
