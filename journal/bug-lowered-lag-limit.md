@@ -20,3 +20,22 @@ A repeat of the command would not wait at all.
 
 **What a fix needs.** The log keeps the old limit beside the new, heartbeats vouch for a position as well as a seq, and the primary logs the end of the change once every node has it or the old limit has passed. The answer waits for that record.
 That changes the log, the heartbeat and both checkers. It was not begun, since no tester was left to try it.
+
+## Fixed: the lower limit is pending until the old one has passed
+
+"Only waiting that long helps" was right, so the cluster now does the waiting, and says so.
+
+- A lower limit is logged as pending, and takes a seq. A node that has the record enforces it at once.
+- The primary logs it as in force once the old limit and 1% more have passed since the record was committed. A new primary counts afresh.
+- `/v1/config` shows `pending_limits`, and `tessera set` waits. Writes never do.
+
+**Why it takes a seq.** Freshness is proved by tokens. Without a seq, a replica that gets heartbeats but no records has reached every
+token of an idle cluster, stays fresh, and never learns of the limit. The weakening `LOWER_LAG_LIMIT_TAKES_NO_SEQ` shows that.
+Putting the limit into each heartbeat would do too, but it would be a second way for the configuration to travel.
+
+**Not built:** ending the wait early once every listed node has the record. A node that was removed from the list may still run, and the wait delays only a report.
+
+**Cost.** While a node of 0.3.0 may run, a lower limit is refused, since such a node would not replay it.
+
+The simulator's `ServesWithinLag` held each node only to its *own* limit, and so shared the bug. It and the history checker now
+use the limit that any node could report as in force.

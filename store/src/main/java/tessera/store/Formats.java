@@ -26,12 +26,17 @@ public record Formats(int wire, int log, int segment, int analysis) {
   public static final int THIRD_LOG = 3;
   public static final int LOG = 4;
 
-  /** The versions that a release reads and can write. */
+  /** Those of 0.3.0. No older ones are written, and no node that lacks them is heeded. */
+  public static final Formats PREVIOUS = new Formats(2, THIRD_LOG, 5, 3);
+
+  /** The versions that a release reads. */
   public record Range(Formats oldest, Formats newest) {
     public static final Range THIS_RELEASE =
         new Range(
             new Formats(FIRST_WIRE, FIRST_LOG, Segment.OLDEST_FORMAT, Analysis.OLDEST_VERSION),
             new Formats(WIRE, LOG, Segment.FORMAT, Analysis.VERSION));
+
+    public static final Range PREVIOUS_RELEASE = new Range(THIS_RELEASE.oldest, PREVIOUS);
 
     /** Why a node of this release cannot work with these formats, if it cannot. */
     public Optional<String> objectionTo(Formats used) {

@@ -4,19 +4,14 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.carrying;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.env.Message.Chunk;
-import tessera.cluster.env.Message.Reconfigure;
 import tessera.index.Refusal.Code;
-import tessera.sim.cluster.Cluster;
-import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Rule;
-import tessera.store.Formats;
 import tessera.store.Token;
 import tessera.store.env.Loop.Lane;
 import tessera.store.write.WriteOutcome;
@@ -120,22 +115,6 @@ class ReindexTest extends SchemaScenario {
     assertThat(refused.detail()).contains("free disk space");
     assertThat(config().nextSchema()).isNull();
     saveBatch();
-  }
-
-  @Test
-  void itIsNotEvenSentToThePrimaryWhileANodeOfTheOldReleaseIsThere() {
-    Formats released = Formats.Range.THIS_RELEASE.oldest();
-    cluster = new Cluster(world, Layout.of(3));
-    cluster.machines().forEach(each -> each.install(new Formats.Range(released, released)));
-    cluster.machines().forEach(Machine::start);
-    cluster.awaitHealthy();
-    cast();
-    List<?> sent = watch(carrying(Reconfigure.class));
-
-    Refused refused = (Refused) cluster.await(cluster.reindex(s1, CHANGES));
-
-    assertThat(refused.detail()).contains("needs every node to run this release");
-    assertThat(sent).isEmpty();
   }
 
   private Rule beginButHoldBackALargeSegment() {

@@ -76,9 +76,15 @@ public final class LogRecovery {
    * is damaged, so that a peer's copy can mend it, this throws {@link CorruptDataException}. If
    * synced records have gone with their file, or with their frames and all after them, it notes the
    * loss and keeps those before.
+   *
+   * @param passedOver where a later checkpoint that is not sound was made. Records before that may
+   *     have been deleted on purpose, and all later ones are then still of use with it.
    */
-  public Log recover(LogId checkpoint) {
+  public Log recover(LogId checkpoint, Position passedOver) {
     Log log = read(checkpoint, Set.of());
+    if (hasLostRecords && passedOver.isAfter(log.last().position())) {
+      throw new CorruptDataException("the checkpoint at " + passedOver, "wrong checksum");
+    }
     if (hasLostRecords) {
       LOG.error(
           "The log has lost synced records after {}, so this node is no witness to what it had{}",

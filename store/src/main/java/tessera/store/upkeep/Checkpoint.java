@@ -25,6 +25,12 @@ record Checkpoint(Manifest manifest, Optional<Extent> file) {
     return prefix(diskId) + position;
   }
 
+  static Optional<Position> positionOf(long diskId, String name) {
+    return Optional.of(name)
+        .filter(each -> each.matches(prefix(diskId) + "\\d{1,18}"))
+        .map(each -> new Position(Long.parseLong(each.substring(prefix(diskId).length()))));
+  }
+
   long sizeBytes() {
     return file.map(Extent::lengthBytes).orElse(0L);
   }

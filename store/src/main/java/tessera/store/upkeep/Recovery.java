@@ -28,6 +28,7 @@ import tessera.store.log.Epoch;
 import tessera.store.log.Log;
 import tessera.store.log.LogId;
 import tessera.store.log.LogRecovery;
+import tessera.store.log.Position;
 import tessera.store.manifest.CheckpointCodec;
 import tessera.store.manifest.Ledger;
 import tessera.store.manifest.Losses;
@@ -115,7 +116,7 @@ public final class Recovery {
     long diskId = identity.diskId();
     LogRecovery found = begin();
     Checkpoint checkpoint = newestCheckpoint(diskId, found, Losses.NONE);
-    Log log = found.recover(checkpoint.manifest().id());
+    Log log = found.recover(checkpoint.manifest().id(), lastCheckpointBegun(diskId));
     log.needs().forEach(this::recover);
     Ledger ledger = new Ledger(host, log, blobs, checkpoint.manifest(), kept::publish);
     ledger.commit(found.knownCommitted());
@@ -236,6 +237,12 @@ public final class Recovery {
   private boolean hasFiles(long diskId) {
     String infix = "-" + Long.toHexString(diskId) + "-";
     return host.directory().names().stream().anyMatch(name -> name.contains(infix));
+  }
+
+  private Position lastCheckpointBegun(long diskId) {
+    return host.directory().names().stream()
+        .flatMap(name -> Checkpoint.positionOf(diskId, name).stream())
+        .reduce(Position.START, Position::max);
   }
 
   private Checkpoint newestCheckpoint(long diskId, LogRecovery log, Losses losses) {
