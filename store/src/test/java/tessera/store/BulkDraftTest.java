@@ -45,19 +45,28 @@ class BulkDraftTest {
           {'patch':{'id':'k3','stock':9}}
           {'patch_where':{'stock':{'lte':5}},'add':{'stock':2}}
           {'put':{'id':'k4','title':'named','stock':7}}
-          {'delete_where':{'stock':7}}""");
+          {'delete_where':{'stock':7}}""",
+          "{'delete_where':{'$or':[{'title':{'exists':false}},{'stock':8}]}}");
 
   @TempDir Path home;
 
-  /** With 5,000, overlays give way to indexing ahead. */
+  /**
+   * With 5,000, overlays give way to indexing ahead. During slow steps, merges pass the selection.
+   */
   static Stream<Arguments> cases() {
     return Stream.of(1_000, 5_000)
-        .flatMap(listings -> BATCHES.stream().map(batch -> Arguments.of(listings, json(batch))));
+        .flatMap(
+            listings ->
+                BATCHES.stream()
+                    .flatMap(
+                        batch ->
+                            Stream.of(0, 6)
+                                .map(slow -> Arguments.of(listings, json(batch), slow))));
   }
 
   @ParameterizedTest
   @MethodSource("cases")
-  void itComesToTheSameAsAfterTheWritesThatPassedIt(int listings, String batch) {
+  void itComesToTheSameAsAfterTheWritesThatPassedIt(int listings, String batch, int slowSteps) {
     Random random = new Random(batch.hashCode());
     try (Rig rig = new Rig(home.resolve("rig"));
         Rig serial = new Rig(home.resolve("serial"));
@@ -86,6 +95,7 @@ class BulkDraftTest {
           }
           assertSame(passing.getNow(null), serial.write(other, null));
         }
+        rig.loop.pass(Duration.ofSeconds(step < slowSteps ? 3 : 0));
         rig.loop.runHeld(Lane.MERGE);
         rig.logMerges();
         if (step % 3 == 2) {
