@@ -1,6 +1,7 @@
 package tessera.cluster;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -19,6 +20,7 @@ import tessera.cluster.primary.Primary;
 import tessera.index.Refusal.Code;
 import tessera.index.memory.HeapLedger;
 import tessera.index.schema.Schema;
+import tessera.index.segment.LiveSegment;
 import tessera.store.read.Snapshot;
 import tessera.store.write.Batch;
 import tessera.store.write.Requester;
@@ -33,6 +35,8 @@ final class Intake {
   private static final Logger LOG = LoggerFactory.getLogger(Intake.class);
   private static final WriteOutcome STANDBY_BEHIND =
       new WriteOutcome.Refused(Code.OVERLOADED, "a standby is falling behind");
+  private static final WriteOutcome MUCH_TO_INDEX =
+      new WriteOutcome.Refused(Code.OVERLOADED, "too many patched listings wait to be indexed");
   private static final Duration REMIND_EVERY = Duration.ofSeconds(3);
   private static final Duration REMIND_FOR = Duration.ofMinutes(5);
 
@@ -98,20 +102,33 @@ final class Intake {
             share.giveBack();
             submitBulk(sender, write, batch, finish, reply);
           } else {
+            backlog.restore(entry);
             submit(write.id(), batch, finish);
           }
         };
-    Schema schema = schema();
+    Schema schema;
+    long listingBytes;
+    try (Snapshot newest = self.store().snapshots().newest()) {
+      schema = newest.index().schema();
+      listingBytes = meanListingBytes(newest.index().segments());
+    }
     parsing.add(
         write.body().length,
         () -> Batch.parse(write.body(), write.key(), schema, lines),
-        batch ->
-            timeliness.admit(
-                write.id(),
-                write.wantedAt(),
-                reply,
-                () -> start.accept(batch),
-                () -> finish.accept(new Bounced(write.id()))),
+        batch -> {
+          if (!backlog.takesRewrites(entry, batch.rewrites() * listingBytes, self.now())) {
+            finish.accept(answer(write.id(), MUCH_TO_INDEX));
+            return;
+          }
+          timeliness.admit(
+              write.id(),
+              write.wantedAt(),
+              reply,
+              () -> start.accept(batch),
+              () -> finish.accept(new Bounced(write.id())));
+          // Its sender may be dead, and waiting for that is no load.
+          timeliness.ifSlowToAnswer(write.id(), () -> backlog.remove(entry, self.now()));
+        },
         failure -> finish.accept(answer(write.id(), refusalFor(failure))));
   }
 
@@ -164,7 +181,7 @@ final class Intake {
       return;
     }
     reply.accept(new Working(id));
-    Message.Stamp wantedAt = write.wantedAt() == null ? null : timeliness.now();
+    Message.Stamp queuedAt = timeliness.now();
     CompletableFuture<Message> answer = new CompletableFuture<>();
     Consumer<Message> end =
         message -> {
@@ -186,7 +203,7 @@ final class Intake {
 
           @Override
           public void confirm(Runnable waiting, Runnable gone) {
-            timeliness.readmit(sender, id, wantedAt, reply, waiting, gone);
+            timeliness.readmit(sender, id, write.wantedAt(), queuedAt, reply, waiting, gone);
           }
         };
     writer()
@@ -217,10 +234,14 @@ final class Intake {
     return primary.get().flatMap(Primary::writer);
   }
 
-  private Schema schema() {
-    try (Snapshot newest = self.store().snapshots().newest()) {
-      return newest.index().schema();
+  private static long meanListingBytes(List<LiveSegment> segments) {
+    long bytes = 0;
+    long listings = 0;
+    for (LiveSegment live : segments) {
+      bytes += live.segment().sizeBytes();
+      listings += live.segment().size();
     }
+    return bytes / Math.max(1, listings);
   }
 
   /** Nothing is logged yet, so even a bug in parsing costs only this batch. */

@@ -56,19 +56,34 @@ final class Timeliness {
     }
   }
 
+  /** Runs {@code slow} if a request that is being asked about still is after a moment. */
+  void ifSlowToAnswer(long id, Runnable slow) {
+    if (questions.containsKey(id)) {
+      self.loop()
+          .schedule(
+              RECENT,
+              () -> {
+                if (questions.containsKey(id)) {
+                  slow.run();
+                }
+              });
+    }
+  }
+
   /**
-   * The same, for a request that has queued here since {@code queuedAt}. Its sender's later ones
-   * wait behind it, so one unanswered question drops all that were queued by then.
+   * As {@link #admit}, for a request that has queued here since {@code queuedAt}. Its sender's
+   * later ones wait behind it, so one unanswered question drops all that were queued by then.
    */
   void readmit(
       String sender,
       long id,
-      @Nullable Stamp queuedAt,
+      @Nullable Stamp wantedAt,
+      Stamp queuedAt,
       Consumer<Message> reply,
       Runnable start,
       Runnable drop) {
     Long silentAt = silentAtNanos.get(sender);
-    if (queuedAt != null && silentAt != null && queuedAt.nanos() < silentAt) {
+    if (silentAt != null && queuedAt.nanos() < silentAt) {
       drop.run();
       return;
     }
@@ -80,7 +95,7 @@ final class Timeliness {
           }
           drop.run();
         };
-    admit(id, queuedAt, reply, start, noteAndDrop);
+    admit(id, wantedAt, reply, start, noteAndDrop);
   }
 
   void onWanted(Wanted answer) {

@@ -29,6 +29,23 @@ class LateBulkTest extends Scenario {
   }
 
   @Test
+  void aSlowParseAndAShortWaitTogetherOutlastTheSightingOfAClient() {
+    start(4);
+    cluster.await(cluster.put(r, "brings a recent stamp"));
+    p.loop().stall(Lane.FLUSH);
+    var _ = write(p, "{'delete_where':{'stock':99}}", "first", Caller.PATIENT);
+    cluster.runFor(Duration.ofMillis(20));
+    p.loop().stall(Lane.PARSE);
+    var outcome = write(r, RENAME, "key", leavingAfter(Duration.ofMillis(10)));
+    cluster.runFor(Duration.ofMillis(180));
+    p.loop().unstall(Lane.PARSE);
+    cluster.runFor(Duration.ofMillis(200));
+    p.loop().unstall(Lane.FLUSH);
+
+    assertThat(cluster.await(outcome)).isNotInstanceOf(Saved.class);
+  }
+
+  @Test
   void aRepeatKeepsTheWorkOfATryWhoseClientHasLeft() {
     CompletableFuture<WriteOutcome> first = abandonARename();
     CompletableFuture<WriteOutcome> repeat = write(s1, RENAME, "key", Caller.PATIENT);
@@ -97,18 +114,20 @@ class LateBulkTest extends Scenario {
     }
     cluster.runFor(ofSeconds(5));
     p.loop().stall(Lane.MERGE);
-    long leavesAt = world.nanos() + ofSeconds(1).toNanos();
-    Caller client =
-        (waiting, gone) -> {
-          if (world.nanos() < leavesAt) {
-            waiting.run();
-          } else {
-            gone.accept(Code.UNAVAILABLE.because("the client has left"));
-          }
-        };
-    CompletableFuture<WriteOutcome> outcome = write(r, RENAME, "key", client);
+    CompletableFuture<WriteOutcome> outcome = write(r, RENAME, "key", leavingAfter(ofSeconds(1)));
     cluster.runFor(ofSeconds(2));
     return outcome;
+  }
+
+  private Caller leavingAfter(Duration patience) {
+    long leavesAt = world.nanos() + patience.toNanos();
+    return (waiting, gone) -> {
+      if (world.nanos() < leavesAt) {
+        waiting.run();
+      } else {
+        gone.accept(Code.UNAVAILABLE.because("the client has left"));
+      }
+    };
   }
 
   private long renamedOnce() {

@@ -21,6 +21,7 @@ public final class Batch {
   final boolean hasRules;
 
   private final boolean isBulk;
+  private final int rewrites;
 
   /** By line. A flush shares its lines out by them, without a cache miss on each. */
   final int[] idHashes;
@@ -53,6 +54,10 @@ public final class Batch {
       @Nullable Rule rule) {
     Line(Operation operation, @Nullable Document document, @Nullable Overlay overlay) {
       this(new Id(operation.id()), operation, document, overlay, null);
+    }
+
+    boolean isRewrite() {
+      return overlay == null && operation instanceof Operation.Patch;
     }
 
     /** The filter that selects its listings, if it names none. */
@@ -95,6 +100,7 @@ public final class Batch {
     Arrays.setAll(idHashes, line -> lines.get(line).id.hashCode());
     this.hasRules = read.stream().anyMatch(line -> line.rule != null);
     this.isBulk = hasRules && read.stream().anyMatch(line -> line.where() != null);
+    this.rewrites = (int) read.stream().filter(Line::isRewrite).count();
     this.refusal = refusal;
     this.ndjson = ndjson;
     this.key = key;
@@ -141,6 +147,11 @@ public final class Batch {
   /** Whether it selects listings by a filter, and so may take long however short it is. */
   public boolean isBulk() {
     return isBulk;
+  }
+
+  /** How many of its patches may have their listings indexed again. */
+  public int rewrites() {
+    return rewrites;
   }
 
   boolean onlyDeletes() {
