@@ -1,7 +1,6 @@
 package tessera.index.memory;
 
 import tessera.index.listing.Operations;
-import tessera.index.write.Document;
 
 /**
  * Every limit that follows the size of the heap. They stand together because they share one heap,
@@ -18,6 +17,9 @@ public record HeapBudget(long heapBytes) {
 
   /** The largest answer of a search, and the listing that takes it past that. */
   public static final int LARGEST_ANSWER_BYTES = 68 << 20;
+
+  /** How often a listing's bytes stand on the heap at once, on their way into a log record. */
+  public static final int BUILD_COPIES = 5;
 
   public int connections() {
     return Math.clamp(heapBytes >> 18, 1000, 10_000);
@@ -62,7 +64,7 @@ public record HeapBudget(long heapBytes) {
 
   /** The most bytes of listings that one batch may change, since short patches can rewrite them. */
   public long changedListingBytes() {
-    return Math.min(128 << 20, indexingBytes() / Document.BUILD_COPIES);
+    return Math.min(128 << 20, indexingBytes() / BUILD_COPIES);
   }
 
   /**

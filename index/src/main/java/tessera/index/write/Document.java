@@ -23,8 +23,7 @@ import tessera.index.text.Analysis;
  * A listing, analysed and ready for a segment. Immutable, so many threads can prepare them at once.
  */
 public final class Document {
-  /** How often a listing's bytes stand on the heap at once, on their way into a log record. */
-  public static final int BUILD_COPIES = 5;
+  public static final int BUILD_COPIES = HeapBudget.BUILD_COPIES;
 
   /** No text's {@link #buildBytes} are known to be more than so many times its own. */
   public static final int WORST_GROWTH = 1_000;
