@@ -18,7 +18,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import tessera.index.Json;
 import tessera.index.search.Searcher;
 import tessera.index.search.request.SearchRequest;
@@ -27,11 +27,15 @@ import tessera.store.write.WriteOutcome.Saved;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The data directory of every release opens whole. To add one, run this with {@code
- * -Dkeep=VERSION}, and list it below. A directory that is listed never changes.
+ * The data directory of every release opens whole. {@code ReleasedDataIT} asks more of the same
+ * fixtures, through a whole cluster.
  */
 class ReleasedDataTest {
-  private static final Path KEPT = Path.of("src/test/resources/released");
+  private static final Path FIXTURES = Path.of("../fixtures");
+
+  /** What {@link #fill} made of a store of the first release. */
+  private static final Path FILLED = Path.of("src/test/resources/released/0.1.0.zip");
+
   private static final int LISTINGS = 2000;
   private static final String KEYED = Rig.delete("k7") + Rig.delete("absent");
 
@@ -42,25 +46,53 @@ class ReleasedDataTest {
     try (Rig rig = new Rig(directory).lead()) {
       fill(rig);
     }
-    String release = System.getProperty("keep");
-    if (release != null) {
-      try (FileSystem zip =
-          FileSystems.newFileSystem(KEPT.resolve(release + ".zip"), Map.of("create", true))) {
-        copy(directory, zip.getPath("/"));
-      }
+
+    assertOpensWhole();
+  }
+
+  @Test
+  void thisBuildReadsAndMergesWhatTheFirstReleaseWrote() throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(FILLED)) {
+      copy(zip.getPath("/"), directory);
     }
 
     assertOpensWhole();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = "0.1.0")
-  void thisBuildReadsWhatAReleaseWrote(String release) throws IOException {
-    try (FileSystem zip = FileSystems.newFileSystem(KEPT.resolve(release + ".zip"))) {
-      copy(zip.getPath("/"), directory);
+  static List<Path> fixtures() throws IOException {
+    try (Stream<Path> files = Files.walk(FIXTURES)) {
+      return files.filter(file -> file.toString().endsWith(".zip")).sorted().toList();
     }
+  }
 
-    assertOpensWhole();
+  @ParameterizedTest
+  @MethodSource("fixtures")
+  void aNodesDirectoryHoldsWhatItsReleaseExported(Path fixture) throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(fixture)) {
+      copy(zip.getPath("node-1"), directory);
+    }
+    Path answers = Path.of(fixture.toString().replace(".zip", ".json"));
+    List<JsonNode> exported =
+        Json.read(Files.readAllBytes(answers))
+            .at("/reads/0/answer")
+            .asString()
+            .lines()
+            .map(line -> Json.read(line.getBytes(UTF_8)))
+            .filter(line -> line.has("listing") && !line.path("versions").has("deleted"))
+            .map(line -> line.get("listing"))
+            .toList();
+    assertThat(exported).hasSizeGreaterThan(250);
+
+    try (Rig rig = new Rig(directory).lead()) {
+      assertThat(search(rig, "{'limit':1000}").path("hits")).containsExactlyElementsOf(exported);
+
+      rig.rest();
+      rig.restart();
+      rig.lead();
+
+      assertThat(search(rig, "{'limit':1000}").path("hits")).containsExactlyElementsOf(exported);
+      assertThat(rig.damage).isEmpty();
+    }
   }
 
   /** Leaves a checkpoint, merged files, and a log with every kind of change after them. */
@@ -131,7 +163,11 @@ class ReleasedDataTest {
       var _ =
           new Searcher()
               .search(
-                  newest.index(), SearchRequest.parse(members, Rig.SCHEMA), null, () -> {}, json);
+                  newest.index(),
+                  SearchRequest.parse(members, newest.index().schema()),
+                  null,
+                  () -> {},
+                  json);
       return Json.read(("{" + json.get().utf8ToString() + "}").getBytes(UTF_8));
     }
   }

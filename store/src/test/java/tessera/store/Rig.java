@@ -63,7 +63,9 @@ final class Rig implements AutoCloseable {
     quota = new QuotaDisk(disk);
     random = new SplittableRandom(path.getFileName().toString().hashCode());
     open();
-    store.join(CLUSTER);
+    if (store.clusterId() == 0) {
+      store.join(CLUSTER);
+    }
   }
 
   /** The title changes with the stock, so that a further put of an id indexes it again. */

@@ -29,6 +29,10 @@ import tools.jackson.dataformat.cbor.CBORWriteFeature;
  * Turns a record into a frame and back: a {@link FrameHeader}, then CBOR. A record is a map of its
  * components, and a member of a sealed interface is wrapped in a map whose one key is its simple
  * name. The types are found by walking from the root, so a new message needs no code here.
+ *
+ * <p>So Java's names are in the frames. A type or component that is renamed after a release keeps
+ * its old name there with {@code JsonTypeName} or {@code JsonProperty}, or {@code
+ * ReleasedFramesTest} fails.
  */
 public final class Codec<T> {
   private final ObjectWriter writer;
