@@ -23,8 +23,6 @@ import tessera.index.text.Analysis;
  * A listing, analysed and ready for a segment. Immutable, so many threads can prepare them at once.
  */
 public final class Document {
-  public static final int BUILD_COPIES = HeapBudget.BUILD_COPIES;
-
   /** No text's {@link #buildBytes} are known to be more than so many times its own. */
   public static final int WORST_GROWTH = 1_000;
 
@@ -86,7 +84,7 @@ public final class Document {
         });
     rank = number(schema.rank()).orElseThrow();
     buildBytes =
-        (long) BUILD_COPIES * listing.stored().length
+        (long) HeapBudget.BUILD_COPIES * listing.stored().length
             + (long) Long.BYTES * numbers.length
             + termsBuildBytes();
     if (buildBytes > MAX_BUILD_BYTES) {

@@ -11,12 +11,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
+import tessera.index.memory.HeapBudget;
 import tessera.index.schema.Schema;
 import tessera.index.search.request.ListingFilter;
 import tessera.index.segment.IdFinder;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Reading;
-import tessera.index.write.Document;
 import tessera.index.write.Rows;
 import tessera.store.Tuning;
 import tessera.store.manifest.Manifest;
@@ -158,7 +158,7 @@ final class BulkShare {
       }
       versions.accept();
       rowBytes += versions.sizeBytes();
-      hold(Document.BUILD_COPIES * (versions.sizeBytes() + overlayBytes));
+      hold(HeapBudget.BUILD_COPIES * (versions.sizeBytes() + overlayBytes));
       rows.addAll(versioning.rows());
       versioning.addRemovalsTo(rowRemovals);
     }

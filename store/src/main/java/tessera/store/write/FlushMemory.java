@@ -51,7 +51,7 @@ final class FlushMemory {
 
   /** Makes room for a batch that has changed so much so far, or throws {@code overloaded}. */
   void expect(long changedBytes) {
-    heap.cover(takenBytes + Document.BUILD_COPIES * changedBytes);
+    heap.cover(takenBytes + HeapBudget.BUILD_COPIES * changedBytes);
   }
 
   /** Throws {@code too_large} if a batch cannot have so much. */
