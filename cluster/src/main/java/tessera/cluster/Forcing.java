@@ -19,6 +19,7 @@ import tessera.cluster.env.Coordinator.Versioned;
 import tessera.cluster.env.Message.LogEnd;
 import tessera.cluster.env.Message.Opinion;
 import tessera.cluster.env.Self;
+import tessera.cluster.group.FencedNodes;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.cluster.post.Aside;
@@ -30,18 +31,21 @@ import tessera.cluster.replica.Mender;
 import tessera.index.Refusal.Code;
 import tessera.store.Blob;
 import tessera.store.log.Epoch;
-import tessera.store.log.Jump;
 import tessera.store.log.LogId;
 import tessera.store.part.PartId;
 
 /**
  * One request to take over without evidence. It gives up only what absent nodes hold, and lost
  * pieces that the operator has named, so it first hears from every node that runs, and its claim
- * then waits for each of those. If it fails, every log is as it was. On the loop.
+ * then waits for each of those. It is refused unless it can stop the old primary. If it fails,
+ * every log is as it was. On the loop.
  */
 final class Forcing {
   /** What an operator gives up to go on when no node has a log. */
   private static final String EVERYTHING = "catalogue";
+
+  private static final String OR_NEW_CLUSTER =
+      "; or go on under a new cluster id, with `tessera recover --new-cluster --accept-data-loss --nodes NAME,...`";
 
   private static final Duration POLL = Duration.ofSeconds(3);
   private static final int MOST_TRIES = 3;
@@ -100,16 +104,19 @@ final class Forcing {
               } else {
                 List<Member> known = sightings.get().stream().map(Sighting::member).toList();
                 // Nodes that stand aside do not read the record, and may all have missed a claim.
-                parts.coordination().read(_ -> callRoll(absentees(known)));
+                parts.coordination().read(_ -> callRoll(new Absentees(self, known, mayGiveUp)));
               }
             });
   }
 
-  private Absentees absentees(List<Member> known) {
-    return new Absentees(self, known, mayGiveUp, parts.coordination().isLost());
-  }
-
   private void callRoll(Absentees absentees) {
+    if (parts.coordination().isLost()) {
+      fail(
+          Code.INVALID_REQUEST,
+          "the coordinators' record is lost, so a group that these nodes do not know may still take writes. Start the nodes that the cluster is waiting for, if any, with their data"
+              + OR_NEW_CLUSTER);
+      return;
+    }
     parts
         .polls()
         .askAll(
@@ -117,7 +124,7 @@ final class Forcing {
             POLL,
             opinions ->
                 absentees.findThoseThatMayRun(
-                    opinions, silent -> called(absentees, opinions, silent)));
+                    opinions.keySet(), silent -> called(absentees, opinions, silent)));
   }
 
   private void called(Absentees absentees, Map<Member, Opinion> opinions, Set<String> silent) {
@@ -144,14 +151,17 @@ final class Forcing {
             || (!salvaged && parts.fallback().isKept() && !parts.fallback().isKeptForAnother());
     // A node that stands aside may be about to mend its log.
     boolean complete = !busy && silent.isEmpty() && witnesses.size() == opinions.size();
+    Optional<String> unfenced = objectionToPassingThePrimary(opinions);
     if (!complete && !self.passed(ROLL_CALL, startedAt)) {
       self.loop().schedule(BETWEEN_POLLS, () -> callRoll(absentees));
     } else if (busy) {
       fail(Code.UNAVAILABLE, "on this node another recovery or a takeover has begun");
+    } else if (unfenced.isPresent()) {
+      fail(Code.INVALID_REQUEST, unfenced.get());
     } else if (!silent.isEmpty()) {
       fail(
           Code.UNAVAILABLE,
-          "%s must answer %s, or be stopped: a node that runs may have the best log, and a group that is cut off still takes writes. Then try again; or, if its machine is off or it will never take a write again, go on without its writes by adding %s"
+          "%s must answer %s, or be stopped: a node that is paused or cut off may have the best log. Then try again; or, if it is gone for good, go on without its writes by adding %s"
               .formatted(
                   String.join(" and ", silent),
                   self.name(),
@@ -181,34 +191,32 @@ final class Forcing {
         result::completeExceptionally);
   }
 
+  /**
+   * No {@code --give-up} answers this: a group behind a cut looks just like one that has stopped.
+   */
+  private Optional<String> objectionToPassingThePrimary(Map<Member, Opinion> opinions) {
+    var fenced =
+        new FencedNodes(
+            self.roster(),
+            Stream.concat(opinions.keySet().stream(), self.runs().stream()).toList());
+    if (fenced.stopsPrimary()) {
+      return Optional.empty();
+    }
+    String why =
+        fenced.hasAnyMember()
+            ? "the primary may run 0.3.0, and then takes writes with any one standby. Of %s, start the first or all the others"
+            : "no member of the group answers with its data, so it may still take writes behind a cut. Start one of %s";
+    String group =
+        self.roster().members().stream()
+            .map(Member::name)
+            .distinct()
+            .collect(Collectors.joining(", "));
+    return Optional.of(why.formatted(group) + ", with the same data and address" + OR_NEW_CLUSTER);
+  }
+
   private Optional<String> objection(Map<Member, Opinion> opinions) {
     if (opinions.size() < 2) {
       return Optional.of("recovery needs a second node, to be the standby");
-    }
-    for (Map.Entry<Member, Opinion> entry : opinions.entrySet()) {
-      if (entry.getValue().reads().newest().log() < Jump.BY_EPOCH.logFormat()) {
-        return Optional.of(
-            "upgrade "
-                + entry.getKey().name()
-                + " first, or stop it: its release cannot replay this recovery");
-      }
-    }
-    for (Map.Entry<Member, Opinion> entry : opinions.entrySet()) {
-      // An earlier release does not say how far a damaged log goes.
-      if (entry.getValue().trouble() != null
-          && entry.getValue().beforeOpening() == null
-          && entry.getValue().log().last().equals(LogId.START)
-          && !entry.getKey().equals(self.member())) {
-        return Optional.of(describe(entry) + ", and its log is unknown; upgrade it, or stop it");
-      }
-    }
-    for (Map.Entry<Member, Opinion> entry : opinions.entrySet()) {
-      if (entry.getValue().beforeOpening() == null
-          && self.roster().isOfUnfinishedRecovery(entry.getValue().log().last().epoch())) {
-        return Optional.of(
-            "upgrade %s first, or stop it: its release cannot undo the recovery that failed"
-                .formatted(entry.getKey().name()));
-      }
     }
     Map.Entry<Member, Opinion> best =
         Collections.max(
@@ -299,11 +307,7 @@ final class Forcing {
         .read(
             read -> {
               Optional<Versioned> unchanged =
-                  read.filter(
-                      found ->
-                          found.record().roster().isLost()
-                              ? absentees.recordIsLost()
-                              : found.record().roster().equals(polled));
+                  read.filter(found -> found.record().roster().equals(polled));
               if (unchanged.isEmpty()
                   || !post.get().equals(asked)
                   || isTakingOver()
@@ -322,8 +326,7 @@ final class Forcing {
 
   /** What is left is a new history, which needs an epoch of its own. It is then the best log. */
   private void salvage(Absentees absentees, Versioned record, Post mender) {
-    Roster recorded = record.record().roster();
-    Roster claim = recorded.forcedBy(self.member(), Claimant.forcedEpoch(self, recorded));
+    Roster claim = record.record().roster().forcedBy(self.member());
     parts
         .coordination()
         .compareAndSet(

@@ -3,6 +3,7 @@ package tessera.cluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -166,6 +167,13 @@ public final class Node implements Network.Listener, AutoCloseable {
   /** Whether it is out of the protocol, for checkers, on the loop. */
   public boolean standsAside() {
     return post instanceof Aside;
+  }
+
+  /** How long ago it last vouched, if it is a primary, for checkers, on the loop. */
+  public OptionalLong lagNanosAsPrimary() {
+    return post.role() == Role.PRIMARY
+        ? OptionalLong.of(parts.freshness().lagNanos())
+        : OptionalLong.empty();
   }
 
   /** This run of the node, for checkers, on the loop. */
@@ -340,16 +348,7 @@ public final class Node implements Network.Listener, AutoCloseable {
         self.reads(),
         fitness.health(post.hardship().orElse(null)),
         end.beforeOpening(),
-        trouble == null && parts.coordination().isLost() ? loggedNodes() : null,
         store.isUnderQuota() ? true : null);
-  }
-
-  private @Nullable List<String> loggedNodes() {
-    try {
-      return self.loggedNodes();
-    } catch (CorruptDataException reported) {
-      return null;
-    }
   }
 
   /** Why a takeover cannot count on this node, if it cannot. */

@@ -3,11 +3,13 @@ package tessera.cluster.env;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.cluster.Role;
 import tessera.cluster.env.Coordinator.Versioned;
 import tessera.cluster.env.Message.Opinion;
 import tessera.cluster.group.ClusterRecord;
@@ -32,10 +34,15 @@ public final class Coordination {
   private static final Duration OUT_OF_TOUCH = Duration.ofSeconds(5);
   private static final Duration ASK_GROUP = Duration.ofSeconds(2);
 
+  /** A primary whose lag is less than this has vouched since the record was found lost. */
+  private static final Duration BEFORE_ASKING = Duration.ofSeconds(1);
+
+  /** Stands where the names of nodes would, when no node's return can help. */
+  private static final String OPERATOR = "tessera recover --new-cluster";
+
   private final Self self;
   private final Coordinator coordinator;
   private final Polls polls;
-  private final Alibis alibis;
   private final Pace complaints;
   private final Pace doubts;
   private boolean joined;
@@ -52,13 +59,6 @@ public final class Coordination {
     this.self = self;
     this.coordinator = coordinator;
     this.complaints = new Pace(self, Duration.ofSeconds(10));
-    this.alibis = new Alibis(self);
-    polls.observe(
-        (from, opinion) -> {
-          if (lost) {
-            alibis.heard(from, opinion);
-          }
-        });
   }
 
   /** Polls, more often while the node is {@code adrift} and needs to find the others. */
@@ -99,7 +99,7 @@ public final class Coordination {
    */
   public LogId worthOf(Opinion opinion) {
     LogId last = opinion.log().last();
-    return lost || self.roster().isOfUnfinishedRecovery(last.epoch())
+    return self.roster().isOfUnfinishedRecovery(last.epoch())
         ? Objects.requireNonNullElse(opinion.beforeOpening(), last)
         : last;
   }
@@ -138,40 +138,50 @@ public final class Coordination {
 
   /** Whether a takeover can be had, under the newest known roster, if these nodes answer. */
   public Evidence weigh(Collection<Member> answered) {
-    return lost ? ofBeingNewest(answered) : new Evidence(self.roster(), answered);
+    return lost
+        ? ofBeingNewest(answered).orElseGet(() -> Evidence.lacking(List.of(OPERATOR)))
+        : new Evidence(self.roster(), answered);
   }
 
-  private Evidence ofBeingNewest(Collection<Member> answered) {
-    Evidence evidence = Evidence.ofBeingNewest(known(), answered);
-    return known()
-        .primary()
-        .filter(primary -> evidence.suffices())
-        .map(primary -> Evidence.lacking(alibis.missingFor(primary)))
-        .orElse(evidence);
+  /** A forced recovery by 0.3.0 fences no member, so under its formats the group cannot know. */
+  private Optional<Evidence> ofBeingNewest(Collection<Member> answered) {
+    return self.store()
+        .config()
+        .filter(config -> !config.formats().mayHavePreviousRelease())
+        .flatMap(_ -> Evidence.ofBeingNewest(known(), answered));
   }
 
   /**
    * Reads the record and learns its roster. One that is older than what this node knew beforehand
    * was rolled back, and is marked as lost. A lost one is written again only if the group shows
-   * that what this node knows is the newest. A read that changes the record gives nothing.
+   * that what this node knows is the newest. The read then gives nothing.
    */
   public void read(Consumer<Optional<Versioned>> done) {
     Roster known = known();
     coordinator.read(
         read -> {
           Optional<Versioned> ours = read.filter(found -> isOurs(found, known.epoch()));
-          if (ours.isEmpty() || !known.isAfter(ours.get().record().roster())) {
+          if (ours.isPresent() && ours.get().record().mayStandInForALostOne()) {
+            markLost(ours.get(), "was made by the `init` of a release before 0.3.0", done);
+          } else if (ours.isEmpty() || !known.isAfter(ours.get().record().roster())) {
             learnAndPass(ours, done);
           } else if (ours.get().record().roster().isLost()) {
             restoreIfNewest(ours.get(), done);
           } else {
             // What this node knows may be old too.
-            LOG.warn(
-                "The coordinators' record has gone back to {}, so it counts as lost",
-                ours.get().record().roster());
-            compareAndSet(ours.get(), Roster.LOST, _ -> done.accept(Optional.empty()));
+            markLost(ours.get(), "has gone back to " + ours.get().record().roster(), done);
           }
         });
+  }
+
+  private void markLost(Versioned record, String why, Consumer<Optional<Versioned>> done) {
+    LOG.warn("The coordinators' record {}, so it counts as lost", why);
+    compareAndSet(
+        record,
+        Roster.LOST,
+        marked ->
+            marked.ifPresentOrElse(
+                lostRecord -> restoreIfNewest(lostRecord, done), () -> done.accept(marked)));
   }
 
   /** The newest roster, under the newest epoch. */
@@ -183,21 +193,34 @@ public final class Coordination {
 
   private void restoreIfNewest(Versioned record, Consumer<Optional<Versioned>> done) {
     learn(record);
-    polls.ask(
-        self.everyone().toList(),
-        ASK_GROUP,
+    Consumer<Map<Member, Opinion>> decide =
         opinions -> {
-          if (hasRegistry && ofBeingNewest(Opinion.witnesses(opinions)).suffices()) {
+          if (isVouchedFor(opinions)
+              || ofBeingNewest(opinions.keySet()).filter(Evidence::suffices).isPresent()) {
             restore(record, known(), done);
           } else {
             done.accept(Optional.of(record));
           }
-        });
+        };
+    self.loop()
+        .schedule(BEFORE_ASKING, () -> polls.ask(self.everyone().toList(), ASK_GROUP, decide));
+  }
+
+  /**
+   * A vouch takes the primary's lease, which rules out a forced recovery, and a standby's answer,
+   * which rules out a takeover. The lease alone would not do: a takeover does not wait for its end.
+   */
+  private boolean isVouchedFor(Map<Member, Opinion> opinions) {
+    return self.primary()
+        .map(opinions::get)
+        .filter(
+            opinion ->
+                opinion.role() == Role.PRIMARY && opinion.lagNanos() < BEFORE_ASKING.toNanos())
+        .isPresent();
   }
 
   private void restore(Versioned record, Roster known, Consumer<Optional<Versioned>> done) {
-    LOG.warn(
-        "The coordinator's record went back to {}; restoring {}", record.record().roster(), known);
+    LOG.warn("The coordinators' record is lost; restoring {}", known);
     compareAndSet(record, known, _ -> done.accept(Optional.empty()));
   }
 
@@ -220,9 +243,6 @@ public final class Coordination {
   private void learn(Versioned read) {
     reachedAt = self.now();
     lost = read.record().roster().isLost();
-    if (!lost) {
-      alibis.forget();
-    }
     self.learn(read.record().roster());
   }
 
@@ -260,7 +280,10 @@ public final class Coordination {
       }
       return false;
     }
-    if (promised.leapsFrom(record.roster().epoch()) && !record.roster().isLost()) {
+    // A record that this node has worked under, or that lists it, has gone back past a recovery.
+    boolean isFamiliar =
+        joined || record.roster().members().stream().anyMatch(self.member()::continues);
+    if (promised.leapsFrom(record.roster().epoch()) && !record.roster().isLost() && !isFamiliar) {
       if (complaints.isDue()) {
         LOG.error(
             "The data directory is at epoch {}, after a restore or a forced recovery of which these"
@@ -268,16 +291,6 @@ public final class Coordination {
                 + " coordinators. If those were lost, stop all nodes, make a new ensemble, and start this node first. Empty its directory only if that history is not wanted",
             promised,
             record.roster().epoch());
-      }
-      return false;
-    }
-    if (record.roster().wasBegunApartFrom(promised)) {
-      if (complaints.isDue()) {
-        LOG.error(
-            "Empty nodes have begun another history under the id of cluster {}, after an earlier"
-                + " release's `init`. To go on with this node's data, stop all nodes, empty those,"
-                + " make a new ensemble, run this release's `init --cluster-id`, and `recover`",
-            record.clusterId());
       }
       return false;
     }

@@ -271,7 +271,6 @@ public sealed interface Message {
    * @param health absent in wire format 1
    * @param beforeOpening where its log ends, less any records that only open a forced epoch.
    *     Earlier releases do not say.
-   * @param loggedNodes the nodes that its log knows of, while the coordinators' record is lost
    * @param underQuota whether it has met a quota. Earlier releases do not say.
    */
   record Opinion(
@@ -289,7 +288,6 @@ public sealed interface Message {
       Formats.Range reads,
       @Nullable Health health,
       @Nullable LogId beforeOpening,
-      @Nullable List<String> loggedNodes,
       @Nullable Boolean underQuota)
       implements Message {
     /** Those of the nodes that can be counted on to answer a fence. */

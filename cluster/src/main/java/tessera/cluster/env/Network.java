@@ -35,7 +35,7 @@ public interface Network {
     /** A process listens there, though it may stand still. */
     OPEN,
     SHUT,
-    /** The machine is off, or cannot be reached. */
+    /** The machine is off or cut off, or the process has stood still for long. */
     UNKNOWN
   }
 

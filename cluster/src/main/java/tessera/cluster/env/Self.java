@@ -50,6 +50,7 @@ public final class Self {
   private final Set<String> unreachable = new HashSet<>();
   private final Map<String, Member> leaving = new HashMap<>();
   private @Nullable Member replacedPrimary;
+  private @Nullable Member listedRun;
   private Member member;
   private Roster roster;
   private List<Member> registry = List.of();
@@ -86,7 +87,18 @@ public final class Self {
 
   /** Becomes a new incarnation, because the store has given up records. */
   public void renew() {
+    if (roster.members().stream().anyMatch(member::continues)) {
+      listedRun = member;
+    }
     member = incarnate();
+  }
+
+  /**
+   * This incarnation, and the last one of this process that a roster listed. Both are fenced by its
+   * promise.
+   */
+  public List<Member> runs() {
+    return listedRun == null ? List.of(member) : List.of(member, listedRun);
   }
 
   private Member incarnate() {
@@ -195,11 +207,6 @@ public final class Self {
   /** The primary of this node's epoch, if it is known to have taken over. */
   public Optional<Member> primary() {
     return roster.epoch().equals(epoch()) ? roster.primary() : Optional.empty();
-  }
-
-  /** The nodes that the last primary of this log knew of. Throws if that record is damaged. */
-  public List<String> loggedNodes() {
-    return store.group().map(RosterCodec::nodesIn).orElse(List.of());
   }
 
   /** The registered nodes, by name, as last read. */

@@ -24,6 +24,12 @@ public final class SentTimes {
     return id;
   }
 
+  /** When a question was sent, on the elapsed clock, unless it is forgotten or never was. */
+  public OptionalLong sentAtNanos(long id) {
+    Long sent = sentAtNanos.get(id);
+    return sent == null ? OptionalLong.empty() : OptionalLong.of(sent);
+  }
+
   /** How long ago a question was sent, unless it is forgotten or never was. */
   public OptionalLong ageNanos(long id) {
     Long sent = sentAtNanos.get(id);

@@ -31,7 +31,7 @@ public record ClusterRecord(
     return origin == null ? List.of() : origin.ancestors();
   }
 
-  /** An earlier release's {@code init} writes a new cluster's record in place of a lost one too. */
+  /** Before 0.3.0, {@code init} wrote a new cluster's record in place of a lost one too. */
   public boolean mayStandInForALostOne() {
     return roster.equals(Roster.INITIAL) && config.formats().log() <= Formats.SECOND_LOG;
   }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 
 /**
  * Whether the nodes that answered must, between them, hold every committed record.
@@ -36,25 +35,18 @@ public final class Evidence {
 
   /**
    * Whether the roster is the newest that the cluster has had, when the coordinators have lost
-   * their record. The primary knows of every change of standbys, and a takeover fences either the
-   * primary or all the standbys. So the primary and one standby must answer with their listed
-   * disks, and know of no later claim. An emptied disk says nothing here, since it has forgotten
-   * its promise.
+   * their record. The primary knows of every change of standbys, and every takeover, even a forced
+   * one, fences a member. So all members must answer with their listed disks, and know of no later
+   * claim. An emptied disk says nothing here, since it has forgotten its promise. Empty if no
+   * answers could show it.
    */
-  public static Evidence ofBeingNewest(Roster roster, Collection<Member> answered) {
-    Optional<Member> primary = roster.primary();
-    if (primary.isEmpty()) {
-      return new Evidence(Roster.LOST, answered);
-    }
-    Evidence evidence = new Evidence(Roster.INITIAL, answered);
-    Predicate<Member> forgot = listed -> witness(listed, answered).compareTo(Witness.RESTARTED) < 0;
-    if (forgot.test(primary.get())) {
-      evidence.waitingFor.add(primary.get().name());
-    }
-    if (roster.standbys().stream().allMatch(forgot)) {
-      roster.standbys().forEach(standby -> evidence.waitingFor.add(standby.name()));
-    }
-    return evidence;
+  public static Optional<Evidence> ofBeingNewest(Roster roster, Collection<Member> answered) {
+    List<String> missing =
+        roster.members().stream()
+            .filter(listed -> answered.stream().noneMatch(run -> run.continues(listed)))
+            .map(Member::name)
+            .toList();
+    return roster.primary().filter(Member::hasAddress).map(_ -> lacking(missing));
   }
 
   /** Evidence that suffices only if no node is named. */

@@ -15,6 +15,21 @@ public record Member(
     return peer.equals(other.peer);
   }
 
+  /**
+   * Whether this is the listed run, or a later one with its disk at its address. An empty node or a
+   * copy of the disk may have the name too, while the listed run works on behind a cut.
+   */
+  public boolean continues(Member listed) {
+    return name.equals(listed.name)
+        && diskId == listed.diskId
+        && (!listed.hasAddress() || sharesAddressWith(listed));
+  }
+
+  /** A restore lists a disk, and cannot know where its node will listen. */
+  boolean hasAddress() {
+    return !peer.isEmpty();
+  }
+
   /** The node as it would be after giving up its log. */
   public Member emptied() {
     return new Member(name, ~incarnation, ~diskId, peer, http, zone);

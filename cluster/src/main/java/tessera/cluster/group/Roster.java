@@ -17,6 +17,7 @@ import tessera.store.log.Jump;
  * @param forcedIn the last epoch that an operator began without evidence
  * @param forcedSince the first such epoch since the group was listed, if any. Nothing of it or of a
  *     later one has been committed. An earlier release drops it, so rosters are equal without it.
+ * @param leased whether the group's primary needs a lease. 0.3.0 drops this too.
  */
 public record Roster(
     Epoch epoch,
@@ -24,9 +25,11 @@ public record Roster(
     @Nullable Member claimant,
     @Nullable Group group,
     Epoch forcedIn,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Epoch forcedSince) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Epoch forcedSince,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean leased) {
   /** What {@code init} writes. */
-  public static final Roster INITIAL = new Roster(Epoch.NONE, 0, null, null, Epoch.NONE, null);
+  public static final Roster INITIAL =
+      new Roster(Epoch.NONE, 0, null, null, Epoch.NONE, null, null);
 
   private static final Member UNKNOWN =
       new Member("the nodes of the lost record", 0, 0, "", "", "");
@@ -36,7 +39,7 @@ public record Roster(
    * so there is no evidence under it, and any roster that the cluster has had comes after it.
    */
   public static final Roster LOST =
-      new Roster(Epoch.NONE, 1, null, new Group(UNKNOWN, List.of(UNKNOWN)), Epoch.NONE, null);
+      new Roster(Epoch.NONE, 1, null, new Group(UNKNOWN, List.of(UNKNOWN)), Epoch.NONE, null, null);
 
   /**
    * What a restore writes: a group of the one disk that has the data, as its own standby, so that
@@ -44,36 +47,38 @@ public record Roster(
    */
   public static Roster restored(Epoch epoch, String nodeName, long diskId) {
     Member holder = new Member(nodeName, 0, diskId, "", "", "");
-    return new Roster(epoch, 1, null, new Group(holder, List.of(holder)), epoch, null);
+    return new Roster(epoch, 1, null, new Group(holder, List.of(holder)), epoch, null, null);
   }
 
   public Roster claimedBy(Member node) {
-    return new Roster(epoch.next(), revision + 1, node, group, forcedIn, forcedSince);
+    return new Roster(epoch.next(), revision + 1, node, group, forcedIn, forcedSince, leased);
   }
 
-  /** The first claim of a history that shares no epoch with any before it. */
-  public static Roster begunApartBy(Member node) {
-    return new Roster(Epoch.setApart(node.incarnation()), 1, node, null, Epoch.NONE, null);
-  }
-
-  /** Whether its history was {@linkplain #begunApartBy begun apart} from that of an epoch. */
-  public boolean wasBegunApartFrom(Epoch other) {
-    return !other.equals(Epoch.NONE) && forcedIn.equals(Epoch.NONE) && epoch.isApartFrom(other);
-  }
-
-  /** A claim that goes on without evidence, to an epoch that {@link Jump} chose. */
-  public Roster forcedBy(Member node, Epoch forced) {
+  /** A claim that goes on without evidence. */
+  public Roster forcedBy(Member node) {
+    Epoch forced = Jump.forcedAfter(epoch);
     return new Roster(
-        forced, revision + 1, node, group, forced, Objects.requireNonNullElse(forcedSince, forced));
+        forced,
+        revision + 1,
+        node,
+        group,
+        forced,
+        Objects.requireNonNullElse(forcedSince, forced),
+        leased);
   }
 
   public Roster with(Group next) {
-    return new Roster(epoch, revision + 1, null, next, forcedIn, null);
+    return new Roster(epoch, revision + 1, null, next, forcedIn, null, null);
+  }
+
+  /** The same, with its primary's word that it works only under a lease. */
+  public Roster underLease() {
+    return new Roster(epoch, revision, claimant, group, forcedIn, forcedSince, true);
   }
 
   /** The same group under an epoch whose claim was lost, with a stand-in for its claimant. */
   public Roster raisedTo(Epoch later, Member standIn) {
-    return new Roster(later, revision, standIn, group, forcedIn, null);
+    return new Roster(later, revision, standIn, group, forcedIn, null, leased);
   }
 
   public boolean isAfter(Roster other) {

@@ -7,7 +7,8 @@ import java.net.SocketTimeoutException;
 import tessera.cluster.env.Network.Door;
 
 /**
- * Finds out whether a process listens at an address. Its kernel says so even if it stands still.
+ * Finds out whether a process listens at an address. If it stands still, its kernel says so only
+ * until the queue of connections is full.
  */
 final class Knock {
   private static final int CONNECT_MILLIS = 2_000;

@@ -25,7 +25,6 @@ import tessera.cluster.env.Message.Probe;
 import tessera.cluster.env.Message.Report;
 import tessera.cluster.env.Pace;
 import tessera.cluster.env.Self;
-import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Evidence;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
@@ -36,7 +35,6 @@ import tessera.cluster.ship.Subscription;
 import tessera.store.Blob;
 import tessera.store.Store;
 import tessera.store.log.Epoch;
-import tessera.store.log.Jump;
 import tessera.store.log.LogId;
 import tessera.store.log.Position;
 
@@ -93,10 +91,7 @@ public final class Claimant implements Post {
     this.repeat = new Pace(self, Duration.ofMillis(100));
     Roster roster = record.record().roster();
     this.recorded = roster.epoch();
-    this.claim =
-        forced
-            ? roster.forcedBy(self.member(), forcedEpoch(self, roster))
-            : claimAfter(record.record(), self);
+    this.claim = forced ? roster.forcedBy(self.member()) : roster.claimedBy(self.member());
     this.movedAt = self.now();
     LOG.info("Claiming epoch {}{}", claim.epoch(), forced ? " by force" : "");
     parts
@@ -111,17 +106,6 @@ public final class Claimant implements Post {
                 ifClaimStands(_ -> fence());
               }
             });
-  }
-
-  /** Two histories that both began with epoch 1 would give their records the same ids. */
-  private static Roster claimAfter(ClusterRecord record, Self self) {
-    return record.mayStandInForALostOne()
-        ? Roster.begunApartBy(self.member())
-        : record.roster().claimedBy(self.member());
-  }
-
-  public static Epoch forcedEpoch(Self self, Roster recorded) {
-    return Jump.forcedAfter(recorded.isLost() ? self.epoch() : recorded.epoch());
   }
 
   @Override
@@ -160,7 +144,7 @@ public final class Claimant implements Post {
         && message instanceof Fenced fenced
         && !passedOver.contains(from)) {
       // A node of a restore that was tried elsewhere can join once a forced claim has passed it.
-      boolean foreign = !claim.isLost() && fenced.log().last().epoch().leapsFrom(recorded);
+      boolean foreign = fenced.log().last().epoch().leapsFrom(recorded);
       // What a failed recovery has salvaged is the latest log, and only an operator may choose it.
       boolean salvaged = !forced && claim.isOfUnfinishedRecovery(fenced.log().last().epoch());
       answers.put(
@@ -284,11 +268,6 @@ public final class Claimant implements Post {
       Position kept = store.last().position();
       while (kept.isAfter(store.committed().position()) && !since.isAfter(store.epochAt(kept))) {
         kept = new Position(kept.value() - 1);
-      }
-      if (claim.isLost() && !store.hasFallback()) {
-        // Nobody knows which recoveries failed, and no later takeover will count on a witness.
-        kept =
-            kept.min(store.soundEnd().beforeOpening().position().max(store.committed().position()));
       }
       store.truncateAfter(kept);
     }

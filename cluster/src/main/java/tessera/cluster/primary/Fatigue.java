@@ -90,6 +90,11 @@ final class Fatigue {
     }
   }
 
+  /** The primary is waiting on purpose, so it is no fault that nothing moves. */
+  void excuse() {
+    movedAt = self.now();
+  }
+
   void close() {
     closed = true;
   }

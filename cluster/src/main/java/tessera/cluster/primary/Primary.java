@@ -24,6 +24,7 @@ import tessera.cluster.env.Self;
 import tessera.cluster.fresh.SentTimes;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
+import tessera.cluster.group.RosterCodec;
 import tessera.cluster.post.Parts;
 import tessera.cluster.post.Post;
 import tessera.cluster.ship.Child;
@@ -37,7 +38,8 @@ import tessera.store.write.Writer;
 
 /**
  * Writes the log of one epoch. Until the coordinator's record lists its group, it only brings
- * standbys level: it commits nothing, takes no writes and does not vouch for freshness.
+ * standbys level: it commits nothing, takes no writes and does not vouch for freshness. Nor does it
+ * while its {@link Lease} has run out.
  */
 public final class Primary implements Post {
   private static final Logger LOG = LoggerFactory.getLogger(Primary.class);
@@ -71,8 +73,7 @@ public final class Primary implements Post {
   private final MergeGate merges;
   private final PinLeases pins;
   private final FormatChoice formats;
-  private final GroupLog groups;
-  private final Lapse lapse;
+  private final Lease lease;
   private final Distances distances;
   private final SentTimes confirmations;
   private final Pace confirming;
@@ -89,7 +90,7 @@ public final class Primary implements Post {
     this.self = parts.self();
     this.store = self.store();
     Roster roster = claim.record().roster();
-    this.lapse = new Lapse(parts);
+    this.lease = new Lease(self.loop());
     this.pins = new PinLeases(self);
     this.distances = new Distances(self, parts.polls());
     this.confirmations = new SentTimes(self.loop());
@@ -98,7 +99,6 @@ public final class Primary implements Post {
     this.reclaiming = new Pace(self, Duration.ofMillis(250));
     boolean forced = roster.forcedIn().equals(roster.epoch());
     this.probation = forced ? new Probation(parts) : null;
-    List<String> nodes = self.loggedNodes();
     Config initial = claim.record().config();
     this.writer =
         store.lead(
@@ -109,8 +109,7 @@ public final class Primary implements Post {
     this.rooms = new ChildRooms(self, parts.children(), writer::wouldFitIn);
     this.choice = new StandbyChoice(self, parts.children(), rooms, recruits);
     this.formats = new FormatChoice(parts, writer);
-    this.groups = new GroupLog(parts, writer, nodes);
-    this.standbys = new Standbys(parts, roster, store.last().position(), new Regrouping());
+    this.standbys = new Standbys(parts, roster, store.last().position(), lease, new Regrouping());
     this.stragglers = new Stragglers(self);
     this.fatigue =
         new Fatigue(
@@ -152,12 +151,16 @@ public final class Primary implements Post {
   @Override
   public boolean isMakingHeadway() {
     return parts.coordination().isInTouch()
-        && (isListed() || fatigue.ailment().isEmpty())
+        && (isListed() ? lease.isHeld() : fatigue.ailment().isEmpty())
         && parts.children().all().stream().anyMatch(child -> child.isHeardWithin(UNCONFIRMED));
   }
 
   @Override
   public Optional<String> hardship() {
+    if (isListed() && !lease.isHeld()) {
+      return Optional.of(
+          "cannot commit: neither the coordinators nor all its standbys renew its lease");
+    }
     return fatigue.ailment().map(why -> "cannot commit: " + why);
   }
 
@@ -171,7 +174,7 @@ public final class Primary implements Post {
     return isListed()
             && handover == null
             && !self.passed(UNCONFIRMED, confirmedAt)
-            && !lapse.isInDoubt()
+            && lease.isHeld()
         ? Optional.of(writer)
         : Optional.empty();
   }
@@ -199,11 +202,6 @@ public final class Primary implements Post {
 
   @Override
   public void tick() {
-    if (lapse.isBeyondSettling()) {
-      parts.host().stepDown("the group has stood still, and the coordinators' record is lost");
-      return;
-    }
-    lapse.tick();
     regroup();
     writer.setReachable(
         writer().isPresent() && !self.passed(LATELY, confirmedAt) && !isOutrunningAStandby());
@@ -236,14 +234,15 @@ public final class Primary implements Post {
       advance(handover);
     }
     formats.tick();
-    groups.tick();
     distances.tick();
   }
 
   @Override
   public void onMessage(Member from, Message message) {
-    if (standbys.counts(from) && (message instanceof Ack || message instanceof Confirmed)) {
-      lapse.heardStandby();
+    if (message instanceof Confirmed answer) {
+      confirmations
+          .sentAtNanos(answer.id())
+          .ifPresent(askedNanos -> lease.confirmed(from, askedNanos, standbys.possiblyListed()));
     }
     switch (message) {
       case Ack _ when isListed() -> commit();
@@ -266,7 +265,7 @@ public final class Primary implements Post {
   @Override
   public void askLatest(long id) {
     confirmations.stamp(id);
-    standbys.listed().forEach(standby -> self.send(standby, new Confirm(id)));
+    standbys.possiblyListed().forEach(standby -> self.send(standby, new Confirm(id)));
   }
 
   @Override
@@ -310,7 +309,7 @@ public final class Primary implements Post {
    * epoch.
    */
   private void commit() {
-    if (closed || lapse.isInDoubt()) {
+    if (closed || !lease.isHeld()) {
       return;
     }
     Position acknowledged =
@@ -333,7 +332,7 @@ public final class Primary implements Post {
    */
   private void vouch(long id) {
     OptionalLong ageNanos = confirmations.ageNanos(id);
-    if (ageNanos.isPresent() && !lapse.isInDoubt()) {
+    if (ageNanos.isPresent() && lease.isHeld()) {
       confirmedAt = self.now();
       try (Snapshot newest = store.snapshots().newest()) {
         parts.freshness().vouched(new Vouch(newest.token(), ageNanos.getAsLong()));
@@ -356,7 +355,9 @@ public final class Primary implements Post {
           .distinct()
           .forEach(node -> self.send(node, new Invite(self.roster())));
     }
-    if (handover == null
+    if (probation != null && probation.awaitsOldLease()) {
+      fatigue.excuse();
+    } else if (handover == null
         || standbys.isChanging()
         || self.passed(RECORD_LEFT_ALONE, handover.since())) {
       standbys.advance();
@@ -414,13 +415,12 @@ public final class Primary implements Post {
           roster.standbys().stream().map(Member::name).toList());
       if (!started) {
         started = true;
-        lapse.start();
         endProbation();
         commit(standbys.opening());
         writer.start();
         confirmedAt = self.now();
       }
-      groups.log(roster);
+      writer.logGroup(RosterCodec.encode(roster));
       inviting.postpone(Duration.ZERO);
       askLatest(self.nextId());
     }

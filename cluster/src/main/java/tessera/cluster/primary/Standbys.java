@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.Coordinator.Versioned;
 import tessera.cluster.env.Self;
@@ -19,6 +20,8 @@ import tessera.store.log.Position;
  * <p>From the moment a new group is proposed until the coordinator's record is known to hold it,
  * only standbys of both groups count. The record is changed only once a standby of the new group
  * holds everything committed. A primary's first group is the same change, from nobody.
+ *
+ * <p>It also renews the {@link Lease}, which during a change takes the standbys of both groups.
  */
 final class Standbys {
   private static final Duration AUDIT = Duration.ofSeconds(5);
@@ -34,6 +37,7 @@ final class Standbys {
   private final Parts parts;
   private final Self self;
   private final Listener listener;
+  private final Lease lease;
 
   /** The last of the records that opened the epoch. */
   private final Position opening;
@@ -47,13 +51,18 @@ final class Standbys {
 
   private boolean calling;
   private long calledAt;
+
+  /** When the call that is under way began, on the lease's clock. */
+  private long askedNanos;
+
   private boolean closed;
 
-  Standbys(Parts parts, Roster claim, Position opening, Listener listener) {
+  Standbys(Parts parts, Roster claim, Position opening, Lease lease, Listener listener) {
     this.parts = parts;
     this.self = parts.self();
     this.roster = claim;
     this.opening = opening;
+    this.lease = lease;
     this.listener = listener;
     this.calledAt = self.now() - RETRY.toNanos();
   }
@@ -77,6 +86,13 @@ final class Standbys {
     return listed.contains(node) && proposed.contains(node);
   }
 
+  /** Every standby that the record may list, any of which a forced recovery may fence. */
+  List<Member> possiblyListed() {
+    return sent == null
+        ? listed
+        : Stream.concat(listed.stream(), proposed.stream()).distinct().toList();
+  }
+
   boolean mustSync(Member node) {
     return listed.contains(node) || proposed.contains(node);
   }
@@ -96,8 +112,10 @@ final class Standbys {
 
   /** Every attempt starts with a read, so a coordinator that is down leaves no change in doubt. */
   void advance() {
-    if (!calling && self.passed(sent != null || isReady() ? RETRY : AUDIT, calledAt)) {
+    boolean isUrgent = sent != null || isReady() || (!listed.isEmpty() && !lease.isHeld());
+    if (!calling && self.passed(isUrgent ? RETRY : AUDIT, calledAt)) {
       calling = true;
+      askedNanos = self.loop().elapsedNanos();
       parts.coordination().read(this::onRead);
     }
   }
@@ -120,8 +138,10 @@ final class Standbys {
       onOutcome(read);
       return;
     }
+    lease.renew(askedNanos);
     if (sent == null && isReady()) {
-      sent = roster.with(new Group(self.member(), proposed));
+      Roster next = roster.with(new Group(self.member(), proposed));
+      sent = self.reads().newest().mayHavePreviousRelease() ? next : next.underLease();
     }
     if (sent == null) {
       onOutcome(Optional.empty());
@@ -137,13 +157,17 @@ final class Standbys {
       return;
     }
     Roster found = outcome.get().record().roster();
-    if (found.equals(sent)) {
+    if (!found.equals(sent)) {
+      listener.deposed();
+      return;
+    }
+    lease.renew(askedNanos);
+    // An answer that took a whole term to come is as good as none.
+    if (lease.isHeld()) {
       roster = found;
       listed = proposed;
       sent = null;
       listener.listed(roster);
-    } else {
-      listener.deposed();
     }
   }
 }

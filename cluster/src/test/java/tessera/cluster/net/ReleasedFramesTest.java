@@ -32,6 +32,9 @@ class ReleasedFramesTest {
   /** The only release whose nodes talk to this one's. */
   private static final Path PREVIOUS_RELEASE = FIXTURES.resolve("0.3.0");
 
+  /** Optional components that this release neither sends nor reads. */
+  private static final String RETIRED = "/message/Opinion/loggedNodes/.*";
+
   sealed interface Released {
     record Ping(long id, @Nullable String note) implements Released {}
   }
@@ -90,6 +93,7 @@ class ReleasedFramesTest {
     Map<String, JsonNode> values = new TreeMap<>();
     int length = frame.length - FrameHeader.BYTES;
     collect("", CBORMapper.shared().readTree(frame, FrameHeader.BYTES, length), values);
+    values.keySet().removeIf(path -> path.matches(RETIRED));
     return values;
   }
 

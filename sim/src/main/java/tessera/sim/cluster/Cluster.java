@@ -92,6 +92,7 @@ public final class Cluster {
     }
     history = new OneHistory(this);
     watchThisCluster(history);
+    invariants.addFirst(new PassedPrimaryIsIdle(this));
     invariants.add(schemas);
     invariants.add(synonyms);
     watchThisCluster(new CommittedIsDurable(this, history));

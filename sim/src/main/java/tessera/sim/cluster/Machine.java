@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,11 @@ public final class Machine {
 
   public boolean isServing() {
     return isUp() && service().isServing();
+  }
+
+  /** How long ago it last vouched, if it takes itself for the primary. */
+  OptionalLong lagNanosAsPrimary() {
+    return node == null ? OptionalLong.empty() : node.lagNanosAsPrimary();
   }
 
   /** Whether it is up, and takes part in the protocol. */

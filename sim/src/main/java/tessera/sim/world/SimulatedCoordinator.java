@@ -49,6 +49,8 @@ public final class SimulatedCoordinator {
   public enum Fate {
     /** It fails at once and has no effect. */
     REFUSED,
+    /** Its server has lost the quorum. It fails, but a glance shows the record as it then was. */
+    NO_QUORUM,
     /** It times out and has no effect. */
     LOST,
     /** It takes effect, and its answer is lost. */
@@ -185,16 +187,20 @@ public final class SimulatedCoordinator {
     world.afterNanos(dice.latencyNanos(LATENCY_NANOS), arrival);
   }
 
+  private @Nullable Rule ruleFor(Call call) {
+    return rules.stream().filter(each -> each.chosen.test(call)).findFirst().orElse(null);
+  }
+
   private <T> void serve(Call call, Supplier<Optional<T>> effect, Consumer<Optional<T>> answer) {
     Consumer<Optional<T>> reply = result -> travel(() -> answer.accept(result));
-    Rule rule = rules.stream().filter(each -> each.chosen.test(call)).findFirst().orElse(null);
+    Rule rule = ruleFor(call);
     if (rule == null) {
       reply.accept(effect.get());
       return;
     }
     rule.caught++;
     switch (rule.fate) {
-      case REFUSED -> reply.accept(Optional.empty());
+      case REFUSED, NO_QUORUM -> reply.accept(Optional.empty());
       case LOST -> {}
       case UNANSWERED -> {
         var _ = effect.get();
@@ -212,6 +218,7 @@ public final class SimulatedCoordinator {
     private final Fate fate;
     private final Predicate<Call> chosen;
     private final List<Runnable> held = new ArrayList<>();
+    private final Versioned atStart = current;
     private int caught;
 
     private Rule(Fate fate, Predicate<Call> chosen) {
@@ -248,6 +255,16 @@ public final class SimulatedCoordinator {
     @Override
     public void read(Consumer<Optional<Versioned>> done) {
       call(new Call(node, Kind.READ, null), () -> Optional.of(current()), done);
+    }
+
+    @Override
+    public void glance(Consumer<Optional<Versioned>> done) {
+      Rule rule = ruleFor(new Call(node, Kind.READ, null));
+      if (rule != null && rule.fate == Fate.NO_QUORUM) {
+        travel(() -> loop.execute(() -> done.accept(Optional.of(rule.atStart))));
+      } else {
+        read(done);
+      }
     }
 
     @Override

@@ -43,6 +43,7 @@ public final class SimulatedLoop implements Loop {
   private int jobs;
   private boolean stepping;
   private boolean paused;
+  private long pausedAtNanos;
   private boolean ended;
 
   /** Each clock is true time plus an offset of its own, since nodes share no origin. */
@@ -170,7 +171,14 @@ public final class SimulatedLoop implements Loop {
 
   /** Stops every thread, while the clocks go on. */
   public void pause() {
+    if (!paused) {
+      pausedAtNanos = world.nanos();
+    }
     paused = true;
+  }
+
+  boolean hasBeenPausedFor(Duration time) {
+    return paused && world.nanos() - pausedAtNanos >= time.toNanos();
   }
 
   public void resume() {

@@ -26,6 +26,9 @@ public final class SimulatedNetwork {
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
+  /** Peers reconnect about once a second, and a short queue holds 128 connections. */
+  private static final Duration UNTIL_THE_ACCEPT_QUEUE_FILLS = Duration.ofMinutes(2);
+
   /** A message on its way, on one of the connections of its channel. */
   public record Packet(String from, String to, Envelope envelope, int stripe) {
     public Message message() {
@@ -154,6 +157,13 @@ public final class SimulatedNetwork {
     return new Rule(chosen, (_, _) -> {});
   }
 
+  /** Drops the packets, and refuses connections as a stopped process does. */
+  public Rule reject(Predicate<Packet> chosen) {
+    Rule rule = drop(chosen);
+    rule.door = Door.SHUT;
+    return rule;
+  }
+
   /** Keeps the packets, to deliver them in order when the rule is lifted. */
   public Rule hold(Predicate<Packet> chosen) {
     return new Rule(chosen, Rule::keep);
@@ -201,10 +211,19 @@ public final class SimulatedNetwork {
   private Door door(String from, String to) {
     var poll =
         new Envelope(0, new Member(from, 0, 0, from, from, ""), Epoch.NONE, new Message.Ask(0));
-    if (rules.stream().anyMatch(rule -> rule.chosen.test(new Packet(from, to, poll, 0)))) {
-      return Door.UNKNOWN;
+    for (Rule rule : rules) {
+      if (rule.chosen.test(new Packet(from, to, poll, 0))) {
+        return rule.door;
+      }
     }
-    return endpoints.containsKey(to) ? Door.OPEN : refusing.contains(to) ? Door.SHUT : Door.UNKNOWN;
+    Endpoint listener = endpoints.get(to);
+    if (listener == null) {
+      return refusing.contains(to) ? Door.SHUT : Door.UNKNOWN;
+    }
+    return listener.loop() instanceof SimulatedLoop loop
+            && loop.hasBeenPausedFor(UNTIL_THE_ACCEPT_QUEUE_FILLS)
+        ? Door.UNKNOWN
+        : Door.OPEN;
   }
 
   private void send(Packet packet) {
@@ -250,6 +269,7 @@ public final class SimulatedNetwork {
     private final Predicate<Packet> chosen;
     private final Treatment treatment;
     private final List<Packet> held = new ArrayList<>();
+    private Door door = Door.UNKNOWN;
     private int caught;
 
     private Rule(Predicate<Packet> chosen, Treatment treatment) {

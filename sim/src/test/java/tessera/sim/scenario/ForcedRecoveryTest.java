@@ -1,5 +1,6 @@
 package tessera.sim.scenario;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -19,13 +20,10 @@ import tessera.cluster.env.Message.Fenced;
 import tessera.cluster.group.Roster;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
-import tessera.sim.cluster.Cluster;
-import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
-import tessera.store.Formats;
+import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.store.Token;
 import tessera.store.log.Epoch;
-import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** A forced recovery issues no seq that an earlier history issued, even one that no node knows. */
@@ -37,9 +35,10 @@ class ForcedRecoveryTest extends Scenario {
     start(5);
     Token kept = cluster.save(W).token();
     cluster.awaitHealthy();
-    List<Machine> replicas = cluster.replicas();
+    Backup old = s2.backup();
 
-    List<Token> lost = recoverAndWrite(replicas, "lost");
+    List<Token> lost = recoverAndWrite(List.of(r, s2), "lost");
+    s2.rollBack(old);
     List<Token> later = recoverAndWrite(List.of(s1, s2), "later");
 
     assertThat(later.getFirst().seq())
@@ -55,11 +54,13 @@ class ForcedRecoveryTest extends Scenario {
   @Test
   void recoveriesThatAlternateBetweenTwoPairsEachStartAboveAllBefore() {
     start(5);
-    List<List<Machine>> pairs = List.of(cluster.replicas(), List.of(s1, s2));
+    List<List<Machine>> pairs = List.of(List.of(r, s2), List.of(s1, s2));
+    Backup old = s2.backup();
     List<Token> issued = new ArrayList<>();
     List<Token> ofTheOtherPair = List.of();
     for (int turn = 0; turn < 5; turn++) {
       List<Machine> pair = pairs.get(turn % 2);
+      s2.rollBack(old);
       List<Token> written = recoverAndWrite(pair, "turn" + turn + "-");
       assertLost(pair, ofTheOtherPair);
       issued.addAll(written);
@@ -68,28 +69,6 @@ class ForcedRecoveryTest extends Scenario {
 
     assertThat(issued.stream().map(Token::seq).toList()).isSorted().doesNotHaveDuplicates();
     assertThat(issued.getLast().seq()).as("a seq that JSON holds exactly").isLessThan(1L << 53);
-  }
-
-  @Test
-  void aNodeThatCouldNotReplayTheRecoveryMustBeUpgradedFirst() {
-    Formats released = Formats.Range.THIS_RELEASE.oldest();
-    cluster = new Cluster(world, Layout.of(5));
-    cluster.machines().forEach(each -> each.install(new Formats.Range(released, released)));
-    cluster.machines().forEach(Machine::start);
-    cluster.awaitHealthy();
-    cluster.runFor(ofSeconds(1));
-    List<Machine> replicas = cluster.replicas();
-    Machine old = replicas.getLast();
-    replicas.getFirst().install(Formats.Range.THIS_RELEASE);
-    leaveOnly(replicas);
-
-    assertThatExceptionOfType(Refusal.class)
-        .isThrownBy(() -> cluster.await(replicas.getFirst().call(Service::forceRecovery)))
-        .withMessageContaining("upgrade " + old.name());
-    old.install(Formats.Range.THIS_RELEASE);
-    recoverAndWrite(replicas, W);
-    cluster.machines().forEach(each -> each.install(Formats.Range.THIS_RELEASE));
-    assertRecoversWith(W + 0);
   }
 
   @Test
@@ -152,14 +131,30 @@ class ForcedRecoveryTest extends Scenario {
   }
 
   @Test
-  void aMachineThatHasJustFallenSilentIsNamedOnceAndThenCountsAsLost() {
+  void soIsAMachineThatIsSilent() {
     leaveBestLogOnS1();
     s1.cutPower();
 
     assertRefusedForS1();
 
-    cluster.await(s2.call(Service::forceRecovery));
+    recoverOnlyWithout(s2, List.of(s1));
     assertRecoversWithout(W);
+  }
+
+  @Test
+  void aPausedPrimaryIsNotPassedThoughItTakesNoMoreConnections() {
+    start(4);
+    saveOnlyOn(s1);
+    p.pause();
+    s1.kill();
+    cluster.heal();
+    cluster.runFor(ofMinutes(3));
+
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> recoverWithout(s2))
+        .withMessageContaining(p + " must answer");
+
+    assertRecoversWith(W);
   }
 
   @Test
@@ -184,21 +179,21 @@ class ForcedRecoveryTest extends Scenario {
   }
 
   @Test
-  void aGroupThatWasGivenUpAcknowledgesNothingWhenItWakes() {
+  void aPairThatWasGivenUpAcknowledgesNothingWhenItWakes() {
     start(5);
-    List<Machine> group = List.of(p, s1, s2);
-    group.forEach(Machine::pause);
+    List.of(p, s1).forEach(Machine::pause);
     cluster.runFor(A_WHILE);
-    cluster.await(r.call(service -> service.forceRecovery(Set.of(p.name(), s1.name(), s2.name()))));
+    recoverWithout(r, p, s1);
     cluster.save(W);
-    var slowToReconnect = cutFromCoordinator(p, s1, s2);
-    world.after(ofSeconds(2), slowToReconnect::lift);
+    cutFromCoordinator(p, s1);
 
-    group.forEach(Machine::resume);
-    WriteOutcome late = cluster.await(cluster.put(p, "late"));
+    List.of(p, s1).forEach(Machine::resume);
 
+    for (int i = 0; i < 2; i++) {
+      assertThat(cluster.await(cluster.put(p, "late" + i))).isNotInstanceOf(Saved.class);
+      cluster.runFor(A_WHILE);
+    }
     assertRecoversWith(W);
-    assertThat(late instanceof Saved && !cluster.holds(p, "late")).as("saved and lost").isFalse();
   }
 
   @Test
@@ -206,7 +201,9 @@ class ForcedRecoveryTest extends Scenario {
     start(5);
     drop(around(p, s1));
     cutFromCoordinator(p, s1);
-    cluster.runFor(ofSeconds(40));
+    cluster.runFor(ofSeconds(20));
+    cluster.save(W);
+    cluster.runFor(ofSeconds(20));
 
     for (int i = 0; i < 2; i++) {
       assertThatExceptionOfType(Refusal.class)
@@ -214,7 +211,6 @@ class ForcedRecoveryTest extends Scenario {
           .withMessageContainingAll("must answer", p.name(), s1.name());
     }
 
-    assertThat(cluster.await(cluster.put(p, W))).isInstanceOf(Saved.class);
     assertRecoversWith(W);
   }
 
@@ -229,18 +225,6 @@ class ForcedRecoveryTest extends Scenario {
     recoverOnlyWithout(s2, List.of(p, s1));
 
     assertRecoversWith(W);
-  }
-
-  @Test
-  void aPrimaryWhoseStandbysHaveStoppedNeedNotBeNamed() {
-    start(5);
-    p.cutPower();
-    List.of(s1, s2).forEach(Machine::kill);
-    cluster.runFor(ofSeconds(40));
-
-    cluster.await(r.call(Service::forceRecovery));
-
-    assertRecoversWith("first");
   }
 
   @Test
@@ -311,32 +295,31 @@ class ForcedRecoveryTest extends Scenario {
     Machine claimant = failToRecover();
     claimant.kill();
     cluster.coordinator().loseAll();
-    boot(claimant, s1);
+    cluster.machines().forEach(Machine::start);
+    p.wipe();
+    p.start();
     cluster.runFor(A_WHILE);
 
-    Machine second =
-        cluster.machines().stream()
-            .filter(each -> !each.isUp() && !List.of(p, s2).contains(each))
-            .findAny()
-            .orElseThrow();
-    recoverOnlyWithout(claimant, List.of(second));
+    goOnAsANewCluster(claimant);
 
     assertRecoversWith(W);
   }
 
-  /** Only the group has {@link #W}. The claimant opens its epoch, and its second node dies. */
+  /**
+   * Only the primary and one standby have {@link #W}. The claimant opens its epoch, and its second
+   * node dies.
+   */
   private Machine failToRecover() {
-    start(5);
-    Machine claimant = cluster.replicas().getFirst();
-    Machine second = cluster.replicas().getLast();
+    start(4);
+    Machine claimant = r;
     saveOnlyOn(s1);
-    List.of(p, s1, s2).forEach(Machine::kill);
+    List.of(p, s1).forEach(Machine::kill);
     cluster.heal();
     cluster.runFor(A_WHILE);
     Epoch before = roster().epoch();
     failing = claimant.call(Service::forceRecovery);
     cluster.await("the epoch is opened", () -> claimant.store().last().epoch().isAfter(before));
-    second.kill();
+    s2.kill();
     cluster.runFor(ofSeconds(1));
     return claimant;
   }

@@ -242,9 +242,8 @@ class RepairTest extends Scenario {
     flipRecordAtRest(s1, saveOnlyOnAndLosePrimary());
     boot(s1);
     cluster.runFor(A_WHILE);
-    assertToldOnceOfThePrimary();
 
-    cluster.await(s2.call(Service::forceRecovery));
+    recoverOnlyWithout(s2, List.of(p));
 
     assertRecoversWithout(W);
   }
@@ -256,10 +255,9 @@ class RepairTest extends Scenario {
     flipRecordAtRest(s1, saveOnlyOnAndLosePrimary());
     boot(s1);
     cluster.runFor(A_WHILE);
-    assertToldOnceOfThePrimary();
 
     assertThatExceptionOfType(Refusal.class)
-        .isThrownBy(() -> cluster.await(s1.call(Service::forceRecovery)))
+        .isThrownBy(() -> recoverWithout(s1, p))
         .withMessageContaining("send the request to " + s2);
 
     assertThat(s1.store().diskId()).isEqualTo(diskId);
@@ -389,13 +387,6 @@ class RepairTest extends Scenario {
     p.cutPower();
     cluster.heal();
     return position;
-  }
-
-  /** It is still registered, and nothing shows that its machine is off. */
-  private void assertToldOnceOfThePrimary() {
-    assertThatExceptionOfType(Refusal.class)
-        .isThrownBy(() -> cluster.await(s2.call(Service::forceRecovery)))
-        .withMessageContaining(p + " must answer");
   }
 
   /** Kills the process, and damages the body of one record of its log. */

@@ -34,7 +34,7 @@ class RolledBackRecordTest extends Scenario {
     assertThat(roster()).as("the record, without evidence").isEqualTo(Roster.LOST);
     assertThat(cluster.machines()).noneMatch(Machine::isServing);
     boot(r);
-    cluster.await(r.call(Service::forceRecovery));
+    goOnAsANewCluster(r);
     assertRecoversWith(W);
   }
 
@@ -55,6 +55,26 @@ class RolledBackRecordTest extends Scenario {
 
     assertThat(roster()).as("the record, without evidence").isEqualTo(Roster.LOST);
     assertThat(cluster.await(r.call(Service::cluster)).waitingFor()).containsExactly(s1.name());
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void itIsRepairedThoughItHasGoneBackPastAForcedRecovery() {
+    start(5);
+    Versioned earlier = cluster.coordinator().current();
+    List.of(p, s1).forEach(Machine::kill);
+    cluster.runFor(A_WHILE);
+    recoverWithout(s2);
+    cluster.save(W);
+    cluster.awaitHealthy();
+    cluster.runFor(ofSeconds(1));
+    Roster latest = roster();
+
+    cluster.coordinator().rollBackTo(earlier);
+    cluster.runFor(A_WHILE);
+
+    assertThat(roster()).as("the repaired record").isEqualTo(latest);
+    assertRecoversWith(W);
   }
 
   /** The first group's other members never hear of the second. Gives the second. */

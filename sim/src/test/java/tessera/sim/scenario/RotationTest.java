@@ -142,7 +142,6 @@ class RotationTest extends Scenario {
             told.reads(),
             null,
             null,
-            null,
             null));
   }
 

@@ -171,13 +171,16 @@ class SalvageTest extends Scenario {
   void aDamagedNodeThatReturnsAfterAFailedRecoveryKeepsItsLog() {
     load();
     String lost = files.getLast().name();
+    drop(logTo(s1));
+    cluster.save("later");
     cluster.machines().forEach(Machine::kill);
+    cluster.heal();
     p.disk().delete(lost);
-    List.of(s1, s2).forEach(Machine::wipe);
+    s2.wipe();
     boot(s1, s2);
     cluster.runFor(ofSeconds(2));
     drop(logTo(s2));
-    var answer = s1.call(service -> service.forceRecovery(Set.of("catalogue")));
+    var answer = s1.call(service -> service.forceRecovery(Set.of()));
     cluster.await(
         "the forced epoch is opened", () -> s1.store().last().epoch().isAfter(last.epoch()));
     s2.kill();
@@ -188,9 +191,9 @@ class SalvageTest extends Scenario {
     cluster.runFor(A_WHILE);
 
     assertThat(p.store().isWrecked()).as("whether it still has its damaged log").isTrue();
-    assertRefused(s1, Set.of("catalogue"), "send the request to " + p);
+    assertRefused(s1, Set.of(), "send the request to " + p);
     force(p, Set.of(lost));
-    assertListings(listings - files.getLast().listings());
+    assertListings(listings + 1 - files.getLast().listings());
   }
 
   @Test
@@ -362,8 +365,12 @@ class SalvageTest extends Scenario {
     List.of(s1, s2).forEach(Machine::wipe);
     boot(s1, s2);
 
-    assertRefused(s1, Set.of(), "--give-up catalogue");
-    force(s1, Set.of("catalogue"));
+    assertOnlyANewClusterCanGoOn(s1);
+    Set<String> nodes = Set.of(s1.name(), s2.name());
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> cluster.await(s1.call(service -> service.foundCluster(nodes, Set.of()))))
+        .withMessageContaining("--give-up catalogue");
+    cluster.await(s1.call(service -> service.foundCluster(nodes, Set.of("catalogue"))));
 
     assertListings(0);
   }

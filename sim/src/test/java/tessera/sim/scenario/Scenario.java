@@ -48,6 +48,7 @@ import tessera.sim.world.SimulatedCoordinator.Kind;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.World;
+import tessera.store.Formats;
 import tessera.store.Limits;
 import tessera.store.Store;
 import tessera.store.Token;
@@ -103,6 +104,30 @@ abstract class Scenario implements AutoCloseable {
     cluster.save("first");
     cluster.runFor(ofSeconds(1));
     cluster.awaitHealthy();
+    cast();
+  }
+
+  /** The other machines have never run. */
+  void startTheFirst(int nodes, int ofMachines) {
+    cluster = new Cluster(world, Layout.of(ofMachines));
+    begin(cluster.machines().subList(0, nodes));
+  }
+
+  /** Its nodes read only the formats of 0.3.0, so those never rise. */
+  void startOnThePreviousRelease(int nodes) {
+    Formats.Range reads = Formats.Range.THIS_RELEASE;
+    Formats previous =
+        reads.newest().min(new Formats(2, Formats.THIRD_LOG, Integer.MAX_VALUE, Integer.MAX_VALUE));
+    cluster = new Cluster(world, Layout.of(nodes));
+    cluster.machines().forEach(each -> each.install(new Formats.Range(reads.oldest(), previous)));
+    begin(cluster.machines());
+  }
+
+  private void begin(List<Machine> machines) {
+    machines.forEach(Machine::start);
+    cluster.awaitHealthy();
+    cluster.save("first");
+    cluster.runFor(ofSeconds(3));
     cast();
   }
 
@@ -275,6 +300,28 @@ abstract class Scenario implements AutoCloseable {
     assertThat(roster().members()).as("the group, without evidence").isEqualTo(group);
     assertThat(cluster.await(claimant.call(Service::cluster)).waitingFor())
         .containsExactlyInAnyOrderElementsOf(Stream.of(missing).map(Machine::name).toList());
+  }
+
+  void recoverWithout(Machine asked, Machine... givenUp) {
+    Set<String> names = Stream.of(givenUp).map(Machine::name).collect(Collectors.toSet());
+    cluster.await(asked.call(service -> service.forceRecovery(names)));
+  }
+
+  /** A plain recovery is refused, whoever is given up. */
+  void assertOnlyANewClusterCanGoOn(Machine asked) {
+    Roster before = roster();
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> recoverWithout(asked, cluster.machines().toArray(Machine[]::new)))
+        .withMessageContaining("recover --new-cluster");
+    assertThat(roster()).isEqualTo(before);
+  }
+
+  /** With every node that runs, once a plain recovery has been refused. */
+  void goOnAsANewCluster(Machine asked) {
+    assertOnlyANewClusterCanGoOn(asked);
+    cluster.runFor(ofSeconds(1));
+    Set<String> names = cluster.running().stream().map(Machine::name).collect(Collectors.toSet());
+    cluster.await(asked.call(service -> service.foundCluster(names, Set.of())));
   }
 
   /** A recovery is refused for just these nodes, and succeeds once they are given up. */

@@ -17,6 +17,7 @@ import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.store.Token;
 import tessera.store.log.Epoch;
 
@@ -32,10 +33,12 @@ class StrangersTest extends Scenario {
     cluster.leaveFaultModel();
     Versioned original = cluster.coordinator().current();
     List<Machine> spares = cluster.replicas();
-    List.of(p, s1, s2).forEach(Machine::kill);
+    Backup unfenced = s2.backup();
+    List.of(p, s1).forEach(Machine::kill);
     cluster.runFor(A_WHILE);
     cluster.await(r.call(Service::forceRecovery));
     spares.forEach(Machine::kill);
+    s2.rollBack(unfenced);
     cluster.coordinator().rollBackTo(original);
     assertThat(cluster.running()).isEmpty();
     boot(p, s1, s2);

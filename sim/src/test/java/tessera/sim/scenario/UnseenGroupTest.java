@@ -1,17 +1,10 @@
 package tessera.sim.scenario;
 
-import static java.time.Duration.ofSeconds;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static tessera.sim.cluster.Cluster.around;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.Service;
-import tessera.index.Refusal;
-import tessera.sim.cluster.Cluster;
-import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.store.write.WriteOutcome.Saved;
 
@@ -23,7 +16,7 @@ class UnseenGroupTest extends Scenario {
     p.kill();
     cluster.awaitPrimaryOtherThan(p);
 
-    assertNotPassedBy(List.of(s1, s2), List.of(s1, s2));
+    assertNotPassedBy(List.of(s1, s2));
   }
 
   @Test
@@ -36,7 +29,7 @@ class UnseenGroupTest extends Scenario {
     boot(stranger);
     retire(successor.equals(s1) ? s2 : s1);
 
-    assertNotPassedBy(List.of(successor, stranger), List.of(successor));
+    assertNotPassedBy(List.of(successor, stranger));
   }
 
   @Test
@@ -46,7 +39,18 @@ class UnseenGroupTest extends Scenario {
         cluster.machines().subList(0, 5).stream().filter(this::isPlain).toList();
     List.of(p, s1, s2).forEach(this::retire);
 
-    assertNotPassedBy(replicas, replicas);
+    assertNotPassedBy(replicas);
+  }
+
+  @Test
+  void norIsOneOfNodesThatJoinedAfterEveryAnsweringLogEnded() {
+    startTheFirst(3, 6);
+    retire(p);
+    List<Machine> newcomers = cluster.machines().subList(3, 5);
+    newcomers.forEach(Machine::start);
+    List.of(s1, s2).forEach(this::retire);
+
+    assertNotPassedBy(newcomers);
   }
 
   private boolean isPlain(Machine node) {
@@ -60,7 +64,7 @@ class UnseenGroupTest extends Scenario {
   }
 
   /** The first primary comes back beside the last machine, which is new. */
-  private void assertNotPassedBy(List<Machine> group, List<Machine> named) {
+  private void assertNotPassedBy(List<Machine> group) {
     cluster.save("second");
     Machine primary = cluster.primary();
     assertThat(primary).isIn(group);
@@ -70,21 +74,9 @@ class UnseenGroupTest extends Scenario {
     boot(p, cluster.machines().getLast());
     cluster.runFor(A_WHILE);
 
-    String names = named.stream().map(Machine::name).sorted().collect(joining(","));
-    assertThatExceptionOfType(Refusal.class)
-        .isThrownBy(() -> cluster.await(p.call(Service::forceRecovery)))
-        .withMessageEndingWith("--give-up " + names);
+    assertOnlyANewClusterCanGoOn(p);
 
     assertThat(cluster.await(cluster.put(primary, W))).isInstanceOf(Saved.class);
     assertRecoversWith(W);
-  }
-
-  private void startTheFirst(int nodes, int ofMachines) {
-    cluster = new Cluster(world, Layout.of(ofMachines));
-    cluster.machines().subList(0, nodes).forEach(Machine::start);
-    cluster.awaitHealthy();
-    cast();
-    cluster.save("first");
-    cluster.runFor(ofSeconds(3));
   }
 }

@@ -10,22 +10,6 @@ public record Epoch(long value) implements Comparable<Epoch> {
 
   private static final long NEW_CLUSTER_EPOCHS = 1_000_000_000;
 
-  /** More claims than a cluster makes in its life. */
-  private static final long APART = 1_000_000;
-
-  /**
-   * The first epoch of a history that may not be the first under its cluster's id. It is far above
-   * any that counts from 1, and below any that a {@link Jump} from there gives.
-   */
-  public static Epoch setApart(long random) {
-    return new Epoch(1_000 * APART + Math.floorMod(random, 8_000 * APART));
-  }
-
-  /** Whether it is so far after another that claims alone cannot have led from that to it. */
-  public boolean isApartFrom(Epoch earlier) {
-    return value - earlier.value > APART;
-  }
-
   /**
    * The first epoch of a new cluster whose nodes know of none after this one. It {@linkplain
    * #leapsFrom leaps}, and by a random amount, because files are named after their epoch and

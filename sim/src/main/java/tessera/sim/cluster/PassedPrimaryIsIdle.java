@@ -1,0 +1,55 @@
+package tessera.sim.cluster;
+
+import java.util.HashMap;
+import java.util.Map;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
+import tessera.store.log.Epoch;
+import tessera.store.log.LogId;
+
+/** Once a forced recovery has listed its group, no earlier primary commits or vouches. */
+final class PassedPrimaryIsIdle implements Invariant {
+  private record Passed(Member run, Epoch epoch, LogId committed, long lagNanos) {}
+
+  private final Cluster cluster;
+  private final Map<Machine, Passed> passed = new HashMap<>();
+
+  PassedPrimaryIsIdle(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @Override
+  public void afterRoster(Roster roster) {
+    if (roster.claimant() == null && roster.forcedIn().equals(roster.epoch())) {
+      cluster.machines().stream()
+          .filter(each -> each.lagNanosAsPrimary().isPresent())
+          .filter(each -> roster.epoch().isAfter(each.store().promised()))
+          .filter(each -> !cluster.isLeftBehind(each))
+          .forEach(each -> passed.put(each, stateOf(each)));
+    }
+  }
+
+  @Override
+  public void afterTask(Machine machine) {
+    Passed before = passed.remove(machine);
+    if (before == null || !machine.is(before.run()) || machine.lagNanosAsPrimary().isEmpty()) {
+      return;
+    }
+    Passed now = stateOf(machine);
+    if (!now.committed().equals(before.committed())) {
+      throw cluster.stuck("%s was passed, and commits in epoch %s".formatted(machine, now.epoch()));
+    }
+    if (now.lagNanos() < before.lagNanos()) {
+      throw cluster.stuck("%s was passed, and vouches in epoch %s".formatted(machine, now.epoch()));
+    }
+    passed.put(machine, now);
+  }
+
+  private static Passed stateOf(Machine machine) {
+    return new Passed(
+        machine.self().orElseThrow(),
+        machine.store().promised(),
+        machine.store().committed(),
+        machine.lagNanosAsPrimary().orElseThrow());
+  }
+}
