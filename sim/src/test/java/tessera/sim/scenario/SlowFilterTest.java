@@ -34,8 +34,10 @@ class SlowFilterTest extends SchemaScenario {
     writeFor(ofSeconds(5));
     p.loop().unstall(Lane.DRAFT);
 
-    assertThat(cluster.await(outcome)).isInstanceOf(Saved.class);
-    assertThat(cluster.holds(p, "spared")).as("the listing that got a title").isTrue();
+    assertThat(((Saved) cluster.await(outcome)).matched())
+        .as("the matches, which leave out the listing that got a title")
+        .containsExactly(2);
+    assertThat(cluster.holds(p, "spared")).isTrue();
     assertThat(cluster.holds(p, "comes")).isFalse();
     assertRecoversWithout("stays");
   }
