@@ -1,5 +1,6 @@
 package tessera.sim.chaos;
 
+import tessera.sim.world.SimulatedCoordinator.Fate;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,7 +19,7 @@ public final class ClusterSimulation {
       Stream.concat(
               Stream.of(
                   "takeovers",
-                  "forced recoveries",
+                  "forced recoveries", "working primaries passed", "records lost", "records rolled back", "records written again", "recoveries that need a new cluster",
                   "changes of standbys",
                   "handovers done",
                   "changes of limits",
@@ -72,7 +73,7 @@ public final class ClusterSimulation {
       machine.setJobTime(Duration.ofNanos(dice.spread(100_000, 3_000_000)));
       world.after(dice.millis(1, 1_000), machine::start);
     }
-    Clients clients = new Clients(cluster);
+    RecordLoss recordLoss = new RecordLoss(cluster, dice.fork()); Clients clients = new Clients(cluster);
     if (rollout == null) {
       clients.allowDependentLines();
     } else {
@@ -86,16 +87,41 @@ public final class ClusterSimulation {
       raiseFormats(rollout, clients, storm);
     }
     if (cluster.machines().size() >= 3 && dice.chance(0.2)) {
-      loseMachines(clients);
-    }
-    clients.stop();
+      loseMachines(clients); } else if (cluster.machines().size() >= 4 && dice.chance(0.1) && recoversByItself()) {
+      passAWorkingPair(clients);
+      return;
+    } else if (dice.chance(0.1) && recoversByItself()) {
+      clients.expectTrouble(Cluster.PATIENCE.multipliedBy(2));
+      if (!recordLoss.strike()) {
+        clients.checkUnfinished();
+        new ForcedRecovery(cluster, List.of()).force(clients);
+        return;
+      }
+    } clients.stop();
     if (recovers()) {
       clients.finish();
       new Tidiness(cluster).require(dice.chance(0.01));
     } else {
       clients.checkUnfinished();
-      new ForcedRecovery(cluster).force(clients.acknowledged());
+      new ForcedRecovery(cluster, List.of()).force(clients);
     }
+  }
+
+  /** The primary and a standby are cut off, and may stand still for a time. The others recover. */
+  private void passAWorkingPair(Clients clients) {
+    List<Machine> pair = List.of(cluster.primary(), dice.pick(cluster.standbys()));
+    clients.expectTrouble(Cluster.PATIENCE.multipliedBy(3));
+    var cut = Cluster.around(pair.toArray(Machine[]::new));
+    var _ = dice.chance(0.5) ? cluster.network().drop(cut) : cluster.network().reject(cut);
+    cluster.coordinator().impose(dice.pick(List.of(Fate.REFUSED, Fate.LOST, Fate.NO_QUORUM)), call -> pair.contains(cluster.machine(call.node())));
+    world.runFor(dice.millis(1_500, 5_000));
+    clients.checkUnfinished();
+    if (dice.chance(0.3)) {
+      pair.forEach(Machine::pause);
+      world.after(dice.millis(20_000, 70_000), () -> pair.forEach(Machine::resume));
+    }
+    world.coverage().count("working primaries passed");
+    new ForcedRecovery(cluster, pair).force(clients);
   }
 
   /** The storm starts again just as the formats rise. */

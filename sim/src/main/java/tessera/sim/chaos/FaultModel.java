@@ -31,6 +31,16 @@ record FaultModel(Cluster cluster) {
     return !anyPair(cluster.coordinator().roster(), (one, other) -> !isEvidence(one, other));
   }
 
+  boolean runsWithItsDisk(Member listed) {
+    Machine machine = cluster.machine(listed);
+    return machine.isRunning() && machine.store().diskId() == listed.diskId();
+  }
+
+  /** Whether one of these machines can show that every primary needs a lease. */
+  boolean hasLeases(List<Machine> machines) {
+    return machines.stream().flatMap(machine -> machine.store().config().stream()).anyMatch(config -> !config.formats().mayHavePreviousRelease());
+  }
+
   private boolean isEvidence(Member primary, Member standby) {
     List<Member> pair = List.of(primary, standby);
     List<Member> present =

@@ -1,5 +1,9 @@
 package tessera.sim.chaos;
 
+import java.util.stream.Collectors;
+import tessera.cluster.group.Roster;
+import tessera.store.write.WriteOutcome.Saved;
+import tessera.sim.client.Clients;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -17,28 +21,32 @@ import tessera.store.Token;
 import tessera.store.log.Epoch;
 import tessera.store.log.LogId;
 
-/** What an operator does for a cluster that cannot have evidence, and what must come of it. */
-record ForcedRecovery(Cluster cluster) {
+/** What an operator does for a cluster that cannot have evidence, and what must come of it.
+ *
+ * @param cutOff machines that are up behind a cut, which ends only after the recovery
+ */ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
   private static final long SEQ_JUMP = 1L << 40;
   private static final Pattern ELSEWHERE = Pattern.compile("send the request to (\\w+)");
 
-  /** A node reads the registry every two seconds, and the answer takes a moment. */
-  private static final Duration REGISTRY_AGE = Duration.ofMillis(2_100);
-
   private static final Pattern SILENT = Pattern.compile("^(.+) must answer ");
 
-  void force(List<Token> acknowledged) {
-    forceAsTheRefusalsAdvise();
+  void force(Clients clients) { long clusterId = cluster.coordinator().current().record().clusterId(); forceAsTheRefusalsAdvise();
+    if (!cutOff.isEmpty()) {
+      cutOff.forEach(Machine::resume);
+      if (!cluster.isLeftBehind(cutOff.getFirst()) && cluster.await(cluster.put(cutOff.getFirst(), "behind-the-cut")) instanceof Saved) {
+        throw cluster.stuck("a primary that was passed has acknowledged a write");
+      }
+      cluster.heal();
+    }
     cluster.awaitHealthy();
     Token next = cluster.save("after-recovery").token();
-    if (next.seq() < SEQ_JUMP) {
+    if (next.clusterId() == clusterId && next.seq() < SEQ_JUMP) {
       throw cluster.stuck("seq %d may repeat one that was given up".formatted(next.seq()));
     }
     // Those that were given up may return, with committed records that the cluster no longer has.
     cluster.machines().forEach(Machine::start);
     cluster.awaitHealthy();
-    requireVerdicts(acknowledged);
-  }
+    requireVerdicts(clients.acknowledged()); }
 
   /** Every earlier token must be honoured, or be reported as lost, alike on every node. */
   private void requireVerdicts(List<Token> acknowledged) {
@@ -47,7 +55,7 @@ record ForcedRecovery(Cluster cluster) {
           !cluster.wasGivenUp(token).orElseGet(() -> !isHonoured(cluster.primary(), token));
       cluster.world().coverage().add("writes reported as lost", kept ? 0 : 1);
       for (Machine machine : cluster.machines()) {
-        if (machine.isServing() && isHonoured(machine, token) != kept) {
+        if (machine.isServing() && !cluster.isLeftBehind(machine) && isHonoured(machine, token) != kept) {
           throw cluster.stuck(
               "%s wrongly %s %s".formatted(machine, kept ? "denies" : "honours", token));
         }
@@ -58,11 +66,11 @@ record ForcedRecovery(Cluster cluster) {
   /** A refusal must have changed nothing, and its advice must fit the world. */
   private void forceAsTheRefusalsAdvise() {
     Epoch before = cluster.coordinator().roster().epoch();
-    Machine through = cluster.world().dice().pick(cluster.running());
+    Machine through = cluster.world().dice().pick(reachable());
     Set<String> refusals = new HashSet<>();
-    Set<String> off = new HashSet<>();
+    Set<String> off = new HashSet<>(); if (cluster.world().dice().chance(0.5)) { cutOff.forEach(each -> off.add(each.name())); }
     while (true) {
-      long askedNanos = cluster.world().nanos();
+      
       try {
         forceThrough(through, off);
         return;
@@ -71,9 +79,13 @@ record ForcedRecovery(Cluster cluster) {
             || !refusals.add(kindOf(refusal.detail(), through))) {
           throw cluster.stuck("a forced recovery failed: " + refusal.detail());
         }
+        if (refusal.detail().contains("--new-cluster")) {
+          requireReasonForANewCluster(refusal.detail());
+          foundCluster(through); return;
+        }
         Matcher silent = SILENT.matcher(refusal.detail());
         if (silent.find()) {
-          off.addAll(requireReasonToWait(List.of(silent.group(1).split(" and ")), askedNanos));
+          off.addAll(requireReasonToWait(List.of(silent.group(1).split(" and "))));
         } else {
           through = follow(refusal.detail(), through);
         }
@@ -87,29 +99,48 @@ record ForcedRecovery(Cluster cluster) {
     return SILENT.matcher(advice).find() ? "silence" : asked + ": " + advice;
   }
 
-  /**
-   * Each is a machine that is off. It was registered when the request came, or it is the primary or
-   * a standby while both are off. Gives those of the second kind, which the operator must name.
-   */
-  private List<String> requireReasonToWait(List<String> silent, long askedNanos) {
-    List<String> group =
-        cluster.coordinator().roster().members().stream().map(Member::name).toList();
-    List<String> offInGroup = group.stream().filter(this::isOff).toList();
-    List<String> mayCommit =
-        offInGroup.size() > 1 && isOff(group.getFirst()) ? offInGroup : List.of();
-    if (!silent.containsAll(mayCommit)) {
-      throw cluster.stuck(
-          "%s may commit, but only %s are called silent".formatted(mayCommit, silent));
-    }
+  /** Each is a machine that is off or cut off, and the operator must name all that are off. */
+  private List<String> requireReasonToWait(List<String> silent) {
     for (String name : silent) {
-      boolean registered =
-          cluster.coordinator().wasRegistered(name, askedNanos - REGISTRY_AGE.toNanos());
-      if (!isOff(name) || !(registered || mayCommit.contains(name))) {
-        throw cluster.stuck(name + " is up, plainly stopped or long gone, but is called silent");
+      if (!isOff(name) && !cutOff.contains(cluster.machine(name))) {
+        throw cluster.stuck(name + " is up or plainly stopped, but is called silent");
       }
       cluster.world().coverage().count("recoveries refused for a silent machine");
     }
-    return mayCommit;
+    for (Member listed : cluster.coordinator().roster().members()) {
+      if (isOff(listed.name()) && !silent.contains(listed.name())) {
+        throw cluster.stuck("%s may only be paused, but just %s are called silent".formatted(listed.name(), silent));
+      }
+    }
+    return silent;
+  }
+
+  /** The record is lost, or too few of its members are within reach to stop its primary. */
+  private void requireReasonForANewCluster(String advice) {
+    var model = new FaultModel(cluster);
+    Roster roster = cluster.coordinator().roster();
+    List<Member> present = roster.members().stream().filter(listed -> !cutOff.contains(cluster.machine(listed))).filter(model::runsWithItsDisk).toList();
+    if (!present.isEmpty() && (Boolean.TRUE.equals(roster.leased()) || present.contains(roster.members().getFirst()) || present.containsAll(roster.standbys()))) {
+      throw cluster.stuck("the primary could be stopped, but a node says: " + advice);
+    }
+    cluster.world().coverage().count("recoveries that need a new cluster");
+  }
+
+  /** Damaged logs are given up first, since the checks of the history know nothing of a salvage. */
+  private void foundCluster(Machine through) {
+    for (Machine machine : reachable()) {
+      if (!machine.takesPart()) {
+        replaceDisk(machine);
+      }
+    }
+    cluster.world().note(() -> "*** an operator founds a new cluster through " + through);
+    Set<String> names = reachable().stream().map(Machine::name).collect(Collectors.toSet());
+    Set<String> consent = consent(Set.of());
+    cluster.await(through.call(service -> service.foundCluster(names, consent)));
+  }
+
+  private List<Machine> reachable() {
+    return cluster. running().stream().filter(each -> !cutOff.contains(each)).toList();
   }
 
   private boolean isOff(String name) {
@@ -120,7 +151,7 @@ record ForcedRecovery(Cluster cluster) {
   private Machine requireReasonToSend(Machine asked, Machine named, String advice) {
     LogId end = named.store().soundEnd().last();
     boolean isBest =
-        cluster.running().stream()
+        reachable().stream()
             .allMatch(each -> each.store().soundEnd().last().compareTo(end) <= 0);
     boolean isBehind = named.store().retainedAfter().isAfter(asked.store().committed().position());
     if (!isBest || (named.takesPart() && asked.takesPart() && !isBehind)) {
@@ -152,21 +183,19 @@ record ForcedRecovery(Cluster cluster) {
       throw cluster.stuck("%s has lost %s, but says: %s".formatted(damaged, lost, advice));
     }
     cluster.world().coverage().count("damaged logs given up");
-    damaged.wipe();
-    damaged.start();
+    replaceDisk(damaged); } private void replaceDisk(Machine machine) { machine.wipe(); machine.start();
     cluster.runFor(Duration.ofSeconds(1));
   }
 
   private void forceThrough(Machine machine, Set<String> off) {
     cluster.world().note(() -> "*** an operator forces a recovery through " + machine);
-    boolean allAreEmpty =
-        cluster.running().stream()
+    Set<String> consent = consent(off); cluster.await(machine.call(service -> service.forceRecovery(consent))); } private Set<String> consent(Set<String> off) { boolean allAreEmpty =
+        reachable().stream()
             .allMatch(each -> each.store().soundEnd().last().equals(LogId.START));
     Set<String> consent = new HashSet<>(off);
     if (allAreEmpty) {
       consent.add("catalogue");
-    }
-    cluster.await(machine.call(service -> service.forceRecovery(consent)));
+    } return consent;
   }
 
   private boolean isHonoured(Machine machine, Token token) {

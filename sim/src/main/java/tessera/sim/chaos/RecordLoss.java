@@ -1,0 +1,76 @@
+package tessera.sim.chaos;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.group.Roster;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.Dice;
+
+/** The coordinators come back empty or with an earlier record, and stale nodes may meet them first. */
+final class RecordLoss {
+  /** Long enough for any takeover or repair that could happen. */
+  private static final Duration A_WHILE = Duration.ofSeconds(20);
+
+  private final Cluster cluster;
+  private final Dice dice;
+  private final List<Versioned> records = new ArrayList<>();
+
+  /** To be made before any machine starts. */
+  RecordLoss(Cluster cluster, Dice dice) {
+    this.cluster = cluster;
+    this.dice = dice;
+    cluster.coordinator().observe(_ -> records.add(cluster.coordinator().current()));
+  }
+
+  /** Strikes a healthy cluster, and starts every machine. Gives whether the record is back. */
+  boolean strike() {
+    cluster.runFor(Duration.ofSeconds(1));
+    Roster knownToAll = cluster.coordinator().roster();
+    // Nothing could tell on a record that is as new as the stalest node, or that lists no group.
+    List<Versioned> earlier = records.stream().filter(each -> knownToAll.isAfter(each.record().roster())).filter(each -> each.record().roster().group() != null).toList();
+    Machine stale = cluster.primary();
+    if (dice.chance(0.5)) {
+      stale.kill();
+      cluster.runFor(dice.millis(100, 8_000));
+    }
+    double share = dice.pick(List.of(0.0, 0.3, 1.0));
+    double emptied = dice.pick(List.of(0.0, 0.7));
+    for (Machine machine : cluster.running()) {
+      if (dice.chance(share)) {
+        machine.kill();
+        if (dice.chance(emptied) && new FaultModel(cluster).allows(machine, Machine.Loss.EMPTY)) {
+          machine.wipe();
+        }
+      }
+    }
+    Roster newest = cluster.coordinator().roster();
+    if (earlier.isEmpty() || dice.chance(0.3)) {
+      cluster.world().coverage().count("records lost");
+      cluster.coordinator().loseAll();
+    } else {
+      cluster.world().coverage().count("records rolled back");
+      cluster.coordinator().rollBackTo(dice.pick(earlier));
+    }
+    stale.start();
+    cluster.machines().stream().filter(_ -> dice.chance(0.6)).forEach(Machine::start);
+    cluster.runFor(dice.millis(1_000, 15_000));
+    cluster.machines().forEach(Machine::start);
+    cluster.runFor(A_WHILE);
+    return isBack(newest);
+  }
+
+  private boolean isBack(Roster newest) {
+    if (!cluster.coordinator().roster().isLost()) {
+      cluster.world().coverage().count("records written again");
+      return true;
+    }
+    FaultModel model = new FaultModel(cluster);
+    if (newest.primary().isPresent() && model.hasLeases(cluster.running()) && newest.members().stream().allMatch(model::runsWithItsDisk)) {
+      throw cluster.stuck("the whole group runs with its disks, and the record is still lost");
+    }
+    return false;
+  }
+}
