@@ -10,13 +10,13 @@ import tessera.store.Config;
 import tessera.store.Formats;
 
 /**
- * A cluster that starts on the oldest formats, as the last release left it, and takes this release.
- * A machine with the last release runs this code too, and only says that it reads nothing newer.
+ * A cluster that starts on the last release's formats, and takes this release. A machine with the
+ * last release runs this code too, and only says that it reads nothing newer.
  */
 final class Rollout {
-  private static final Formats OLDEST = Formats.Range.THIS_RELEASE.oldest();
+  private static final Formats OLDEST = Formats.PREVIOUS;
   private static final Formats NEWEST = Formats.Range.THIS_RELEASE.newest();
-  private static final Formats.Range LAST_RELEASE = new Formats.Range(OLDEST, OLDEST);
+  private static final Formats.Range LAST_RELEASE = Formats.Range.PREVIOUS_RELEASE;
   private static final Duration UNTIL_THE_FORMATS_RISE = Duration.ofMinutes(3);
 
   /** How a segment of the newest format starts, in a file of its own or within another. */
