@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.bench.cluster.Await;
+import tessera.bench.cluster.LocalProcess;
 import tessera.client.NodeClient;
 import tessera.verify.history.Answer;
 import tessera.verify.history.SentBatch;
@@ -26,22 +27,33 @@ class RecoveryIT {
     try (Testbed bed = new Testbed(directory, 4, Testbed.limits(15, 300, 0))) {
       Await.until("two standbys", PATIENCE, () -> bed.driver.nodesWithRole("standby").size() == 2);
       List<String> group = bed.driver.nodesWithRole("primary", "standby");
-      List<String> survivors = bed.driver.nodesWithRole("replica");
+      String standby = bed.driver.nodesWithRole("standby").getFirst();
+      List<String> gone = group.stream().filter(node -> !node.equals(standby)).toList();
+      List<String> survivors =
+          bed.driver.nodes().stream().filter(node -> !gone.contains(node)).toList();
       Answer kept = bed.driver.commit(put("kept"), group);
       for (String node : survivors) {
         bed.newestSnapshot(node);
+      }
+      // Or the primary would drop the standby, and leave no member to recover with.
+      for (LocalProcess coordinator : bed.cluster.coordinators()) {
+        coordinator.pause();
+      }
+      for (String node : survivors) {
         bed.kill(node);
       }
-      Answer lost = bed.driver.commit(put("lost"), group);
-      for (String node : group) {
+      Answer lost = bed.driver.commit(put("lost"), gone);
+      for (String node : gone) {
         bed.kill(node);
+      }
+      for (LocalProcess coordinator : bed.cluster.coordinators()) {
+        coordinator.resume();
       }
       start(bed, survivors);
 
       String survivor = survivors.getFirst();
       try (NodeClient operator = new NodeClient(bed.cluster.node(survivor).address().http())) {
-        Await.until(
-            "word of whom it waits for", PATIENCE, () -> waitingFor(operator).equals(group));
+        Await.until("word of whom it waits for", PATIENCE, () -> waitingFor(operator).equals(gone));
         assertThat(bed.driver.search(survivor, Json.object()).code()).isEqualTo("lagging");
         assertThat(bed.driver.write(survivor, put("refused")).code()).isEqualTo("unavailable");
         Await.until("the recovery", PATIENCE, () -> recovers(operator));
@@ -49,7 +61,7 @@ class RecoveryIT {
       Answer after = bed.driver.commit(put("after"), survivors);
       assertThat(after.seq()).isGreaterThan(1L << 40);
 
-      start(bed, group);
+      start(bed, gone);
       for (String node : bed.driver.nodes()) {
         bed.newestSnapshot(node);
         JsonNode hits = bed.driver.search(node, Testbed.fresh()).json().path("hits");

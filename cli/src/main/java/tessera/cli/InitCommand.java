@@ -51,8 +51,8 @@ final class InitCommand implements Callable<Integer> {
     String news =
         clusterId == null
             ? "is ready for its nodes. It serves once two have started."
-            : "goes on if its primary is still at work. If not,"
-                + " start every node that has data, and then run 'tessera recover'.";
+            : "goes on if its primary is still at work, or once its whole group is back."
+                + " Start every node that has data; 'tessera status' says what it waits for.";
     spec.commandLine()
         .getOut()
         .println(

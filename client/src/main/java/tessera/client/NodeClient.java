@@ -114,9 +114,13 @@ public final class NodeClient implements AutoCloseable {
             "POST", "/v1/cluster/remove", Reply.JSON.writeValueAsString(Map.of("name", name))));
   }
 
-  /** Forces a takeover, giving up for good any writes that only absent nodes hold. */
+  /**
+   * Forces a takeover, giving up for good any writes that only absent nodes hold. It waits a minute
+   * longer than other calls, for the old primary's lease to end.
+   */
   public Reply recover() throws IOException {
-    return call(Request.json("POST", "/v1/cluster/recover", "{\"accept_data_loss\":true}"));
+    Request request = Request.json("POST", "/v1/cluster/recover", "{\"accept_data_loss\":true}");
+    return transport.call(address, request, timeout.plusMinutes(1));
   }
 
   /** Any other request. The body is JSON, or empty. */

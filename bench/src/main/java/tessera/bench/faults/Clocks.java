@@ -22,14 +22,14 @@ public final class Clocks {
 
   private final Path directory;
 
-  Clocks(Path directory, List<LocalProcess> servers) throws IOException {
+  public Clocks(Path directory, List<LocalProcess> servers) throws IOException {
     this.directory = Files.createDirectories(directory);
     for (LocalProcess server : servers) {
       set(server, Duration.ZERO);
     }
   }
 
-  static Optional<Path> library() {
+  public static Optional<Path> library() {
     return Stream.of("lib/x86_64-linux-gnu", "lib/aarch64-linux-gnu", "lib64", "lib", "local/lib")
         .map(libraries -> Path.of("/usr", libraries, "faketime", "libfaketimeMT.so.1"))
         .filter(Files::exists)
@@ -37,7 +37,7 @@ public final class Clocks {
   }
 
   /** What to start the server behind. */
-  List<String> wrapper(LocalProcess server) {
+  public List<String> wrapper(LocalProcess server) {
     return wrapper(
         "FAKETIME_TIMESTAMP_FILE=" + directory.resolve(server.name()), "FAKETIME_CACHE_DURATION=1");
   }
@@ -59,7 +59,7 @@ public final class Clocks {
   }
 
   /** Deletes what libfaketime leaves when killed, which would upset the pid's next owner. */
-  void tidyAfter(LocalProcess server) {
+  public void tidyAfter(LocalProcess server) {
     try {
       Files.deleteIfExists(Path.of("/dev/shm/faketime_shm_" + server.pid()));
       Files.deleteIfExists(Path.of("/dev/shm/sem.faketime_sem_" + server.pid()));
@@ -69,13 +69,13 @@ public final class Clocks {
   }
 
   /** The server's clock jumps within two seconds. */
-  void set(LocalProcess server, Duration lead) throws IOException {
+  public void set(LocalProcess server, Duration lead) throws IOException {
     Path next = Files.writeString(directory.resolve("next"), "%+d\n".formatted(lead.toSeconds()));
     Files.move(next, directory.resolve(server.name()), ATOMIC_MOVE);
   }
 
   /** How far ahead the server's own JVM finds its clock. */
-  static Duration lead(LocalProcess server) throws IOException, InterruptedException {
+  public static Duration lead(LocalProcess server) throws IOException, InterruptedException {
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
     String output = Shell.run(jcmd, Long.toString(server.pid()), "VM.uptime", "-date");
     String date = output.lines().skip(1).findFirst().orElseThrow().split(": ", -1)[0];

@@ -1,6 +1,5 @@
 package tessera.sim.chaos;
 
-import tessera.sim.world.SimulatedCoordinator.Fate;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -11,6 +10,7 @@ import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.Dice;
+import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.World;
 
 /** One seed: clients on a cluster through a storm, and then the calm in which it must recover. */
@@ -19,7 +19,12 @@ public final class ClusterSimulation {
       Stream.concat(
               Stream.of(
                   "takeovers",
-                  "forced recoveries", "working primaries passed", "records lost", "records rolled back", "records written again", "recoveries that need a new cluster",
+                  "forced recoveries",
+                  "working primaries passed",
+                  "records lost",
+                  "records rolled back",
+                  "records written again",
+                  "recoveries that need a new cluster",
                   "changes of standbys",
                   "handovers done",
                   "changes of limits",
@@ -73,7 +78,8 @@ public final class ClusterSimulation {
       machine.setJobTime(Duration.ofNanos(dice.spread(100_000, 3_000_000)));
       world.after(dice.millis(1, 1_000), machine::start);
     }
-    RecordLoss recordLoss = new RecordLoss(cluster, dice.fork()); Clients clients = new Clients(cluster);
+    RecordLoss recordLoss = new RecordLoss(cluster, dice.fork());
+    Clients clients = new Clients(cluster);
     if (rollout == null) {
       clients.allowDependentLines();
     } else {
@@ -87,7 +93,8 @@ public final class ClusterSimulation {
       raiseFormats(rollout, clients, storm);
     }
     if (cluster.machines().size() >= 3 && dice.chance(0.2)) {
-      loseMachines(clients); } else if (cluster.machines().size() >= 4 && dice.chance(0.1) && recoversByItself()) {
+      loseMachines(clients);
+    } else if (cluster.machines().size() >= 4 && dice.chance(0.1) && recoversByItself()) {
       passAWorkingPair(clients);
       return;
     } else if (dice.chance(0.1) && recoversByItself()) {
@@ -97,7 +104,8 @@ public final class ClusterSimulation {
         new ForcedRecovery(cluster, List.of()).force(clients);
         return;
       }
-    } clients.stop();
+    }
+    clients.stop();
     if (recovers()) {
       clients.finish();
       new Tidiness(cluster).require(dice.chance(0.01));
@@ -113,7 +121,11 @@ public final class ClusterSimulation {
     clients.expectTrouble(Cluster.PATIENCE.multipliedBy(3));
     var cut = Cluster.around(pair.toArray(Machine[]::new));
     var _ = dice.chance(0.5) ? cluster.network().drop(cut) : cluster.network().reject(cut);
-    cluster.coordinator().impose(dice.pick(List.of(Fate.REFUSED, Fate.LOST, Fate.NO_QUORUM)), call -> pair.contains(cluster.machine(call.node())));
+    cluster
+        .coordinator()
+        .impose(
+            dice.pick(List.of(Fate.REFUSED, Fate.LOST, Fate.NO_QUORUM)),
+            call -> pair.contains(cluster.machine(call.node())));
     world.runFor(dice.millis(1_500, 5_000));
     clients.checkUnfinished();
     if (dice.chance(0.3)) {

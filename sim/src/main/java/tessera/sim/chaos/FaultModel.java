@@ -38,7 +38,9 @@ record FaultModel(Cluster cluster) {
 
   /** Whether one of these machines can show that every primary needs a lease. */
   boolean hasLeases(List<Machine> machines) {
-    return machines.stream().flatMap(machine -> machine.store().config().stream()).anyMatch(config -> !config.formats().mayHavePreviousRelease());
+    return machines.stream()
+        .flatMap(machine -> machine.store().config().stream())
+        .anyMatch(config -> !config.formats().mayHavePreviousRelease());
   }
 
   private boolean isEvidence(Member primary, Member standby) {

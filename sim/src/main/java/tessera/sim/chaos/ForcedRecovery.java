@@ -1,39 +1,57 @@
 package tessera.sim.chaos;
 
-import java.util.stream.Collectors;
-import tessera.cluster.group.Roster;
-import tessera.store.write.WriteOutcome.Saved;
-import tessera.sim.client.Clients;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
 import tessera.index.Refusal;
+import tessera.sim.client.Clients;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
 import tessera.store.Blob;
 import tessera.store.Token;
 import tessera.store.log.Epoch;
 import tessera.store.log.LogId;
+import tessera.store.write.WriteOutcome.Saved;
 
-/** What an operator does for a cluster that cannot have evidence, and what must come of it.
+/**
+ * What an operator does for a cluster that cannot have evidence, and what must come of it.
  *
  * @param cutOff machines that are up behind a cut, which ends only after the recovery
- */ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
+ */
+record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
   private static final long SEQ_JUMP = 1L << 40;
   private static final Pattern ELSEWHERE = Pattern.compile("send the request to (\\w+)");
 
   private static final Pattern SILENT = Pattern.compile("^(.+) must answer ");
 
-  void force(Clients clients) { long clusterId = cluster.coordinator().current().record().clusterId(); forceAsTheRefusalsAdvise();
+  void force(Clients clients) {
+    long clusterId =
+        cluster
+            .coordinator()
+            .current()
+            .record()
+            .clusterId(); // A batch that is repeated later gets a token of the old epoch from the
+    // new primary.
+    var ofTheOldGroup = new CompletableFuture<List<Token>>();
+    cluster
+        .coordinator()
+        .observe(
+            roster ->
+                roster.primary().ifPresent(_ -> ofTheOldGroup.complete(clients.acknowledged())));
+    forceAsTheRefusalsAdvise();
     if (!cutOff.isEmpty()) {
       cutOff.forEach(Machine::resume);
-      if (!cluster.isLeftBehind(cutOff.getFirst()) && cluster.await(cluster.put(cutOff.getFirst(), "behind-the-cut")) instanceof Saved) {
+      if (!cluster.isLeftBehind(cutOff.getFirst())
+          && cluster.await(cluster.put(cutOff.getFirst(), "behind-the-cut")) instanceof Saved) {
         throw cluster.stuck("a primary that was passed has acknowledged a write");
       }
       cluster.heal();
@@ -46,7 +64,8 @@ import tessera.store.log.LogId;
     // Those that were given up may return, with committed records that the cluster no longer has.
     cluster.machines().forEach(Machine::start);
     cluster.awaitHealthy();
-    requireVerdicts(clients.acknowledged()); }
+    requireVerdicts(ofTheOldGroup.resultNow());
+  }
 
   /** Every earlier token must be honoured, or be reported as lost, alike on every node. */
   private void requireVerdicts(List<Token> acknowledged) {
@@ -55,7 +74,9 @@ import tessera.store.log.LogId;
           !cluster.wasGivenUp(token).orElseGet(() -> !isHonoured(cluster.primary(), token));
       cluster.world().coverage().add("writes reported as lost", kept ? 0 : 1);
       for (Machine machine : cluster.machines()) {
-        if (machine.isServing() && !cluster.isLeftBehind(machine) && isHonoured(machine, token) != kept) {
+        if (machine.isServing()
+            && !cluster.isLeftBehind(machine)
+            && isHonoured(machine, token) != kept) {
           throw cluster.stuck(
               "%s wrongly %s %s".formatted(machine, kept ? "denies" : "honours", token));
         }
@@ -68,9 +89,12 @@ import tessera.store.log.LogId;
     Epoch before = cluster.coordinator().roster().epoch();
     Machine through = cluster.world().dice().pick(reachable());
     Set<String> refusals = new HashSet<>();
-    Set<String> off = new HashSet<>(); if (cluster.world().dice().chance(0.5)) { cutOff.forEach(each -> off.add(each.name())); }
+    Set<String> off = new HashSet<>();
+    if (cluster.world().dice().chance(0.5)) {
+      cutOff.forEach(each -> off.add(each.name()));
+    }
     while (true) {
-      
+
       try {
         forceThrough(through, off);
         return;
@@ -81,7 +105,8 @@ import tessera.store.log.LogId;
         }
         if (refusal.detail().contains("--new-cluster")) {
           requireReasonForANewCluster(refusal.detail());
-          foundCluster(through); return;
+          foundCluster(through);
+          return;
         }
         Matcher silent = SILENT.matcher(refusal.detail());
         if (silent.find()) {
@@ -109,7 +134,9 @@ import tessera.store.log.LogId;
     }
     for (Member listed : cluster.coordinator().roster().members()) {
       if (isOff(listed.name()) && !silent.contains(listed.name())) {
-        throw cluster.stuck("%s may only be paused, but just %s are called silent".formatted(listed.name(), silent));
+        throw cluster.stuck(
+            "%s may only be paused, but just %s are called silent"
+                .formatted(listed.name(), silent));
       }
     }
     return silent;
@@ -119,8 +146,15 @@ import tessera.store.log.LogId;
   private void requireReasonForANewCluster(String advice) {
     var model = new FaultModel(cluster);
     Roster roster = cluster.coordinator().roster();
-    List<Member> present = roster.members().stream().filter(listed -> !cutOff.contains(cluster.machine(listed))).filter(model::runsWithItsDisk).toList();
-    if (!present.isEmpty() && (Boolean.TRUE.equals(roster.leased()) || present.contains(roster.members().getFirst()) || present.containsAll(roster.standbys()))) {
+    List<Member> present =
+        roster.members().stream()
+            .filter(listed -> !cutOff.contains(cluster.machine(listed)))
+            .filter(model::runsWithItsDisk)
+            .toList();
+    if (!present.isEmpty()
+        && (Boolean.TRUE.equals(roster.leased())
+            || present.contains(roster.members().getFirst())
+            || present.containsAll(roster.standbys()))) {
       throw cluster.stuck("the primary could be stopped, but a node says: " + advice);
     }
     cluster.world().coverage().count("recoveries that need a new cluster");
@@ -140,7 +174,7 @@ import tessera.store.log.LogId;
   }
 
   private List<Machine> reachable() {
-    return cluster. running().stream().filter(each -> !cutOff.contains(each)).toList();
+    return cluster.running().stream().filter(each -> !cutOff.contains(each)).toList();
   }
 
   private boolean isOff(String name) {
@@ -151,8 +185,7 @@ import tessera.store.log.LogId;
   private Machine requireReasonToSend(Machine asked, Machine named, String advice) {
     LogId end = named.store().soundEnd().last();
     boolean isBest =
-        reachable().stream()
-            .allMatch(each -> each.store().soundEnd().last().compareTo(end) <= 0);
+        reachable().stream().allMatch(each -> each.store().soundEnd().last().compareTo(end) <= 0);
     boolean isBehind = named.store().retainedAfter().isAfter(asked.store().committed().position());
     if (!isBest || (named.takesPart() && asked.takesPart() && !isBehind)) {
       throw cluster.stuck("%s wrongly says: %s".formatted(asked, advice));
@@ -183,19 +216,29 @@ import tessera.store.log.LogId;
       throw cluster.stuck("%s has lost %s, but says: %s".formatted(damaged, lost, advice));
     }
     cluster.world().coverage().count("damaged logs given up");
-    replaceDisk(damaged); } private void replaceDisk(Machine machine) { machine.wipe(); machine.start();
+    replaceDisk(damaged);
+  }
+
+  private void replaceDisk(Machine machine) {
+    machine.wipe();
+    machine.start();
     cluster.runFor(Duration.ofSeconds(1));
   }
 
   private void forceThrough(Machine machine, Set<String> off) {
     cluster.world().note(() -> "*** an operator forces a recovery through " + machine);
-    Set<String> consent = consent(off); cluster.await(machine.call(service -> service.forceRecovery(consent))); } private Set<String> consent(Set<String> off) { boolean allAreEmpty =
-        reachable().stream()
-            .allMatch(each -> each.store().soundEnd().last().equals(LogId.START));
+    Set<String> consent = consent(off);
+    cluster.await(machine.call(service -> service.forceRecovery(consent)));
+  }
+
+  private Set<String> consent(Set<String> off) {
+    boolean allAreEmpty =
+        reachable().stream().allMatch(each -> each.store().soundEnd().last().equals(LogId.START));
     Set<String> consent = new HashSet<>(off);
     if (allAreEmpty) {
       consent.add("catalogue");
-    } return consent;
+    }
+    return consent;
   }
 
   private boolean isHonoured(Machine machine, Token token) {

@@ -9,7 +9,9 @@ import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.Dice;
 
-/** The coordinators come back empty or with an earlier record, and stale nodes may meet them first. */
+/**
+ * The coordinators come back empty or with an earlier record, and stale nodes may meet them first.
+ */
 final class RecordLoss {
   /** Long enough for any takeover or repair that could happen. */
   private static final Duration A_WHILE = Duration.ofSeconds(20);
@@ -30,7 +32,11 @@ final class RecordLoss {
     cluster.runFor(Duration.ofSeconds(1));
     Roster knownToAll = cluster.coordinator().roster();
     // Nothing could tell on a record that is as new as the stalest node, or that lists no group.
-    List<Versioned> earlier = records.stream().filter(each -> knownToAll.isAfter(each.record().roster())).filter(each -> each.record().roster().group() != null).toList();
+    List<Versioned> earlier =
+        records.stream()
+            .filter(each -> knownToAll.isAfter(each.record().roster()))
+            .filter(each -> each.record().roster().group() != null)
+            .toList();
     Machine stale = cluster.primary();
     if (dice.chance(0.5)) {
       stale.kill();
@@ -68,7 +74,9 @@ final class RecordLoss {
       return true;
     }
     FaultModel model = new FaultModel(cluster);
-    if (newest.primary().isPresent() && model.hasLeases(cluster.running()) && newest.members().stream().allMatch(model::runsWithItsDisk)) {
+    if (newest.primary().isPresent()
+        && model.hasLeases(cluster.running())
+        && newest.members().stream().allMatch(model::runsWithItsDisk)) {
       throw cluster.stuck("the whole group runs with its disks, and the record is still lost");
     }
     return false;

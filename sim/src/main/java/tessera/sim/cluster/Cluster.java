@@ -136,18 +136,6 @@ public final class Cluster {
     }
   }
 
-  /**
-   * Runs steps in which some nodes have a second history, and are emptied of it in the end. The
-   * invariants of the first rest meanwhile, and then hold the cluster to it again.
-   */
-  public void withASecondHistory(Runnable steps) {
-    List<Invariant> all = List.copyOf(invariants);
-    invariants.removeIf(each -> !(each instanceof PinsExpire || each instanceof FailedSyncIsFatal));
-    steps.run();
-    invariants.clear();
-    invariants.addAll(all);
-  }
-
   /** Starts every node, and returns once the cluster {@linkplain #isHealthy is healthy}. */
   public static Cluster running(World world, Layout layout) {
     Cluster cluster = new Cluster(world, layout);

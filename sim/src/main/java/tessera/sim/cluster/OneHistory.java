@@ -173,10 +173,11 @@ final class OneHistory implements Invariant {
     }
   }
 
-  /** A forced recovery asks the nodes themselves whether they read its first record. */
+  /** A recovery asks the nodes themselves whether they read its first records. */
   private void checkFormat(Machine machine, LogRecord record) {
     int inUse = machine.store().config().map(config -> config.formats().log()).orElse(Formats.LOG);
-    if (record.edit().logFormat() > inUse && !(record.edit() instanceof Edit.Lead)) {
+    if (record.edit().logFormat() > inUse
+        && !(record.edit() instanceof Edit.Lead || record.edit() instanceof Edit.Ancestors)) {
       throw cluster.stuck("%s is of a later log format than %d".formatted(record.id(), inUse));
     }
   }

@@ -102,12 +102,6 @@ public final class SimulatedCoordinator {
     return Stream.concat(Stream.of(roster()), proposed.stream()).toList();
   }
 
-  /** Whether a node has been in the registry at any time since then. */
-  public boolean wasRegistered(String name, long sinceNanos) {
-    Registration last = registry.get(name);
-    return last != null && last.expiresNanos() > sinceNanos;
-  }
-
   /** Shows the observer every roster as it is recorded. */
   public void observe(Consumer<Roster> next) {
     observer = observer.andThen(next);

@@ -168,7 +168,13 @@ class SalvageTest extends Scenario {
   }
 
   @Test
-  void aDamagedNodeThatReturnsAfterAFailedRecoveryKeepsItsLog() { start(3); var nearlyEmpty = s1.backup(); fill(); String lost = files.getLast().name(); cluster.machines().forEach(Machine::kill); s1.rollBack(nearlyEmpty);
+  void aDamagedNodeThatReturnsAfterAFailedRecoveryKeepsItsLog() {
+    start(3);
+    var nearlyEmpty = s1.backup();
+    fill();
+    String lost = files.getLast().name();
+    cluster.machines().forEach(Machine::kill);
+    s1.rollBack(nearlyEmpty);
     p.disk().delete(lost);
     s2.wipe();
     boot(s1, s2);
@@ -186,7 +192,8 @@ class SalvageTest extends Scenario {
 
     assertThat(p.store().isWrecked()).as("whether it still has its damaged log").isTrue();
     assertRefused(s1, Set.of(), "send the request to " + p);
-    force(p, Set.of(lost)); assertListings(listings - files.getLast().listings());
+    force(p, Set.of(lost));
+    assertListings(listings - files.getLast().listings());
   }
 
   @Test
