@@ -128,6 +128,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is short of disk, and as the primary takes only deletes. Add space."
 
+      - alert: TesseraVersionsFillDisk
+        expr: tessera_version_bytes / (tessera_disk_bytes + tessera_free_disk_bytes) > 0.25
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "Versions take over a quarter of the disk of {{ $labels.instance }}. Raise the version floor, or add space."
+
       - alert: TesseraPinsHoldDisk
         expr: tessera_pinned_bytes > 10 * 2^30 and tessera_pinned_bytes / tessera_disk_bytes > 0.5
         for: 15m

@@ -43,3 +43,10 @@ For the same reason an early patch's amounts are not held: its sum would start f
 **Tests.** `VersionsTest.everyOrderOfPutsPatchesAndADeleteEndsTheSame`, `anEarlyPatchOutlivesARestartWithoutItsSumsAndGoesInTime` and `earlyPatchesHoldNoMoreThanAListingMay` failed before. The oracle holds such patches too. In the tester's script two of the four cases are still wrong.
 
 **Cost.** A row for each absent id that a feed patches, for `--keep-deletes`. A patch of a deleted listing starts the delete's time again.
+
+## Fixed after all
+
+`early-patch-dropped` is closed by two refusals that the tables above turned down. The [version floor](version-floor.md) is "the greatest forgotten version", but the operator chooses it, so a feed that counts each listing from 1 leaves it at 0 and pays in disk.
+And every versioned `add` is refused. It was not the only way to make an amount safe to repeat: an `if` on a counter in the listing does that, and also reports a gap.
+
+`VersionFloorIT.noOrderOfArrivalLetsAnOlderOperationWin` has the script's four cases.

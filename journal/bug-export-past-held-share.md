@@ -16,3 +16,8 @@ A store test with small batches passed with the second. On real nodes the third 
 So all of it was undone, since rows that are rejected and listed are less harm than a cluster that takes no put.
 
 **To try.** Find what the estimate misses, with `restore_fills_disk` as the check: an export of 12,000 held patches of 4 kB, imported into those disks, must leave puts working.
+
+## Fixed
+
+`export-past-held-share` is closed. There are no shares any more, since the [version floor](version-floor.md) frees a disk that held values have filled. A restore is one line, so it cannot land in part.
+`VersionFloorIT.anExportOfHeldValuesImportsOnEqualDisks` is the script, and also compares the rows. `ExpiringDataTest` fills a disk with restores and frees it.

@@ -45,3 +45,10 @@ The same holds for the values of held patches. Their refusal past the quarter is
 
 **Replaced rows count towards the quarter.** That lead is true. With 53 patches held, a further one was refused until 11 had got their puts, when a merge dropped the rows. They do take the disk until then, and a
 merge follows once a fifth of the versions is dead. Leaving them out would mean reading every replaced row's size in each flush, so it was left.
+
+## Fixed by a fourth choice
+
+`full-disk-stops-expiry` is closed. The three choices leave one out: forget, and refuse what can then not be judged. That is the [version floor](version-floor.md), which is safe to raise at any moment.
+Served time now ages only keys and runs on a short disk, so `HeldRoom`, `StalledKeys` and `AwaitedRepeats` are gone.
+
+A disk that fills with deletes whose versions are not times still needs the operator, for one command. `VersionFloorIT` has both scripts' cases, on disks of 32 MiB.

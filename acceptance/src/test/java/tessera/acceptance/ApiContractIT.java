@@ -283,7 +283,8 @@ class ApiContractIT {
           .containsExactlyInAnyOrderElementsOf(
               List.of(
                   ("cluster_id name role epoch serving snapshot oldest_snapshot lag_ms listings segments"
-                          + " merges disk_bytes pinned_bytes free_disk_bytes short_of_disk")
+                          + " merges disk_bytes pinned_bytes free_disk_bytes short_of_disk"
+                          + " version_bytes version_floor")
                       .split(" ", -1)));
       Eventually.holds(
           () -> {

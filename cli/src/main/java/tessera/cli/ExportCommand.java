@@ -109,11 +109,14 @@ final class ExportCommand implements Callable<Integer> {
       Query query = selection.query(words, cluster.schema()).at(snapshot);
       List<String> columns =
           new ArrayList<>(layout.isTable() ? columns(cluster, query) : List.of());
-      if (!noVersions
-          && selection.fields.isEmpty()
-          && hasVersions(tessera.config(snapshot), progress)) {
-        columns.addAll(Carried.COLUMNS);
-        query = withVersions(query, progress);
+      long floor = 0;
+      if (!noVersions && selection.fields.isEmpty()) {
+        JsonNode config = tessera.config(snapshot);
+        if (hasVersions(config, progress)) {
+          columns.addAll(Carried.COLUMNS);
+          query = withVersions(query, progress);
+          floor = isOfEveryListing() ? config.at("/limits/version_floor").asLong(0) : 0;
+        }
       }
       if (misfits != null) {
         columns.add(Carried.WAS);
@@ -124,7 +127,7 @@ final class ExportCommand implements Callable<Integer> {
       var exporter =
           new Exporter(
               tessera, Layout.of(layout, new Lines(cluster.schema(), misfits), columns), progress);
-      long listings = exporter.run(query, count, output);
+      long listings = exporter.run(query, floor, count, output);
       progress.say(
           "Exported %s from snapshot %d%s."
               .formatted(
@@ -143,12 +146,17 @@ final class ExportCommand implements Callable<Integer> {
     return config.path("has_versions").asBoolean(false);
   }
 
+  private boolean isOfEveryListing() {
+    return words.isBlank() && selection.filters.isEmpty() && selection.exclusions.isEmpty();
+  }
+
   /** A deleted listing has no fields to match, and a selection must not give away others' ids. */
   private Query withVersions(Query query, Progress progress) {
-    if (words.isBlank() && selection.filters.isEmpty() && selection.exclusions.isEmpty()) {
+    if (isOfEveryListing()) {
       return query.withVersions().withDeleted();
     }
-    progress.say("note: only an export of every listing holds the remembered deletes");
+    progress.say(
+        "note: only an export of every listing holds the remembered deletes and the version floor");
     return query.withVersions();
   }
 

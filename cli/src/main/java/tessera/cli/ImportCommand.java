@@ -23,6 +23,7 @@ import tessera.cli.feed.Importer;
 import tessera.cli.feed.Ledger;
 import tessera.cli.feed.Mode;
 import tessera.cli.feed.Progress;
+import tessera.client.NodeClient;
 import tessera.client.Operation;
 import tessera.client.Writer;
 import tessera.client.Written;
@@ -68,8 +69,9 @@ final class ImportCommand implements Callable<Integer> {
     var ledger = new Ledger(progress, fromLine);
     var work = new FutureTask<>(() -> importAll(layout, progress, ledger));
     Thread worker = Thread.ofPlatform().name("import").daemon().start(work);
+    long floor;
     try {
-      work.get();
+      floor = work.get();
     } catch (InterruptedException stopped) {
       worker.interrupt();
       worker.join(STOP_PATIENCE);
@@ -82,18 +84,48 @@ final class ImportCommand implements Callable<Integer> {
       progress.clear();
     }
     spec.commandLine().getOut().println(summary(ledger, progress));
+    if (floor > 0 && !dryRun) {
+      raiseFloor(floor, ledger, progress);
+    }
     return ledger.rejected() == 0 ? 0 : 1;
   }
 
+  /** It comes after the last row, since a row below it could then not be imported. */
+  private void raiseFloor(long floor, Ledger ledger, Progress progress) {
+    String advice =
+        "late updates can bring deleted listings back until you run `tessera set --version-floor %d`"
+            .formatted(floor);
+    try {
+      if (target.ask(NodeClient::freshConfig).at("/limits/version_floor").asLong(0) >= floor) {
+        return;
+      }
+      if (ledger.rejected() > 0) {
+        progress.say(
+            "The file's version floor is not set, so that the rejected rows can still be imported; "
+                + advice
+                + ".");
+        return;
+      }
+      target.ask(client -> client.raiseVersionFloor(floor));
+      progress.say("The version floor is now " + floor + ".");
+    } catch (IOException | Failure failure) {
+      throw new Failure(
+          "the file's version floor could not be set: "
+              + Failure.describe(failure)
+              + "; "
+              + advice);
+    }
+  }
+
   /** No interrupt ends a read of a pipe or a writer's last wait, so this has its own thread. */
-  private Ledger importAll(Format layout, Progress progress, Ledger ledger) throws IOException {
+  private long importAll(Format layout, Progress progress, Ledger ledger) throws IOException {
     try (var cluster = Connection.to(target);
         var importer = new Importer(file, layout, dialect, mode, cluster.schema(), progress);
         Writer writer = cluster.tessera().writer(WRITING)) {
       Catalogue catalogue = Catalogue.of(cluster.tessera());
-      importer.run(fromLine, catalogue, dryRun ? ImportCommand::pretend : writer::submit, ledger);
+      return importer.run(
+          fromLine, catalogue, dryRun ? ImportCommand::pretend : writer::submit, ledger);
     }
-    return ledger;
   }
 
   private void sayWhereToGoOn(Ledger ledger, Progress progress) {

@@ -45,7 +45,8 @@ final class LimitOptions {
   @Option(
       names = "--keep-deletes",
       paramLabel = "DURATION",
-      description = "How long a deleted listing keeps its versions. A new cluster has 24h.")
+      description =
+          "How long a deleted listing keeps its versions, once `set --version-unit` has said that they are times. A new cluster has 24h.")
   @Nullable Duration keepDeletes;
 
   static final class SizeOrAuto implements ITypeConverter<Long> {
@@ -72,7 +73,8 @@ final class LimitOptions {
         requireNonNullElse(maxPinAge, usual.maxPinAge()),
         requireNonNullElse(maxPinnedBytes, usual.maxPinnedBytes()),
         nodesPerDisk,
-        requireNonNullElse(keepDeletes, usual.keepDeletes()));
+        requireNonNullElse(keepDeletes, usual.keepDeletes()),
+        null);
   }
 
   /** Those that were given, as the HTTP API names them. */

@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tessera.client.NodeClient;
+import tessera.store.VersionFloor;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -26,12 +28,32 @@ final class SetCommand implements Callable<Integer> {
   @Mixin LimitOptions limits;
   @Spec CommandSpec spec;
 
+  @Option(
+      names = "--version-floor",
+      paramLabel = "VERSION",
+      description =
+          "Forget the deletes below this version, and refuse the operations that they might have been newer than. It can never be lowered. A new cluster has 0.")
+  @Nullable Long versionFloor;
+
+  @Option(
+      names = "--version-unit",
+      paramLabel = "UNIT",
+      description =
+          "Versions are times since 1970, in s, ms, us or ns, and the floor is to follow the clock at --keep-deletes. A new cluster has none.")
+  VersionFloor.@Nullable Unit versionUnit;
+
   @Option(names = "--no-wait", description = "Return while a lower --max-lag is still pending.")
   boolean noWait;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     ObjectNode changes = limits.toJson();
+    if (versionFloor != null) {
+      changes.put("version_floor", versionFloor);
+    }
+    if (versionUnit != null) {
+      changes.put("version_unit", versionUnit.label());
+    }
     if (changes.isEmpty()) {
       JsonNode config = target.ask(NodeClient::config);
       print(config.path("limits"), "%-18s  %s%n");
@@ -89,12 +111,18 @@ final class SetCommand implements Callable<Integer> {
   private void print(JsonNode values, String format) {
     for (Map.Entry<String, JsonNode> limit : values.properties()) {
       String option = "--" + limit.getKey().replace("_ms", "").replace('_', '-');
-      long amount = limit.getValue().asLong();
-      String value =
-          limit.getKey().endsWith("_ms")
-              ? Units.format(Duration.ofMillis(amount))
-              : LimitOptions.formatPinnedBytes(amount);
-      spec.commandLine().getOut().printf(format, option, value);
+      spec.commandLine()
+          .getOut()
+          .printf(format, option, describe(limit.getKey(), limit.getValue()));
     }
+  }
+
+  private static String describe(String name, JsonNode value) {
+    if (name.endsWith("_ms")) {
+      return Units.format(Duration.ofMillis(value.asLong()));
+    }
+    return name.endsWith("_bytes")
+        ? LimitOptions.formatPinnedBytes(value.asLong())
+        : value.asString();
   }
 }

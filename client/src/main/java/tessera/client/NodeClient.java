@@ -145,6 +145,15 @@ public final class NodeClient implements AutoCloseable {
     return send("PATCH", "/v1/config/limits", json);
   }
 
+  /**
+   * Forgets the absent listings whose versions all lie below this one. From then on an operation
+   * below it is refused, unless the version of its listing's last put or delete is known. The floor
+   * never falls.
+   */
+  public Reply raiseVersionFloor(long floor) throws IOException {
+    return setLimits("{\"version_floor\":" + floor + "}");
+  }
+
   /** Begins to add fields. The JSON has {@code fields}, as a schema file does. */
   public Reply addFields(String json) throws IOException {
     return send("PATCH", "/v1/config/schema", json);

@@ -3,12 +3,14 @@ package tessera.client;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 
 import java.util.Set;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /** The cluster said no, and would say so again. A write was not applied. */
 public final class RefusedException extends TesseraException {
+  private static final Pattern BELOW_FLOOR = Pattern.compile("is below the version floor[^\"]*$");
   private static final long serialVersionUID = 1;
 
   private final int status;
@@ -86,5 +88,10 @@ public final class RefusedException extends TesseraException {
                 ? "from a proxy, which must take 32 MiB (nginx's client_max_body_size)"
                 : "and does not seem to be a Tessera node";
     return address + " answered " + status + " " + cause;
+  }
+
+  /** Whether a line was refused since a newer delete of its listing may have been forgotten. */
+  public boolean isBelowVersionFloor() {
+    return code().equals("precondition_failed") && BELOW_FLOOR.matcher(detail()).find();
   }
 }

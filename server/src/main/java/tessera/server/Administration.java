@@ -186,7 +186,9 @@ final class Administration {
             .put("disk_bytes", store.diskBytes())
             .put("pinned_bytes", store.pinnedBytes())
             .put("free_disk_bytes", store.freeBytes())
-            .put("short_of_disk", store.shortOfDisk());
+            .put("short_of_disk", store.shortOfDisk())
+            .put("version_bytes", store.versionBytes())
+            .put("version_floor", store.versionFloor());
     node.lagMillis().ifPresent(lag -> json.put("lag_ms", lag));
     return Response.json(json);
   }

@@ -112,6 +112,8 @@ final class Metrics {
             inventory.segments().stream().mapToLong(Inventory.Segment::bytes).sum()),
         gauge("disk_bytes", "Segments and log on disk", store.diskBytes()),
         gauge("pinned_bytes", "What only older snapshots need", store.pinnedBytes()),
+        gauge("version_bytes", "What versions and remembered deletes take", store.versionBytes()),
+        gauge("version_floor", "Deletes below it are forgotten", store.versionFloor()),
         gauge("free_disk_bytes", "What the node could still write", store.freeBytes()),
         gauge(
             "short_of_disk",

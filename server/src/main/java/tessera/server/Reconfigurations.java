@@ -4,6 +4,7 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.Service;
 import tessera.index.Json;
@@ -15,6 +16,7 @@ import tessera.server.http.Problem;
 import tessera.server.http.Response;
 import tessera.store.ConfigChange;
 import tessera.store.Limits;
+import tessera.store.VersionFloor;
 import tessera.store.write.WriteOutcome;
 import tools.jackson.databind.JsonNode;
 
@@ -32,17 +34,20 @@ final class Reconfigurations {
 
   void setLimits(Exchange exchange) {
     Arguments arguments = Arguments.of(exchange);
+    OptionalLong floor = arguments.takeNumber("version_floor", Long.MAX_VALUE);
     var change =
         new ConfigChange.SetLimits(
             takeDuration(arguments, "max_lag_ms"),
             takeDuration(arguments, "pin_lease_ms"),
             takeDuration(arguments, "max_pin_age_ms"),
             takePinnedBytes(arguments),
-            takeDuration(arguments, "keep_deletes_ms"));
+            takeDuration(arguments, "keep_deletes_ms"),
+            floor.isPresent() ? floor.getAsLong() : null,
+            takeUnit(arguments));
     arguments.refuseRest();
     if (change.equals(new ConfigChange.SetLimits(null, null, null, null, null))) {
       throw INVALID_REQUEST.because(
-          "body: needs max_lag_ms, pin_lease_ms, max_pin_age_ms, max_pinned_bytes or keep_deletes_ms");
+          "body: needs max_lag_ms, pin_lease_ms, max_pin_age_ms, max_pinned_bytes, keep_deletes_ms, version_floor or version_unit");
     }
     submit(exchange, change);
   }
@@ -114,5 +119,16 @@ final class Reconfigurations {
           "max_pinned_bytes: must be at least 1 MiB, or 0 for half of the free space");
     }
     return bytes.isPresent() ? bytes.getAsLong() : null;
+  }
+
+  private static VersionFloor.@Nullable Unit takeUnit(Arguments arguments) {
+    String label = arguments.takeText("version_unit");
+    return label == null
+        ? null
+        : Stream.of(VersionFloor.Unit.values())
+            .filter(unit -> unit.label().equals(label))
+            .findFirst()
+            .orElseThrow(
+                () -> INVALID_REQUEST.because("version_unit: must be none, s, ms, us or ns"));
   }
 }

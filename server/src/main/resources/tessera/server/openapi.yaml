@@ -777,16 +777,23 @@ components:
         hold:
           type: boolean
           const: true
-          description: Beside a `patch` with a `version`, and no `if` or `add`. A primary of an earlier release, which would drop it if the listing is absent, refuses the batch.
+          description: Beside a `patch` with a `version`, and no `if` or `add`. It changes nothing.
+        forget: {type: boolean, const: true, description: "Beside a delete with no `version`, drops the listing's versions too."}
         misfits:
           type: array
           items: {type: string}
-          description: Beside `put` or `patch`, fields whose values are stored even if they do not fit, as an exported listing may have them. Such a value is not indexed.
+          description: Beside `put`, `patch` or `restore`, fields whose values are stored even if they do not fit, as an exported listing may have them. Such a value is not indexed.
         add:
           type: object
-          description: Beside `patch` or `patch_where`, amounts to add to decimals, integers and numbers.
+          description: Beside `patch` or `patch_where`, amounts to add to decimals, integers and numbers. The line may not have a `version`.
           additionalProperties: {type: number}
       oneOf:
+        - type: object
+          description: An exported listing with its versions, merged field by field with what the cluster has.
+          required: [restore, versions]
+          properties:
+            restore: {$ref: "#/components/schemas/Change"}
+            versions: {$ref: "#/components/schemas/Versions"}
         - {type: object, required: [delete_where], properties: {delete_where: {$ref: "#/components/schemas/Conditions"}}}
         - type: object
           required: [patch_where]
@@ -1094,6 +1101,7 @@ components:
           properties:
             snapshot: {$ref: "#/components/schemas/Seq"}
             token: {$ref: "#/components/schemas/Token"}
+            version_floor: {type: integer, format: int64, description: 'With `deleted`, the version floor if it is above 0.'}
         - type: object
           required: [listing]
           properties:
@@ -1157,7 +1165,13 @@ components:
         pin_lease_ms: {type: integer, format: int64}
         max_pin_age_ms: {type: integer, format: int64}
         max_pinned_bytes: {type: integer, format: int64, description: 0 is half of the space that live data and the headroom leave free.}
-        keep_deletes_ms: {type: integer, format: int64}
+        keep_deletes_ms: {type: integer, format: int64, description: 'How far the version floor stays behind the clock, if `version_unit` is not `none`.'}
+        version_floor:
+          type: integer
+          format: int64
+          minimum: 0
+          description: It only rises. An absent listing whose versions are all below it is forgotten. An operation below it gets `precondition_failed`, unless the version of its listing's last put or delete is known.
+        version_unit: {type: string, enum: [none, s, ms, us, ns], description: 'What versions count since 1970, if they are times.'}
     Field:
       type: object
       required: [type]
@@ -1189,7 +1203,7 @@ components:
             max_lag_ms: {type: integer, format: int64}
         schema: {$ref: "#/components/schemas/Schema"}
         schema_since: {$ref: "#/components/schemas/Seq"}
-        has_versions: {type: boolean, description: Whether any listing or remembered delete has a version.}
+        has_versions: {type: boolean, description: Whether any listing or remembered delete has a version or the version floor is above 0.}
         adding:
           type: [object, "null"]
           description: The fields that are being added, if any.
@@ -1241,7 +1255,7 @@ components:
     Status:
       type: object
       required: [name, role, epoch, serving, snapshot, oldest_snapshot, lag_ms, listings, segments,
-                 merges, disk_bytes, pinned_bytes, free_disk_bytes, short_of_disk]
+                 merges, disk_bytes, pinned_bytes, free_disk_bytes, short_of_disk, version_bytes, version_floor]
       properties:
         cluster_id: {type: [string, "null"], description: "Null until the node has joined a cluster."}
         name: {type: string}
@@ -1257,6 +1271,8 @@ components:
         disk_bytes: {type: integer, format: int64}
         pinned_bytes: {type: integer, format: int64}
         free_disk_bytes: {type: integer, format: int64}
+        version_bytes: {type: integer, format: int64, description: What versions and remembered deletes take of the disk.}
+        version_floor: {type: integer, format: int64}
         short_of_disk: {type: boolean, description: 'As the primary, it would take only deletes.'}
     Cluster:
       type: object

@@ -15,7 +15,8 @@ class AdministrationTest extends ServerFixture {
         """
         {"cluster_id":"77","name":"n1","role":"standby","epoch":3,"serving":true,"snapshot":1042,
          "oldest_snapshot":1000,"lag_ms":12,"listings":5,"segments":6,"merges":7,
-         "disk_bytes":8000,"pinned_bytes":900,"free_disk_bytes":70000,"short_of_disk":false}
+         "disk_bytes":8000,"pinned_bytes":900,"free_disk_bytes":70000,"short_of_disk":false,
+         "version_bytes":400,"version_floor":12}
         """;
     assertThat(ok(client.status())).isEqualTo(json(expected));
     service.lagMillis = OptionalLong.empty();
@@ -123,6 +124,7 @@ class AdministrationTest extends ServerFixture {
             "tessera_merges_total 7.0",
             "tessera_written_bytes_total 300.0",
             "tessera_peer_received_bytes_total 40.0",
+            "tessera_version_bytes 400.0",
             "tessera_pinned_bytes 900.0")
         .anyMatch(line -> line.startsWith("process_cpu_seconds_total "));
   }

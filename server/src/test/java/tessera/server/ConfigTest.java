@@ -27,7 +27,8 @@ class ConfigTest extends ServerFixture {
             json(
                 """
         {"max_lag_ms":7000,"pin_lease_ms":15000,"max_pin_age_ms":300000,
-         "max_pinned_bytes":1073741824,"keep_deletes_ms":86400000}
+         "max_pinned_bytes":1073741824,"keep_deletes_ms":86400000,
+         "version_floor":0,"version_unit":"none"}
         """));
 
     ok(call("PATCH /v1/config/limits", "{\"max_pinned_bytes\":0}"));
@@ -40,6 +41,8 @@ class ConfigTest extends ServerFixture {
       textBlock =
           """
       {}                                 | max_lag_ms
+      {"version_floor":-1}               | version_floor
+      {"version_unit":"days"}            | none, s, ms, us or ns
       {"max_lag_ms":5}                   | at least 500
       {"pin_lease_ms":"15s"}             | pin_lease_ms
       {"max_pinned_bytes":20}            | 1 MiB

@@ -240,7 +240,7 @@ final class FakeService implements Service {
 
   @Override
   public CompletableFuture<NodeStatus> status() {
-    var store = new StoreStats(1042, 1000, 5, 6, 7, 8000, 900, 70_000, false);
+    var store = new StoreStats(1042, 1000, 5, 6, 7, 8000, 900, 70_000, false, 400, 12);
     var inventory =
         new Inventory(
             List.of(new Inventory.Segment("segment-3-1", 5, 2, 700, false, true)),

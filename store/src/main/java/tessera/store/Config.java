@@ -99,6 +99,7 @@ public record Config(
   public boolean takesSeqAfter(Config other) {
     return !schema.equals(other.schema)
         || !synonyms.equals(other.synonyms)
+        || limits.floor().value() != other.limits.floor().value()
         || (pendingLag != null && !pendingLag.equals(other.pendingLag));
   }
 }

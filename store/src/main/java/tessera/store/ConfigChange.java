@@ -100,8 +100,23 @@ public sealed interface ConfigChange {
       @Nullable Duration pinLease,
       @Nullable Duration maxPinAge,
       @Nullable Long maxPinnedBytes,
-      @Nullable Duration keepDeletes)
+      @Nullable Duration keepDeletes,
+      @Nullable Long versionFloor,
+      VersionFloor.@Nullable Unit versionUnit)
       implements ConfigChange {
+    public SetLimits(
+        @Nullable Duration maxLag,
+        @Nullable Duration pinLease,
+        @Nullable Duration maxPinAge,
+        @Nullable Long maxPinnedBytes,
+        @Nullable Duration keepDeletes) {
+      this(maxLag, pinLease, maxPinAge, maxPinnedBytes, keepDeletes, null, null);
+    }
+
+    public static SetLimits ofFloor(@Nullable Long value, VersionFloor.@Nullable Unit unit) {
+      return new SetLimits(null, null, null, null, null, value, unit);
+    }
+
     @Override
     public Config applyTo(Config config, long nextSeq) {
       requireFormats(config);
@@ -114,13 +129,30 @@ public sealed interface ConfigChange {
               Objects.requireNonNullElse(maxPinAge, old.maxPinAge()),
               Objects.requireNonNullElse(maxPinnedBytes, old.maxPinnedBytes()),
               old.nodesPerDisk(),
-              Objects.requireNonNullElse(keepDeletes, old.keepDeletes())));
+              Objects.requireNonNullElse(keepDeletes, old.keepDeletes()),
+              floorAfter(old.floor(), nextSeq)));
+    }
+
+    private VersionFloor floorAfter(VersionFloor old, long nextSeq) {
+      long value = Objects.requireNonNullElse(versionFloor, old.value());
+      if (value < old.value()) {
+        throw INVALID_REQUEST.because(
+            "version_floor: is %d already, and never falls".formatted(old.value()));
+      }
+      return new VersionFloor(
+          value,
+          value > old.value() ? nextSeq : old.since(),
+          Objects.requireNonNullElse(versionUnit, old.unit()));
     }
 
     @Override
     public void requireFormats(Config config) {
       if (maxLag != null && isLower(maxLag, config) && config.formats().mayHavePreviousRelease()) {
         throw Formats.needsThisRelease("a lower max_lag_ms");
+      }
+      if ((versionFloor != null || versionUnit != null)
+          && config.formats().mayHavePreviousRelease()) {
+        throw Formats.needsThisRelease("the version floor");
       }
     }
 

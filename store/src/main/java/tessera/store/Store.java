@@ -611,7 +611,9 @@ public final class Store implements AutoCloseable {
         host.directory().usedBytes() + host.room().ballastBytes() + identity.sizeBytes(),
         upkeep.pinnedBytes(),
         host.room().freeBytes(),
-        isShortOfDisk());
+        isShortOfDisk(),
+        newest.versionBytes(),
+        newest.isReadable() ? newest.config().limits().floor().value() : 0);
   }
 
   public Inventory inventory() {

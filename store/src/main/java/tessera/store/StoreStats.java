@@ -16,4 +16,6 @@ public record StoreStats(
     long diskBytes,
     long pinnedBytes,
     long freeBytes,
-    boolean shortOfDisk) {}
+    boolean shortOfDisk,
+    long versionBytes,
+    long versionFloor) {}

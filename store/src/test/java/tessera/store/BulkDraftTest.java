@@ -113,13 +113,9 @@ class BulkDraftTest {
   }
 
   @Test
-  void anExpiredRowThatIsSweptMeanwhileIsNotRemovedTwice() {
-    Limits usual = Limits.DEFAULT;
+  void aForgottenRowThatIsSweptMeanwhileIsNotRemovedTwice() {
     try (Rig rig = new Rig(home)) {
-      rig.lead(
-          new Limits(
-              usual.maxLag(), usual.pinLease(), usual.maxPinAge(), 0, 1, Duration.ofSeconds(1)),
-          false);
+      rig.lead();
       rig.loop.holdUp(Lane.MERGE);
       rig.loop.holdUp(Lane.DRAFT);
       rig.save(puts(0, 1_000, 0));
@@ -127,13 +123,14 @@ class BulkDraftTest {
         rig.save(json("{'delete':{'id':'k%d'},'version':1}").formatted(n));
         rig.loop.pass(Duration.ofMillis(250));
       }
-      rig.loop.pass(Duration.ofSeconds(2));
-      // A flush sweeps the rows of one moment, so two of these listings still have theirs.
+      rig.raiseFloor(2);
       rig.save(puts(0, 3, 0));
 
       CompletableFuture<WriteOutcome> outcome = rig.submit(json(BATCHES.get(1)), null);
       rig.loop.settle();
-      rig.save(puts(2_000, 1, 9));
+      rig.loop.pass(Duration.ofMillis(250));
+      rig.loop.runHeld(Lane.MERGE);
+      assertThat(contents(rig).keySet()).noneMatch(key -> key.startsWith("row "));
       rig.loop.letGo(Lane.DRAFT);
 
       assertThat(((Saved) outcome.getNow(null)).matched()).containsExactly(1_000);

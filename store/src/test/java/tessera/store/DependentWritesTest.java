@@ -30,9 +30,8 @@ import tessera.store.write.WriteOutcome.Saved;
 
 /** Counters, preconditions and writes by filter, on one store. */
 class DependentWritesTest {
-  private static final Duration KEEP = Duration.ofMinutes(2);
   private static final Limits LIMITS =
-      new Limits(Duration.ofSeconds(5), Duration.ofSeconds(1), Duration.ofSeconds(5), 0, 1, KEEP);
+      new Limits(Duration.ofSeconds(5), Duration.ofSeconds(1), Duration.ofSeconds(5), 0, 1);
   private static final String SELL =
       "{'patch':{'id':'a'},'add':{'stock':-1},'if':{'stock':{'gte':1}}}";
   private static final String RETITLE = "{'patch_where':{'stock':1},'set':{'title':'renamed'}}";
@@ -230,8 +229,8 @@ class DependentWritesTest {
     assertThat(rig.stock()).containsOnlyKeys("newer");
     assertThat(save(puts.replace(":5}", ":6}")).stale()).hasSize(300);
 
-    rig.loop.pass(KEEP.plusSeconds(2));
-    assertThat(save(puts).stale()).isEmpty();
+    rig.raiseFloor(8);
+    assertRefused(write(puts), PRECONDITION_FAILED, "below the version floor");
   }
 
   @Test

@@ -7,7 +7,6 @@ import static tessera.store.Rig.put;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -16,12 +15,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Refusal;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Refused;
 import tessera.store.write.WriteOutcome.Saved;
 
-/** Served time stands still on a short disk, and yet what only expires does not keep it so. */
+/** A disk that is full of keys or of absent listings is freed by time or by the version floor. */
 class ExpiringDataTest {
   private static final int DISK_BYTES = 400 << 10;
   private static final String PUT = "{'put':{'id':'k%d','stock':1},'version':%d}\n";
@@ -41,34 +42,42 @@ class ExpiringDataTest {
     rig.close();
   }
 
-  @Test
-  void patchesThatWaitForTheirPutsLeaveRoomForThose() {
-    int batches = fill(n -> write(lines(4, i -> patch("k" + (4 * n + i))), null));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'delete':{'id':'%s%.200s'},'version':3}",
+        "{'patch':{'id':'%s','details':'%s'},'version':3}",
+        "{'put':{'id':'%1$s'}}\n{'patch':{'id':'%1$s','details':'%2$s'},'version':3}\n{'delete':{'id':'%1$s'}}",
+        "{'restore':{'id':'%s','details':'%s'},'versions':{'deleted':true,'fields':{'details':3}}}"
+      })
+  void absentListingsMayFillTheDiskAndTheFloorAloneFreesIt(String absent) {
+    fill(n -> write(lines(4, i -> absent.formatted("k" + (4 * n + i), noise(1000))), null));
+    assertThat(rig.store.stats().shortOfDisk()).isTrue();
+    assertThat(rig.store.stats().diskBytes()).isGreaterThan(DISK_BYTES / 2);
 
-    assertThat(batches * 4 * 2000).isBetween(DISK_BYTES / 5, DISK_BYTES / 3);
-    rig.save(json(lines(40, i -> "{'put':{'id':'k%d','stock':1},'version':1}".formatted(i))));
+    rig.raiseFloor(4);
     rig.rest();
-    assertThat(write(patch("another"), null)).isInstanceOf(Saved.class);
+
+    assertThat(rig.store.stats().diskBytes()).isLessThan(DISK_BYTES / 4);
+    assertThat(((Refused) write(PUT.formatted(0, 2), null)).code())
+        .isEqualTo(Refusal.Code.PRECONDITION_FAILED);
+    assertThat(write(PUT.formatted(0, 4), null)).isInstanceOf(Saved.class);
   }
 
   @Test
-  void putsOfOtherListingsMakeNoRoomForPatchesThatWait() {
-    String put = "{'put':{'id':'new%d'},'version':1}\n";
+  void aFloorThatForgetsHalfOfEveryPartFreesAFullDiskToo() {
+    fill(
+        _ ->
+            write(
+                lines(10, i -> "{'delete':{'id':'%s'},'version':%d}".formatted(noise(50), i)),
+                null));
+    assertThat(rig.store.stats().shortOfDisk()).isTrue();
 
-    int batches = fill(n -> write(put.formatted(n) + patch("k" + n), null));
+    rig.raiseFloor(5);
+    rig.rest();
+    rig.rest();
 
-    assertThat(batches * 2000).isBetween(DISK_BYTES / 5, DISK_BYTES / 3);
-    assertThat(write(put.formatted(batches), null)).isInstanceOf(Saved.class);
-  }
-
-  @Test
-  void deletesWithoutAVersionDoNotFillADiskThatIsNeverShortOfListings() {
-    int deleted = fillWithPlainDeletes();
-
-    assertThat(deleted * 2000).isBetween(DISK_BYTES / 3, DISK_BYTES * 6 / 10);
-    assertThat(rig.store.stats().shortOfDisk()).isFalse();
-    assertThat(write("{'delete':{'id':'k%d'},'version':4}".formatted(deleted), null))
-        .isInstanceOf(Saved.class);
+    assertThat(write(put("a", 1), null)).isInstanceOf(Saved.class);
   }
 
   @Test
@@ -88,62 +97,14 @@ class ExpiringDataTest {
   }
 
   @Test
-  void aLatePutIsNotRefusedForAPatchInItsBatchWhileItsDeleteAges() {
-    rig.save(json("{'delete':{'id':'a'},'version':5}"));
-    fill(n -> write(patch("k" + n), null));
-
-    WriteOutcome late = write(patch("early") + "\n{'put':{'id':'a'},'version':2}", null);
-
-    assertThat(late).isInstanceOf(Saved.class);
-    assertThat(((Saved) late).stale()).containsExactly("a");
-  }
-
-  @Test
-  void norForADeleteInItsBatch() {
-    rig.save(json("{'delete':{'id':'a'},'version':5}"));
-    String refused = Rig.delete("k" + fillWithPlainDeletes());
-
-    WriteOutcome late = write(refused + "{'put':{'id':'a'},'version':2}", null);
-
-    assertThat(late).isInstanceOf(Saved.class);
-    assertThat(((Saved) late).stale()).containsExactly("a");
-  }
-
-  @Test
-  void aPatchWhosePutFollowsInItsBatchNeedsNoRoomToWait() {
-    fill(n -> write(patch("k" + n), null));
-
-    rig.save(json("{'patch':{'id':'a','stock':7},'version':2}\n{'put':{'id':'a'},'version':1}"));
-
-    assertThat(rig.stock()).containsEntry("a", 7L);
-  }
-
-  /** A feed that repeated the batch would keep its late puts back until their deletes expired. */
-  @Test
-  void noBatchIsToldToWaitForRoomWhileDeletesAge() {
-    String delete = Rig.delete("k" + fillWithPlainDeletes());
-    assertThat(rig.store.stats().shortOfDisk()).isFalse();
-
-    for (String line : List.of(patch("early"), delete)) {
-      assertThat(write(put("new", 1) + line, noise(8)))
-          .isInstanceOfSatisfying(
-              Refused.class,
-              it -> {
-                assertThat(it.code()).isEqualTo(Refusal.Code.TOO_LARGE);
-                assertThat(it.detail()).startsWith("line 2: ");
-                assertThat(it.remembered()).isTrue();
-              });
-    }
-    rig.save(put("new", 1));
-  }
-
-  @Test
-  void aDeleteWithoutAVersionLeavesVersionsAndValuesWhenAbsentListingsHaveTheirShare() {
+  void aDeleteWithoutAVersionLeavesVersionsAndValuesOnADiskFullOfAbsentListings() {
     rig.save(json("{'put':{'id':'a'},'version':1}\n" + patch("a").replace("3}", "100}")));
     rig.save(json("{'patch':{'id':'a','stock':7},'version':50}"));
     fill(n -> write(patch("k" + n), null));
 
     rig.save(Rig.delete("a"));
+    rig.quota.leaveFree(DISK_BYTES);
+    rig.rest();
 
     assertThat(((Saved) write("{'put':{'id':'a','stock':2},'version':2}", null)).stale()).isEmpty();
     assertThat(rig.stock()).containsEntry("a", 7L);
@@ -164,25 +125,47 @@ class ExpiringDataTest {
     assertThat(rig.stock()).containsOnlyKeys("k" + (listings - 1));
   }
 
-  @Test
-  void deletesWithoutAVersionKeepTheirValuesUntilTheyAreAskedForOne() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesWithoutAVersionKeepTheirValuesAndLeaveRoomForWhatFreesThem(boolean byFloor) {
     int listings = fillWithPatchedListings();
+    int deleted = fill(n -> n < listings / 2 ? write(Rig.delete("k" + n), null) : null);
+    assertThat(deleted).isEqualTo(listings / 2);
 
-    int deleted = fill(n -> write(Rig.delete("k" + n), null));
-    assertThat(deleted).isBetween(1, listings / 2);
-    assertThat(write("{'delete_where':{'stock':1}}", null))
-        .isInstanceOfSatisfying(
-            Refused.class, it -> assertThat(it.toString()).contains("version above 3"));
-    assertThat(write("{'delete_where':{'stock':1},'version':4}", null)).isInstanceOf(Saved.class);
+    if (byFloor) {
+      rig.raiseFloor(4);
+    }
+    String rest =
+        byFloor ? "{'delete_where':{'stock':1}}" : "{'delete_where':{'stock':1},'version':4}";
+    assertThat(write(rest, null)).isInstanceOf(Saved.class);
     rig.rest();
 
-    long heldBytes = deleted * 2000L;
+    long heldBytes = byFloor ? 0 : deleted * 2000L;
     assertThat(rig.store.stats().diskBytes()).isBetween(heldBytes, heldBytes + DISK_BYTES / 8);
-    assertThat(rig.store.stats().diskBytes()).isLessThan(DISK_BYTES / 2);
-    String last = "k" + (listings - 1);
-    Saved late = (Saved) write(PUT.formatted(0, 2) + PUT.formatted(listings - 1, 2), null);
-    assertThat(late.stale()).containsExactly(last);
-    assertThat(rig.stock()).containsOnlyKeys("k0");
+    assertThat(write(PUT.formatted(0, 2), null))
+        .isInstanceOf(byFloor ? Refused.class : Saved.class);
+    assertThat(write(PUT.formatted(1, 5), null)).isInstanceOf(Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {60, 150, 300, 450, 600, 1000})
+  void deletesThatKeepValuesOfAnySizeLeaveRoomForTheFloor(int valueBytes) {
+    int listings =
+        fill(
+            n ->
+                write(
+                    PUT.formatted(n, 1)
+                        + "{'patch':{'id':'k%d','details':'%s'},'version':3}"
+                            .formatted(n, noise(valueBytes)),
+                    null));
+    int deleted = fill(n -> n < listings ? write(Rig.delete("k" + n), null) : null);
+
+    rig.raiseFloor(4);
+    rig.rest();
+    fill(n -> deleted + n < listings ? write(Rig.delete("k" + (deleted + n)), null) : null);
+
+    assertThat(rig.stock()).isEmpty();
+    assertThat(rig.store.stats().diskBytes()).isLessThan(DISK_BYTES / 4);
   }
 
   @Test
@@ -200,35 +183,6 @@ class ExpiringDataTest {
     assertThat(write(put("a", 1), null)).isInstanceOf(Saved.class);
     rig.restart();
     assertThat(rig.lead().stock()).containsOnlyKeys("a");
-  }
-
-  @Test
-  void aLowerLimitAndOneBatchFreeADiskOfRememberedDeletes() {
-    fill(
-        _ -> {
-          rig.loop.pass(Duration.ofMillis(250));
-          return write(
-              lines(10, _ -> "{'delete':{'id':'%s'},'version':1}".formatted(noise(50))), null);
-        });
-    assertThat(rig.store.stats().shortOfDisk()).isTrue();
-
-    rig.writer.reconfigure(
-        new ConfigChange.SetLimits(null, null, null, null, Duration.ofSeconds(1)), _ -> {});
-    rig.loop.settle();
-    rig.save(Rig.delete("none"));
-    rig.rest();
-
-    assertThat(rig.store.stats().diskBytes()).isLessThan(DISK_BYTES / 2);
-  }
-
-  /** Returns the number of the listing whose delete was refused. */
-  private int fillWithPlainDeletes() {
-    return fill(
-        n -> {
-          String put = "{'put':{'id':'k%d'},'version':1}\n".formatted(n);
-          WriteOutcome listed = write(put + patch("k" + n), null);
-          return listed instanceof Saved ? write(Rig.delete("k" + n), null) : listed;
-        });
   }
 
   private int fillWithPatchedListings() {

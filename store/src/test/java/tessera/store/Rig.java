@@ -181,6 +181,12 @@ final class Rig implements AutoCloseable {
     return token;
   }
 
+  void raiseFloor(long floor) {
+    writer.reconfigure(ConfigChange.SetLimits.ofFloor(floor, null), _ -> {});
+    loop.settle();
+    assertThat(store.config().orElseThrow().limits().floor().value()).isEqualTo(floor);
+  }
+
   void logMerges() {
     writer.offers().forEach(writer::logMerge);
     loop.settle();

@@ -38,6 +38,9 @@ public final class SteppedLoop implements Loop {
 
   private volatile long nanos;
 
+  /** How wrong the wall clock is. */
+  Duration wallAhead = Duration.ZERO;
+
   SteppedLoop() {
     this(Long.MAX_VALUE);
   }
@@ -59,6 +62,11 @@ public final class SteppedLoop implements Loop {
   @Override
   public long nanos() {
     return nanos;
+  }
+
+  @Override
+  public long wallMillis() {
+    return 1_800_000_000_000L + wallAhead.plusNanos(nanos).toMillis();
   }
 
   @Override

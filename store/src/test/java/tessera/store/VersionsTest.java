@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -17,8 +16,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
 import tessera.index.search.Searcher;
@@ -31,9 +28,8 @@ import tessera.store.write.WriteOutcome.Saved;
 
 /** Operations that carry a version may arrive in any order. */
 class VersionsTest {
-  private static final Duration KEEP = Duration.ofMinutes(2);
   private static final Limits LIMITS =
-      new Limits(Duration.ofSeconds(5), Duration.ofSeconds(1), Duration.ofSeconds(5), 0, 1, KEEP);
+      new Limits(Duration.ofSeconds(5), Duration.ofSeconds(1), Duration.ofSeconds(5), 0, 1);
 
   @TempDir Path directory;
   private Rig rig;
@@ -111,7 +107,7 @@ class VersionsTest {
   }
 
   @Test
-  void anEarlyPatchOutlivesARestartAndGoesInTime() {
+  void anEarlyPatchOutlivesARestartAndGoesWithTheFloor() {
     String early = "{'patch':{'id':'a','price':8},'version':2}\n";
     assertThat(save(early, early.replace("'a'", "'b'")).missing()).containsExactly("a", "b");
     assertThat(get()).isEmpty();
@@ -120,8 +116,10 @@ class VersionsTest {
 
     String put = op("put", 1, "'price':10,'stock':5");
     save(put);
-    rig.loop.pass(KEEP.plusSeconds(1));
-    save(put.replace("'a'", "'b'"));
+    rig.raiseFloor(3);
+    assertThat(rig.write(json(put.replace("'a'", "'b'")), null))
+        .isInstanceOf(WriteOutcome.Refused.class);
+    save(op("put", 3, "'price':10,'stock':5").replace("'a'", "'b'"));
 
     assertThat(get()).isEqualTo("{'id':'a','price':8,'stock':5}");
     assertThat(get("b")).isEqualTo("{'id':'b','price':10,'stock':5}");
@@ -224,6 +222,17 @@ class VersionsTest {
   }
 
   @Test
+  void aRestoredDeleteWithoutAVersionRemovesNothing() {
+    save(op("put", 1, "'stock':1"));
+
+    WriteOutcome outcome =
+        rig.write(json("{'restore':{'id':'a'},'versions':{'deleted':true,'fields':{}}}"), null);
+
+    assertThat(((WriteOutcome.Refused) outcome).code()).isEqualTo(Refusal.Code.PRECONDITION_FAILED);
+    assertThat(rig.stock()).containsOnlyKeys("a");
+  }
+
+  @Test
   void aDeleteThatForgetsLetsALowerVersionIn() {
     save(op("put", Long.MAX_VALUE - 1, "'stock':1"), op("patch", Long.MAX_VALUE, "'stock':2"));
 
@@ -288,18 +297,18 @@ class VersionsTest {
   }
 
   @Test
-  void aDeleteIsForgottenInTimeAndItsRoomFreedButALiveListingsVersionsAreNot() {
+  void aDeleteIsForgottenByTheFloorAndItsRoomFreedButALiveListingsVersionsAreNot() {
     save(op("put", 5, "'stock':5"), "{'delete':{'id':'a'}}\n", "{'put':{'id':'a'}}\n");
     for (int batch = 0; batch < 40; batch++) {
       save(many("delete", 5, batch * 100, 100));
     }
     rig.rest();
-    rig.loop.pass(KEEP.minusSeconds(15));
+    rig.raiseFloor(5);
     assertThat(save(many("put", 4, 0, 1)).stale()).containsExactly("k0");
     assertThat(rig.files("versions-")).isNotEmpty();
 
-    rig.loop.pass(Duration.ofSeconds(15));
-    assertThat(save(many("put", 4, 0, 1), many("put", 4, 3_999, 1)).stale()).isEmpty();
+    rig.raiseFloor(6);
+    assertThat(save(many("put", 6, 0, 1), many("put", 6, 3_999, 1)).stale()).isEmpty();
     for (int commit = 0; commit < 10; commit++) {
       assertThat(save(op("put", 5, "")).stale()).containsExactly("a");
     }
@@ -307,47 +316,6 @@ class VersionsTest {
 
     assertThat(rig.files("versions-")).isEmpty();
     assertThat(save(many("put", 4, 0, 1)).stale()).containsExactly("k0");
-  }
-
-  @Test
-  void aForgottenDeleteStaysForgottenWhenTheLimitIsRaised() {
-    for (int n = 0; n < 20; n++) {
-      save(many("delete", 100, n, 1));
-      rig.loop.pass(Duration.ofSeconds(1));
-    }
-    rig.loop.pass(KEEP);
-    save("{'put':{'id':'k19'}}");
-
-    var day = new ConfigChange.SetLimits(null, null, null, null, Duration.ofDays(1));
-    rig.writer.reconfigure(day, outcome -> assertThat(outcome).isInstanceOf(Saved.class));
-    rig.loop.settle();
-    assertThat(save("{'patch':{'id':'k19','stock':2},'version':1}").stale()).isEmpty();
-    Rig copy = new Rig(directory.resolve("copy"));
-    copy.copy(rig);
-    copy.follow(rig);
-    rig.close();
-    rig = copy.lead(LIMITS, false);
-
-    assertThat(save(many("put", 1, 0, 19)).stale()).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"DRAFT, 1000, true", "FLUSH, 1, true", "FLUSH, 1, false"})
-  void theTimeThatADeleteTakesDoesNotCount(Lane slow, int listings, boolean byFilter) {
-    save(many("put", 1, 0, listings));
-    rig.loop.holdUp(slow);
-    String delete =
-        byFilter ? "{'delete_where':{'id':{'exists':true}},'version':5}" : many("delete", 5, 0, 1);
-    CompletableFuture<WriteOutcome> outcome = rig.submit(json(delete), null);
-    rig.loop.pass(Duration.ofSeconds(30));
-    assertThat(outcome).isNotDone();
-    rig.loop.letGo(slow);
-    assertThat(outcome.getNow(null)).isInstanceOf(Saved.class);
-
-    rig.loop.pass(KEEP.minusSeconds(1));
-    assertThat(save(many("put", 2, 0, listings)).stale()).hasSize(listings);
-    rig.loop.pass(Duration.ofSeconds(7));
-    assertThat(save(many("put", 2, 0, listings)).stale()).isEmpty();
   }
 
   private static String op(String verb, long version, String members) {

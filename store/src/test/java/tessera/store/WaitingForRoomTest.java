@@ -18,13 +18,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Refusal;
-import tessera.store.log.Edit;
-import tessera.store.log.Position;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Refused;
 import tessera.store.write.WriteOutcome.Saved;
 
-/** Nothing is forgotten while a batch that was told to repeat for want of room may still come. */
+/** Nothing is forgotten while a batch waits for room. */
 class WaitingForRoomTest {
   private static final Duration KEEP_DELETES = ofSeconds(20);
   private static final String LATE_PUTS =
@@ -87,15 +85,6 @@ class WaitingForRoomTest {
   }
 
   @Test
-  void deletesAgeAgainOnceNoRepeatIsToBeExpected() {
-    assertUnavailable(write(TOO_MANY, null));
-
-    rig.loop.pass(ofMinutes(12));
-
-    assertThat(((Saved) write(LATE_PUTS, null)).stale()).isEmpty();
-  }
-
-  @Test
   void keysLastTheirTimeMeanwhileAndThenGo() {
     WriteOutcome first = write(put("a", 1), "first");
     for (int tries = 0; tries < 3; tries++) {
@@ -103,34 +92,9 @@ class WaitingForRoomTest {
       assertUnavailable(write(TOO_MANY, null));
       rig.loop.pass(ofMinutes(5));
     }
+    rig.save(put("other", 1));
 
     assertThat(write(put("a", 2), "first")).isInstanceOf(Saved.class);
-  }
-
-  /** All deletes of a time that stood still expire at once. */
-  @Test
-  void oneBatchSweepsOnlySoManyDeletesOfOneMoment() {
-    assertUnavailable(write(TOO_MANY, null));
-    leaveFree(100 << 20);
-    for (int batch = 0; batch < 8; batch++) {
-      write(
-          IntStream.range(10_000 * batch, 10_000 * (batch + 1))
-              .mapToObj("{'delete':{'id':'gone%d'},'version':1}"::formatted)
-              .collect(joining("\n")),
-          null);
-    }
-    rig.loop.pass(ofMinutes(12));
-
-    int first = rowsSweptBy(put("a", 1));
-    assertThat(first).isBetween(1, 70_000);
-    assertThat(first + rowsSweptBy(put("b", 1))).isEqualTo(80_002);
-  }
-
-  private int rowsSweptBy(String line) {
-    Position position = rig.store.last().position().next();
-    write(line, null);
-    Edit.Commit commit = (Edit.Commit) rig.store.read(position).edit();
-    return commit.removals().stream().mapToInt(each -> each.positions().length).sum();
   }
 
   private void assertNothingWasForgotten(WriteOutcome late) {

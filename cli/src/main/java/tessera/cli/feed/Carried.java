@@ -1,6 +1,7 @@
 package tessera.cli.feed;
 
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.client.Listing;
 import tessera.client.Versions;
@@ -43,6 +44,27 @@ public final class Carried {
             ? "{\"" + DELETED + "\":" + StringNode.valueOf(listing.id())
             : json.substring(0, json.length() - 1);
     return opening + ",\"" + VERSIONS + "\":" + listing.versions().get() + "}";
+  }
+
+  /** The row that carries the version floor. It has no id, so an earlier release rejects it. */
+  static ObjectNode floorRow(long floor) {
+    ObjectNode row = JsonNodeFactory.instance.objectNode();
+    row.putObject(VERSIONS).put("floor", floor);
+    return row;
+  }
+
+  /** The version floor, if this is its row. */
+  static OptionalLong floorIn(ObjectNode row) {
+    if (!row.hasNonNull(VERSIONS)
+        || row.valueStream().filter(value -> !value.isNull()).count() > 1) {
+      return OptionalLong.empty();
+    }
+    JsonNode floor = Cells.readTyped(JsonValues.text(row.get(VERSIONS))).path("floor");
+    try {
+      return OptionalLong.of(Long.parseLong(JsonValues.text(floor)));
+    } catch (NumberFormatException otherVersions) {
+      return OptionalLong.empty();
+    }
   }
 
   /** A listing's own member that starts with the prefix has it twice in a file. */

@@ -30,10 +30,17 @@ public final class Exporter {
     this.progress = progress;
   }
 
-  /** Returns the number of listings. The query must name its snapshot. */
-  public long run(Query query, int parts, Output output) throws IOException, InterruptedException {
+  /**
+   * Returns the number of listings. The query must name its snapshot. A version floor above 0 comes
+   * last, so that it also does if the file is imported in pieces.
+   */
+  public long run(Query query, long floor, int parts, Output output)
+      throws IOException, InterruptedException {
     output.start(layout);
     copyParts(query, parts, output);
+    if (floor > 0) {
+      output.writeItems(layout.ownRow().apply(Carried.floorRow(floor)), layout.separator());
+    }
     output.write(written.get() + deletes.get() > 0 ? layout.end() : layout.endOfNone());
     output.finish();
     return written.get();

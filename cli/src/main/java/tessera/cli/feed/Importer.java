@@ -21,7 +21,7 @@ public final class Importer implements AutoCloseable {
   private static final int HOPELESS_ROWS_LISTED = 5;
 
   /**
-   * A row with its values, if they could be read, and its operation's parts or else its fault.
+   * A row with its values, if they could be read, and its operation or else its fault.
    *
    * @param given the values before they got their types. {@link LossCheck} passes over the rows
    *     that seem to continue others, so both readings must judge that from the same values.
@@ -30,7 +30,7 @@ public final class Importer implements AutoCloseable {
       long line,
       @Nullable Draft given,
       @Nullable Draft draft,
-      @Nullable List<Operation> parts,
+      @Nullable Operation operation,
       boolean isDelete,
       String fault) {}
 
@@ -67,10 +67,11 @@ public final class Importer implements AutoCloseable {
    * Passes on each good row that starts on or after a line, and reports each bad one.
    *
    * @param fromLine 0 if none was given, and then a start without any good row ends it
+   * @return the version floor that is to be set once the rows are in, or 0
    * @throws IOException before any is passed on, if the file cannot be read to its end or as a
    *     whole would store wrong data
    */
-  public void run(
+  public long run(
       long fromLine,
       Catalogue catalogue,
       Function<Operation, CompletableFuture<Written>> writer,
@@ -95,34 +96,40 @@ public final class Importer implements AutoCloseable {
         }
       }
     }
+    long floor;
     try (Text text = open()) {
       Rows rows = rows(text, _ -> {});
       explain(survey, rows);
       Listings listings = listings(survey, rows);
       Continuations continuations = continuations(rows);
       var attributes = new AttributePatches(schema, catalogue, repeats);
-      Pass.over(
-          rows,
-          chunk -> chunk.stream().map(row -> judge(row, listings, fromLine)).toList(),
-          verdicts -> {
-            if (fromLine < 1 && ledger.isBlank() && verdicts.size() < survey.rows()) {
-              requireHope(verdicts, ledger);
-            }
-            attributes.startChunk(
-                verdicts.stream().filter(row -> row.parts != null).map(Verdict::draft).toList());
-            for (Verdict row : verdicts) {
-              String fault = deliver(row, continuations, attributes, writer, ledger);
-              if (!fault.isEmpty() && row.line >= fromLine) {
-                ledger.reject(row.line, fault);
-              }
-            }
-            ledger.lookUpStale(catalogue);
-            progress.update(ledger.imported(), ", " + percentRead(text) + "% read");
-          });
+      floor =
+          Pass.over(
+              rows,
+              chunk -> chunk.stream().map(row -> judge(row, listings, fromLine)).toList(),
+              verdicts -> {
+                if (fromLine < 1 && ledger.isBlank() && verdicts.size() < survey.rows()) {
+                  requireHope(verdicts, ledger);
+                }
+                attributes.startChunk(
+                    verdicts.stream()
+                        .filter(row -> row.operation != null)
+                        .map(Verdict::draft)
+                        .toList());
+                for (Verdict row : verdicts) {
+                  String fault = deliver(row, continuations, attributes, writer, ledger);
+                  if (!fault.isEmpty() && row.line >= fromLine) {
+                    ledger.reject(row.line, fault);
+                  }
+                }
+                ledger.lookUpStale(catalogue);
+                progress.update(ledger.imported(), ", " + percentRead(text) + "% read");
+              });
     }
     ledger.awaitOutcomes();
     ledger.lookUpStale(catalogue);
     source.requireUnchanged();
+    return mode.noVersions ? 0 : floor;
   }
 
   @Override
@@ -258,13 +265,13 @@ public final class Importer implements AutoCloseable {
     Draft draft = row.draft;
     try {
       long earlierLine = row.given == null ? 0 : continuations.see(row.line, row.given);
-      if (draft != null && row.parts != null) {
+      if (draft != null && row.operation != null) {
         if (earlierLine > 0 && !mode.patch) {
           ledger.repeat(row.line, earlierLine, draft.id());
         }
         CompletableFuture<Written> outcome =
             draft.partial().isEmpty()
-                ? RestoreParts.write(row.parts, writer)
+                ? writer.apply(row.operation)
                 : writer.apply(attributes.complete(draft));
         attributes.sent(draft, outcome);
         ledger.sent(row.line, draft.id(), mode.patch, row.isDelete, outcome);

@@ -6,16 +6,28 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.QuoteStrategies;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import tessera.client.Listing;
 import tessera.index.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.StringNode;
 
-/** An export's text: its start, runs of listings with a separator between them, and its end. */
+/**
+ * An export's text: its start, runs of listings with a separator between them, and its end.
+ *
+ * @param ownRow gives the text of a row that is no listing
+ */
 public record Layout(
-    String start, Items items, String separator, String end, String endOfNone, Cuts cuts) {
+    String start,
+    Items items,
+    Function<JsonNode, String> ownRow,
+    String separator,
+    String end,
+    String endOfNone,
+    Cuts cuts) {
   /** Tells spreadsheets that the file is UTF-8. */
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
@@ -31,6 +43,7 @@ public record Layout(
           new Layout(
               "",
               listings -> joined(listings, lines, "\n") + "\n",
+              row -> row + "\n",
               "",
               "",
               lines.none(),
@@ -39,6 +52,7 @@ public record Layout(
           new Layout(
               "[\n",
               listings -> joined(listings, lines, ",\n"),
+              JsonNode::toString,
               ",\n",
               "\n]\n",
               "\n]\n",
@@ -53,22 +67,30 @@ public record Layout(
     return listings.stream().map(lines::marked).collect(joining(separator));
   }
 
-  private static Layout table(char separator, Lines lines, List<String> columns)
-      throws IOException {
-    var header = new StringWriter();
-    try (CsvWriter csv = writer(header, separator)) {
-      csv.writeRecord(columns.stream().map(StringNode::valueOf).map(Cells::write).toList());
-    }
+  private static Layout table(char separator, Lines lines, List<String> columns) {
+    String header =
+        record(columns.stream().map(StringNode::valueOf).map(Cells::write).toList(), separator);
     // An id without quotes tells an import that this is an export, and changes nothing for others.
-    String signed = header.toString().replaceFirst("^\"id\"", "id");
-    String start = Header.OF_EXPORT.matcher(signed).lookingAt() ? signed : header.toString();
+    String signed = header.replaceFirst("^\"id\"", "id");
+    String start = Header.OF_EXPORT.matcher(signed).lookingAt() ? signed : header;
     return new Layout(
         BYTE_ORDER_MARK + start,
         listings -> rows(listings, separator, lines, columns),
+        row -> record(cells(row, Map.of(), columns), separator),
         "",
         "",
         "",
         Cuts.IN_QUOTES);
+  }
+
+  private static String record(List<String> cells, char separator) {
+    var text = new StringWriter();
+    try (CsvWriter csv = writer(text, separator)) {
+      csv.writeRecord(cells);
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    return text.toString();
   }
 
   private static String rows(
@@ -104,7 +126,11 @@ public record Layout(
                 + " --fields, or export NDJSON");
       }
     }
-    Map<String, JsonNode> misfits = lines.misfitsIn(listing);
+    return cells(json, lines.misfitsIn(listing), columns);
+  }
+
+  private static List<String> cells(
+      JsonNode json, Map<String, JsonNode> misfits, List<String> columns) {
     return columns.stream()
         .map(
             name ->

@@ -21,6 +21,9 @@ public final class Ledger {
   private static final String ABSENT =
       " stays absent, as it was deleted and the row's version is no newer: to bring it"
           + " back, import the row with --no-versions";
+  private static final String BELOW_FLOOR =
+      "its version is below the cluster's version floor, so its listing may have been deleted since:"
+          + " to put it all the same, import the row with --no-versions";
   private static final String CHANGED =
       "its listing has changed since it was read, so it is left as it is";
   private static final String MAY_BE_DELETED =
@@ -105,17 +108,22 @@ public final class Ledger {
               if (failure == null) {
                 settle(line, id, isPatch, isDelete, written);
               } else if (failure instanceof RefusedException refusal && refusal.isAboutContent()) {
-                reject(
-                    line,
-                    refusal.code().equals("precondition_failed")
-                        ? isPatch ? CHANGED : MAY_BE_DELETED
-                        : Listings.withoutLine(refusal.detail()));
+                reject(line, causeOf(refusal, isPatch));
               } else {
                 firstUnwritten.accumulate(line);
               }
             });
     dropSettled();
     unsettled.add(new Sent(line, settling));
+  }
+
+  private static String causeOf(RefusedException refusal, boolean isPatch) {
+    if (refusal.isBelowVersionFloor()) {
+      return BELOW_FLOOR;
+    } else if (refusal.code().equals("precondition_failed")) {
+      return isPatch ? CHANGED : MAY_BE_DELETED;
+    }
+    return Listings.withoutLine(refusal.detail());
   }
 
   /** Waits for every row that was sent. For the thread that sends them. */

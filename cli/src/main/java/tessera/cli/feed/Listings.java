@@ -60,11 +60,8 @@ final class Listings {
     this.mode = mode;
   }
 
-  /**
-   * The {@linkplain RestoreParts parts} of an operation that the cluster will accept, or throws
-   * {@link BadRow}. It changes the row.
-   */
-  List<Operation> operation(Draft draft) {
+  /** An operation that the cluster will accept, or throws {@link BadRow}. It changes the row. */
+  Operation operation(Draft draft) {
     if (!draft.was().isEmpty() && !mode.patch) {
       throw new BadRow("has " + Carried.WAS + ", so it is only part of a listing: give --patch");
     }
@@ -102,28 +99,25 @@ final class Listings {
     if (!id.isString()) {
       throw new BadRow("has no id: a text or an integer, called id or named by --map NAME=id");
     }
-    List<Operation> parts = operation(id.asString(), row, versions, draft.misfits());
+    Operation operation = operation(id.asString(), row, versions, draft.misfits());
     try {
-      parts.forEach(part -> Operations.parse(part.toString().getBytes(UTF_8), schema));
+      var _ = Operations.parse(operation.toString().getBytes(UTF_8), schema);
     } catch (Refusal refusal) {
       throw new BadRow(withoutLine(refusal.detail()));
     }
-    return draft.was().isEmpty()
-        ? parts
-        : parts.stream().map(part -> part.onlyIfStored(draft.was())).toList();
+    return draft.was().isEmpty() ? operation : operation.onlyIfStored(draft.was());
   }
 
-  private List<Operation> operation(
+  private Operation operation(
       String id, ObjectNode row, @Nullable Versions versions, List<String> misfits) {
     if (versions != null && !mode.noVersions) {
       if (mode.patch) {
         throw new BadRow(
             "has versions, which are for a whole listing: give --no-versions to patch");
       }
-      return RestoreParts.of(row, versions, misfits);
+      return Operation.restore(row, versions, misfits);
     }
-    return List.of(
-        (mode.patch ? Operation.patch(id, row) : Operation.put(row)).withMisfits(misfits));
+    return (mode.patch ? Operation.patch(id, row) : Operation.put(row)).withMisfits(misfits);
   }
 
   /** A row's own currency must be the one that was chosen, or else one that the numbers bear. */

@@ -7,10 +7,14 @@ import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import tools.jackson.databind.node.ObjectNode;
 
 /** One reading of a file. A pool works on chunks of rows, whose results are taken in order. */
 final class Pass<T> {
@@ -26,6 +30,7 @@ final class Pass<T> {
   private final Function<List<Row>, T> work;
   private final Taker<T> taker;
   private final Queue<CompletableFuture<T>> ahead = new ArrayDeque<>();
+  private final LongAccumulator floor = new LongAccumulator(Math::max, 0);
   private List<Row> chunk = new ArrayList<>();
   private long chunkChars;
 
@@ -34,10 +39,12 @@ final class Pass<T> {
     this.taker = taker;
   }
 
-  static <T> void over(Rows rows, Function<List<Row>, T> work, Taker<T> taker) throws IOException {
+  /** Returns the version floor that the file carries, or 0. Its row is not passed on. */
+  static <T> long over(Rows rows, Function<List<Row>, T> work, Taker<T> taker) throws IOException {
     var pass = new Pass<>(work, taker);
     rows.readInto(pass::add);
     pass.endChunk(0);
+    return pass.floor.get();
   }
 
   private void add(Row row) throws IOException {
@@ -53,7 +60,7 @@ final class Pass<T> {
       throw new InterruptedIOException("interrupted");
     }
     List<Row> full = chunk;
-    ahead.add(supplyAsync(() -> work.apply(full)));
+    ahead.add(supplyAsync(() -> work.apply(full.stream().flatMap(this::unlessFloor).toList())));
     chunk = new ArrayList<>();
     chunkChars = 0;
     while (ahead.size() > mayStayAhead) {
@@ -62,6 +69,25 @@ final class Pass<T> {
       } catch (CompletionException e) {
         throw e.getCause() instanceof RuntimeException cause ? cause : e;
       }
+    }
+  }
+
+  private Stream<Row> unlessFloor(Row row) {
+    try {
+      ObjectNode members = row.members().get();
+      OptionalLong carried = Carried.floorIn(members);
+      carried.ifPresent(floor::accumulate);
+      return carried.isPresent()
+          ? Stream.empty()
+          : Stream.of(new Row(row.line(), row.sizeChars(), () -> members));
+    } catch (BadRow fault) {
+      return Stream.of(
+          new Row(
+              row.line(),
+              row.sizeChars(),
+              () -> {
+                throw fault;
+              }));
     }
   }
 }

@@ -178,7 +178,20 @@ class ExportsTest {
         {"tessera:deleted":"a","tessera:versions":{"deleted":true,"fields":{"x":3},"held":{"x":2}}}
         """,
         "--map=x=");
-    assertThat(run.operations).singleElement().asString().contains("\"if\":");
+    assertThat(run.operations)
+        .singleElement()
+        .hasToString("{\"restore\":{\"id\":\"a\"},\"versions\":{\"deleted\":true,\"fields\":{}}}");
+  }
+
+  @Test
+  void theVersionFloorIsNoListingWhereverItStands() throws IOException {
+    String floor = "{\"tessera:versions\":{\"floor\":9223372036854775807}}\n";
+    run.of("a.ndjson", floor + "{\"id\":\"a\"}", "--no-versions");
+    assertThat(run.floor).isZero();
+    run.of("a.ndjson", floor);
+    assertThat(run.floor).isEqualTo(Long.MAX_VALUE);
+    assertThat(run.operations).hasSize(1);
+    assertThat(run.ledger.rejected()).isZero();
   }
 
   @Test

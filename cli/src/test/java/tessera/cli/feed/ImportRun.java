@@ -36,6 +36,7 @@ final class ImportRun {
 
   Schema schema = Schema.listings();
   long fromLine;
+  long floor;
   Function<Operation, CompletableFuture<Written>> writer =
       operation -> {
         operations.add(operation);
@@ -67,7 +68,7 @@ final class ImportRun {
                 .map(line -> withVersions ? line : line.replaceFirst(",\"tessera:versions.*", "}"))
                 .forEach(found);
     try (var importer = new Importer(file, format, dialect, mode, schema, progress)) {
-      importer.run(fromLine, catalogue, writer, ledger);
+      floor = importer.run(fromLine, catalogue, writer, ledger);
     }
   }
 

@@ -167,6 +167,13 @@ public final class FieldVersions {
     return new FieldVersions(version, next);
   }
 
+  /** The least of its versions, or {@link Operation#UNVERSIONED} if it has none. */
+  public long oldest() {
+    return hasWhole()
+        ? whole
+        : newer.values().stream().mapToLong(Newer::version).min().orElse(Operation.UNVERSIONED);
+  }
+
   /** The greatest version of any field. */
   public long newest() {
     return newer.values().stream().mapToLong(Newer::version).reduce(whole, Math::max);

@@ -69,7 +69,9 @@ public final class Configs {
         .put("pin_lease_ms", limits.pinLease().toMillis())
         .put("max_pin_age_ms", limits.maxPinAge().toMillis())
         .put("max_pinned_bytes", limits.maxPinnedBytes())
-        .put("keep_deletes_ms", limits.keepDeletes().toMillis());
+        .put("keep_deletes_ms", limits.keepDeletes().toMillis())
+        .put("version_floor", limits.floor().value())
+        .put("version_unit", limits.floor().unit().label());
     PendingLag pending = config.pendingLag();
     if (pending == null) {
       json.putNull("pending_limits");
@@ -78,7 +80,10 @@ public final class Configs {
     }
     json.set("schema", Json.MAPPER.readTree(config.schema()));
     json.put("schema_since", config.schemaSince());
-    json.put("has_versions", read.versions().stream().anyMatch(rows -> rows.liveCount() > 0));
+    json.put(
+        "has_versions",
+        limits.floor().value() > 0
+            || read.versions().stream().anyMatch(rows -> rows.liveCount() > 0));
     json.putNull("adding").putNull("reindex");
     if (config.nextSchema() != null) {
       describeNextSchema(Json.MAPPER.readTree(config.nextSchema()), read, json);

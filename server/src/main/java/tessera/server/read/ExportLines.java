@@ -72,8 +72,11 @@ final class ExportLines {
   }
 
   /** The first line. */
-  Answer opening() {
-    return slice.open(cursors.snapshot()).append("}\n");
+  Answer opening(long versionFloor) {
+    boolean hasFloor = extras.deleted && versionFloor > 0;
+    return slice
+        .open(cursors.snapshot())
+        .append(hasFloor ? ",\"version_floor\":" + versionFloor + "}\n" : "}\n");
   }
 
   /** No less than what it takes of the heap, beside its request. */

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.server.http.Problem;
 import tessera.server.http.ResponseStream;
+import tessera.store.manifest.Retention;
 
 /**
  * Sends one export at its client's pace. The event loop asks the pool for a slice whenever the
@@ -59,7 +60,7 @@ final class ExportStream {
     try {
       coverMemory();
       ResponseStream stream = read.exchange().stream("application/x-ndjson", this::proceed);
-      Answer opening = lines.opening();
+      Answer opening = lines.opening(read.config().limits().floor().value());
       stream.send(opening.json().bytes(), opening.length());
       running = new Running(stream, read.exchange().repeat(WATCH_INTERVAL, this::proceed), onEnd);
     } catch (Throwable failure) {
@@ -112,7 +113,10 @@ final class ExportStream {
       Answer slice =
           lines.nextSlice(
               read.index(),
-              new ExportVersions.Rows(read.versions(), read.deletesKeptFromMillis()),
+              new ExportVersions.Rows(
+                  read.versions(),
+                  new Retention(
+                      read.config().limits().floor().value(), read.deletesKeptFromMillis())),
               read::check,
               this::coverMemory);
       next = () -> deliver(slice);

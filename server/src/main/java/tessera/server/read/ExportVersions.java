@@ -11,6 +11,7 @@ import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Reading;
 import tessera.index.segment.Segment;
+import tessera.store.manifest.Retention;
 
 /**
  * Reads a snapshot's versions for one slice of an export. A row's rank is the time at which its
@@ -44,13 +45,13 @@ final class ExportVersions {
     }
   }
 
-  /** A snapshot's rows. Those of deletes before a time are forgotten, and wait to be removed. */
-  record Rows(List<LiveSegment> segments, long keptFromMillis) {
-    static final Rows NONE = new Rows(List.of(), 0);
+  /** A snapshot's rows. Those that are forgotten only wait to be removed. */
+  record Rows(List<LiveSegment> segments, Retention retention) {
+    static final Rows NONE = new Rows(List.of(), new Retention(0, 0));
   }
 
   private final Reading rows;
-  private final long keptFromMillis;
+  private final Retention retention;
   private final Reading listings;
   private final Schema schema;
   private final BytesRefBuilder stored = new BytesRefBuilder();
@@ -60,7 +61,7 @@ final class ExportVersions {
 
   ExportVersions(Rows rows, List<LiveSegment> listings, Schema schema) {
     this.rows = new Reading(rows.segments);
-    this.keptFromMillis = rows.keptFromMillis;
+    this.retention = rows.retention;
     this.listings = new Reading(listings);
     this.schema = schema;
   }
@@ -70,11 +71,14 @@ final class ExportVersions {
     return find(bytesOf(id), /* deleted= */ false);
   }
 
-  /** Null if the row is of a delete that has expired, and the listing was then put again. */
+  /** Null if the delete is forgotten, as it was if its listing exists. */
   @Nullable FieldVersions of(Tombstone tombstone) {
     byte[] id = bytesOf(tombstone.id);
     boolean exists = listings.segments().stream().anyMatch(live -> live.find(id) >= 0);
-    return exists ? null : find(id, /* deleted= */ true);
+    FieldVersions versions = exists ? null : find(id, /* deleted= */ true);
+    return versions == null || retention.forgets(tombstone.deletedMillis, versions)
+        ? null
+        : versions;
   }
 
   /** The delete after this one, which on all calls but the first must be the last one returned. */
@@ -100,7 +104,8 @@ final class ExportVersions {
         first = i;
       }
     }
-    if (first < 0 || segments.get(first).segment().rank(positions[first]) < keptFromMillis) {
+    if (first < 0
+        || segments.get(first).segment().rank(positions[first]) < retention.keptFromMillis()) {
       return null;
     }
     Segment segment = segments.get(first).segment();

@@ -9,20 +9,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import tessera.index.listing.FieldVersions;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 import tessera.index.updates.Deletes;
 import tessera.index.write.Rows;
 import tessera.server.read.ExportVersions.Tombstone;
+import tessera.store.manifest.Retention;
 
 class ExportVersionsTest {
   @Test
   void aForgottenDeleteIsNotGivenThoughItsRowIsStillThere() {
     byte[] bytes =
         Rows.build(
-            LongStream.of(10, 20, 30)
-                .mapToObj(time -> new Rows.Row(("at" + time).getBytes(UTF_8), time, new byte[1]))
+            LongStream.of(10, 20, 30, 40)
+                .mapToObj(
+                    time ->
+                        new Rows.Row(("at" + time).getBytes(UTF_8), time, deletedWith(100 - time)))
                 .toList(),
             Segment.FORMAT);
     Arena arena = Arena.ofAuto();
@@ -31,14 +35,22 @@ class ExportVersionsTest {
         new LiveSegment(Segment.open("rows", memory, Rows.SCHEMA), Deletes.allocate(3, arena), 0);
     var versions =
         new ExportVersions(
-            new ExportVersions.Rows(List.of(rows), 20), List.of(), Schema.listings());
+            new ExportVersions.Rows(List.of(rows), new Retention(70, 20)),
+            List.of(),
+            Schema.listings());
 
     List<String> ids = new ArrayList<>();
     for (Tombstone at = versions.next(Tombstone.BEFORE_ALL); at != null; at = versions.next(at)) {
-      ids.add(at.id().utf8ToString());
+      if (versions.of(at) != null) {
+        ids.add(at.id().utf8ToString());
+      }
     }
     versions.confirm();
 
     assertThat(ids).containsExactly("at30", "at20");
+  }
+
+  private static byte[] deletedWith(long version) {
+    return FieldVersions.NONE.afterDelete(version).encode(Schema.listings());
   }
 }

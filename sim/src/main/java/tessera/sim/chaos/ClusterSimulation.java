@@ -32,6 +32,7 @@ public final class ClusterSimulation {
                   "schemas widened",
                   "re-indexes",
                   "changes of synonyms",
+                  "version floors raised",
                   "merges replayed",
                   "commits with patches in place",
                   "commits with a segment that was built ahead",

@@ -7,6 +7,7 @@ import java.util.List;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.Violation;
+import tessera.store.ConfigChange;
 import tessera.store.Limits;
 import tessera.store.Token;
 import tessera.verify.check.Checker;
@@ -45,6 +46,30 @@ public final class Clients {
   /** For a cluster that is on this release's formats, and will stay on them. */
   public void allowDependentLines() {
     market.allowDependentLines();
+    market.batches.withRestores();
+    if (market.dice.chance(0.5)) {
+      raiseFloorSoon();
+    }
+  }
+
+  /**
+   * An operator keeps the floor so close that some late lines lie below it, whatever has failed.
+   */
+  private void raiseFloorSoon() {
+    market.world.after(
+        market.dice.millis(500, 5_000),
+        () -> {
+          if (!market.open) {
+            return;
+          }
+          long floor = market.batches.newestVersion() - market.dice.between(2, 10);
+          Machine through = market.dice.pick(cluster.machines());
+          if (floor > 0 && through.isRunning()) {
+            var _ =
+                through.call(node -> node.reconfigure(ConfigChange.SetLimits.ofFloor(floor, null)));
+          }
+          raiseFloorSoon();
+        });
   }
 
   /** The cluster starts on the formats of the first release. */
@@ -133,6 +158,7 @@ public final class Clients {
 
   private Verdict check() {
     cluster.addLagLimitsTo(market.history);
+    cluster.floorChanges().forEach(market.history::add);
     market.order.check();
     cluster
         .schemaChanges()

@@ -69,6 +69,7 @@ public final class Cluster {
   private long clusterId = CLUSTER_ID;
   private final OneSchema schemas = new OneSchema(this);
   private final OneThesaurus synonyms = new OneThesaurus(this);
+  private final OneFloor floors = new OneFloor(this);
   private final ServesWithinLag lag = new ServesWithinLag(this);
   private final List<Machine> machines = new ArrayList<>();
   private final List<Invariant> invariants = new ArrayList<>();
@@ -95,6 +96,7 @@ public final class Cluster {
     invariants.addFirst(new PassedPrimaryIsIdle(this));
     invariants.add(schemas);
     invariants.add(synonyms);
+    invariants.add(floors);
     watchThisCluster(new CommittedIsDurable(this, history));
     watchThisCluster(new SyncedIsKept(this, history));
     watchThisCluster(lag);
@@ -337,6 +339,11 @@ public final class Cluster {
   public void addLagLimitsTo(History clients) {
     lag.limits().forEach(clients::add);
     history.lagSeqs().forEach(seq -> clients.add(new History.LagChange(seq)));
+  }
+
+  /** Each rise of the version floor that a node has committed. */
+  public List<History.FloorChange> floorChanges() {
+    return floors.changes();
   }
 
   /** The rules of each change of synonyms that a node has committed, under the seq that it took. */

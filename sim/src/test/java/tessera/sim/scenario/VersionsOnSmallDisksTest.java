@@ -15,7 +15,6 @@ import tessera.index.Refusal.Code;
 import tessera.sim.probe.Reader;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
-import tessera.store.write.WriteOutcome.Refused;
 import tessera.store.write.WriteOutcome.Saved;
 import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
@@ -34,36 +33,34 @@ class VersionsOnSmallDisksTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void noLackOfRoomChangesWhatABatchDoes(boolean absentListingsTakeTheirShare) {
+  void noLackOfRoomChangesWhatABatchDoes(boolean isFullOfAbsentListings) {
     start(3);
     oracle = new Oracle(cluster.layout().schema());
     cluster.machines().forEach(machine -> machine.disk().fill(DISK_BYTES));
-    if (absentListingsTakeTheirShare) {
-      fill("{'patch':{'id':'early%d','details':'%s'},'version':1}");
-      assertThat(p.store().takesOnlyDeletes()).as("held patches leave room for puts").isFalse();
-    }
-    churn(absentListingsTakeTheirShare);
+    churn();
     IntStream.range(0, IDS).forEach(id -> assertThat(write(large(id))).isTrue());
 
-    fill("{'put':{'id':'filler%d','details':'%s'}}");
+    fill(
+        isFullOfAbsentListings
+            ? "{'patch':{'id':'early%d','details':'%s'},'version':1}"
+            : "{'put':{'id':'filler%d','details':'%s'}}");
     assertThat(p.store().stats().shortOfDisk() || s1.store().stats().shortOfDisk()).isTrue();
     for (int id = 0; id < IDS; id++) {
       boolean hasVersion = id % 3 == 0;
       assertThat(write(delete(id, hasVersion ? version() : "")))
           .as("the delete of k%d on a short disk is taken", id)
-          .isEqualTo(hasVersion || !absentListingsTakeTheirShare);
+          .isTrue();
     }
 
     cluster.machines().forEach(machine -> machine.disk().makeRoom());
     cluster.runFor(ofSeconds(5));
-    churn(/* mayRefusePatches= */ false);
+    churn();
   }
 
-  private void churn(boolean mayRefusePatches) {
+  private void churn() {
     for (int step = 0; step < 150; step++) {
       int id = random.nextInt(IDS);
       String version = random.nextBoolean() ? version() : "";
-      boolean isAbsent = oracle.get(oracle.seq(), "k" + id).isEmpty();
       String lines =
           switch (random.nextInt(5)) {
             case 0 -> large(id);
@@ -72,8 +69,7 @@ class VersionsOnSmallDisksTest extends Scenario {
             case 3 -> "{'put':{'id':'k%d','details':'put'}%s}".formatted(id, version);
             default -> "{'patch':{'id':'k%d','stock':%d}%s}".formatted(id, step, version());
           };
-      boolean mayBeRefused = mayRefusePatches && isAbsent && lines.startsWith("{'patch'");
-      assertThat(write(lines) || mayBeRefused).as("%s is taken", lines).isTrue();
+      assertThat(write(lines)).as("%s is taken", lines).isTrue();
     }
   }
 
@@ -114,8 +110,6 @@ class VersionsOnSmallDisksTest extends Scenario {
       assertThat(new Oracle.Outcome(saved.missing(), saved.stale(), saved.matched()))
           .as(lines)
           .isEqualTo(oracle.apply(body));
-    } else if (outcome instanceof Refused refused && refused.code() == Code.TOO_LARGE) {
-      assertThat(refused.detail()).contains("the disk has no room for");
     } else {
       assertThat(refusalOf(outcome)).isEqualTo(Code.UNAVAILABLE);
     }

@@ -31,6 +31,10 @@ public final class Jobs {
     this.loop = loop;
   }
 
+  public long wallMillis() {
+    return loop.wallMillis();
+  }
+
   public long nanos() {
     return loop.nanos();
   }

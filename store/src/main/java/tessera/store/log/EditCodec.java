@@ -17,6 +17,7 @@ import tessera.store.Formats;
 import tessera.store.Limits;
 import tessera.store.PendingLag;
 import tessera.store.SynonymRules;
+import tessera.store.VersionFloor;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 
@@ -33,6 +34,7 @@ import tessera.store.part.PartId;
  *             maxLag pinLease maxPinAge maxPinnedBytes nodesPerDisk keepDeletes    times in ns
  *             wire log segment analysis                                versions
  *             pendingSince pendingMaxLag?                              from format 4; 0 for none
+ *             versionFloor floorSince versionUnit:i8                   from format 4
  * EPOCH   = 5 jump:i8
  * GROUP   = 6 bytes
  * MERGE   = 7 partId... part? rounds:part... positions patches         if it has rounds
@@ -55,6 +57,8 @@ public final class EditCodec {
   private static final byte MERGE_WITH_ROUNDS = 7;
   private static final byte CONFIG_PAST_SECOND_RELEASE = 8;
   private static final byte ANCESTORS = 10;
+
+  private static final List<VersionFloor.Unit> UNITS = List.of(VersionFloor.Unit.values());
 
   private EditCodec() {}
 
@@ -190,7 +194,20 @@ public final class EditCodec {
     out.writeVInt(formats.analysis());
     if (formats.log() > Formats.THIRD_LOG) {
       writePendingLag(out, config.pendingLag());
+      out.writeVLong(limits.floor().value());
+      out.writeVLong(limits.floor().since());
+      out.writeByte((byte) UNITS.indexOf(limits.floor().unit()));
     }
+  }
+
+  private static VersionFloor readFloor(DataInput in) throws IOException {
+    long value = in.readVLong();
+    long since = in.readVLong();
+    int unit = Byte.toUnsignedInt(in.readByte());
+    if (unit >= UNITS.size()) {
+      throw new IOException("unknown unit of versions " + unit);
+    }
+    return new VersionFloor(value, since, UNITS.get(unit));
   }
 
   private static void writePendingLag(DataOutput out, @Nullable PendingLag pending)
@@ -227,7 +244,9 @@ public final class EditCodec {
             skippedSecondRelease,
             null);
     return config.formats().log() > Formats.THIRD_LOG
-        ? config.withPendingLag(readPendingLag(in))
+        ? config
+            .withPendingLag(readPendingLag(in))
+            .withLimits(config.limits().withFloor(readFloor(in)))
         : config;
   }
 

@@ -29,8 +29,8 @@ import tessera.store.part.StoredSegment;
  * @param turnoverBytes all the log that commits and merges have written and all the files that they
  *     have retired. The difference between two states is what keeping the older one costs.
  * @param servedMillis for how long primaries have served, by which keys age
- * @param deletesKeptFromMillis the served time before which deletes are forgotten. It never goes
- *     back, and changes only with the seq. It is 0 until log format 3, whose checkpoints hold it.
+ * @param deletesKeptFromMillis the served time before which 0.3.0 forgot deletes. It moves only
+ *     with the seq, and only in that release's log format, 3.
  * @param reclaimed the cluster's reclaim point
  * @param segments largest first
  * @param versions segments of rows, largest first, which only a primary reads
@@ -157,6 +157,11 @@ public record Manifest(
 
   public long listings() {
     return liveCount(segments);
+  }
+
+  /** What the rows of versions take on the disk. */
+  public long versionBytes() {
+    return versions.stream().mapToLong(rows -> rows.part().lengthBytes()).sum();
   }
 
   static long liveCount(List<StoredSegment> segments) {

@@ -134,7 +134,7 @@ final class Replay {
       change(patching.segment(), segment -> segment.patch(patching.patches()));
     }
     Config config = Objects.requireNonNull(settings).config();
-    if (commit.lastSeq() > seq && config.formats().log() > Formats.SECOND_LOG) {
+    if (commit.lastSeq() > seq && config.formats().log() == Formats.THIRD_LOG) {
       long keptFrom = commit.servedMillis() - config.limits().keepDeletes().toMillis();
       deletesKeptFromMillis = Math.max(deletesKeptFromMillis, keptFrom);
     }

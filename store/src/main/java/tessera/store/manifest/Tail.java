@@ -157,8 +157,9 @@ public final class Tail {
   }
 
   /**
-   * Whether it leaves more on the disk, in listings, versions and keys, than merges can then free.
-   * Deletes of listings that are not there could otherwise use up the room that any merge needs.
+   * Whether it leaves more on the disk, in listings, versions and keys, than merges can then free,
+   * or moves most of that to its rows. Deletes of listings that are not there, or whose values only
+   * move to their rows, could otherwise use up the room that any merge needs.
    */
   private boolean takesRoom(Edit.Commit commit) {
     long freedBytes = 0;
@@ -174,7 +175,13 @@ public final class Tail {
               .orElse(0L);
     }
     long takenBytes = commit.parts().stream().mapToLong(Part::lengthBytes).sum();
-    return takenBytes > (freedBytes == 0 ? 0 : freedBytes + PARTS_OVERHEAD_BYTES);
+    long rowBytes =
+        commit.segments().stream()
+            .filter(part -> part.id().kind() == PartId.Kind.VERSIONS)
+            .mapToLong(part -> part.lengthBytes() - PARTS_OVERHEAD_BYTES / 2)
+            .sum();
+    return takenBytes > (freedBytes == 0 ? 0 : freedBytes + PARTS_OVERHEAD_BYTES)
+        || (rowBytes > freedBytes / 2 && host.room().lackingBytes() > host.room().marginBytes());
   }
 
   private void write(Edit edit, List<byte[]> parts) {

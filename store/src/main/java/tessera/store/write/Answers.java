@@ -37,7 +37,6 @@ final class Answers {
   private final Host host;
   private final Tail tail;
   private final long clusterId;
-  private final AwaitedRepeats repeats;
   private final Queue<Waiter> waiting =
       new PriorityQueue<>(Comparator.comparingLong(waiter -> waiter.receipt.seq()));
   private final Queue<Judged> judged = new ArrayDeque<>();
@@ -52,11 +51,10 @@ final class Answers {
   private record Judged(
       WriteOutcome.Refused refusal, Position position, Consumer<WriteOutcome> done) {}
 
-  Answers(Host host, Tail tail, long clusterId, AwaitedRepeats repeats) {
+  Answers(Host host, Tail tail, long clusterId) {
     this.host = host;
     this.tail = tail;
     this.clusterId = clusterId;
-    this.repeats = repeats;
   }
 
   void rememberRefusalsBy(Consumer<Request> flusher) {
@@ -95,27 +93,9 @@ final class Answers {
     release();
   }
 
-  /**
-   * Refuses a request that was not logged, unless an earlier try with its key was.
-   *
-   * <p>An {@code unavailable} stops served time until the repeat has had its chance. Deletes on a
-   * short disk only wait for the shortage, which stops it too: they revive nothing, and a lower
-   * limit could not free those that came while it stood still.
-   */
+  /** Refuses a request that was not logged, unless an earlier try with its key was. */
   void refuse(Request request, Refusal.Code code, String detail) {
-    if (code == Refusal.Code.UNAVAILABLE
-        && !(host.room().takesOnlyDeletes() && request.batch().onlyDeletes())) {
-      repeats.expect(detail);
-    }
     refuse(request, _ -> true, () -> send(request.done(), code, detail));
-  }
-
-  /**
-   * The same, with an {@code unavailable} that does not stop served time: its cause is sure to pass
-   * at once, or nobody hears it.
-   */
-  void turnAway(Request request, String detail) {
-    refuse(request, _ -> true, () -> send(request.done(), Refusal.Code.UNAVAILABLE, detail));
   }
 
   /**

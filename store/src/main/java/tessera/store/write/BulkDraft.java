@@ -3,7 +3,6 @@ package tessera.store.write;
 import static tessera.store.write.Selection.docOf;
 import static tessera.store.write.Selection.segmentOf;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -33,9 +32,6 @@ import tessera.store.write.BulkFlush.Made;
  * jobs of that flush, during which nothing is noted.
  */
 final class BulkDraft {
-  /** Its deletes are dated so far ahead, and served time does not pass that date. */
-  private static final Duration DATED_AHEAD = Duration.ofSeconds(5);
-
   /**
    * One job's share.
    *
@@ -51,22 +47,16 @@ final class BulkDraft {
   private final Manifest base;
   private final Targets targets;
   private final @Nullable Prebuilt prebuilt;
-  private final long datedMillis;
   private final Set<PartId> parts;
   private @Nullable List<Piece> pieces;
 
   /** Takes targets with none that is named. */
-  BulkDraft(PinnedState pinned, Targets targets, @Nullable Prebuilt prebuilt, long servedMillis) {
+  BulkDraft(PinnedState pinned, Targets targets, @Nullable Prebuilt prebuilt) {
     this.pinned = pinned;
     this.targets = targets;
     this.prebuilt = prebuilt;
     base = targets.base();
-    datedMillis = servedMillis + DATED_AHEAD.toMillis();
     parts = targets.parts();
-  }
-
-  long datedMillis() {
-    return datedMillis;
   }
 
   /** Those whose positions it names. */
@@ -120,7 +110,7 @@ final class BulkDraft {
     List<Edit.Removal> removals = new ArrayList<>();
     for (Edit.Removal removal : made.removals()) {
       BitSet gone = docsOf(outdated, removal.segment());
-      // Any flush may have swept an expired row, whatever ids it named.
+      // A forgotten row may have been swept meanwhile.
       LiveSegment now = state.segment(removal.segment()).orElseThrow().live();
       int[] docs = IntStream.of(without(removal.positions(), gone)).filter(now::isLive).toArray();
       removals.add(new Edit.Removal(removal.segment(), docs));

@@ -77,7 +77,6 @@ final class BulkFlush {
   private final Batch batch;
   private final @Nullable Prebuilt prebuilt;
   private final Tuning tuning;
-  private final HeldRoom heldRoom;
   private final long servedMillis;
 
   /** How much of the heap the jobs may take between them to index listings, and have taken. */
@@ -86,13 +85,7 @@ final class BulkFlush {
   private final AtomicLong indexingBytes = new AtomicLong();
 
   BulkFlush(
-      Manifest base,
-      Batch batch,
-      @Nullable Prebuilt prebuilt,
-      Tuning tuning,
-      HeldRoom heldRoom,
-      long servedMillis) {
-    this.heldRoom = heldRoom;
+      Manifest base, Batch batch, @Nullable Prebuilt prebuilt, Tuning tuning, long servedMillis) {
     this.base = base;
     this.batch = batch;
     this.prebuilt = prebuilt;
@@ -105,7 +98,7 @@ final class BulkFlush {
   /** The jobs that apply the batch, which may overlap. Each may throw a refusal of it. */
   List<Callable<Made>> jobs(Targets targets, Function<PartId.Kind, PartId> newId) {
     List<Callable<Made>> jobs = new ArrayList<>();
-    for (BulkShare share : BulkShare.of(targets, Flush.MAX_JOBS, tuning, heldRoom, servedMillis)) {
+    for (BulkShare share : BulkShare.of(targets, Flush.MAX_JOBS, tuning)) {
       PartId segmentId = newId.apply(PartId.Kind.SEGMENT);
       PartId versionsId = newId.apply(PartId.Kind.VERSIONS);
       jobs.add(
@@ -125,8 +118,7 @@ final class BulkFlush {
   /** The same for a {@link BulkDraft}. They index nothing. */
   List<Callable<BulkDraft.Piece>> draftJobs(Targets targets, Function<PartId.Kind, PartId> newId) {
     List<Callable<BulkDraft.Piece>> jobs = new ArrayList<>();
-    for (BulkShare share :
-        BulkShare.of(targets, Prebuild.MAX_JOBS, tuning, heldRoom, servedMillis)) {
+    for (BulkShare share : BulkShare.of(targets, Prebuild.MAX_JOBS, tuning)) {
       PartId versionsId = newId.apply(PartId.Kind.VERSIONS);
       jobs.add(
           () -> {

@@ -1,6 +1,7 @@
 package tessera.store.write;
 
 import static tessera.index.Refusal.Code.OVERLOADED;
+import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -158,7 +159,7 @@ final class BulkScheduler {
     if (task.repeats.pollLast() == null) {
       end.accept(task);
     }
-    answers.turnAway(request, "the batch's client has stopped waiting for it");
+    answers.refuse(request, UNAVAILABLE, "the batch's client has stopped waiting for it");
   }
 
   /** The answer is ignored if the task has meanwhile been repeated, or come to another stage. */

@@ -61,18 +61,13 @@ final class BulkShare {
   private final int from;
   private final int to;
   private final int stepSize;
-  private final HeldRoom heldRoom;
-  private final long servedMillis;
   private final long maxRowBytes;
   private final Effort effort = new Effort();
   private long rowBytes;
 
-  private BulkShare(
-      Targets targets, int index, int count, int stepSize, HeldRoom heldRoom, long servedMillis) {
-    this.heldRoom = heldRoom;
+  private BulkShare(Targets targets, int index, int count, int stepSize) {
     this.targets = targets;
     this.stepSize = stepSize;
-    this.servedMillis = servedMillis;
     base = targets.base();
     from = (int) ((long) targets.size() * index / count);
     to = (int) ((long) targets.size() * (index + 1) / count);
@@ -84,12 +79,11 @@ final class BulkShare {
   }
 
   /** At least one share, and no more than so many. */
-  static List<BulkShare> of(
-      Targets targets, int most, Tuning tuning, HeldRoom heldRoom, long servedMillis) {
+  static List<BulkShare> of(Targets targets, int most, Tuning tuning) {
     int stepSize = tuning.bulkStepListings();
     int count = Math.clamp(targets.size() / stepSize, 1, most);
     return IntStream.range(0, count)
-        .mapToObj(index -> new BulkShare(targets, index, count, stepSize, heldRoom, servedMillis))
+        .mapToObj(index -> new BulkShare(targets, index, count, stepSize))
         .toList();
   }
 
@@ -99,6 +93,7 @@ final class BulkShare {
    * @throws Refusal if the batch must be refused for one of them
    */
   BulkShare run(Indexer indexer) {
+    Versioning.requireFiltersAboveFloor(targets.batch(), base);
     return Reading.of(
         Targets.segmentsOf(base),
         readers -> {
@@ -134,11 +129,8 @@ final class BulkShare {
               .toList();
       this.readers = readers;
       updater = new Updater(base, readers);
-      // The deletes of one moment expire in one commit, so each step's get a moment of their own.
-      int laterMillis = first < targets.namedCount() ? 0 : first / stepSize;
-      versioning =
-          Versioning.withoutSweep(base, heldRoom, servedMillis, servedMillis + laterMillis);
-      versions = versioning.new Pending(targets.batch());
+      versioning = new Versioning(base);
+      versions = versioning.new Pending();
     }
 
     void run(Indexer indexer) {

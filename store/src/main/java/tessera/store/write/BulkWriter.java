@@ -82,7 +82,7 @@ final class BulkWriter {
     this.servedMillis = servedMillis;
     this.onGap = onGap;
     scheduler = new BulkScheduler(host.jobs(), queue, answers, this::wantsTurn, this::end, onGap);
-    drafts = new Drafts(host, tail, caches, servedMillis, this::prepared, this::preparationFailed);
+    drafts = new Drafts(host, tail, caches, this::prepared, this::preparationFailed);
   }
 
   void add(Request request) {
@@ -100,11 +100,6 @@ final class BulkWriter {
   /** The parts that no merge may replace now. */
   Set<PartId> heldParts() {
     return drafts.heldParts();
-  }
-
-  /** Served time may not pass this now. */
-  long latestMillis() {
-    return drafts.latestMillis();
   }
 
   /** Hears of each batch without a filter that is logged. */
@@ -355,14 +350,7 @@ final class BulkWriter {
       if (draft != null) {
         uses.addAll(draft.selection().base.files());
       }
-      flush =
-          new BulkFlush(
-              base,
-              batch,
-              task.prebuilt,
-              host.tuning(),
-              HeldRoom.of(host.room()),
-              servedMillis.getAsLong());
+      flush = new BulkFlush(base, batch, task.prebuilt, host.tuning(), servedMillis.getAsLong());
     }
 
     void start() {

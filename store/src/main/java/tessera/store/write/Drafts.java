@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.memory.HeapLedger;
 import tessera.index.segment.Derived;
@@ -57,7 +56,6 @@ final class Drafts {
   private final Host host;
   private final Tail tail;
   private final Derived caches;
-  private final LongSupplier servedMillis;
   private final Consumer<BulkTask> onReady;
   private final BiConsumer<BulkTask, Exception> onFailure;
   private final Map<BulkTask, Work> works = new LinkedHashMap<>();
@@ -67,13 +65,11 @@ final class Drafts {
       Host host,
       Tail tail,
       Derived caches,
-      LongSupplier servedMillis,
       Consumer<BulkTask> onReady,
       BiConsumer<BulkTask, Exception> onFailure) {
     this.host = host;
     this.tail = tail;
     this.caches = caches;
-    this.servedMillis = servedMillis;
     this.onReady = onReady;
     this.onFailure = onFailure;
   }
@@ -104,14 +100,6 @@ final class Drafts {
       }
     }
     return parts;
-  }
-
-  /** Served time may not pass this now. */
-  long latestMillis() {
-    return works.values().stream()
-        .mapToLong(work -> work instanceof Drafted each ? each.draft.datedMillis() : Long.MAX_VALUE)
-        .min()
-        .orElse(Long.MAX_VALUE);
   }
 
   /** Hears of each batch without a filter that is logged. */
@@ -197,17 +185,12 @@ final class Drafts {
     }
     task.plan(targets, host.tuning().bulkOverlayListings());
     targets.dropNamed();
-    var draft = new BulkDraft(work.state(), targets, task.prebuilt, servedMillis.getAsLong());
+    var draft = new BulkDraft(work.state(), targets, task.prebuilt);
     works.put(task, new Drafted(work.state(), draft));
     Manifest base = targets.base();
     var flush =
         new BulkFlush(
-            base,
-            task.batch(),
-            task.prebuilt,
-            host.tuning(),
-            HeldRoom.of(host.room()),
-            draft.datedMillis());
+            base, task.batch(), task.prebuilt, host.tuning(), targets.base().servedMillis());
     host.jobs()
         .runAll(
             Lane.DRAFT,

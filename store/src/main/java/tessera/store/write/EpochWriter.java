@@ -54,8 +54,8 @@ public final class EpochWriter implements Writer {
   private final Merges merges;
   private final Reconfigurer reconfigurer;
   private final Rereading rereading;
-  private final StalledKeys stalledKeys = new StalledKeys();
-  private final AwaitedRepeats repeats = new AwaitedRepeats();
+  private final VersionSweeper sweeper;
+  private final FloorKeeper floorKeeper;
   private boolean forcingReclaims;
   private Phase phase = Phase.WAITING;
   private Edit.@Nullable Group unloggedGroup;
@@ -72,7 +72,7 @@ public final class EpochWriter implements Writer {
     this.kept = kept;
     this.blobs = blobs;
     this.servedMillis = tail.staged().servedMillis();
-    this.answers = new Answers(host, tail, clusterId, repeats);
+    this.answers = new Answers(host, tail, clusterId);
     this.flusher =
         new Flusher(host, tail, queue, answers, () -> servedMillis, this::logged, this::advance);
     this.merges = new Merges(host, tail, blobs, this::advance);
@@ -80,6 +80,8 @@ public final class EpochWriter implements Writer {
     this.rereading = new Rereading(host, tail, queue, answers, this::admit, this::advance);
     this.bulk =
         new BulkWriter(host, tail, blobs, queue, answers, () -> servedMillis, this::advance);
+    this.sweeper = new VersionSweeper(host, tail, this::advance);
+    this.floorKeeper = new FloorKeeper(host, sweeper, reconfigurer::add);
     host.jobs().after(TICK, this::tick);
   }
 
@@ -112,7 +114,7 @@ public final class EpochWriter implements Writer {
       answers.refuseInvalid(
           request, Formats.needsSecondRelease("delete_where, patch_where, add or if"));
     } else if (phase == Phase.WAITING) {
-      answers.turnAway(request, "the primary is still taking over");
+      answers.refuse(request, UNAVAILABLE, "the primary is still taking over");
     } else if (host.room().takesOnlyDeletes() && !batch.onlyDeletes()) {
       answers.refuse(
           request,
@@ -255,7 +257,6 @@ public final class EpochWriter implements Writer {
   public void close() {
     if (phase != Phase.CLOSED) {
       phase = Phase.CLOSED;
-      repeats.close();
       refuseAll("the primary has changed");
       answers.close();
       reconfigurer.close();
@@ -285,9 +286,8 @@ public final class EpochWriter implements Writer {
     }
     betweenFlushesSinceTick = true;
     merges.logReady(bulk.heldParts());
-    if (tail.isSound()) {
-      stalledKeys.expiry(tail.staged()).ifPresent(this::tryToLog);
-    }
+    sweeper.logReady(servedMillis);
+    dropKeysOnShortDisk();
     reconfigurer.logQueued();
     if (reconfigurer.logNextSchema()) {
       queue.outdate();
@@ -332,26 +332,22 @@ public final class EpochWriter implements Writer {
 
   /**
    * Served time is counted in ticks, and only while writes can commit. So neither a pause nor a
-   * lost standby nor a jump of the clock ages a key or a delete, and a full disk ages only keys. So
-   * does a batch that waits for room on any disk. A delete is dated before it is logged, so a slow
-   * flush or draft stops the time too.
+   * lost standby nor a jump of the clock ages a key. A key is dated before it is logged, so a slow
+   * flush stops the time too.
    */
   private void tick() {
     if (phase == Phase.CLOSED) {
       return;
     }
-    if (phase == Phase.SERVING && reachable && (committedSinceTick || tail.isCommitted())) {
-      if (host.room().takesOnlyDeletes() || repeats.any()) {
-        stalledKeys.age(tail.staged(), TICK);
-        repeats.pass(TICK);
-      } else if (!merges.isBehind() && betweenFlushesSinceTick) {
-        servedMillis = Math.min(servedMillis + TICK.toMillis(), bulk.latestMillis());
-      }
+    boolean canCommit = reachable && (committedSinceTick || tail.isCommitted());
+    if (phase == Phase.SERVING && canCommit && betweenFlushesSinceTick) {
+      servedMillis += TICK.toMillis();
     }
     committedSinceTick = false;
     betweenFlushesSinceTick = false;
     logPendingGroup();
     giveUpOffersThatCannotFit();
+    reviewVersions();
     planMerges();
     advance();
     host.jobs().after(TICK, this::tick);
@@ -370,6 +366,26 @@ public final class EpochWriter implements Writer {
       offersFittedNanos = now;
       merges.giveUpOffers();
       bulk.giveUpOffer(UNAVAILABLE.because("the standbys' disks have no room for this batch"));
+    }
+  }
+
+  /** A new floor would outdate a draft, so the clock waits for that. */
+  private void reviewVersions() {
+    if (phase == Phase.SERVING && tail.committed().isReadable()) {
+      sweeper.plan();
+      if (bulk.heldParts().isEmpty()) {
+        floorKeeper.review(tail.staged());
+      }
+    }
+  }
+
+  /** Keys go with the next commit, but they may be what keeps every batch out. */
+  private void dropKeysOnShortDisk() {
+    Manifest staged = tail.staged();
+    if (host.room().takesOnlyDeletes()
+        && tail.isSound()
+        && staged.keyRuns().stream().anyMatch(run -> run.isExpired(servedMillis))) {
+      tryToLog(VersionSweeper.withoutBatch(staged, servedMillis, List.of()));
     }
   }
 

@@ -163,18 +163,13 @@ final class Flush {
     return verdicts;
   }
 
-  /** See {@link Versioning#sweptMillis}. */
-  long sweptMillis() {
-    return versioning.sweptMillis();
-  }
-
   /** Whether any batch took a seq, or has a refusal to be remembered. */
   boolean hasCommit() {
     return takesSeq() || !receipts.isEmpty();
   }
 
-  /** If not, its commit leaves the snapshot as it is, and so sweeps no row away. */
-  boolean takesSeq() {
+  /** If not, its commit leaves the snapshot as it is. */
+  private boolean takesSeq() {
     return seq > base.seq();
   }
 
@@ -260,7 +255,7 @@ final class Flush {
     if (batch.refusal != null) {
       return refuse(batch, batch.refusal);
     }
-    Draft draft = new Draft(batch);
+    Draft draft = new Draft();
     try {
       for (int i = 0; i < batch.lines.size(); i++) {
         draft.apply(firstLine + i);
@@ -299,12 +294,8 @@ final class Flush {
     final ListingChanges.Pending changes = listings.new Pending(effort);
     final List<String> missing = new ArrayList<>();
     final List<String> stale = new ArrayList<>();
-    final Versioning.Pending versions;
+    final Versioning.Pending versions = versioning.new Pending();
     boolean hasVersions;
-
-    Draft(Batch batch) {
-      versions = versioning.new Pending(batch);
-    }
 
     void apply(int index) {
       Batch.Line line = lines.get(index);

@@ -38,9 +38,6 @@ final class Flusher {
   private long dueNanos;
   private boolean timerSet;
 
-  /** No row is left of the deletes up to this time. A new primary looks again from the start. */
-  private long sweptMillis = VersionTable.NOT_DELETED;
-
   private boolean lastWasAlone = true;
 
   /** So many requests at the head of the queue get a flush each: together they failed. */
@@ -146,8 +143,7 @@ final class Flusher {
           new Flush(
               tail.staged(),
               requests.stream().map(Request::batch).toList(),
-              new Versioning(
-                  tail.staged(), HeldRoom.of(host.room()), servedMillis.getAsLong(), sweptMillis),
+              new Versioning(tail.staged()),
               heap);
     }
 
@@ -186,9 +182,6 @@ final class Flusher {
         return;
       }
       requests.forEach(request -> onLogged.accept(request.batch()));
-      if (flush.takesSeq()) {
-        sweptMillis = flush.sweptMillis();
-      }
       answer();
     }
 

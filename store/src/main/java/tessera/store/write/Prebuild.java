@@ -118,9 +118,7 @@ final class Prebuild {
     FileOutput output;
     try {
       output = outputTo(host.directory().create(outputId.name()), room.get());
-      for (BulkShare share :
-          BulkShare.of(
-              targets, MAX_JOBS, host.tuning(), HeldRoom.of(host.room()), base.servedMillis())) {
+      for (BulkShare share : BulkShare.of(targets, MAX_JOBS, host.tuning())) {
         FileOutput spill = outputTo(host.directory().createScratch(), room.get());
         Reindexing again =
             next == null

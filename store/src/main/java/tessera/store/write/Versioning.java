@@ -1,20 +1,16 @@
 package tessera.store.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.toCollection;
 import static tessera.index.listing.Operation.UNVERSIONED;
 import static tessera.store.write.VersionTable.NOT_DELETED;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +26,7 @@ import tessera.index.schema.Schema;
 import tessera.index.segment.IdFinder;
 import tessera.index.updates.PatchSet;
 import tessera.index.write.Rows;
+import tessera.store.Limits;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.StoredSegment;
 import tessera.store.write.VersionTable.Entry;
@@ -37,48 +34,51 @@ import tessera.store.write.VersionTable.Found;
 
 /**
  * The versions of one flush: what each line may still change, and the rows that result. A line
- * without a version always applies and leaves the versions as they are, but a put or a delete still
- * stops or starts the time for which they are kept.
+ * without a version always applies and leaves the versions as they are.
+ *
+ * <p>A line below the version floor may be older than a delete that has been forgotten. Only the
+ * version of a put or a delete can tell, so without one the line is refused. A patch's cannot: it
+ * may have made the row after the delete's had gone.
  */
 final class Versioning {
-  /** So much of a listing's patched values is held at its delete, however full the disk is. */
-  private static final int SMALL_HELD_BYTES = 1 << 10;
-
   /** An entry that has changed, and its row's bytes. */
   private record Written(Entry entry, byte[] bytes) {}
 
   private final VersionTable table;
   private final Schema schema;
   private final int format;
-  private final HeldRoom heldRoom;
 
   /** The time that its deletes get. */
   private final long deletedMillis;
 
   private final Map<Id, Found> inBase = new HashMap<>();
   private final Map<Id, Written> changes = new LinkedHashMap<>();
-  private VersionTable.Expired expired;
   private long acceptedBytes;
 
-  /** The rows of deletes up to {@code sweptMillis} are gone already. */
-  Versioning(Manifest base, HeldRoom heldRoom, long servedMillis, long sweptMillis) {
-    this(base, heldRoom, servedMillis, servedMillis, sweptMillis);
+  Versioning(Manifest base) {
+    table = new VersionTable(base);
+    schema = base.schema();
+    format = base.config().formats().segment();
+    // A node of 0.3.0 forgets by this time, so while there may be one it is put far ahead.
+    boolean mayExpire = base.config().formats().mayHavePreviousRelease();
+    deletedMillis = base.servedMillis() + (mayExpire ? Limits.LONGEST.toMillis() : 0);
   }
 
-  private Versioning(
-      Manifest base, HeldRoom heldRoom, long servedMillis, long deletedMillis, long sweptMillis) {
-    this.heldRoom = heldRoom;
-    this.table = new VersionTable(base, servedMillis);
-    this.schema = base.schema();
-    this.format = base.config().formats().segment();
-    this.deletedMillis = deletedMillis;
-    this.expired = new VersionTable.Expired(sweptMillis, List.of());
+  /** Refuses a batch with a filter below the floor, whatever listings that selects. */
+  static void requireFiltersAboveFloor(Batch batch, Manifest base) {
+    long floor = base.config().limits().floor().value();
+    for (Batch.Line line : batch.lines) {
+      long version = line.operation().version();
+      if (line.where() != null && isBelow(version, floor)) {
+        throw Refusal.Code.PRECONDITION_FAILED.because(
+            "line %d: version %d is below the version floor, %d"
+                .formatted(line.operation().line(), version, floor));
+      }
+    }
   }
 
-  /** For a part of a flush, which leaves the expired rows to the next. */
-  static Versioning withoutSweep(
-      Manifest base, HeldRoom heldRoom, long servedMillis, long deletedMillis) {
-    return new Versioning(base, heldRoom, servedMillis, deletedMillis, Long.MAX_VALUE);
+  private static boolean isBelow(long version, long floor) {
+    return version != UNVERSIONED && version < floor;
   }
 
   /** What the base has for those of the lines that need it. Calls may overlap. */
@@ -90,18 +90,12 @@ final class Versioning {
     return table.find(ids);
   }
 
-  /** Takes in what {@link #lookUp} gave, and chooses the expired rows that this flush removes. */
+  /** Takes in what {@link #lookUp} gave. */
   void begin(Stream<Map<Id, Found>> found) {
     found.forEach(inBase::putAll);
-    expired = table.nextExpired(expired.deletedMillis());
   }
 
-  /** As given to the constructor, once this flush is logged. */
-  long sweptMillis() {
-    return expired.deletedMillis();
-  }
-
-  /** The base's rows that are replaced or have expired. */
+  /** The base's rows that are replaced. */
   Removals removals(List<StoredSegment> segments) {
     Removals removals = new Removals(segments);
     addRemovalsTo(removals);
@@ -109,11 +103,9 @@ final class Versioning {
   }
 
   void addRemovalsTo(Removals removals) {
-    Set<Entry> swept = new HashSet<>(expired.entries());
-    swept.forEach(entry -> removals.add(entry.segment(), entry.position()));
     for (Written written : changes.values()) {
       Entry entry = written.entry;
-      if (entry.segment() != IdFinder.NOWHERE && !swept.contains(entry.forgotten())) {
+      if (entry.segment() != IdFinder.NOWHERE) {
         removals.add(entry.segment(), entry.position());
       }
     }
@@ -167,14 +159,6 @@ final class Versioning {
     private long sizeBytes;
     private long rowBytes;
 
-    private final Batch batch;
-    private @Nullable Set<Id> putIds;
-    private @Nullable Boolean hasAwaitedPut;
-
-    Pending(Batch batch) {
-      this.batch = batch;
-    }
-
     /**
      * What the operation comes to, or null if it is newer in no field.
      *
@@ -183,6 +167,10 @@ final class Versioning {
     @Nullable Operation admit(Batch.Line line, @Nullable Supplier<Listing> listing) {
       Operation operation = line.operation();
       Entry now = needsEntry(line) ? entryOf(line.id()) : Entry.NONE;
+      if (listing != null && now.deletedMillis() != NOT_DELETED) {
+        // The first two releases did not log that they had forgotten this delete.
+        now = now.forgotten();
+      }
       byte[] restored = line.restored();
       if (restored != null) {
         return restore(line, FieldVersions.decode(new BytesRef(restored), schema), now, listing);
@@ -192,6 +180,9 @@ final class Versioning {
           noteUnversioned(line, now, listing);
         }
         return operation;
+      }
+      if (!canJudge(operation.version(), now)) {
+        throw belowFloor(line, operation.version());
       }
       if (operation instanceof Operation.Patch patch) {
         Optional<Operation.Patch> admitted = now.versions().admitted(patch, schema);
@@ -243,6 +234,12 @@ final class Versioning {
             line,
             "exists, and nothing tells whether it came before or after a delete with no version");
       }
+      if (!canJudge(restored.oldest(), now)) {
+        if (isPut || listing != null || restored.newest() >= table.floor()) {
+          throw belowFloor(line, restored.oldest());
+        }
+        return null; // It would be forgotten at once.
+      }
       FieldVersions own = now.versions();
       if (applies && restored.hasWhole()) {
         own =
@@ -273,6 +270,17 @@ final class Versioning {
           : whole;
     }
 
+    private boolean canJudge(long version, Entry now) {
+      return !isBelow(version, table.floor()) || now.versions().hasWhole();
+    }
+
+    private Refusal belowFloor(Batch.Line line, long version) {
+      return refusal(
+          line,
+          "version %d is below the version floor, %d, so a newer delete may have been forgotten; drop the line if it is late, or else give it a newer version or none"
+              .formatted(version, table.floor()));
+    }
+
     private static Refusal refusal(Batch.Line line, String detail) {
       String id = Json.excerpt(new String(line.id().bytes(), UTF_8));
       return Refusal.Code.PRECONDITION_FAILED
@@ -280,19 +288,12 @@ final class Versioning {
           .at("line " + line.operation().line() + ": listing " + id);
     }
 
-    /** Keeps a patch that may have overtaken its put, for as long as a delete is kept. */
+    /** Keeps a patch that may have overtaken its put. */
     private void hold(Batch.Line line, Entry now, FieldVersions next) {
       if (next.heldAsListingBytes(line.id().bytes().length) > Operations.MAX_LISTING_BYTES) {
         throw Refusal.Code.TOO_LARGE.because(
             "line %d: the patches that wait for this listing's put would pass %d bytes"
                 .formatted(line.operation().line(), Operations.MAX_LISTING_BYTES));
-      }
-      if (line.restored() == null
-          && lacks(heldRoom.forPatchesBytes())
-          && !putIds().contains(line.id())) {
-        throw heldRoom.refusal(
-            "line %d: the listing is absent, and the disk has no room for more patches that wait for their puts; send the other lines without this one, and this one after its put"
-                .formatted(line.operation().line()));
       }
       write(line, now.with(next, deletedMillis));
     }
@@ -305,44 +306,10 @@ final class Versioning {
       } else if (isPut && listing == null) {
         write(line, now.with(versions.withoutValues(), NOT_DELETED));
       } else if (!isPut && listing != null) {
-        FieldVersions next = holding(versions, listing);
-        if (next.heldBytes() > SMALL_HELD_BYTES && lacks(heldRoom.forDeletesBytes())) {
-          throw heldRoom.refusal(
-              "line %d: the disk has no room for the values that patches set, which this delete would keep; give it a version above %d, which frees them"
-                  .formatted(line.operation().line(), next.newest()));
-        }
-        write(line, now.with(next, deletedMillis));
+        write(line, now.with(holding(versions, listing), deletedMillis));
       } else if (!isPut && now.versions().isEarly()) {
         write(line, now.with(versions, now.deletedMillis()));
       }
-    }
-
-    private boolean lacks(long roomBytes) {
-      return table.holdsForAbsent(roomBytes) && !hasAwaitedPut();
-    }
-
-    private Set<Id> putIds() {
-      if (putIds == null) {
-        putIds =
-            batch.lines.stream()
-                .filter(line -> line.operation() instanceof Operation.Put)
-                .map(Batch.Line::id)
-                .collect(toCollection(LinkedHashSet::new));
-      }
-      return putIds;
-    }
-
-    /**
-     * Whether the batch has a put for which a delete or a patch is being remembered. Those age
-     * while other lines are refused, so such a put must not be refused with them.
-     */
-    private boolean hasAwaitedPut() {
-      if (hasAwaitedPut == null) {
-        hasAwaitedPut =
-            table.find(List.copyOf(putIds())).values().stream()
-                .anyMatch(found -> found.entry().deletedMillis() != NOT_DELETED);
-      }
-      return hasAwaitedPut;
     }
 
     /** Those of a deleted listing hold their values already. */
@@ -365,7 +332,8 @@ final class Versioning {
       return found == null ? Entry.NONE : table.read(found);
     }
 
-    private void write(Batch.Line line, Entry entry) {
+    private void write(Batch.Line line, Entry next) {
+      Entry entry = table.remembered(next);
       byte[] bytes = entry.versions().encode(schema);
       rowBytes += bytes.length;
       // A delete is never too large: all that it adds is values, and a listing's are bounded.

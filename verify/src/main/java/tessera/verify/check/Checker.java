@@ -29,6 +29,7 @@ public final class Checker {
     this.oracle = new Oracle(rules.schema(), history.schemaChanges());
     oracle.holdNoPatchesAt(history.seqsOfEarlierReleases());
     oracle.setFromFirstRelease(history.isFromFirstRelease());
+    history.floorChanges().forEach(change -> oracle.setVersionFloor(change.floor(), change.seq()));
     history.synonymChanges().forEach(change -> oracle.setSynonyms(change.rules(), change.seq()));
   }
 
@@ -75,7 +76,7 @@ public final class Checker {
                 oracle.prepare(write.batch().body()),
                 commits.newestAckedBefore(commits.judgedAfterNanos(write)),
                 commits.newestPossibleAt(write.call().receivedNanos())),
-        batch -> oracle.prepare(batch.body()).isDependent());
+        batch -> oracle.mayRefuse(oracle.prepare(batch.body())));
     forEach(
         reads,
         read -> {
@@ -105,12 +106,12 @@ public final class Checker {
       List<Oracle.Prepared> batches =
           stream.map(commit -> oracle.prepare(commit.firstAck().batch().body())).toList();
       for (int i = 0; i < window.size(); i++) {
-        refusals.checkState(window.get(i).earliestNanos());
+        refusals.checkUpTo(window.get(i).seq() - 1, window.get(i).earliestNanos());
         contents.apply(window.get(i), batches.get(i));
       }
     }
-    oracle.skipTo(commits.gaplessSeq());
-    refusals.checkState(commits.supersededNanos(oracle.seq()).orElse(Long.MAX_VALUE));
+    long last = commits.gaplessSeq();
+    refusals.checkUpTo(last, commits.supersededNanos(last).orElse(Long.MAX_VALUE));
     return contents;
   }
 

@@ -32,7 +32,7 @@ final class Refusals {
         long sentNanos = write.call().sentNanos();
         if (commits.wasAckedBefore(write.batch(), sentNanos)) {
           findings.add(Promise.IDEMPOTENCY, write, "got " + write.answer() + " after it was saved");
-        } else if (batch.isDependent() && oracle.alwaysFits(batch)) {
+        } else if (oracle.mayRefuse(batch) && oracle.alwaysFits(batch)) {
           long since = commits.judgedAfterNanos(write);
           open.add(new Open(write, batch, commits.newestAckedBefore(since)));
         }
@@ -41,11 +41,20 @@ final class Refusals {
   }
 
   /**
-   * Call it in each state.
+   * Call it after each batch. It takes the oracle on to the last seq before the next batch, through
+   * any changes of the configuration. A higher floor refuses all that a lower one does.
    *
-   * @param endNanos the earliest that the next state can have come
+   * @param endNanos the earliest that the next batch can have come
    */
-  void checkState(long endNanos) {
+  void checkUpTo(long seq, long endNanos) {
+    if (seq > oracle.seq()) {
+      checkState(Long.MIN_VALUE);
+      oracle.skipTo(seq);
+    }
+    checkState(endNanos);
+  }
+
+  private void checkState(long endNanos) {
     for (Iterator<Open> all = open.iterator(); all.hasNext(); ) {
       Open each = all.next();
       if (each.firstSeq > oracle.seq()) {

@@ -33,6 +33,9 @@ public final class History {
   /** The batch of this seq was applied by an earlier release, which holds no patch for its put. */
   public record ByEarlierRelease(long seq) {}
 
+  /** The version floor rose, and took this seq. */
+  public record FloorChange(long seq, long floor) {}
+
   /** A lower lag limit was asked for, and took this seq. */
   public record LagChange(long seq) {}
 
@@ -40,6 +43,7 @@ public final class History {
   public record LagLimit(long fromNanos, long toNanos, Duration maxLag) {}
 
   private final Queue<LagLimit> lagLimits = new ConcurrentLinkedQueue<>();
+  private final Queue<FloorChange> floorChanges = new ConcurrentLinkedQueue<>();
   private final Queue<LagChange> lagChanges = new ConcurrentLinkedQueue<>();
   private volatile boolean isFromFirstRelease;
   private final Queue<ByEarlierRelease> byEarlierReleases = new ConcurrentLinkedQueue<>();
@@ -85,6 +89,14 @@ public final class History {
     return List.copyOf(lagLimits);
   }
 
+  public void add(FloorChange change) {
+    floorChanges.add(change);
+  }
+
+  public List<FloorChange> floorChanges() {
+    return List.copyOf(floorChanges);
+  }
+
   public void add(LagChange change) {
     lagChanges.add(change);
   }
@@ -115,6 +127,7 @@ public final class History {
     return Stream.of(
             schemaChanges.stream().map(SchemaChange::seq),
             synonymChanges.stream().map(SynonymChange::seq),
+            floorChanges.stream().map(FloorChange::seq),
             lagChanges.stream().map(LagChange::seq))
         .flatMap(seqs -> seqs)
         .collect(Collectors.toSet());

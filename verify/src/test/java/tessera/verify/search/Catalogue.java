@@ -138,6 +138,13 @@ final class Catalogue implements AutoCloseable {
         .isEqualTo(oracle.apply(prepared, saved.token().seq()));
   }
 
+  void raiseFloor(long floor) {
+    var change = ConfigChange.SetLimits.ofFloor(floor, null);
+    long since = save(done -> writer.reconfigure(change, done)).token().seq();
+    oracle.setVersionFloor(floor, since);
+    oracle.skipTo(since);
+  }
+
   void setSynonyms(JsonNode rules) {
     var change = new ConfigChange.SetSynonyms(rules.toString(), null);
     long since = save(done -> writer.reconfigure(change, done)).token().seq();

@@ -1,0 +1,58 @@
+# Forgetting by a version floor
+
+## The problem
+
+A cluster forgot a delete after `--keep-deletes` of served time. Three known bugs came from that, each with a script that showed it.
+A put that was later still [revived its listing](bug-early-patch-dropped.md). Time had to stop while puts were refused, so [a disk full of deletes stayed full](bug-full-disk-stops-expiry.md).
+And since nothing could free such a disk, absent listings had shares of it, which [an export did not fit](bug-export-past-held-share.md).
+
+Those entries prove that bounded memory cannot answer every late put. The proofs take it as given that a put of an unknown id must be accepted. The floor gives that up, and only where the operator says so.
+
+## The rule
+
+An absent listing whose versions are all below the floor is forgotten. An operation below the floor is refused unless its id has the version of a put or a delete.
+
+A model ran every order of four operations on one id, with one repeat and two rises: 1.9M orders with no violation. It fails if any row is taken to suffice. A patch above the floor makes a row after the delete's has gone, and the late put gets in.
+
+## Decisions
+
+The options below were reasoned, and only the chosen ones were built, unless it says otherwise.
+
+**Forgotten is a function of the state** (`Retention`), and rows are removed later. If a row counted until it was removed, the same late put would be stale on Monday and refused on Tuesday. A rise takes a seq, since it changes an export.
+For the same reason a forgotten row costs a batch no effort, and a write by filter below the floor is refused whatever it selects.
+
+| who removes the rows | |
+| --- | --- |
+| Each flush, as before | A full disk takes no batch. |
+| Merges | A merge must keep the number of rows, and replicas check that. The planner would also not know which parts are worth merging, or that their output fits a full disk. |
+| Ranking rows by version, for a binary search | Three releases have ranked them by time, and merges would mix the two. |
+| **A job that reads them, and a commit with no batch** | It needs no new record, and merges then see ordinary deletes. It keeps the range of versions in each 4,096 rows, so a rise reads only the blocks that it reaches. |
+
+| following the clock | |
+| --- | --- |
+| The floor is the clock less a distance | The floor never falls. One primary whose clock is ten years ahead would refuse new listings for ten years, and so would `ms` typed for `s`. A new cluster would refuse its first load. |
+| The same, at no more than twice the speed of time | It only delays that. |
+| **The same, but no further than the newest absent listing's version** | Nothing is gained beyond it. A wrong clock forgets deletes early, which can only refuse late operations. An idle cluster logs nothing. |
+
+**`--keep-deletes` stays**, as the distance behind the clock. Without `--version-unit` it does nothing, and its old promise, that a delete is kept at least so long, still holds. So no script breaks.
+
+**Lowering a version** was done by deleting and waiting. Without another way, one version in nanoseconds among milliseconds would freeze its id for good, so a delete can now have `"forget": true`.
+
+**Before the formats rise** there is no floor, and every node must go on computing 0.3.0's time of forgetting. A new primary dates its deletes a year ahead, so neither release forgets them. At the rise that time is fixed. What lies before it stays forgotten.
+The first two releases did not log that time. Their expired rows count again if they are still there, which is the safe side, unless the listing has been put since.
+
+**A restore is one line.** Its held values may stand beside the id as well as under `held`, where a value of the greatest depth would nest one too deep. A line may have 5 MiB, not the 3 that was planned: short names with versions of 19 digits take nearly four times their room as JSON.
+
+## What failed
+
+Deleting the shares of the disk looked free, as the floor could now empty it. A test said otherwise. A disk of 400 KiB was filled with 178 listings that versioned patches had made 2 kB large, and those were deleted without a version.
+After 79 deletes 9.7 kB were free. No merge had room, and neither a versioned delete nor the floor freed a byte.
+
+Each delete had moved its values into a row. On paper it freed what it took, so the rule for a disk that is down to its headroom let it pass, but the room comes back only with a merge.
+
+| such a delete is refused if | result |
+| --- | --- |
+| Its parts take over half of what it frees, plus 1 KiB | Values of 2 kB pass, at the pace of merges. Values of 1.2 kB still filled the disk for good. |
+| **Its rows, less 512 bytes, take over half of what it frees** | Six sizes from 120 bytes to 2 kB all end with an empty catalogue and a free disk. |
+
+That refusal is an ordinary `unavailable`, and ends when merges have caught up.

@@ -1,0 +1,67 @@
+package tessera.store.write;
+
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.store.ConfigChange;
+import tessera.store.Limits;
+import tessera.store.VersionFloor;
+import tessera.store.file.Host;
+import tessera.store.manifest.Manifest;
+
+/**
+ * Raises the version floor if versions are times, and asks the operator to if they take much room.
+ *
+ * <p>A floor never falls, so it goes no further than the newest version that it forgets. A clock
+ * that is years ahead then refuses late operations for a while, and not new listings for years.
+ */
+final class FloorKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(FloorKeeper.class);
+
+  /** Each rise is a record of the whole configuration, so there are only so many in a distance. */
+  private static final int STEPS_PER_DISTANCE = 16;
+
+  private final Host host;
+  private final VersionSweeper sweeper;
+  private final BiConsumer<ConfigChange, Consumer<WriteOutcome>> reconfigure;
+  private boolean raising;
+  private boolean hasWarned;
+
+  FloorKeeper(
+      Host host,
+      VersionSweeper sweeper,
+      BiConsumer<ConfigChange, Consumer<WriteOutcome>> reconfigure) {
+    this.host = host;
+    this.sweeper = sweeper;
+    this.reconfigure = reconfigure;
+  }
+
+  void review(Manifest staged) {
+    followClock(staged.config().limits());
+    long sizeBytes = staged.versionBytes();
+    boolean takesMuch = sizeBytes > host.room().sharedCapacityBytes() / (hasWarned ? 5 : 4);
+    if (takesMuch && !hasWarned) {
+      LOG.warn(
+          "Versions take {} MiB, over a quarter of the disk. Those of deleted listings stay until the version floor passes them: see --version-floor and --version-unit of `tessera set`",
+          sizeBytes >> 20);
+    }
+    hasWarned = takesMuch;
+  }
+
+  private void followClock(Limits limits) {
+    VersionFloor floor = limits.floor();
+    if (raising || floor.unit() == VersionFloor.Unit.NONE) {
+      return;
+    }
+    long distanceMillis = limits.keepDeletes().toMillis();
+    long dueMillis = host.jobs().wallMillis() - distanceMillis;
+    long overdue = floor.unit().versionAt(dueMillis - distanceMillis / STEPS_PER_DISTANCE);
+    VersionSweeper.Range remembered = sweeper.rememberedFrom(floor.value());
+    if (remembered.least() < overdue) {
+      long next = Math.min(floor.unit().versionAt(dueMillis) - 1, remembered.greatest()) + 1;
+      raising = true;
+      reconfigure.accept(ConfigChange.SetLimits.ofFloor(next, null), _ -> raising = false);
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package tessera.store.write;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.listing.FieldVersions;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Reading;
+import tessera.store.VersionFloor;
+import tessera.store.env.DiskFullException;
+import tessera.store.env.Loop.Lane;
+import tessera.store.file.Host;
+import tessera.store.log.Edit;
+import tessera.store.manifest.Manifest;
+import tessera.store.manifest.Retention;
+import tessera.store.manifest.Tail;
+import tessera.store.part.PartId;
+import tessera.store.part.StoredSegment;
+
+/**
+ * Removes the rows that are {@linkplain Retention forgotten}, so that merges free their room. A job
+ * finds them, and a commit with no batch removes them, which a full disk allows.
+ *
+ * <p>Rows lie in the order of their deletes, which is only roughly that of their versions. So it
+ * notes the range of versions in each block of rows, and reads a block again when the floor enters
+ * that range.
+ */
+final class VersionSweeper {
+  private static final int BLOCK_ROWS = 4096;
+
+  /** A removal takes about a byte of the log, so this bounds a record. */
+  private static final int MOST_ROWS_AT_ONCE = 16 * BLOCK_ROWS;
+
+  /** The least and the greatest of some absent listings' newest versions. */
+  record Range(long least, long greatest) {
+    static final Range EMPTY = new Range(Long.MAX_VALUE, Long.MIN_VALUE);
+    static final Range UNREAD = new Range(Long.MIN_VALUE, Long.MIN_VALUE);
+
+    Range and(Range other) {
+      return new Range(Math.min(least, other.least), Math.max(greatest, other.greatest));
+    }
+  }
+
+  private record Block(StoredSegment part, int index) {
+    int from() {
+      return index * BLOCK_ROWS;
+    }
+
+    int to() {
+      return Math.min(from() + BLOCK_ROWS, part.live().segment().size());
+    }
+  }
+
+  /** Absent listings come first in a part, so the block that {@code isLast} ends them. */
+  private record Scan(PartId part, int block, int[] forgotten, Range remembered, boolean isLast) {}
+
+  private final Host host;
+  private final Tail tail;
+  private final Runnable onReady;
+  private final Map<PartId, Range[]> ranges = new HashMap<>();
+  private List<Scan> unlogged = List.of();
+  private boolean scanning;
+
+  /** Whether the last job had to leave blocks that are due. */
+  private boolean hasMore;
+
+  /** {@code onReady} runs when rows have come to wait for {@link #logReady}. */
+  VersionSweeper(Host host, Tail tail, Runnable onReady) {
+    this.host = host;
+    this.tail = tail;
+    this.onReady = onReady;
+  }
+
+  /** Starts to read the blocks that may hold forgotten rows. */
+  void plan() {
+    Manifest state = tail.committed();
+    if (scanning
+        || !unlogged.isEmpty()
+        || (state.config().limits().floor().equals(VersionFloor.INITIAL)
+            && state.deletesKeptFromMillis() == 0)) {
+      return;
+    }
+    ranges.keySet().retainAll(state.versions().stream().map(StoredSegment::id).collect(toSet()));
+    List<Block> due = dueBlocks(state);
+    if (due.isEmpty()) {
+      return;
+    }
+    scanning = true;
+    host.jobs()
+        .run(
+            Lane.MERGE,
+            due.stream().map(block -> block.part.extent().file()).distinct().toList(),
+            () -> due.stream().map(block -> scan(block, state)).toList(),
+            scans -> {
+              scanning = false;
+              unlogged = scans;
+              onReady.run();
+            },
+            failure -> {
+              scanning = false;
+              host.absorb(failure);
+            });
+  }
+
+  /** Call it between flushes, which may remove the same rows. */
+  void logReady(long servedMillis) {
+    if (unlogged.isEmpty() || !tail.isSound() || tail.isFull()) {
+      return;
+    }
+    Manifest staged = tail.staged();
+    List<Edit.Removal> removals = removalsIn(staged.versions());
+    try {
+      if (!removals.isEmpty()) {
+        tail.append(withoutBatch(staged, servedMillis, removals), List.of());
+      }
+    } catch (DiskFullException evenWithBallast) {
+      return;
+    }
+    for (Scan scan : unlogged) {
+      Range[] known = Objects.requireNonNull(ranges.get(scan.part));
+      known[scan.block] = scan.remembered;
+      if (scan.isLast) {
+        Arrays.fill(known, scan.block + 1, known.length, Range.EMPTY);
+      }
+    }
+    unlogged = List.of();
+    if (hasMore) {
+      plan();
+    }
+  }
+
+  /** A commit that takes no seq. Like any other, it drops the keys that have lasted their time. */
+  static Edit.Commit withoutBatch(Manifest base, long servedMillis, List<Edit.Removal> removals) {
+    return new Edit.Commit(
+        base.seq() + 1, base.seq(), servedMillis, List.of(), Optional.empty(), removals, List.of());
+  }
+
+  /** That of the rows which it has read, and which this floor leaves. */
+  Range rememberedFrom(long floor) {
+    return ranges.values().stream()
+        .flatMap(Arrays::stream)
+        .filter(range -> range.least >= floor)
+        .reduce(Range.EMPTY, Range::and);
+  }
+
+  private List<Block> dueBlocks(Manifest state) {
+    long floor = Retention.of(state).floor();
+    List<Block> due = new ArrayList<>();
+    int rows = 0;
+    for (StoredSegment part : state.versions()) {
+      Range[] known = ranges.computeIfAbsent(part.id(), _ -> unread(part));
+      for (int index = 0; index < known.length && rows < MOST_ROWS_AT_ONCE; index++) {
+        if (known[index].least < floor) {
+          due.add(new Block(part, index));
+          rows += due.getLast().to() - due.getLast().from();
+        }
+      }
+    }
+    hasMore = rows >= MOST_ROWS_AT_ONCE;
+    return due;
+  }
+
+  private static Range[] unread(StoredSegment part) {
+    Range[] blocks = new Range[Math.ceilDiv(part.live().segment().size(), BLOCK_ROWS)];
+    Arrays.fill(blocks, Range.UNREAD);
+    return blocks;
+  }
+
+  /** A part that was merged meanwhile is passed over. Its output is unread. */
+  private List<Edit.Removal> removalsIn(List<StoredSegment> parts) {
+    Removals removals = new Removals(parts);
+    List<PartId> ids = parts.stream().map(StoredSegment::id).toList();
+    for (Scan scan : unlogged) {
+      int index = ids.indexOf(scan.part);
+      if (index >= 0) {
+        IntStream.of(scan.forgotten)
+            .filter(parts.get(index).live()::isLive)
+            .forEach(position -> removals.add(index, position));
+      }
+    }
+    return removals.edits().toList();
+  }
+
+  private static Scan scan(Block block, Manifest state) {
+    return Reading.of(List.of(block.part.live()), read -> scan(block, read.getFirst(), state));
+  }
+
+  private static Scan scan(Block block, LiveSegment rows, Manifest state) {
+    Retention retention = Retention.of(state);
+    IntStream.Builder forgotten = IntStream.builder();
+    LongSummaryStatistics remembered = new LongSummaryStatistics();
+    BytesRefBuilder row = new BytesRefBuilder();
+    int at = block.from();
+    for (; at < block.to() && rows.segment().rank(at) != VersionTable.NOT_DELETED; at++) {
+      if (rows.isLive(at)) {
+        rows.segment().stored(at, row);
+        FieldVersions versions = FieldVersions.decode(row.get(), state.schema());
+        if (retention.forgets(rows.segment().rank(at), versions)) {
+          forgotten.add(at);
+        } else {
+          remembered.accept(versions.newest());
+        }
+      }
+    }
+    return new Scan(
+        block.part.id(),
+        block.index,
+        forgotten.build().toArray(),
+        new Range(remembered.getMin(), remembered.getMax()),
+        at < block.to());
+  }
+}
