@@ -22,3 +22,10 @@ A longer run of that check found no exception among 9 million words. The first s
 
 **Still open.** Each text is analysed once as a whole, to learn which words it has, and that costs what indexing it did. A page of 1,000 of the worst tables still passes 10 s, and the script now asks for that.
 Only stored offsets would end it, and they need a new segment format. A word that no run of eight pieces gives is still closed in on by some twenty analyses of parts of the text.
+
+## The page that could never be answered
+
+`highlights-time-out` stayed open because 429 invites repeats that cannot succeed. Highlights now [take one analysis](bug-marks-out-of-context.md), count its work, and answer `too_large` with the number of hits that fit. A count gives the same answer on every node, as a clock would not.
+
+Counting words alone was tried first. It ranged from 0.3 µs a word for Japanese to 2.3 for German compounds and 6.6 for an HTML table. With four more for each distinct word and one for eight characters, the range is 0.2 to 1.0 µs.
+The limit of ten million is about 2 s of the worst tables, and leaves room for 1,000 hits with 10 kB of prose each. A very busy machine may still reach the time limit first, and then 429 is right. `RelevanceTest` replaces the script.

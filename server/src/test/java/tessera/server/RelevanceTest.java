@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,26 @@ class RelevanceTest extends ServerFixture {
   }
 
   @Test
+  void aPageWithTooMuchToHighlightIsToldHowManyHitsFit() throws IOException {
+    Random random = new Random(1);
+    StringBuilder table = new StringBuilder("412 873 190.000' x 655 321 x 12 cm ");
+    while (table.length() < 10_000) {
+      table.append("%d %d %d.000' x ".formatted(random.ints(3, 100, 999).boxed().toArray()));
+    }
+    StringBuilder batch = new StringBuilder();
+    for (int i = 0; i < 100; i++) {
+      batch.append("{\"put\":{\"id\":\"t%d\",\"title\":\"%s\"}}\n".formatted(i, table));
+    }
+    service.commit(batch.toString());
+    String search = "'q':'412873190x655321x12cm','highlight':['title'],'limit':";
+    Reply refused = send(search + 1000);
+    assertProblem(refused, 413, "too_large", "highlight");
+    int fitting = Integer.parseInt(refused.detail().replaceAll(".*first (\\d+) fit.*", "$1"));
+    assertThat(answer(search + fitting).get("highlights")).hasSize(fitting);
+    assertProblem(send(search + (fitting + 1)), 413, "too_large", "first " + fitting + " fit");
+  }
+
+  @Test
   void anExplanationNamesEveryReason() throws IOException {
     String search =
         "'q':'Linen shorts','filter':{'stock':{'gt':0}},'exclude':{'popularity':20},"
@@ -194,7 +215,13 @@ class RelevanceTest extends ServerFixture {
           cafe | Table [Caf&eacute;] |
           стол | Oak [&#1089;&#1090;&#1086;&#1083;] |
           табуретка | A [&#1090;&#1072;&#1073;&#1091;&#1088;&#1077;&#1090;&#1082;&#1072;] of oak |
-          watermelon | <p>A [Water<span><i><u>melon]</u></i></span></p> |
+          watermelon | <p>A [Water]<span><i><u>[melon]</u></i></span></p> |
+          5 | 5.5 mm drill, [5] pack |
+          2 | Pipe 1/2 inch, [2] pack |
+          table | <table><tr><td>Oak [table]</td></tr></table> | <p hidden>table</p>
+          red | <a href="/red-kettle">[Red]</a> kettle | <p>&#60;[red]&#62; &amp[red]</p>
+          16gb | [16 GB] RAM, [16GB] disk |
+          waterproof | [Waterproof]¹ case | [waterproof]<sup>2</sup>
           rainjacket | Light [jacket] | Keeps out the [rain]
           airfryer | [Fryer] | Hot [air]
           airfryer | [Airfryer] | Hot air

@@ -33,7 +33,7 @@ public final class Schema {
              "created": {"type": "time"},
              "popularity": {"type": "number"}},
            "rank": "popularity",
-           "analysis": 3}
+           "analysis": 4}
           """);
 
   private final List<Field> fields;

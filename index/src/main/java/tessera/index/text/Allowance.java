@@ -30,9 +30,14 @@ final class Allowance {
   private static final int MAX_RECENT = 4_096;
 
   private final Set<String> recent = new HashSet<>();
+  private final boolean passesRepeats;
   private long left;
 
-  Allowance(int textBytes) {
+  /**
+   * @param passesRepeats for highlights, which need every place of a word
+   */
+  Allowance(int textBytes, boolean passesRepeats) {
+    this.passesRepeats = passesRepeats;
     left = (long) PER_BYTE * textBytes + (long) PER_EARLY_BYTE * Math.min(textBytes, EARLY_BYTES);
   }
 
@@ -43,7 +48,7 @@ final class Allowance {
   /** Passes on every word, but few repeats. */
   Consumer<String> always(Consumer<String> words) {
     return word -> {
-      if (isNew(word)) {
+      if (isNew(word) || passesRepeats) {
         words.accept(word);
       }
     };
@@ -56,6 +61,9 @@ final class Allowance {
         left -= WORD_COST + (long) CHAR_COST * word.length();
         words.accept(word);
       } else {
+        if (passesRepeats && (lasts() || recent.contains(word))) {
+          words.accept(word);
+        }
         left -= REPEAT_COST;
       }
     };

@@ -2,8 +2,11 @@ package tessera.index.text;
 
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.util.VersionInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -12,6 +15,7 @@ import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import tessera.index.ByteSearch;
 import tessera.index.Json;
+import tessera.index.text.RaisedMarks.Reading;
 
 /**
  * How one schema turns text into words. Thread-safe, and independent of the locale.
@@ -22,7 +26,7 @@ import tessera.index.Json;
  */
 public record Analysis(int version, List<Language> languages) {
   public static final int OLDEST_VERSION = 1;
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   public static final Analysis OLDEST = new Analysis(OLDEST_VERSION, List.of());
 
@@ -62,16 +66,28 @@ public record Analysis(int version, List<Language> languages) {
     return version > 2;
   }
 
-  /** As {@link #shown(String)}, in UTF-8. */
-  BytesRef shown(BytesRef text) {
-    return isRevised() ? Html.strip(text) : isExtended() ? Markup.strip(text) : text;
+  /** Whether it has the {@link RaisedMarks} of version 4. */
+  boolean readsRaisedMarks() {
+    return version > 3;
   }
 
-  /** What is left of a text once any HTML is read. */
+  /** What is left of UTF-8 once any HTML is read. */
+  BytesRef shown(BytesRef text) {
+    return isRevised()
+        ? Html.strip(text, readsRaisedMarks())
+        : isExtended() ? Markup.strip(text) : text;
+  }
+
+  /** What is left of a text once any HTML and raised marks are read. */
   public String shown(String text) {
-    return text.indexOf('<') < 0 && text.indexOf('&') < 0
-        ? text
-        : shown(new BytesRef(wellFormed(text))).utf8ToString();
+    return lowered(
+        text.indexOf('<') < 0 && text.indexOf('&') < 0
+            ? text
+            : shown(new BytesRef(wellFormed(text))).utf8ToString());
+  }
+
+  private String lowered(String text) {
+    return readsRaisedMarks() ? RaisedMarks.likely(text) : text;
   }
 
   /**
@@ -85,13 +101,65 @@ public record Analysis(int version, List<Language> languages) {
   /** As {@link #indexWords(String, Language, Consumer)}, given UTF-8. */
   public void indexWords(BytesRef text, @Nullable Language language, Consumer<BytesRef> sink) {
     BytesRef shown = shown(text);
-    Allowance allowance = new Allowance(shown.length);
-    new Stretches(shown, this, allowance, sink).run();
-    if (language != null && isRevised()) {
-      Stems.index(
-          shown.utf8ToString(), language, allowance, stem -> sink.accept(new BytesRef(stem)));
-    } else if (language != null) {
-      language.indexStems(shown.utf8ToString(), stem -> sink.accept(new BytesRef(stem)));
+    // A superscript is longer once it is read, which must not raise the allowance.
+    Allowance allowance =
+        new Allowance(
+            readsRaisedMarks() ? Math.min(shown.length, text.length) : shown.length, false);
+    new Stretches(shown, null, this, allowance, sink).run();
+    if (language != null) {
+      for (Passage read : readingsToStem(Passage.of(shown.utf8ToString()))) {
+        indexStems(read.text, language, allowance, stem -> sink.accept(new BytesRef(stem)));
+      }
+    }
+  }
+
+  private List<Passage> readingsToStem(Passage text) {
+    if (!readsRaisedMarks() || !RaisedMarks.areIn(text.text)) {
+      return List.of(text);
+    }
+    Passage likely = RaisedMarks.read(text, Reading.LIKELY);
+    Passage bare = RaisedMarks.read(text, Reading.WITHOUT_MARKS);
+    return bare.text.equals(likely.text) ? List.of(likely) : List.of(likely, bare);
+  }
+
+  private void indexStems(
+      String text, Language language, Allowance allowance, Consumer<String> stems) {
+    if (isRevised()) {
+      Stems.index(text, language, allowance, stems);
+    } else {
+      language.indexStems(text, stems);
+    }
+  }
+
+  /** As {@link #indexWords}, for text with no HTML. It points at each place that gives a word. */
+  void traceWords(Passage shown, @Nullable Language language, Consumer<String> words) {
+    BytesRef utf8 = new BytesRef(shown.text);
+    Allowance allowance = new Allowance(utf8.length, true);
+    new Stretches(utf8, shown, this, allowance, word -> words.accept(word.utf8ToString())).run();
+    if (language == null) {
+      return;
+    }
+    Map<String, List<String>> stemsByWord = new HashMap<>();
+    for (Passage read : readingsToStem(shown)) {
+      // Each word is stemmed as it was written, since compounds are cut with their umlauts.
+      Passage written =
+          Passage.traced(
+              read.text,
+              (from, to) -> {
+                read.point(from, to);
+                stemsByWord
+                    .computeIfAbsent(
+                        read.text.substring(from, to),
+                        word -> {
+                          List<String> stems = new ArrayList<>();
+                          indexStems(word, language, allowance, stems::add);
+                          return stems;
+                        })
+                    .forEach(words);
+              });
+      Passage folded = isRevised() ? written.folded(Folding::fold) : written;
+      (isRevised() ? Splitter.splitByIcu(folded.text) : Splitter.tokensOf(folded.text))
+          .forEach(folded::point);
     }
   }
 
@@ -139,24 +207,48 @@ public record Analysis(int version, List<Language> languages) {
   /** Gives a text with no HTML all its words, with no short cut. */
   void indexRules(String text, Consumer<String> words) {
     indexRules(
-        text, new Allowance(UnicodeUtil.calcUTF16toUTF8Length(text, 0, text.length())), words);
+        Passage.of(text),
+        new Allowance(UnicodeUtil.calcUTF16toUTF8Length(text, 0, text.length()), false),
+        words);
   }
 
   /** Gives a stretch of a listing's text all its words. */
-  void indexRules(String text, Allowance allowance, Consumer<String> words) {
-    addSpellings(text, allowance, words);
-    Folding.withUmlautsSpeltOut(text)
-        .ifPresent(speltOut -> addSpellings(speltOut, allowance, words));
-    if (isRevised()) {
-      ModelNames.addParts(Folding.keepingCase(text), allowance.always(words));
-    } else if (isExtended()) {
-      ModelNames.addParts(text, words);
+  void indexRules(Passage stretch, Allowance allowance, Consumer<String> words) {
+    Consumer<String> always = isRevised() ? allowance.always(words) : words;
+    if (!readsRaisedMarks() || !RaisedMarks.areIn(stretch.text)) {
+      addReading(stretch, allowance, always, words);
+      return;
+    }
+    Set<String> texts = new HashSet<>();
+    for (Reading reading : Reading.values()) {
+      if (reading == Reading.LIKELY || allowance.lasts()) {
+        Passage read = RaisedMarks.read(stretch, reading);
+        if (texts.add(read.text)) {
+          addReading(
+              read, allowance, reading == Reading.LIKELY ? always : allowance.extra(words), words);
+        }
+      }
+    }
+  }
+
+  /**
+   * @param written takes the words as they are written, on their way to the sink
+   */
+  private void addReading(
+      Passage text, Allowance allowance, Consumer<String> written, Consumer<String> sink) {
+    addSpellings(text, allowance, written, sink);
+    Passage speltOut = text.folded(part -> Folding.withUmlautsSpeltOut(part).orElse(part));
+    if (!speltOut.text.equals(text.text)) {
+      addSpellings(speltOut, allowance, written, sink);
+    }
+    if (isExtended()) {
+      ModelNames.addParts(isRevised() ? text.folded(Folding::keepingCase) : text, written);
     }
   }
 
   String fold(String text) {
     if (isRevised()) {
-      return Scripts.fold(Numbers.withZeroBeforeAnyPoint(Folding.keepingToneMarks(text)));
+      return Scripts.fold(Numbers.withZeroBeforeAnyPoint(Folding.keepingToneMarks(lowered(text))));
     }
     String folded = Folding.fold(text);
     return isExtended() ? Scripts.fold(Numbers.withZeroBeforePoint(folded)) : folded;
@@ -171,36 +263,45 @@ public record Analysis(int version, List<Language> languages) {
     return isExtended() ? Symbols.SECOND.inQuery(pieces) : pieces;
   }
 
-  private void addSpellings(String text, Allowance allowance, Consumer<String> words) {
-    String folded = fold(text);
+  private void addSpellings(
+      Passage text, Allowance allowance, Consumer<String> written, Consumer<String> sink) {
+    Passage folded = text.folded(this::fold);
     if (isRevised()) {
-      Consumer<String> always = allowance.always(words);
-      Consumer<String> extra = allowance.extra(words);
-      List<Piece> pieces = Symbols.THIRD.inListing(Splitter.splitByIcu(folded), always);
-      Spellings.revised(pieces, always);
-      pieces.forEach(piece -> Plurals.hiddenStart(piece.typed()).ifPresent(always));
+      Consumer<String> extra = allowance.extra(sink);
+      List<Piece> pieces =
+          Symbols.THIRD.inListing(folded, Splitter.splitByIcu(folded.text), written);
+      Spellings.revised(folded, pieces, written);
+      for (Piece piece : pieces) {
+        folded.point(piece);
+        Plurals.hiddenStart(piece.typed()).ifPresent(written);
+      }
       Quantities.read(
-          folded,
+          folded.text,
           pieces,
           allowance::lasts,
           quantity -> {
             if (allowance.lasts()) {
-              Spellings.of(quantity, pieces, extra);
+              Spellings.of(quantity, folded, pieces, extra);
             }
             if (!allowance.lasts() && !quantity.isWritten()) {
-              always.accept(Plurals.fold(quantity.text()));
+              folded.point(
+                  pieces.get(quantity.from()).start(), pieces.get(quantity.to() - 1).end());
+              written.accept(Plurals.fold(quantity.text()));
             }
           });
     } else if (isExtended()) {
-      List<String> others =
-          folded.length() > MAX_RESPELT_CHARS ? List.of() : Numbers.respellings(folded);
-      Consumer<String> sink = others.isEmpty() ? words : withoutRepeats(words);
-      Spellings.of(Symbols.SECOND.inListing(Splitter.split(folded), sink), sink);
-      for (String respelt : others) {
-        Spellings.of(Symbols.SECOND.inListing(Splitter.split(respelt), sink), sink);
+      List<Passage> others =
+          folded.text.length() > MAX_RESPELT_CHARS ? List.of() : Numbers.respellings(folded);
+      Consumer<String> words =
+          others.isEmpty() || folded.isTraced() ? written : withoutRepeats(written);
+      Spellings.of(
+          folded, Symbols.SECOND.inListing(folded, Splitter.split(folded.text), words), words);
+      for (Passage other : others) {
+        Spellings.of(
+            other, Symbols.SECOND.inListing(other, Splitter.split(other.text), words), words);
       }
     } else {
-      Spellings.of(Splitter.split(folded), words);
+      Spellings.of(folded, Splitter.split(folded.text), written);
     }
   }
 
@@ -214,7 +315,7 @@ public record Analysis(int version, List<Language> languages) {
   }
 
   /** Half a surrogate pair has no UTF-8 form, and is a space to the rules. */
-  private static String wellFormed(String text) {
+  static String wellFormed(String text) {
     return UnicodeUtil.validUTF16String(text) ? text : text.replaceAll("\\p{Cs}", " ");
   }
 }

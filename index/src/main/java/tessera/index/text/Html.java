@@ -4,9 +4,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
@@ -14,10 +18,12 @@ import org.jsoup.nodes.DataNode;
 import org.jsoup.nodes.Element;
 import org.jsoup.nodes.Entities;
 import org.jsoup.nodes.Node;
+import org.jsoup.nodes.Range;
 import org.jsoup.nodes.TextNode;
 import org.jsoup.parser.Parser;
 import org.jsoup.parser.StreamParser;
 import org.jsoup.select.NodeFilter;
+import org.jspecify.annotations.Nullable;
 
 /** Leaves of a seller's HTML what a browser would show, by the parser of the HTML standard. */
 final class Html {
@@ -46,49 +52,73 @@ final class Html {
   /** The parser also reports misnested blocks that it goes on to fill, so the latest stay whole. */
   private static final int RECENT_BLOCKS = 1_000;
 
+  /** What follows in a longer superscript is ordinary text, as after a tag that was left open. */
+  private static final int MAX_RAISED_CHARS = 12;
+
+  private static final Pattern RAISING_STYLE =
+      Pattern.compile("(?i)vertical-align\\s*+:\\s*+super");
+  private static final String CDATA = "<![CDATA[";
+  private static final Pattern ENTITY = Pattern.compile("&#?\\w++;?");
+
   private final Deque<Element> recentBlocks = new ArrayDeque<>();
 
   /** The copies of a tag share the string of its style, which may be long. */
   private final IdentityHashMap<String, Display> styles = new IdentityHashMap<>();
 
-  private Html() {}
+  private final IdentityHashMap<String, Boolean> raisingStyles = new IdentityHashMap<>();
+  private final Map<String, String> entities = new HashMap<>();
+  private final Passage html;
+
+  /** Whether a superscript is told from other text. */
+  private final boolean raises;
+
+  private Html(Passage html, boolean raises) {
+    this.html = html;
+    this.raises = raises;
+  }
+
+  static boolean isIn(String text) {
+    return (text.indexOf('<') >= 0 || text.indexOf('&') >= 0)
+        && SIGN.matcher(text)
+            .results()
+            .anyMatch(sign -> sign.group(1) == null || Entities.isNamedEntity(sign.group(1)));
+  }
 
   /** Takes and gives UTF-8. */
-  static BytesRef strip(BytesRef text) {
+  static BytesRef strip(BytesRef text, boolean raises) {
     if (!Markup.mayBeIn(text)) {
       return text;
     }
     String html = text.utf8ToString();
-    boolean isHtml =
-        SIGN.matcher(html)
-            .results()
-            .anyMatch(sign -> sign.group(1) == null || Entities.isNamedEntity(sign.group(1)));
-    // Only a space ends a stretch, and short stretches are the quick ones.
-    return isHtml ? new BytesRef(new Html().shown(html).replace('\n', ' ')) : text;
+    return isIn(html) ? new BytesRef(new Html(Passage.of(html), raises).shown()) : text;
+  }
+
+  /** The same for a traced text, which must be short, since its whole tree is kept. */
+  static Passage trace(Passage html, boolean raises) {
+    Parser parser = Parser.htmlParser().setTrackPosition(true);
+    return new Html(html, raises)
+        .shown(parser.parseFragmentInput(html.text, new Element("body"), ""));
   }
 
   /**
    * The standard opens unclosed tags again in each block, so a tree can be far larger than its
    * text. Each block is therefore reduced to its text soon after it is complete.
    */
-  private String shown(String html) {
+  private String shown() {
     try (StreamParser parser = new StreamParser(Parser.htmlParser())) {
-      parser.parseFragment(html, new Element("body"), "").stream().forEach(this::reduce);
-      StringBuilder shown = new StringBuilder();
-      parser.completeFragment().forEach(node -> shown.append(shown(node)));
-      return shown.toString();
+      parser.parseFragment(html.text, new Element("body"), "").stream().forEach(this::reduce);
+      return shown(parser.completeFragment()).text;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /**
-   * A tag that is opened again is copied with its attributes, so it keeps only the one that counts.
-   */
+  /** A tag that is opened again is copied with its attributes, so it keeps only what counts. */
   private void reduce(Element element) {
     if (element.attributesSize() > 0) {
-      Display display = displayOf(element);
-      element.clearAttributes().attr("style", display.style);
+      String style = displayOf(element).style;
+      style = hasRaisingStyle(element) ? style + ";vertical-align:super" : style;
+      element.clearAttributes().attr("style", style);
     }
     if (APART.contains(element.normalName()) && element.firstElementChild() != null) {
       recentBlocks.addLast(element);
@@ -96,7 +126,7 @@ final class Html {
     if (recentBlocks.size() > RECENT_BLOCKS) {
       Element block = recentBlocks.removeFirst();
       if (!isWithin(element, block)) {
-        String text = shown(block);
+        String text = shown(List.of(block)).text;
         block.empty().appendChild(new TextNode(text));
       }
     }
@@ -106,31 +136,107 @@ final class Html {
     return Stream.iterate(element, Objects::nonNull, Element::parent).anyMatch(block::equals);
   }
 
-  private String shown(Node root) {
-    StringBuilder shown = new StringBuilder();
-    root.filter(
-        new NodeFilter() {
-          @Override
-          public FilterResult head(Node node, int depth) {
-            if (node instanceof TextNode text) {
-              shown.append(text.getWholeText());
-            } else if (node instanceof DataNode text) {
-              shown.append(text.getWholeData());
-            }
-            return node instanceof Element element && displayOf(element) == Display.NONE
-                ? FilterResult.SKIP_ENTIRELY
-                : tail(node, depth);
-          }
+  private Passage shown(List<Node> roots) {
+    Renderer renderer = new Renderer();
+    roots.forEach(root -> root.filter(renderer));
+    return renderer.shown.build();
+  }
 
-          @Override
-          public FilterResult tail(Node node, int depth) {
-            if (node instanceof Element element && isApart(element)) {
-              shown.append(' ');
-            }
-            return FilterResult.CONTINUE;
+  private final class Renderer implements NodeFilter {
+    final Passage.Builder shown = html.rewrite();
+    private @Nullable Element superscript;
+    private int raisedChars;
+
+    @Override
+    public FilterResult head(Node node, int depth) {
+      if (node instanceof TextNode text) {
+        addText(text.getWholeText(), node);
+      } else if (node instanceof DataNode text) {
+        addText(text.getWholeData(), node);
+      } else if (node instanceof Element element) {
+        if (displayOf(element) == Display.NONE) {
+          return FilterResult.SKIP_ENTIRELY;
+        }
+        if (isApart(element)) {
+          shown.add(" ", 0, 0);
+        }
+        if (superscript == null && raises && (element.nameIs("sup") || hasRaisingStyle(element))) {
+          superscript = element;
+          raisedChars = 0;
+        }
+      }
+      return FilterResult.CONTINUE;
+    }
+
+    @Override
+    public FilterResult tail(Node node, int depth) {
+      boolean endsSuperscript = node.equals(superscript);
+      if ((node instanceof Element element && isApart(element))
+          || (endsSuperscript && raisedChars > MAX_RAISED_CHARS)) {
+        shown.add(" ", 0, 0);
+      }
+      superscript = endsSuperscript ? null : superscript;
+      return FilterResult.CONTINUE;
+    }
+
+    private void addText(String text, Node node) {
+      if (superscript != null && raisedChars <= MAX_RAISED_CHARS) {
+        raisedChars += text.length();
+        shown.add(raisedChars > MAX_RAISED_CHARS ? " " : "", 0, 0);
+      }
+      boolean isTraced = html.isTraced() && node.sourceRange().isTracked();
+      add(text.substring(isTraced ? addFrom(node.sourceRange(), text) : 0), 0, 0);
+    }
+
+    /** Adds each character of a node's text with its place in the source. Returns how many. */
+    private int addFrom(Range source, String text) {
+      int done = 0;
+      int at = source.startPos();
+      at += html.text.startsWith(CDATA, at) && !text.startsWith(CDATA) ? CDATA.length() : 0;
+      for (int next;
+          at < Math.min(source.endPos(), html.text.length()) && done < text.length();
+          at = next) {
+        next = html.text.offsetByCodePoints(at, 1);
+        String meant = html.text.substring(at, next);
+        Matcher entity =
+            meant.equals("&") ? ENTITY.matcher(html.text).region(at, html.text.length()) : null;
+        if (entity != null && entity.lookingAt()) {
+          String read =
+              entities.computeIfAbsent(
+                  entity.group(), name -> Parser.unescapeEntities(name, false));
+          // Without its semicolon, an entity may run on into plain letters.
+          int plain = 0;
+          while (plain + 1 < read.length()
+              && read.charAt(read.length() - plain - 1)
+                  == html.text.charAt(entity.end() - plain - 1)) {
+            plain++;
           }
-        });
-    return shown.toString();
+          if (text.startsWith(read, done)) {
+            meant = read.substring(0, read.length() - plain);
+            next = entity.end() - plain;
+          }
+        }
+        meant =
+            meant.equals("\r") && text.charAt(done) == '\n' && !html.text.startsWith("\n", next)
+                ? "\n"
+                : meant;
+        if (text.startsWith(meant, done)) {
+          add(meant, at, next);
+          done += meant.length();
+        }
+      }
+      return done;
+    }
+
+    private void add(String text, int from, int to) {
+      // Only a space ends a stretch, and short stretches are the quick ones.
+      String spaced = text.replace('\n', ' ');
+      if (superscript == null || raisedChars > MAX_RAISED_CHARS) {
+        shown.add(spaced, from, to);
+      } else {
+        spaced.codePoints().forEach(c -> shown.add(RaisedMarks.raised(c), from, to));
+      }
+    }
   }
 
   private boolean isApart(Element element) {
@@ -142,6 +248,13 @@ final class Html {
           case NONE -> false;
           case BLOCK, FLEX, OUT_OF_LINE -> true;
         };
+  }
+
+  private boolean hasRaisingStyle(Element element) {
+    return raises
+        && element.hasAttr("style")
+        && raisingStyles.computeIfAbsent(
+            element.attr("style"), style -> RAISING_STYLE.matcher(style).find());
   }
 
   private Display displayOf(Element element) {

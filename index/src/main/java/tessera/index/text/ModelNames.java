@@ -18,7 +18,8 @@ final class ModelNames {
   private ModelNames() {}
 
   /** Takes text with its capitals. */
-  static void addParts(String text, Consumer<String> words) {
+  static void addParts(Passage passage, Consumer<String> words) {
+    String text = passage.text;
     for (int from = 0, to; from < text.length(); from = to + 1) {
       boolean capital = false;
       boolean digit = false;
@@ -27,6 +28,7 @@ final class ModelNames {
         digit |= Ascii.isDigit(text.charAt(to));
       }
       if (capital && digit && to - from <= MAX_CODE_CHARS) {
+        passage.point(from, to);
         addPartsOf(text.substring(from, to), words);
       }
     }

@@ -75,12 +75,12 @@ final class Numbers {
   }
 
   /** The whole text, once for each rule that changes it. */
-  static List<String> respellings(String folded) {
-    List<String> texts = new ArrayList<>(0);
+  static List<Passage> respellings(Passage folded) {
+    List<Passage> texts = new ArrayList<>(0);
     for (Rule rule : RULES) {
-      if (rule.mayApply.test(folded)) {
-        String respelt = rule.pattern.matcher(folded).replaceAll(rule.plain);
-        if (!respelt.equals(folded)) {
+      if (rule.mayApply.test(folded.text)) {
+        Passage respelt = folded.replaceAll(rule.pattern, rule.plain);
+        if (!respelt.text.equals(folded.text)) {
           texts.add(respelt);
         }
       }

@@ -10,9 +10,10 @@ import java.util.function.Consumer;
  * A stretch of folded text that holds no word break.
  *
  * @param start its index in that text
+ * @param end its end there, also if its text is a respelling
  * @param gap the spaces and punctuation that follow it
  */
-record Piece(Kind kind, int start, String text, String gap) {
+record Piece(Kind kind, int start, int end, String text, String gap) {
   enum Kind {
     /** Letters and digits, with any apostrophes and decimal points that lie between them. */
     WORD,
@@ -31,6 +32,10 @@ record Piece(Kind kind, int start, String text, String gap) {
   /** The French and Italian articles and prepositions that lose their vowel. */
   static final Set<String> ELIDED =
       Set.of("l", "d", "qu", "un", "all", "dall", "dell", "nell", "sull");
+
+  Piece(Kind kind, int start, String text, String gap) {
+    this(kind, start, start + text.length(), text, gap);
+  }
 
   /** The words of a query's run of an unspaced script, given its {@link #characters}. */
   static List<String> pairsOf(List<String> characters) {
@@ -76,10 +81,6 @@ record Piece(Kind kind, int start, String text, String gap) {
     return characters;
   }
 
-  int end() {
-    return start + text.length();
-  }
-
   /** Its text without apostrophes. */
   String typed() {
     return text.replace("'", "");
@@ -111,6 +112,11 @@ record Piece(Kind kind, int start, String text, String gap) {
 
   boolean hasInchMark() {
     return endsWithDigit() && (gap.startsWith("\"") || gap.startsWith("''"));
+  }
+
+  /** Its end, or that of its mark for inches. */
+  int endWithInchMark() {
+    return end + (!hasInchMark() ? 0 : gap.startsWith("\"") ? 1 : 2);
   }
 
   boolean startsWithDigit() {

@@ -44,7 +44,7 @@ final class Spellings {
   }
 
   /** A word, or if not {@code whole}, one of the parts that it was divided into. */
-  private record Part(String text, boolean whole, Seam seam) {
+  private record Part(String text, boolean whole, Seam seam, Piece piece) {
     boolean startsWithDigit() {
       return Ascii.isDigitAt(text, 0);
     }
@@ -54,6 +54,7 @@ final class Spellings {
     }
   }
 
+  private final Passage folded;
   private final Consumer<String> words;
   private final List<Part> parts = new ArrayList<>();
 
@@ -62,48 +63,65 @@ final class Spellings {
 
   private final boolean isRevised;
 
-  private Spellings(Consumer<String> words, boolean isRevised) {
+  private Spellings(Passage folded, Consumer<String> words, boolean isRevised) {
+    this.folded = folded;
     this.isRevised = isRevised;
     this.words = words;
   }
 
-  static void of(List<Piece> pieces, Consumer<String> words) {
-    of(pieces, new Spellings(words, false));
-  }
-
-  /** Those of version 3. */
-  static void revised(List<Piece> pieces, Consumer<String> words) {
-    of(pieces, new Spellings(words, true));
-  }
-
-  private static void of(List<Piece> pieces, Spellings spellings) {
-    Consumer<String> words = spellings.words;
-    for (Piece piece : pieces) {
-      piece.queryWords(words);
-      switch (piece.kind()) {
-        case WORD -> spellings.takeApart(piece);
-        case UNSPACED, MARKED -> {
-          piece.characters().forEach(words);
-          spellings.join();
-        }
-        case EMOJI -> spellings.join();
-      }
-    }
-    spellings.join();
+  static void of(Passage folded, List<Piece> pieces, Consumer<String> words) {
+    new Spellings(folded, words, false).addPieces(pieces);
   }
 
   /** The words that some pieces would give if a quantity among them were spelt another way. */
-  static void of(Quantities.Spelling quantity, List<Piece> pieces, Consumer<String> words) {
+  static void of(
+      Quantities.Spelling quantity, Passage folded, List<Piece> pieces, Consumer<String> words) {
+    int start = pieces.get(quantity.from()).start();
     Piece last = pieces.get(quantity.to() - 1);
     if (quantity.isSize() && last.hasInchMark() && quantity.after().isEmpty()) {
-      new Spellings(words, true).emit(quantity.text() + "inch");
+      folded.point(start, last.endWithInchMark());
+      new Spellings(folded, words, true).emit(quantity.text() + "inch");
     }
     if (!quantity.isWritten()) {
+      int end =
+          last.end() + (quantity.plain().endsWith("ft") && last.gap().startsWith("'") ? 1 : 0);
       List<Piece> around = new ArrayList<>(3);
       around.addAll(pieces.subList(Math.max(0, quantity.from() - 1), quantity.from()));
-      around.add(new Piece(Piece.Kind.WORD, last.start(), quantity.text(), last.gap()));
+      around.add(new Piece(Piece.Kind.WORD, start, end, quantity.text(), last.gap()));
       around.addAll(pieces.subList(quantity.to(), Math.min(pieces.size(), quantity.to() + 1)));
-      revised(around, words);
+      revised(folded, around, words);
+    }
+  }
+
+  /** Those of version 3 and later. */
+  static void revised(Passage folded, List<Piece> pieces, Consumer<String> words) {
+    new Spellings(folded, words, true).addPieces(pieces);
+  }
+
+  private void addPieces(List<Piece> pieces) {
+    for (Piece piece : pieces) {
+      if (piece.isUnspaced()) {
+        addUnspaced(piece);
+      } else {
+        folded.point(piece);
+        piece.queryWords(words);
+      }
+      if (piece.kind() == Piece.Kind.WORD) {
+        takeApart(piece);
+      } else {
+        join();
+      }
+    }
+    join();
+  }
+
+  private void addUnspaced(Piece run) {
+    List<String> characters = run.characters();
+    for (List<String> each : List.of(Piece.pairsOf(characters), characters)) {
+      for (int i = 0, at = run.start(); i < each.size(); at += characters.get(i++).length()) {
+        folded.point(at, at + each.get(i).length());
+        words.accept(each.get(i));
+      }
     }
   }
 
@@ -116,11 +134,11 @@ final class Spellings {
     for (int at = 1; at < word.length(); at++) {
       boolean apostrophe = word.charAt(at) == '\'' && at < word.length() - 2;
       if (apostrophe || (divisible && isNumeric(word, at - 1) != isNumeric(word, at))) {
-        add(new Part(word.substring(start, at), false, Seam.TIGHT));
+        add(new Part(word.substring(start, at), false, Seam.TIGHT, piece));
         start = apostrophe ? at + 1 : at;
       }
     }
-    add(new Part(word.substring(start).replace("'", ""), start == 0, seamAfter(piece)));
+    add(new Part(word.substring(start).replace("'", ""), start == 0, seamAfter(piece), piece));
     if (piece.isPossessive()) {
       emit(word.replace("'", ""));
     }
@@ -133,6 +151,7 @@ final class Spellings {
       emit(part.text());
     }
     if (part.seam() == Seam.INCHES) {
+      folded.point(part.piece().start(), part.piece().endWithInchMark());
       emit("inch");
       emit(part.text() + "inch");
       emit(part.text() + "in");
@@ -183,6 +202,7 @@ final class Spellings {
         }
         spaceMet = true;
       }
+      folded.point(parts.get(first).piece().start(), right.piece().end());
       joined += right.text();
       boolean digitsMeet = left.endsWithDigit() && right.startsWithDigit();
       linked += digitsMeet ? NUMBER_LINK + right.text() : right.text();

@@ -53,7 +53,12 @@ final class Splitter {
   }
 
   static List<Piece> split(String folded) {
-    return split(folded, folded);
+    return split(folded, folded, true);
+  }
+
+  /** Lucene's own tokens, which version 2 stems as they are written. */
+  static List<Piece> tokensOf(String text) {
+    return split(text, text, false);
   }
 
   /**
@@ -66,7 +71,7 @@ final class Splitter {
     }
     StringBuilder known = new StringBuilder(folded.length());
     folded.codePoints().forEach(c -> known.appendCodePoint(standInFor(c)));
-    List<Piece> pieces = split(folded, known.toString());
+    List<Piece> pieces = split(folded, known.toString(), true);
     pieces.replaceAll(
         piece ->
             piece.kind() == Kind.UNSPACED && piece.text().chars().anyMatch(Splitter::isUnspacedMark)
@@ -99,7 +104,7 @@ final class Splitter {
     return UNSPACED.contains(c) ? (isShort ? 0x4E00 : 0x20000) : (isShort ? 'a' : 0x10428);
   }
 
-  private static List<Piece> split(String folded, String shown) {
+  private static List<Piece> split(String folded, String shown, boolean cutsTokens) {
     Splitter splitter = new Splitter(folded);
     try (StandardTokenizer tokens = TOKENIZER.get()) {
       OffsetAttribute offsets = tokens.getAttribute(OffsetAttribute.class);
@@ -109,8 +114,10 @@ final class Splitter {
       while (tokens.incrementToken()) {
         if (type.type().equals(EMOJI)) {
           splitter.begin(Kind.EMOJI, offsets.startOffset(), offsets.endOffset());
-        } else {
+        } else if (cutsTokens) {
           splitter.cut(offsets.startOffset(), offsets.endOffset());
+        } else {
+          splitter.begin(Kind.WORD, offsets.startOffset(), offsets.endOffset());
         }
       }
     } catch (IOException e) {

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a listing's text through the rules of {@link Analysis}, and spares them most of it.
@@ -23,6 +24,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 final class Stretches {
   private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
 
+  private static final int[] NONE = {};
   private static final byte[] PLUS = Symbols.PLUS.getBytes(UTF_8);
 
   private final BytesRef text;
@@ -30,6 +32,10 @@ final class Stretches {
   /** The text with its ASCII letters lowered, and zeros after it, which let a sink copy words. */
   private final byte[] lowered;
 
+  /** The same text if it is traced, and then for each of its bytes, the chars before that. */
+  private final @Nullable Passage traced;
+
+  private final int[] charsBefore;
   private final Analysis analysis;
   private final Allowance allowance;
   private final Consumer<BytesRef> sink;
@@ -44,7 +50,14 @@ final class Stretches {
   /** If so, {@link #plainWord} is its word, which is empty before the first token. */
   private boolean plain = true;
 
-  Stretches(BytesRef text, Analysis analysis, Allowance allowance, Consumer<BytesRef> sink) {
+  Stretches(
+      BytesRef text,
+      @Nullable Passage traced,
+      Analysis analysis,
+      Allowance allowance,
+      Consumer<BytesRef> sink) {
+    this.traced = traced;
+    charsBefore = traced == null ? NONE : charsBefore(text);
     this.allowance = allowance;
     this.text = text;
     this.analysis = analysis;
@@ -55,6 +68,15 @@ final class Stretches {
       lowered[at] = Ascii.lower(lowered[at]);
     }
     plainWord = new BytesRef(lowered, 0, 0);
+  }
+
+  private static int[] charsBefore(BytesRef utf8) {
+    int[] chars = new int[utf8.length + 1];
+    for (int at = 0; at < utf8.length; at++) {
+      int next = utf8.bytes[utf8.offset + at] & 0xFF;
+      chars[at + 1] = chars[at] + (next >= 0xF0 ? 2 : (next & 0xC0) == 0x80 ? 0 : 1);
+    }
+    return chars;
   }
 
   void run() {
@@ -166,10 +188,16 @@ final class Stretches {
 
   private void emitStretch() {
     if (!plain) {
-      analysis.indexRules(
-          new String(text.bytes, text.offset + start, end - start, UTF_8), allowance, this::emit);
+      Passage stretch =
+          traced == null
+              ? Passage.of(new String(text.bytes, text.offset + start, end - start, UTF_8))
+              : traced.rewrite().copy(charsBefore[start], charsBefore[end]).build();
+      analysis.indexRules(stretch, allowance, this::emit);
     } else if (plainWord.length > 0) {
       int from = plainWord.offset;
+      if (traced != null) {
+        traced.point(charsBefore[from], charsBefore[from + plainWord.length]);
+      }
       int length = Plurals.foldedLength(lowered, from, from + plainWord.length);
       if (length < 0) {
         String word = new String(lowered, from, plainWord.length, UTF_8);

@@ -49,15 +49,22 @@ final class Symbols {
    * Among those a fraction stays whole if a unit follows: 1/2" is not 2", but 7/8 may be two
    * models.
    */
-  List<Piece> inListing(List<Piece> pieces, Consumer<String> words) {
+  List<Piece> inListing(Passage folded, List<Piece> pieces, Consumer<String> words) {
     for (int i = 0; isRevised && i < pieces.size(); i++) {
-      addOtherReadings(pieces.get(i), at(pieces, i + 1), words);
+      addOtherReadings(folded, pieces.get(i), at(pieces, i + 1), words);
     }
     if (!hasAny(pieces)) {
       return pieces;
     }
-    for (Piece piece : inQuery(pieces)) {
+    List<Piece> asked = inQuery(pieces);
+    for (int i = 0; i < asked.size(); i++) {
+      Piece piece = asked.get(i);
       if (piece.text().equals(PLUS) || hasSymbol(piece.text())) {
+        if (folded.text.startsWith("+", piece.start())) {
+          folded.point(asked.get(i - 1).start(), piece.start() + 1);
+        } else {
+          folded.point(piece);
+        }
         piece.queryWords(words);
       }
     }
@@ -66,6 +73,7 @@ final class Symbols {
       Piece piece = pieces.get(i);
       Piece initials = piece.gap().strip().equals("&") ? initials(piece, at(pieces, i + 1)) : null;
       if (initials != null) {
+        folded.point(piece.start(), pieces.get(i + 1).end());
         initials.queryWords(words);
       }
       Piece whole = withFractions(pieces, i);
@@ -81,25 +89,30 @@ final class Symbols {
   }
 
   /** "S24+" and "S24 Plus" are each other, and 1/3 may be the start of 1/35. */
-  private static void addOtherReadings(Piece piece, @Nullable Piece next, Consumer<String> words) {
+  private static void addOtherReadings(
+      Passage folded, Piece piece, @Nullable Piece next, Consumer<String> words) {
     String text = piece.text();
     if (piece.kind() != Kind.WORD || text.length() >= Splitter.MAX_WORD_CHARS) {
       return;
     }
     if (piece.gap().startsWith("+") && !piece.gap().startsWith("++")) {
+      folded.point(piece.start(), piece.end() + 1);
       plusOf(piece).queryWords(words);
       if (!links(piece, next) && !isLetter(text)) {
         words.accept(PLUS);
       }
     } else if (next != null && next.text().equals(PLUS) && piece.gap().matches("\\s*+|-")) {
+      folded.point(piece.start(), next.end());
       plusOf(piece).queryWords(words);
     }
     int owner = text.length() - PLUS.length();
     if (text.endsWith(PLUS) && Ascii.isDigitAt(text, owner - 1)) {
+      folded.point(piece);
       plusOf(new Piece(Kind.WORD, 0, text.substring(0, owner), "")).queryWords(words);
     }
     if (next != null && piece.gap().equals("/") && next.text().matches("\\d{2,4}")) {
       if (text.matches("\\d\\d?")) {
+        folded.point(piece.start(), next.end());
         words.accept(text + "/" + next.text());
       }
     }

@@ -16,7 +16,7 @@ import tessera.index.write.SegmentBuilder;
  */
 class ReleasedFormatTest {
   private static final Schema SCHEMA =
-      Schema.parse(RandomListings.SCHEMA.toJson().replace("\"analysis\":3", "\"analysis\":1"));
+      Schema.parse(RandomListings.SCHEMA.toJson().replace("\"analysis\":4", "\"analysis\":1"));
 
   /** The checksums are of what that release wrote for the same listings. */
   @ParameterizedTest

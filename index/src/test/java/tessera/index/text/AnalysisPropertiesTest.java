@@ -65,6 +65,9 @@ class AnalysisPropertiesTest {
             "×",
             "½",
             "™",
+            "¹",
+            "²",
+            "ᵀ",
             "´",
             "ü",
             "ß",
@@ -125,7 +128,7 @@ class AnalysisPropertiesTest {
     assertThat(indexWords(Analysis.OLDEST, text)).isEqualTo(byTheRules(Analysis.OLDEST, text));
 
     for (Analysis later : VERSIONS.subList(1, VERSIONS.size())) {
-      String shown = later.shown(text.replaceAll("\\p{Cs}", " "));
+      String shown = later.shown(new BytesRef(text.replaceAll("\\p{Cs}", " "))).utf8ToString();
       Set<String> stored = new HashSet<>(indexWords(later, text));
       Set<String> due = byTheRules(later, shown);
       if (!later.isRevised()) {
@@ -214,6 +217,9 @@ class AnalysisPropertiesTest {
             "'s",
             "ü",
             "½",
+            "²",
+            "®",
+            "⁺",
             "電",
             "り",
             "d'",

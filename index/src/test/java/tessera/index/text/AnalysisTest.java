@@ -20,7 +20,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AnalysisTest {
   static final List<Analysis> VERSIONS =
       List.of(
-          Analysis.OLDEST, new Analysis(2, List.of()), new Analysis(Analysis.VERSION, List.of()));
+          Analysis.OLDEST,
+          new Analysis(2, List.of()),
+          new Analysis(3, List.of()),
+          new Analysis(Analysis.VERSION, List.of()));
 
   private final Analysis analysis;
 

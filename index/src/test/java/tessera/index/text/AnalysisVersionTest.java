@@ -20,10 +20,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AnalysisVersionTest {
   /** An entry never changes. Other words need a new version, and listings indexed again. */
   private static final Map<Integer, Long> CHECKSUM_BY_VERSION =
-      Map.of(1, 621_676_549_074_940L, 2, 1_059_803_285_879_151L, 3, 1_666_412_415_652_923L);
+      Map.of(
+          1,
+          621_676_549_074_940L,
+          2,
+          1_059_803_285_879_151L,
+          3,
+          1_666_412_415_652_923L,
+          4,
+          1_666_336_063_378_836L);
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void everyCharacterGivesTheWordsThatItDidWhenThisVersionWasReleased(int version) {
     Analysis analysis = new Analysis(version, List.of());
     long checksum =

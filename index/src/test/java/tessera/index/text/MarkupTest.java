@@ -123,7 +123,7 @@ class MarkupTest {
   }
 
   private static String shown(String html) {
-    return Html.strip(new BytesRef(html)).utf8ToString();
+    return Html.strip(new BytesRef(html), false).utf8ToString();
   }
 
   private static String strip(String html) {

@@ -3,6 +3,7 @@ package tessera.index.search.explain;
 import java.util.BitSet;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
+import tessera.index.Refusal;
 import tessera.index.listing.StoredText;
 import tessera.index.schema.Field;
 import tessera.index.search.answer.JsonOutput;
@@ -10,14 +11,32 @@ import tessera.index.search.collect.Hit;
 import tessera.index.search.fuzzy.SoughtWords;
 import tessera.index.segment.ListingReader;
 import tessera.index.text.Analysis;
+import tessera.index.text.WordOffsets;
 
 /** Writes hits' text as HTML that is safe to show, with the query's words marked. */
-public record Highlighter(Analysis analysis, SoughtWords sought, Runnable checkpoint) {
+public final class Highlighter {
   /** Analysis cannot be interrupted, and takes much memory for a text of a megabyte. */
   private static final int MAX_MARKED_CHARS = 10_000;
 
   /** So many more are read, or half of a word might be taken for another word. */
   private static final int CONTEXT_CHARS = 200;
+
+  /**
+   * Of one page, as {@link WordOffsets#work} counts. It takes a few seconds at worst, so a page
+   * that can never be answered in time is told so, and not asked to try again.
+   */
+  private static final int MAX_WORK = 10_000_000;
+
+  private final Analysis analysis;
+  private final SoughtWords sought;
+  private final Runnable checkpoint;
+  private long work;
+
+  public Highlighter(Analysis analysis, SoughtWords sought, Runnable checkpoint) {
+    this.analysis = analysis;
+    this.sought = sought;
+    this.checkpoint = checkpoint;
+  }
 
   /** Appends {@code ,"highlights":[...]}, with an object for each hit. */
   public void write(List<Hit> hits, List<Field> fields, JsonOutput out) {
@@ -39,6 +58,11 @@ public record Highlighter(Analysis analysis, SoughtWords sought, Runnable checkp
         out.requireRoom();
       }
       out.raw("}");
+      if (work > MAX_WORK && hit > 0) {
+        throw Refusal.Code.TOO_LARGE.because(
+            "highlight: the texts of these %d hits are too much work, and the first %d fit: lower the limit, or name fewer fields"
+                .formatted(hits.size(), hit));
+      }
     }
     out.raw("]");
   }
@@ -48,9 +72,11 @@ public record Highlighter(Analysis analysis, SoughtWords sought, Runnable checkp
     for (int left = MAX_MARKED_CHARS; left > 0 && end < text.length(); left--) {
       end += Character.charCount(text.codePointAt(end));
     }
-    String start = text.substring(0, Math.min(text.length(), end + CONTEXT_CHARS));
-    return new Occurrences(start, end, field, analysis, checkpoint)
-        .of(words -> sought.formsAmong(words, hit.segment(), hit.doc()));
+    checkpoint.run();
+    var offsets = new WordOffsets(text, end + CONTEXT_CHARS, field.language(), analysis);
+    work += offsets.work();
+    return Occurrences.in(
+        offsets, sought.formsAmong(offsets.words(), hit.segment(), hit.doc()), word -> false, end);
   }
 
   private static String html(String text, BitSet marked) {
