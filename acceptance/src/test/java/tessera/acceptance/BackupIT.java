@@ -107,9 +107,10 @@ class BackupIT {
               .isEqualTo("not_found");
           assertThat(client.get("x", Map.of("token", later.token())).code())
               .isEqualTo("write_lost");
-          assertThat(client.get("x", Map.of("at", later.seq())).code()).isEqualTo("write_lost");
+          assertThat(client.get("x", Map.of("at", later.token())).code()).isEqualTo("write_lost");
+          assertThat(client.get("x", Map.of("at", later.seq())).code()).isEqualTo("invalid_request");
           assertThat(client.write("{\"delete\":{\"id\":\"x\"}}").json().path("seq").asLong())
-              .isGreaterThan(1L << 40);
+              .isGreaterThan(backup.snapshot());
         }
       }
     } finally {
@@ -197,7 +198,7 @@ class BackupIT {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 24})
-  void aRestoreOfAnEarlierBackupReusesNoSeqOfAnEarlierRestore(int firstClockLeadHours)
+  void aRestoreOfAnEarlierBackupAnswersForNoSeqOfAnEarlierRestore(int firstClockLeadHours)
       throws Exception {
     Path shelf = directory.resolve("backups");
     List<Long> snapshots = new ArrayList<>();
@@ -232,6 +233,8 @@ class BackupIT {
           }
           for (JsonNode lost : earlier) {
             assertThat(client.get("x", Map.of("at", lost.path("seq").asLong())).code())
+                .isEqualTo("invalid_request");
+            assertThat(client.get("x", Map.of("at", lost.path("token").asString())).code())
                 .isEqualTo("write_lost");
             assertThat(client.get("x", Map.of("token", lost.path("token").asString())).code())
                 .isEqualTo("write_lost");

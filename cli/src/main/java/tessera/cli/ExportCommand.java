@@ -1,5 +1,6 @@
 package tessera.cli;
 
+import tessera.client.Page;
 import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -104,14 +105,14 @@ final class ExportCommand implements Callable<Integer> {
     var progress = new Progress(spec.commandLine().getErr());
     try (var cluster = Connection.to(target)) {
       Tessera tessera = cluster.tessera();
-      long snapshot =
-          tessera.search(selection.onTerms(Query.all().limit(0).countUpTo(0))).snapshot();
-      Query query = selection.query(words, cluster.schema()).at(snapshot);
+      Page chosen = tessera.search(selection.onTerms(Query.all().limit(0).countUpTo(0)));
+      long snapshot = chosen.snapshot();
+      Query query = selection.query(words, cluster.schema()).at(snapshot).with("token", chosen.token());
       List<String> columns =
           new ArrayList<>(layout.isTable() ? columns(cluster, query) : List.of());
       long floor = 0;
       if (!noVersions && selection.fields.isEmpty()) {
-        JsonNode config = tessera.config(snapshot);
+        JsonNode config = tessera.config(chosen);
         if (hasVersions(config, progress)) {
           columns.addAll(Carried.COLUMNS);
           query = withVersions(query, progress);

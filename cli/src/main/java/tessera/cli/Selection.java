@@ -56,8 +56,8 @@ final class Selection {
       description = "Give only these, and the id.")
   List<String> fields = new ArrayList<>();
 
-  @Option(names = "--at", paramLabel = "SNAPSHOT", description = "Default: one with every write.")
-  @Nullable Long at;
+  @Option(names = "--at", paramLabel = "SNAPSHOT", description = "Its token or its number. Default: one with every write.")
+  @Nullable String at;
 
   Query query(String words, Schema schema) {
     for (String name : fields) {
@@ -78,7 +78,10 @@ final class Selection {
 
   /** The query's snapshot. */
   Query onTerms(Query query) {
-    return at == null ? query.fresh() : query.at(at);
+    if (at == null) {
+      return query.fresh();
+    }
+    return at.matches("[0-9]{1,18}") ? query.at(Long.parseLong(at)) : query.at(at);
   }
 
   /** A filter's bounds on one field make one range. An exclusion's each stand alone. */

@@ -174,8 +174,8 @@ final class Cluster implements AutoCloseable {
   }
 
   /** Reads from the snapshot again and again, until cancelled or the snapshot has expired. */
-  Future<?> keepPinned(long snapshot, Duration period) {
-    Request touch = Request.search(Query.NOTHING.at(snapshot).toString());
+  Future<?> keepPinned(long snapshot, String token, Duration period) {
+    Request touch = Request.search(Query.NOTHING.at(snapshot).with("token", token).toString());
     var gone = new CompletableFuture<Reply>();
     Consumer<Reply> onReply =
         reply -> {

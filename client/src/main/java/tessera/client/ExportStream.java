@@ -43,7 +43,7 @@ public final class ExportStream implements Iterable<Listing>, AutoCloseable {
     token = leg.token;
     query = first.with("fresh", null).at(snapshot).with("token", token);
     // A slow reader may be minutes behind its socket, and so learn late that its node has died.
-    renewal = cluster.keepPinned(snapshot, PIN_RENEWAL);
+    renewal = cluster.keepPinned(snapshot, token, PIN_RENEWAL);
   }
 
   public long snapshot() {

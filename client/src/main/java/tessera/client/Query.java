@@ -211,7 +211,12 @@ public final class Query {
     return with("fresh", true);
   }
 
-  /** Reads exactly this snapshot, which an earlier read named. */
+  /** Reads exactly the snapshot for which an earlier read gave this token. */
+  public Query at(String token) {
+    return with("at", token);
+  }
+
+  /** The same by its number, which a cluster that was restored or founded from another refuses. */
   public Query at(long snapshot) {
     return with("at", snapshot);
   }

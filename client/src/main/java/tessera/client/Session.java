@@ -96,7 +96,12 @@ public sealed class Session permits Tessera {
     return export;
   }
 
-  /** The newest snapshot of some node, for several reads to share through {@link Query#at}. */
+  /** Names the newest snapshot of some node, for several reads to share through {@link Query#at(String)}. */
+  public String snapshotToken() {
+    return search(Query.NOTHING).token();
+  }
+
+  /** The number of some node's newest snapshot. */
   public long snapshot() {
     return search(Query.NOTHING).snapshot();
   }

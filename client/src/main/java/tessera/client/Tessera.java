@@ -53,6 +53,12 @@ public final class Tessera extends Session implements AutoCloseable {
     return Call.read(cluster, Request.get("/v1/config?at=" + snapshot)).run().json();
   }
 
+  /** The same of the snapshot that gave this page, in a restored cluster too. */
+  public JsonNode config(Page page) {
+    String target = "/v1/config?at=" + page.snapshot() + "&token=" + page.token();
+    return Call.read(cluster, Request.get(target)).run().json();
+  }
+
   /** The addresses of the nodes other than the primary that are thought to serve reads. */
   public List<String> replicas() {
     return cluster.nodes.all().stream()

@@ -223,11 +223,13 @@ final class Founding {
     return opinions.values().stream().anyMatch(opinion -> opinion.silentNanos() == 0);
   }
 
-  private static Map.Entry<Member, Opinion> best(Map<Member, Opinion> opinions) {
+  /** Of equal logs this node's is best, since the new cluster will wait for the holder. */
+  private Map.Entry<Member, Opinion> best(Map<Member, Opinion> opinions) {
     return Collections.max(
         opinions.entrySet(),
-        Map.Entry.comparingByValue(
-            Comparator.comparing(Founding::endOf).thenComparing(each -> each.trouble() == null)));
+        Comparator.<Map.Entry<Member, Opinion>, LogId>comparing(entry -> endOf(entry.getValue()))
+            .thenComparing(entry -> entry.getValue().trouble() == null)
+            .thenComparing(entry -> entry.getKey().equals(self.member())));
   }
 
   /** A forced recovery that failed adds nothing to a log's worth. */

@@ -14,7 +14,7 @@ import tessera.server.http.Response;
  * Refuses a request that is meant for another cluster. That comes before its key is looked at,
  * since a client would take the refusal of its key for its own cluster's.
  *
- * @param clusterId 0 until the node has joined one, and fixed from then on
+ * @param clusterId 0 until the node has joined one
  */
 record ClusterGate(LongSupplier clusterId, Gate next) implements Gate {
   private static final String HEADER = "Tessera-Cluster";

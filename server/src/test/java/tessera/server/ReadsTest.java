@@ -118,7 +118,10 @@ class ReadsTest extends ServerFixture {
       service.commit(DELETE_K2);
       assertProblem(wire.reply(), 404, "not_found", "k2");
     }
-    ok(client.get("k2", Map.of("at", 1)));
+    String ofFirst = ok(client.get("k2", Map.of("at", 1))).path("token").asString();
+    assertThat(ok(client.get("k2", Map.of("at", ofFirst))).path("snapshot").asLong()).isOne();
+    assertThat(ok(client.search("{\"at\":\"" + ofFirst + "\"}")).path("snapshot").asLong()).isOne();
+    assertInvalid(client.get("k2", Map.of("at", ofFirst, "fresh", true)), "at");
   }
 
   @Test

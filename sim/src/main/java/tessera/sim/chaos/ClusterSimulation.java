@@ -25,6 +25,7 @@ public final class ClusterSimulation {
                   "records rolled back",
                   "records written again",
                   "recoveries that need a new cluster",
+                  "new clusters",
                   "changes of standbys",
                   "handovers done",
                   "changes of limits",
@@ -110,6 +111,9 @@ public final class ClusterSimulation {
     if (recovers()) {
       clients.finish();
       new Tidiness(cluster).require(dice.chance(0.01));
+      if (rollout == null && cluster.running().size() >= 4 && dice.chance(0.15)) {
+        new UnseenGroup(cluster, dice).passBy();
+      }
     } else {
       clients.checkUnfinished();
       new ForcedRecovery(cluster, List.of()).force(clients);

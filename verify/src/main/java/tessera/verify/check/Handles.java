@@ -38,7 +38,8 @@ final class Handles {
     boolean keepsSnapshot = request.has("after") && !request.path("newest").asBoolean(false);
     OptionalLong exactly = OptionalLong.empty();
     if (request.has("at")) {
-      exactly = OptionalLong.of(request.path("at").asLong());
+      JsonNode at = request.path("at");
+      exactly = OptionalLong.of(at.isString() ? known(seqByToken, at) : at.asLong());
     } else if (keepsSnapshot) {
       exactly = OptionalLong.of(origin(read, request).read().answer().seq());
     }

@@ -1,0 +1,330 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static tessera.sim.cluster.Cluster.around;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.ReadTerms;
+import tessera.index.Refusal;
+import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedCoordinator.Fate;
+import tessera.sim.world.SimulatedCoordinator.Kind;
+import tessera.store.Ancestor;
+import tessera.store.Token;
+
+/** What cannot be fenced goes on as another cluster, and neither erases the other. */
+class NewClusterTest extends Scenario {
+  private Token kept;
+  private Token lost;
+
+  @Test
+  void anUnseenGroupKeepsItsWritesAndItsSeqs() {
+    cutOffTheGroup(4);
+    found(r, s2);
+    Token own = saveUpTo(lost);
+    cluster.heal();
+    cluster.runFor(A_WHILE);
+    List.of(p, s1).forEach(Machine::restart);
+    cluster.runFor(A_WHILE);
+
+    assertThat(own.clusterId()).isNotEqualTo(lost.clusterId());
+    assertThat(List.of(p, s1))
+        .as("the old cluster")
+        .allMatch(each -> each.store().clusterId() == lost.clusterId() && cluster.holds(each, W));
+    assertThat(List.of(s2, r)).noneMatch(each -> cluster.holds(each, W));
+  }
+
+  @Test
+  void anAncestorsTokensWorkUpToTheSeqThatWasInherited() {
+    cutOffTheGroup(4);
+    found(r, s2);
+    assertThat(refusalOf(r, exactly(kept))).as("an inherited snapshot").isEmpty();
+    assertVerdicts(r);
+    saveUpTo(lost);
+    assertVerdicts(r);
+    var ofAnotherDescendant = new Token(kept.clusterId() + 1, kept.epoch(), kept.seq());
+    assertThat(refusalOf(r, after(ofAnotherDescendant))).contains(Code.WRITE_LOST);
+    // The old cluster may come to the very epoch and seq that the new one has.
+    Token own = cluster.save("own").token();
+    assertThat(refusalOf(cluster.primary(), after(new Token(kept.clusterId(), own.epoch(), own.seq()))))
+        .as("a seq past those inherited")
+        .contains(Code.WRITE_LOST);
+
+    // By now only checkpoints and images name the ancestor.
+    while (!r.store().epochAt(r.store().retainedAfter()).isAfter(roster().forcedIn())) {
+      writeFor(ofSeconds(2));
+    }
+    p.wipe();
+    cluster.heal();
+    p.start();
+    r.restart();
+    cluster.awaitHealthy();
+    assertVerdicts(p);
+    assertVerdicts(r);
+  }
+
+  @Test
+  void aBareSeqIsRefusedOnceItCouldBeAnAncestors() {
+    cutOffTheGroup(4);
+    assertThat(refusalOf(p, at(lost))).isEmpty();
+    found(r, s2);
+    Token own = saveUpTo(lost);
+
+    assertThat(refusalOf(r, at(lost))).as("a bare seq").contains(Code.INVALID_REQUEST);
+    assertThat(refusalOf(r, exactly(own))).isEmpty();
+  }
+
+  @Test
+  void anInheritedKeyAppliesNothingAndALostOneAppliesAgain() {
+    cutOffTheGroup(4);
+    found(r, s2);
+
+    Token repeated = cluster.save("kept").token();
+    assertThat(repeated).isEqualTo(new Token(r.store().clusterId(), kept.epoch(), kept.seq()));
+    assertThat(refusalOf(r, after(repeated))).isEmpty();
+    cluster.save(W);
+    assertThat(cluster.holds(cluster.primary(), W)).isTrue();
+  }
+
+  @Test
+  void aGroupThatNoLogNamesKeepsItsWritesAfterTheRecordIsLost() {
+    cluster = new Cluster(world, Layout.of(6));
+    List<Machine> far = cluster.machines().subList(3, 5);
+    cluster.machines().subList(0, 3).forEach(Machine::start);
+    cluster.awaitHealthy();
+    cast();
+    kept = cluster.save("kept").token();
+    cluster.awaitHealthy();
+    s2.kill();
+    far.forEach(Machine::start);
+    for (Machine leaving : List.of(p, s1)) {
+      cluster.runFor(A_WHILE);
+      leaving.kill();
+    }
+    cluster.awaitHealthy();
+    drop(around(far.toArray(Machine[]::new)));
+    cutFromCoordinator(far.toArray(Machine[]::new));
+    lost = cluster.save(W).token();
+    cluster.coordinator().loseAll();
+    Machine empty = cluster.machines().getLast();
+    boot(s2, empty);
+
+    found(empty, s2);
+    saveUpTo(lost);
+    cluster.heal();
+    cluster.runFor(A_WHILE);
+
+    assertThat(far).allMatch(each -> cluster.isLeftBehind(each) && cluster.holds(each, W));
+    assertVerdicts(empty);
+  }
+
+  @Test
+  void aNodeThatIsNotNamedStaysOut() {
+    cutOffTheGroup(5);
+    Machine other = cluster.replicas().getLast();
+    found(r, s2);
+    cluster.runFor(A_WHILE);
+
+    assertThat(cluster.isLeftBehind(other)).as("an unnamed node stays out").isTrue();
+    assertRefused(ask(Set.of(), other, r), "its coordinators hold cluster");
+  }
+
+  @Test
+  void aNamedNodeThatHasSinceTakenTheOldClustersWritesStaysWithThem() {
+    cutOffTheGroup(5);
+    Machine late = cluster.replicas().getLast();
+    cutFromCoordinator(late);
+    cluster.await(ask(Set.of(), r, s2, late));
+    cluster.network().liftAll();
+    cluster.await(late + " catches up", () -> cluster.holds(late, W));
+    cluster.heal();
+    late.restart();
+    cluster.runFor(A_WHILE);
+
+    assertThat(cluster.isLeftBehind(late)).as("the writes that it took are kept").isTrue();
+    assertThat(cluster.holds(late, W)).isTrue();
+  }
+
+  @Test
+  void theNewClusterWaitsForTheBestLogThoughItsNodeDiesBeforeItHears() {
+    Machine other = leaveTheBestLogOnS2();
+    foundAndKill(s2, r, other);
+    cluster.runFor(A_WHILE);
+    assertThat(List.of(r, other)).as("without the best log").noneMatch(Machine::isServing);
+
+    s2.start();
+    cluster.awaitHealthy();
+
+    assertThat(cluster.running()).allMatch(each -> cluster.holds(each, W));
+    assertThat(refusalOf(r, after(lost))).isEmpty();
+  }
+
+  @Test
+  void ifItNeverReturnsTheCommandIsRepeatedAndTheFirstClustersTokensStillWork() {
+    Machine other = leaveTheBestLogOnS2();
+    assertRefused(foundAndKill(s2, r, other), "goes on once " + s2.name());
+
+    found(r, other);
+
+    assertThat(r.store().snapshots().ancestors())
+        .hasSize(2)
+        .startsWith(new Ancestor(kept.clusterId(), kept.seq()));
+    assertVerdicts(r);
+  }
+
+  @Test
+  void aFoundingWhoseNodesAllLosePowerGoesOnWhenTheyStart() {
+    cutOffTheGroup(4);
+    var unanswered = impose(Fate.UNANSWERED, Kind.COMPARE_AND_SET, r);
+    var _ = ask(Set.of(), r, s2);
+    cluster.await("the new record", () -> cluster.isLeftBehind(r));
+    List.of(r, s2).forEach(Machine::cutPower);
+    unanswered.lift();
+    boot(r, s2);
+    cluster.awaitHealthy();
+
+    assertVerdicts(r);
+  }
+
+  @Test
+  void itIsRefusedUnlessItIsNeededAndKeepsTheBestLog() {
+    Machine other = leaveTheBestLogOnS2();
+    assertRefused(ask(Set.of(), r), "--nodes ");
+    assertRefused(ask(Set.of(), r, s2, p), "name two or more that answer");
+    assertRefused(ask(Set.of(), r, other), "--give-up " + s2.name());
+    assertThat(cluster.isLeftBehind(r)).isFalse();
+
+    cluster.await(ask(Set.of(s2.name()), r, other));
+    cluster.awaitHealthy();
+
+    assertVerdicts(r);
+    assertThat(cluster.holds(s2, W)).isTrue();
+    assertRefused(ask(Set.of(), r, other), "not waiting");
+  }
+
+  @Test
+  void emptyNodesFoundOneOnlyIfTheCatalogueIsGivenUp() {
+    cutOffTheGroup(4);
+    List.of(r, s2).forEach(Machine::wipe);
+    boot(r, s2);
+    assertRefused(ask(Set.of(), r, s2), "--give-up catalogue");
+
+    cluster.await(ask(Set.of("catalogue"), r, s2));
+    cluster.awaitHealthy();
+
+    assertThat(refusalOf(r, after(kept))).contains(Code.WRITE_LOST);
+  }
+
+  @Test
+  void aDamagedLastLogIsSalvagedOnceItsLostPieceIsNamed() {
+    start(3);
+    cluster.leaveFaultModel();
+    while (s1.store().largeBlobs().isEmpty()) {
+      writeFor(ofSeconds(1));
+    }
+    cluster.runFor(A_WHILE);
+    Token last = cluster.save(W).token();
+    cluster.awaitHealthy();
+    String piece = s1.store().largeBlobs().getFirst().name();
+    cluster.machines().forEach(Machine::kill);
+    s1.disk().delete(piece);
+    s2.wipe();
+    cluster.coordinator().loseAll();
+    boot(s1, s2);
+    assertRefused(ask(Set.of(), s1, s2), "--give-up " + piece);
+
+    var answer = ask(Set.of(piece), s1, s2);
+    cluster.runFor(ofSeconds(40));
+    cluster.await(answer);
+    cluster.awaitHealthy();
+
+    assertThat(cluster.holds(s2, W)).isTrue();
+    assertThat(refusalOf(s2, after(last))).contains(Code.WRITE_LOST);
+  }
+
+  /** The primary and a standby save {@link #W} behind a cut, and go on running. */
+  private void cutOffTheGroup(int nodes) {
+    start(nodes);
+    kept = cluster.save("kept").token();
+    cluster.awaitHealthy();
+    drop(around(p, s1));
+    cutFromCoordinator(p, s1);
+    lost = cluster.save(W).token();
+    // A restarted node knows a record to be committed only from the next.
+    cluster.save("next");
+  }
+
+  /** Of the three nodes that are left, only that one has {@link #W}. Gives the third. */
+  private Machine leaveTheBestLogOnS2() {
+    start(5);
+    Machine other = cluster.replicas().getLast();
+    kept = cluster.save("kept").token();
+    cluster.awaitHealthy();
+    List.of(r, other).forEach(Machine::kill);
+    lost = cluster.save(W).token();
+    cluster.awaitHealthy();
+    List.of(p, s1).forEach(Machine::kill);
+    drop(logTo(r, other).and(packet -> packet.envelope().clusterId() == kept.clusterId()));
+    boot(r, other);
+    return other;
+  }
+
+  private CompletableFuture<String> foundAndKill(Machine victim, Machine asked, Machine third) {
+    var answer = ask(Set.of(), asked, third, victim);
+    cluster.await("the new record", () -> cluster.isLeftBehind(victim));
+    victim.kill();
+    return answer;
+  }
+
+  private void found(Machine... nodes) {
+    cluster.await(ask(Set.of(), nodes));
+    cluster.awaitHealthy();
+  }
+
+  /** Sends the request to the first of the nodes that it names. */
+  private CompletableFuture<String> ask(Set<String> giveUp, Machine... nodes) {
+    cluster.runFor(ofSeconds(2));
+    Set<String> names = Stream.of(nodes).map(Machine::name).collect(toSet());
+    return nodes[0].call(service -> service.foundCluster(names, giveUp));
+  }
+
+  private void assertRefused(CompletableFuture<String> answer, String advice) {
+    assertThatExceptionOfType(Refusal.class)
+        .as("the refusal with " + advice)
+        .isThrownBy(() -> cluster.await(answer))
+        .withMessageContaining(advice);
+  }
+
+  /** Writes until the new cluster has a state of its own under the token's seq. */
+  private Token saveUpTo(Token old) {
+    Token own = cluster.save("new").token();
+    while (own.seq() < old.seq()) {
+      own = cluster.save("new" + own.seq()).token();
+    }
+    cluster.awaitHealthy();
+    return own;
+  }
+
+  private void assertVerdicts(Machine node) {
+    assertThat(refusalOf(node, after(kept))).as("an inherited token").isEmpty();
+    assertThat(refusalOf(node, after(lost))).as("a lost token").contains(Code.WRITE_LOST);
+    assertThat(refusalOf(node, exactly(lost))).as("a lost snapshot").contains(Code.WRITE_LOST);
+  }
+
+  /** As a cursor asks, or a token in {@code at}. */
+  private static ReadTerms exactly(Token snapshot) {
+    return new ReadTerms(List.of(snapshot), OptionalLong.of(snapshot.seq()), false, ofMillis(100));
+  }
+}
