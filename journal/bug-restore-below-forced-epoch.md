@@ -45,3 +45,9 @@ We keep B.
 
 Refusing does not help: restore 2 would have to refuse in B as well, which is every second restore. Taking the time from the coordinators too was considered. It would pass the script, where only the command has the slow clock, but
 `cluster up` has one machine, and one fast clock among four would then push a restore ahead.
+
+## Mended
+
+`restore-below-forced-epoch` needed two histories under one id. A restore now takes [an id of its own](new-cluster-ids.md), and reads no clock.
+Both scripts required the later seq to be the higher, which no longer means anything. `NewClusterIT` keeps their clocks and steps, and requires that the abandoned token, as `token` or as `at`,
+gets `write_lost`, that its bare seq is refused, and that the abandoned node stays out.

@@ -34,3 +34,5 @@ the very seq of a forced recovery in the cluster before it. What remains is a wr
 **Old nodes.** The first release read any non-zero byte as "add 2^40", and would have numbered the same snapshots differently without
 a word. So this one record has version 2, at which such a node stands aside, and the recovery is refused while one is running. Falling back
 to the old jump for as long as the cluster's log format is 1 was rejected: a cluster with a dead node may stay there, and that is just when it is forced.
+
+**Later.** The clocks are gone. A restore takes [a new cluster id](new-cluster-ids.md), and only a forced recovery under an intact record still jumps.

@@ -4,9 +4,9 @@ import java.util.List;
 import tessera.store.log.LogId;
 
 /**
- * How a cluster was founded from the running nodes of another.
+ * How a cluster was made from the running nodes of another, or from its backup.
  *
- * @param ancestors the ids that its log must name. The last is the cluster that those nodes left.
+ * @param ancestors the ids that its log must name. The last is that other cluster.
  * @param founders the nodes that may bring their logs with them
  * @param end where the best of those logs ended
  */

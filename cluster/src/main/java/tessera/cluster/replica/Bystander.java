@@ -5,7 +5,7 @@ import org.slf4j.LoggerFactory;
 import tessera.cluster.post.Aside;
 
 /**
- * The post of a node that cannot read the cluster's formats. It stays to say so, and keeps its
+ * The post of a node that cannot read the cluster's formats, or whose cluster has been replaced. It stays to say so, and keeps its
  * data.
  */
 public final class Bystander implements Aside {

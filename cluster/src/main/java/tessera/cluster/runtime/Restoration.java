@@ -1,5 +1,7 @@
 package tessera.cluster.runtime;
 
+import tessera.cluster.group.Origin;
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -89,6 +91,7 @@ public final class Restoration {
     return new ClusterRecord(
         clusterId,
         config.withSynonyms(SynonymRules.NONE),
-        Roster.restored(epoch, nodeName, store.diskId()));
+        Roster.restored(epoch, nodeName, store.diskId()),
+ parent.isEmpty() ? null : new Origin(List.of(parent.getAsLong()), List.of(), image.at()));
   }
 }

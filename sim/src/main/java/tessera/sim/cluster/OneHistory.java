@@ -121,6 +121,7 @@ final class OneHistory implements Invariant {
   public void afterRoster(Roster roster) {
     if (roster.claimant() == null && roster.forcedIn().isAfter(judgedIn)) {
       forcedIn = roster.forcedIn();
+      entries.clear();
       if (roster.members().getFirst().peer().isEmpty()) {
         // A new cluster's first roster names only a disk. Its log is chosen by the takeover.
         return;
@@ -128,7 +129,6 @@ final class OneHistory implements Invariant {
       judgedIn = forcedIn;
       Store kept = cluster.primary().store();
       // The log that is kept may hold records that an earlier recovery gave up.
-      entries.clear();
       everCommitted.stream().filter(entry -> kept.contains(entry.id())).forEach(entries::add);
       surelyKeptSeq = seqOf(seqs.floorEntry(last().position()));
       maybeKeptSeq = seqOf(seqs.ceilingEntry(last().position()));

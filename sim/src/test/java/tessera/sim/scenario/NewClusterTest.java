@@ -1,5 +1,6 @@
 package tessera.sim.scenario;
 
+import tessera.store.Limits;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.toSet;
@@ -71,6 +72,7 @@ class NewClusterTest extends Scenario {
     p.start();
     r.restart();
     cluster.awaitHealthy();
+    assertThat(p.store().snapshots().ancestors()).as("the ancestors of a copy").containsExactly(new Ancestor(kept.clusterId(), kept.seq()));
     assertVerdicts(p);
     assertVerdicts(r);
   }
@@ -127,6 +129,8 @@ class NewClusterTest extends Scenario {
     cluster.runFor(A_WHILE);
 
     assertThat(far).allMatch(each -> cluster.isLeftBehind(each) && cluster.holds(each, W));
+    assertThat(far).as("a cluster that has been replaced").noneMatch(Machine::isServing);
+    assertThat(refusalOf(cluster.await(cluster.put(far.getFirst(), "late")))).isEqualTo(Code.UNAVAILABLE);
     assertVerdicts(empty);
   }
 
@@ -143,7 +147,8 @@ class NewClusterTest extends Scenario {
 
   @Test
   void aNamedNodeThatHasSinceTakenTheOldClustersWritesStaysWithThem() {
-    cutOffTheGroup(5);
+    // With long pins it takes them as records, and so keeps its disk id.
+    cutOffTheGroup(Layout.of(5).with(Limits.DEFAULT));
     Machine late = cluster.replicas().getLast();
     cutFromCoordinator(late);
     cluster.await(ask(Set.of(), r, s2, late));
@@ -254,9 +259,13 @@ class NewClusterTest extends Scenario {
     assertThat(refusalOf(s2, after(last))).contains(Code.WRITE_LOST);
   }
 
-  /** The primary and a standby save {@link #W} behind a cut, and go on running. */
   private void cutOffTheGroup(int nodes) {
-    start(nodes);
+    cutOffTheGroup(Layout.of(nodes));
+  }
+
+  /** The primary and a standby save {@link #W} behind a cut, and go on running. */
+  private void cutOffTheGroup(Layout layout) {
+    start(layout);
     kept = cluster.save("kept").token();
     cluster.awaitHealthy();
     drop(around(p, s1));
