@@ -108,7 +108,8 @@ class BackupIT {
           assertThat(client.get("x", Map.of("token", later.token())).code())
               .isEqualTo("write_lost");
           assertThat(client.get("x", Map.of("at", later.token())).code()).isEqualTo("write_lost");
-          assertThat(client.get("x", Map.of("at", later.seq())).code()).isEqualTo("invalid_request");
+          assertThat(client.get("x", Map.of("at", later.seq())).code())
+              .isEqualTo("invalid_request");
           assertThat(client.write("{\"delete\":{\"id\":\"x\"}}").json().path("seq").asLong())
               .isGreaterThan(backup.snapshot());
         }

@@ -1,7 +1,7 @@
 package tessera.acceptance;
 
-import static org.assertj.core.api.Assertions.contentOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import static tessera.acceptance.Launcher.tessera;
 import static tessera.acceptance.Testbed.PATIENCE;
@@ -160,7 +160,16 @@ class NewClusterIT {
       ports.next();
       ports.next();
       Path data = logs.resolve("coordinator");
-      run(name, List.of(), "coordinator", "--id=1", "--ensemble", ensemble, "--data", data, "--new");
+      run(
+          name,
+          List.of(),
+          "coordinator",
+          "--id=1",
+          "--ensemble",
+          ensemble,
+          "--data",
+          data,
+          "--new");
     }
 
     String http(String node) {
@@ -168,12 +177,28 @@ class NewClusterIT {
     }
 
     void restore(Path shelf, String node, List<String> clock) throws Exception {
-      tessera(clock, 0, "restore", "--from=" + shelf, "--name=" + node, "--data=" + directory.resolve(node), "--coordinators=" + ensemble);
+      tessera(
+          clock,
+          0,
+          "restore",
+          "--from=" + shelf,
+          "--name=" + node,
+          "--data=" + directory.resolve(node),
+          "--coordinators=" + ensemble);
     }
 
     void start(String node, List<String> clock) throws IOException {
       String peer = addresses.computeIfAbsent(node + " peer", _ -> newAddress());
-      run(node, clock, "node", "--name=" + node, "--data=" + directory.resolve(node), "--coordinators=" + ensemble, "--http=" + http(node), "--peer=" + peer, "--index-memory=256MiB");
+      run(
+          node,
+          clock,
+          "node",
+          "--name=" + node,
+          "--data=" + directory.resolve(node),
+          "--coordinators=" + ensemble,
+          "--http=" + http(node),
+          "--peer=" + peer,
+          "--index-memory=256MiB");
     }
 
     void serve(String... nodes) throws Exception {
@@ -239,7 +264,9 @@ class NewClusterIT {
       Await.until(
           node + " to refuse the record",
           PATIENCE,
-          () -> contentOf(logs.resolve(node + ".log").toFile()).contains("belongs to cluster"));
+          () ->
+              contentOf(logs.resolve(node + ".log").toFile())
+                  .matches("(?s).*(belongs to|replaced by) cluster.*"));
       await(node, "/v1/search", "lagging");
     }
 

@@ -1,6 +1,5 @@
 package tessera.cli;
 
-import tessera.client.Page;
 import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,6 +22,7 @@ import tessera.cli.feed.Lines;
 import tessera.cli.feed.Output;
 import tessera.cli.feed.Progress;
 import tessera.client.Listing;
+import tessera.client.Page;
 import tessera.client.Query;
 import tessera.client.Tessera;
 import tessera.index.schema.Field;
@@ -107,7 +107,8 @@ final class ExportCommand implements Callable<Integer> {
       Tessera tessera = cluster.tessera();
       Page chosen = tessera.search(selection.onTerms(Query.all().limit(0).countUpTo(0)));
       long snapshot = chosen.snapshot();
-      Query query = selection.query(words, cluster.schema()).at(snapshot).with("token", chosen.token());
+      Query query =
+          selection.query(words, cluster.schema()).at(snapshot).with("token", chosen.token());
       List<String> columns =
           new ArrayList<>(layout.isTable() ? columns(cluster, query) : List.of());
       long floor = 0;

@@ -56,7 +56,10 @@ final class Selection {
       description = "Give only these, and the id.")
   List<String> fields = new ArrayList<>();
 
-  @Option(names = "--at", paramLabel = "SNAPSHOT", description = "Its token or its number. Default: one with every write.")
+  @Option(
+      names = "--at",
+      paramLabel = "SNAPSHOT",
+      description = "Its token or its number. Default: one with every write.")
   @Nullable String at;
 
   Query query(String words, Schema schema) {

@@ -96,7 +96,10 @@ public sealed class Session permits Tessera {
     return export;
   }
 
-  /** Names the newest snapshot of some node, for several reads to share through {@link Query#at(String)}. */
+  /**
+   * Names the newest snapshot of some node, for several reads to share through {@link
+   * Query#at(String)}.
+   */
   public String snapshotToken() {
     return search(Query.NOTHING).token();
   }

@@ -42,7 +42,7 @@ import tessera.store.part.PartId;
  */
 final class Forcing {
   /** What an operator gives up to go on when no node has a log. */
-  private static final String EVERYTHING = "catalogue";
+  static final String EVERYTHING = "catalogue";
 
   private static final String OR_NEW_CLUSTER =
       "; or go on under a new cluster id, with `tessera recover --new-cluster --accept-data-loss --nodes NAME,...`";

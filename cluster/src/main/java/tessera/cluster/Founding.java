@@ -39,9 +39,6 @@ import tessera.store.log.LogId;
 final class Founding {
   private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
 
-  /** What an operator gives up to go on when no node has a log. */
-  private static final String EVERYTHING = "catalogue";
-
   private static final Duration POLL = Duration.ofSeconds(3);
   private static final Duration RECHECK = Duration.ofMillis(250);
 
@@ -147,10 +144,10 @@ final class Founding {
           "nodes: none of them has the best log. Name %1$s too; or, to go on without those writes, add --give-up %1$s"
               .formatted(String.join(",", better)));
     }
-    if (end.equals(LogId.START) && !mayGiveUp.contains(EVERYTHING)) {
+    if (end.equals(LogId.START) && !mayGiveUp.contains(Forcing.EVERYTHING)) {
       return Optional.of(
           "every named node is empty. Start one that has data, or restore a backup; to go on with no listings, add --give-up "
-              + EVERYTHING);
+              + Forcing.EVERYTHING);
     }
     return Optional.empty();
   }

@@ -409,6 +409,10 @@ public final class Node implements Network.Listener, AutoCloseable {
 
     @Override
     public void unreadable(String why) {
+      standAside(why);
+    }
+
+    private void standAside(String why) {
       if (!closed && !(post instanceof Aside)) {
         parts.freshness().forget();
         moveTo(new Bystander(why));
@@ -423,6 +427,11 @@ public final class Node implements Network.Listener, AutoCloseable {
           moveTo(new Replica(parts));
         }
         change.moveTo(record);
+      } else if (record.ancestors().contains(store.clusterId())) {
+        // Its clients would otherwise go on reading and writing a history that was given up.
+        standAside(
+            "its cluster, %d, has been replaced by cluster %d"
+                .formatted(store.clusterId(), record.clusterId()));
       }
     }
   }

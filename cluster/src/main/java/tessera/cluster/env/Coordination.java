@@ -272,7 +272,7 @@ public final class Coordination {
     ClusterRecord record = read.record();
     if (record.clusterId() != self.store().clusterId()) {
       self.metOtherCluster(record);
-      if (complaints.isDue()) {
+      if (!record.ancestors().contains(self.store().clusterId()) && complaints.isDue()) {
         LOG.error(
             "The data directory belongs to cluster {}, but the coordinators serve cluster {}",
             self.store().clusterId(),

@@ -11,7 +11,7 @@ import tessera.store.Formats;
  * The coordinator's one compare-and-set record. Only the roster changes, until a new cluster's
  * record takes its place.
  *
- * @param origin only of a cluster that was founded from the running nodes of another
+ * @param origin only of a cluster that was restored or founded from another
  */
 public record ClusterRecord(
     long clusterId,

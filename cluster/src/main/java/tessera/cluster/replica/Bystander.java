@@ -5,8 +5,8 @@ import org.slf4j.LoggerFactory;
 import tessera.cluster.post.Aside;
 
 /**
- * The post of a node that cannot read the cluster's formats, or whose cluster has been replaced. It stays to say so, and keeps its
- * data.
+ * The post of a node that cannot read the cluster's formats, or whose cluster has been replaced. It
+ * stays to say so, and keeps its data.
  */
 public final class Bystander implements Aside {
   private static final Logger LOG = LoggerFactory.getLogger(Bystander.class);

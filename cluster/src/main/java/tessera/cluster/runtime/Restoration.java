@@ -1,15 +1,15 @@
 package tessera.cluster.runtime;
 
-import tessera.cluster.group.Origin;
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.group.Origin;
 import tessera.cluster.group.Roster;
 import tessera.store.Config;
 import tessera.store.Image;
@@ -92,6 +92,6 @@ public final class Restoration {
         clusterId,
         config.withSynonyms(SynonymRules.NONE),
         Roster.restored(epoch, nodeName, store.diskId()),
- parent.isEmpty() ? null : new Origin(List.of(parent.getAsLong()), List.of(), image.at()));
+        parent.isEmpty() ? null : new Origin(List.of(parent.getAsLong()), List.of(), image.at()));
   }
 }

@@ -5,11 +5,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Future;
-import tessera.cluster.ReadTerms;
 import tessera.index.Refusal;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
@@ -104,7 +102,8 @@ final class UnseenGroup {
       var rule =
           cluster
               .coordinator()
-              .impose(dice.pick(List.of(Fate.values())), call -> call.kind() == Kind.COMPARE_AND_SET);
+              .impose(
+                  dice.pick(List.of(Fate.values())), call -> call.kind() == Kind.COMPARE_AND_SET);
       world.after(dice.millis(3_100, 5_000), rule::lift);
     }
     for (int tries = 0; tries < MOST_TRIES; tries++) {
@@ -115,7 +114,8 @@ final class UnseenGroup {
       world.runFor(Duration.ofSeconds(7));
       world.runUntil(() -> answer.isDone() || process.hasEnded(), Cluster.PATIENCE);
       if (cluster.coordinator().current().record().clusterId() != oldId) {
-        cluster.await("the named nodes move", () -> named.stream().noneMatch(cluster::isLeftBehind));
+        cluster.await(
+            "the named nodes move", () -> named.stream().noneMatch(cluster::isLeftBehind));
         cluster.awaitHealthy();
         return;
       }

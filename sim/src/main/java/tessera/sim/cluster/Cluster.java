@@ -138,6 +138,12 @@ public final class Cluster {
     }
   }
 
+  /** Stops checking all but that a cluster id and a seq name one state, to show just that. */
+  public void checkOnlySeqs() {
+    isWithinFaultModel = false;
+    invariants.removeIf(each -> !(each instanceof OneStatePerSeq));
+  }
+
   /** Starts every node, and returns once the cluster {@linkplain #isHealthy is healthy}. */
   public static Cluster running(World world, Layout layout) {
     Cluster cluster = new Cluster(world, layout);

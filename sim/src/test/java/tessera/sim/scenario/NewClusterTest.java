@@ -1,6 +1,5 @@
 package tessera.sim.scenario;
 
-import tessera.store.Limits;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.toSet;
@@ -23,6 +22,7 @@ import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedCoordinator.Kind;
 import tessera.store.Ancestor;
+import tessera.store.Limits;
 import tessera.store.Token;
 
 /** What cannot be fenced goes on as another cluster, and neither erases the other. */
@@ -48,6 +48,30 @@ class NewClusterTest extends Scenario {
   }
 
   @Test
+  void theTwoClustersUseOneSeqUnderTwoIds() {
+    cutOffTheGroup(4);
+    cluster.checkOnlySeqs();
+    found(r, s2);
+    Token own = saveUpTo(lost);
+    assertThat(own.seq()).isEqualTo(p.store().snapshots().newestSeq());
+    assertThat(refusalOf(p, exactly(own))).contains(Code.INVALID_REQUEST);
+  }
+
+  @Test
+  void aPlainRecoveryKeepsTheIdAndBareSeqsButReusesNone() {
+    cutOffTheGroup(4);
+    List.of(p, s1).forEach(Machine::kill);
+    cluster.checkOnlySeqs();
+    cluster.runFor(ofSeconds(2));
+    cluster.await(s2.call(service -> service.forceRecovery(Set.of(p.name(), s1.name()))));
+    Token own = saveUpTo(lost);
+    assertThat(own.clusterId()).isEqualTo(lost.clusterId());
+    assertThat(refusalOf(r, at(own))).isEmpty();
+    assertThat(refusalOf(r, at(lost))).contains(Code.WRITE_LOST);
+    assertVerdicts(r);
+  }
+
+  @Test
   void anAncestorsTokensWorkUpToTheSeqThatWasInherited() {
     cutOffTheGroup(4);
     found(r, s2);
@@ -59,7 +83,9 @@ class NewClusterTest extends Scenario {
     assertThat(refusalOf(r, after(ofAnotherDescendant))).contains(Code.WRITE_LOST);
     // The old cluster may come to the very epoch and seq that the new one has.
     Token own = cluster.save("own").token();
-    assertThat(refusalOf(cluster.primary(), after(new Token(kept.clusterId(), own.epoch(), own.seq()))))
+    assertThat(
+            refusalOf(
+                cluster.primary(), after(new Token(kept.clusterId(), own.epoch(), own.seq()))))
         .as("a seq past those inherited")
         .contains(Code.WRITE_LOST);
 
@@ -72,7 +98,9 @@ class NewClusterTest extends Scenario {
     p.start();
     r.restart();
     cluster.awaitHealthy();
-    assertThat(p.store().snapshots().ancestors()).as("the ancestors of a copy").containsExactly(new Ancestor(kept.clusterId(), kept.seq()));
+    assertThat(p.store().snapshots().ancestors())
+        .as("the ancestors of a copy")
+        .containsExactly(new Ancestor(kept.clusterId(), kept.seq()));
     assertVerdicts(p);
     assertVerdicts(r);
   }
@@ -130,7 +158,8 @@ class NewClusterTest extends Scenario {
 
     assertThat(far).allMatch(each -> cluster.isLeftBehind(each) && cluster.holds(each, W));
     assertThat(far).as("a cluster that has been replaced").noneMatch(Machine::isServing);
-    assertThat(refusalOf(cluster.await(cluster.put(far.getFirst(), "late")))).isEqualTo(Code.UNAVAILABLE);
+    assertThat(refusalOf(cluster.await(cluster.put(far.getFirst(), "late"))))
+        .isEqualTo(Code.UNAVAILABLE);
     assertVerdicts(empty);
   }
 
@@ -165,7 +194,7 @@ class NewClusterTest extends Scenario {
   @Test
   void theNewClusterWaitsForTheBestLogThoughItsNodeDiesBeforeItHears() {
     Machine other = leaveTheBestLogOnS2();
-    foundAndKill(s2, r, other);
+    var _ = foundAndKill(s2, r, other);
     cluster.runFor(A_WHILE);
     assertThat(List.of(r, other)).as("without the best log").noneMatch(Machine::isServing);
 
