@@ -1,6 +1,6 @@
 # A step of the primary's clock stopped a cluster whose coordinators were down
 
-**Open.**
+**Fixed in 0.4.0,** as the last section says. The rest was written while it was open.
 
 **Found by** the core tester, a model. With the coordinators down, the primary's wall clock stepped 4 s forward. Writes stopped for 8 s, and every node refused reads for 3 s.
 
@@ -19,3 +19,8 @@ But it trusts a second clock to have counted a sleep. If a group sleeps and is g
 Machines that wake set their clocks at different moments, so that is one more way to lose a write. The bug needs two faults, costs 8 s and heals by itself.
 
 It would not have ended the known issue either. If all the group's clocks step together, as on one host, every clock and message is the same as after a sleep, so no rule can tell them apart.
+
+## Fixed by the lease
+
+Under [the lease](primary-lease.md) nobody need tell a step from a sleep. A short step ends nothing. After a long one the standbys renew the lease in one round trip, which they could not do had a recovery passed them.
+`LeaseTest` steps the clock by 4 s and by 3 hours, and requires a write within 500 ms. `LeaseIT` does it under libfaketime.

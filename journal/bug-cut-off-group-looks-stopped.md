@@ -32,3 +32,8 @@ P and S see the same in C as in A, so they acknowledge writes. O sees the same i
 - **Asking for the names in B too** proves nothing more. Nearly every recovery would need them, so they would be a second spelling of `--accept-data-loss`, and would no longer warn in the case that can be seen.
 
 The same holds if the operator names nodes that do run. The tokens of the lost writes get `write_lost`.
+
+## It could be fixed after all
+
+The argument above asks too much of run A. If O includes the second standby, P and S may stop: that takes two faults, where an outage of the coordinators alone is one. And in B, `recover` can insist on fencing one member.
+[The lease](primary-lease.md) does both. `LeaseTest` and `LeaseIT` cut a pair off with refused connections, and it takes no write once `recover` has returned.

@@ -17,3 +17,8 @@ New clusters from each earlier release's `init`, begun by nodes of this one, too
 **Open.** The empty history itself. The record is the same as that of a new cluster which the earlier command has made, so refusing it would stop every such cluster for the sake of a triple fault.
 If the empty nodes run an earlier release too, they claim epoch 1, and a survivor may still take their log for its own (by reading). Comparing the primaries of one epoch would catch that only until their next takeover.
 A mark of the history in the log has no place in the formats that such a cluster has.
+
+## Ended in 0.4.0
+
+Nodes older than 0.3.0 are no longer supported, so nothing needs a new cluster from their `init`. Whoever reads such a record [marks it as lost](lost-record-evidence.md), and the random first epoch is deleted.
+`LostRecordTest.norDoTheyAfterAnEarlierReleasesInit` and `LostRecordIT` require the empty nodes to wait.

@@ -1294,7 +1294,7 @@ components:
         waiting_for:
           type: array
           items: {type: string}
-          description: The nodes without which no primary can be chosen, or `tessera recover` once the coordinators have lost their record.
+          description: The nodes without which no primary can be chosen, or `tessera recover --new-cluster` once the coordinators have lost their record.
         formats: {$ref: "#/components/schemas/Formats"}
         nodes:
           type: array
