@@ -173,7 +173,12 @@ public final class LoneStore implements Service {
   }
 
   @Override
-  public CompletableFuture<WriteOutcome> reconfigure(ConfigChange change, Caller caller) {
+  public CompletableFuture<WriteOutcome> settle(String key) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<WriteOutcome> reconfigure(ConfigChange change, String key, Caller caller) {
     throw new UnsupportedOperationException();
   }
 

@@ -41,3 +41,8 @@ The tester's script, pointed at Varnish, holds with the defaults and with the ma
 The Java client's deadlines cover such a proxy, but for a write whose thread is interrupted: its deadline has been sent and has not passed. That is by the code, and has no script of its own. Two fixes were weighed.
 The client could repeat that batch before its next one. But a node drops it today as the connection closes, so that would apply it late, over other clients' writes, where nothing is wrong now.
 Or it could hold every write until the deadline, which is a minute after each interrupt and orders only its own writes.
+
+## A limit, with a remedy
+
+A request that was never answered may take effect at any later time, in any system, so `late-through-haproxy` breaks no promise. What was missing was a way for the client to say that it has moved on. That is [settling the key](settle.md),
+which also fixes the interrupt, by a third option that the two above overlooked. `LateWritesIT` has the tester's four cases with the key settled.

@@ -34,4 +34,4 @@ Such a connection looks new. TCP doubles its wait, so it comes within the pause'
 **Cost.** One `getsockopt` for each confirmation of a change, and two additions for each read. Not measured. A TLS connection that has never carried a request has its first change refused after any pause.
 After a pause that overflowed the queue, a proxy that opens a connection for each change gets `unavailable` from that node for as long again.
 
-**Tests.** Five of `WaitingClientTest` failed before. `AcceptQueueTest` has the queue, and `PauseIT` real processes.
+**Tests.** Five of `WaitingClientTest` failed before. `AcceptQueueTest` has the queue, and `LateWritesIT` real processes.

@@ -1,5 +1,6 @@
 // Drives a cluster through a client whose types are generated from the file that the cluster serves.
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
 import { test } from "node:test";
 import createClient from "openapi-fetch";
 import type { components, paths } from "./api.js";
@@ -16,6 +17,8 @@ const contract = new Contract(await (await fetch(`${baseUrl}/openapi.yaml`)).tex
 api.use(contract.checks);
 
 const fresh = { fresh: true, wait_ms: 30_000 };
+
+const newKey = () => ({ "Idempotency-Key": randomUUID() });
 
 async function ok<T>(call: Promise<{ data?: T; error?: unknown }>): Promise<T> {
   const { data, error } = await call;
@@ -42,26 +45,33 @@ test("a batch is applied once", async () => {
   assert.equal((await write([{ patch: { id: 1, stock: 1 } }], "load")).error?.code, "key_reused");
 });
 
+test("a key is settled", async () => {
+  const settle = (key: string) => api.POST("/v1/writes/settle", { params: { header: { "Idempotency-Key": key } } });
+  assert.deepEqual((await ok(settle("load"))).missing, ["absent"]);
+  assert.equal((await settle("late")).error?.code, "settled");
+  assert.equal((await write([{ delete: { id: 1 } }], "late")).error?.remembered, true);
+});
+
 test("one listing is put, patched, read and deleted", async () => {
   const path = { id: "mug/é 1" };
-  await ok(api.PUT("/v1/listings/{id}", { params: { path }, body: { title: "Mug", stock: 1 } }));
-  const { token } = await ok(api.PATCH("/v1/listings/{id}", { params: { path }, body: { stock: 2 } }));
+  await ok(api.PUT("/v1/listings/{id}", { params: { path, header: newKey() }, body: { ...path, title: "Mug", stock: 1 } }));
+  const { token } = await ok(api.PATCH("/v1/listings/{id}", { params: { path }, body: { ...path, stock: 2 } }));
   const query = { token, wait_ms: 30_000, fields: ["stock", "price"] };
   const found = await ok(api.GET("/v1/listings/{id}", { params: { path, query } }));
   assert.deepEqual(found.listing, { id: path.id, stock: 2 });
 
-  await ok(api.DELETE("/v1/listings/{id}", { params: { path } }));
+  await ok(api.DELETE("/v1/listings/{id}", { params: { path, query: path, header: newKey() } }));
   const gone = await api.GET("/v1/listings/{id}", { params: { path, query: fresh } });
   assert.equal(gone.error?.code, "not_found");
 });
 
 test("a listing is named by a parameter", async () => {
   const params = { query: { id: "shop//1" } };
-  await ok(api.PUT("/v1/listings", { params, body: { stock: 1 } }));
+  await ok(api.PUT("/v1/listings", { params: { ...params, header: newKey() }, body: { stock: 1 } }));
   await ok(api.PATCH("/v1/listings", { params, body: { stock: 2 } }));
   const found = await ok(api.GET("/v1/listings", { params: { query: { ...params.query, ...fresh } } }));
   assert.deepEqual(found.listing, { id: "shop//1", stock: 2 });
-  assert.deepEqual((await ok(api.DELETE("/v1/listings", { params }))).missing, []);
+  assert.deepEqual((await ok(api.DELETE("/v1/listings", { params: { ...params, header: newKey() } }))).missing, []);
 });
 
 test("a search pages, counts and facets", async () => {
@@ -145,9 +155,9 @@ test("the configuration is read and changed", async () => {
   assert.equal(config.schema.fields.price?.type, "decimal");
   const fields = { price: { type: "decimal", places: 2 } };
   await ok(api.PATCH("/v1/config/schema", { body: { fields } }));
-  await ok(api.DELETE("/v1/config/adding"));
+  await ok(api.DELETE("/v1/config/adding", { params: { header: newKey() } }));
   await ok(api.POST("/v1/config/reindex", { body: { fields } }));
-  await ok(api.DELETE("/v1/config/reindex"));
+  await ok(api.DELETE("/v1/config/reindex", { params: { header: newKey() } }));
 });
 
 test("synonyms change at one snapshot", async () => {

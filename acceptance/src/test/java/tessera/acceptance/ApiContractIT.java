@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -95,10 +96,10 @@ class ApiContractIT {
     assertThat(saved.get("stale")).isEqualTo(json("['v2']"));
     assertThat(ok(getAfter(nodes.getLast(), "v1", saved)).get("listing"))
         .isEqualTo(json("{'id':'v1','price':2,'stock':3}"));
-    assertThat(ok(send("DELETE", "/v1/listings/v1?version=1", "")).get("stale"))
+    assertThat(ok(send("DELETE", "/v1/listings/v1?id=v1&version=1", "")).get("stale"))
         .isEqualTo(json("['v1']"));
-    assertProblem(send("DELETE", "/v1/listings/v1?version=", ""), 400, "invalid_request");
-    assertThat(ok(send("DELETE", "/v1/listings/v1", "")).has("stale")).isFalse();
+    assertProblem(send("DELETE", "/v1/listings/v1?id=v1&version=", ""), 400, "invalid_request");
+    assertThat(ok(send("DELETE", "/v1/listings?id=v1", "")).has("stale")).isFalse();
   }
 
   @Test
@@ -170,7 +171,7 @@ class ApiContractIT {
   @Test
   void oneListingIsABatchOfOne() throws Exception {
     String id = "shop/ü+1 %";
-    String path = "/v1/listings/shop%2F%C3%BC+1%20%25";
+    String path = "/v1/listings/shop%2F%C3%BC+1%20%25?id=shop/%C3%BC%2B1+%25";
     ok(send("PUT", path, "{'title':'Mug','stock':1}"));
     JsonNode patched = ok(send("PATCH", path, "{'stock':2}"));
     assertThat(ok(getAfter(nodes.getFirst(), id, patched)).get("listing"))
@@ -360,6 +361,7 @@ class ApiContractIT {
   private static Reply send(String method, String target, String body) throws Exception {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create("http://" + nodes.getLast().address() + target))
+            .header("Idempotency-Key", UUID.randomUUID().toString())
             .method(method, BodyPublishers.ofString(quoted(body)))
             .timeout(PATIENCE)
             .build();

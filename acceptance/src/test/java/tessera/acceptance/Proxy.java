@@ -71,6 +71,10 @@ final class Proxy implements AutoCloseable {
       this.arguments = arguments;
       this.config = config;
     }
+
+    String config() {
+      return config;
+    }
   }
 
   private final Kind kind;

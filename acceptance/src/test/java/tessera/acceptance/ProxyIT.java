@@ -6,6 +6,10 @@ import static tessera.acceptance.Testbed.LARGE_CATALOGUE;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,7 +23,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.acceptance.Proxy.Kind;
 import tessera.client.NodeClient;
 import tessera.verify.oracle.Json;
@@ -76,7 +82,7 @@ class ProxyIT {
     try (Proxy proxy = proxy(kind)) {
       for (String id : ids) {
         String body = Json.object().put("title", id).toString();
-        String key = "Idempotency-Key: " + UUID.randomUUID();
+        String key = newKey();
         assertThat(
                 curl(
                         "-XPUT",
@@ -103,8 +109,7 @@ class ProxyIT {
     bed.commit("{\"put\": {\"id\": \"stall/1\"}}\n{\"put\": {\"id\": \"stall//1\"}}");
     try (Proxy proxy = proxy(Kind.NGINX)) {
       for (String method : List.of("GET", "DELETE")) {
-        JsonNode answer = curl("-X", method, proxy.url("/v1/listings/stall%2F%2F1"));
-        assertThat(answer.path("detail").asString("")).as("%s", answer).contains("?id=");
+        assertNamesTheQuery(curl("-X", method, proxy.url("/v1/listings/stall%2F%2F1")));
       }
     }
   }
@@ -113,10 +118,80 @@ class ProxyIT {
   @EnumSource(names = {"NGINX", "VARNISH"})
   void whatItsDefaultsMakeUnsafeIsRefused(Kind kind) throws Exception {
     try (Proxy proxy = proxy(kind)) {
-      assertThat(curl("-XDELETE", proxy.url("/v1/listings/a%2F..%2F1")).toString())
+      assertThat(
+              curl("-XDELETE", "-H", deadline(), proxy.url("/v1/listings/a%2F..%2F1")).toString())
           .contains("?id=");
-      assertThat(curl("-XDELETE", byParameter(proxy, "1")).toString()).contains("Idempotency-Key");
+      assertThat(curl("-XDELETE", "-H", deadline(), byParameter(proxy, "1")).toString())
+          .contains("Idempotency-Key");
       assertThat(curl("-d", "{}", proxy.url("/v1/export")).toString()).contains("HTTP/1.1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/1", "a/../1", "./1"})
+  void noWriteIsTurnedToAnotherListingByAnNginxThatLeavesNoMark(String id) throws Exception {
+    String listing = Json.object().put("id", id).put("title", "Meant").toString();
+    bed.commit("{\"put\": {\"id\": \"1\", \"title\": \"Bystander\"}}\n{\"put\": " + listing + "}");
+    try (Proxy proxy = unmarkedNginx(httpOf(replica))) {
+      String encoded = URLEncoder.encode(id, UTF_8);
+      String path = proxy.url("/v1/listings/" + encoded);
+      for (String method : List.of("PUT", "PATCH", "DELETE")) {
+        assertNamesTheQuery(curl("-X", method, "-H", newKey(), "-d", "{}", path));
+        assertNamesTheQuery(curl("-X", method, "-H", newKey(), "-d", listing, path));
+        assertNamesTheQuery(
+            curl("-X", method, "-H", newKey(), "-d", "{}", path + "?id=" + encoded));
+      }
+      assertNamesTheQuery(curl(path + "?id=" + encoded));
+      assertNamesTheQuery(curl("http://" + httpOf(replica) + "/v1/listings/" + encoded));
+      assertThat(curl(byParameter(proxy, id) + "&" + FRESH).at("/listing/title").asString())
+          .isEqualTo("Meant");
+      assertThat(curl(proxy.url("/v1/listings/1?" + FRESH)).at("/listing/title").asString())
+          .isEqualTo("Bystander");
+    }
+  }
+
+  /** Its first upstream passes the PUT to a node, sees the listing deleted, and never answers. */
+  @ParameterizedTest
+  @CsvSource({
+    "keyed, 'Idempotency-Key: once', ''",
+    "versioned, 'Accept: */*', &version=1",
+    "bare, 'Accept: */*', ''"
+  })
+  void aPutThatNginxRepeatsRevivesNothing(String id, String header, String query) throws Exception {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (var hanging = new ServerSocket(0, 1, loopback);
+        Proxy proxy =
+            unmarkedNginx("127.0.0.1:" + hanging.getLocalPort(), httpOf(replica) + " backup")) {
+      Process put = startCurl("-XPUT", "-H", header, "-d", "{}", byParameter(proxy, id) + query);
+      try (Socket fromNginx = hanging.accept();
+          var toNode = new Socket(loopback, URI.create("//" + httpOf(replica)).getPort())) {
+        for (int next = 0; next != '}'; toNode.getOutputStream().write(next)) {
+          next = fromNginx.getInputStream().readNBytes(1)[0];
+        }
+        assertThat(toNode.getInputStream().readNBytes(12))
+            .asString()
+            .endsWith(id.equals("bare") ? "400" : "200");
+        bed.commit("{\"delete\": {\"id\": \"%s\"}}".formatted(id));
+      }
+      assertThat(put.getInputStream())
+          .asString(UTF_8)
+          .contains(id.equals("bare") ? "Idempotency-Key" : "\"seq\"");
+      assertThat(curl(byParameter(proxy, id) + "&" + FRESH).path("code").asString())
+          .isEqualTo("not_found");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theSafeFormsPassWithItsDefaults(Kind kind) throws Exception {
+    try (Proxy proxy = proxy(kind)) {
+      String path = proxy.url("/v1/listings/plain");
+      String deadline = forVarnish(kind, deadline());
+      assertSaved(curl("-XPUT", "-H", newKey(), "-H", deadline, "-d", "{\"id\":\"plain\"}", path));
+      assertThat(curl("-H", forVarnish(kind, BODILESS), path + "?" + FRESH).has("listing"))
+          .isTrue();
+      assertSaved(curl("-XDELETE", "-H", newKey(), "-H", deadline, path + "?id=plain"));
+      assertSaved(curl("-XDELETE", "-H", newKey(), "-H", deadline, proxy.url("/v1/config/adding")));
     }
   }
 
@@ -174,7 +249,32 @@ class ProxyIT {
   }
 
   private Proxy proxy(Kind kind) throws IOException, InterruptedException {
-    return new Proxy(kind, directory, bed.cluster.node(replica).address().http());
+    return new Proxy(kind, directory, httpOf(replica));
+  }
+
+  /** Its requests are byte for byte those of a direct client. */
+  private Proxy unmarkedNginx(String... servers) throws IOException, InterruptedException {
+    String upstream = "upstream nodes { server " + String.join("; server ", servers) + "; }\n";
+    String unmarked =
+        "proxy_http_version 1.1; proxy_set_header Connection ''; proxy_set_header Host $http_host;\n";
+    String config = Kind.NGINX.config().replace("server {", upstream + unmarked + "server {");
+    return new Proxy(Kind.NGINX, config, directory, "nodes");
+  }
+
+  private static String httpOf(String node) {
+    return bed.cluster.node(node).address().http();
+  }
+
+  private static String newKey() {
+    return "Idempotency-Key: " + UUID.randomUUID();
+  }
+
+  private static void assertNamesTheQuery(JsonNode answer) {
+    assertThat(answer.path("detail").asString("")).as("%s", answer).contains("?id=");
+  }
+
+  private static void assertSaved(JsonNode answer) {
+    assertThat(answer.has("seq")).as("%s", answer).isTrue();
   }
 
   /** Through the others, a header that curl sends anyway. */

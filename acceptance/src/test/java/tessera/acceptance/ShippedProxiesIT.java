@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -129,7 +130,7 @@ class ShippedProxiesIT {
           IntStream.range(0, 8).mapToObj(line::formatted).collect(joining()));
       succeed(proxy, "GET", "/v1/search?fields=id&q=" + "%20".repeat(4000), "");
       for (String id : List.of("/1", "a/../1", "./1", "a//1", "../search", "a?b%2F")) {
-        String path = "/v1/listings/" + URLEncoder.encode(id, UTF_8);
+        String path = "/v1/listings/%1$s?id=%1$s".formatted(URLEncoder.encode(id, UTF_8));
         succeed(proxy, "PUT", path, "{}");
         assertThat(tessera.getFresh(id)).isPresent();
         succeed(proxy, "DELETE", path, "");
@@ -224,7 +225,7 @@ class ShippedProxiesIT {
       for (Socket seller : sellers) {
         awaitHangUp(seller);
       }
-      succeed(proxy, "PUT", "/v1/listings/afterwards", "{}");
+      succeed(proxy, "PUT", "/v1/listings?id=afterwards", "{}");
       // What nginx passed on before it hung up may still be on its way to the primary.
       Thread.sleep(1000);
     } finally {
@@ -389,10 +390,14 @@ class ShippedProxiesIT {
   }
 
   private static HttpRequest request(Proxy proxy, String method, String target, String body) {
-    return HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + proxy.port() + target))
-        .version(HttpClient.Version.HTTP_1_1)
-        .header("Authorization", "Bearer " + secrets.strongestKey().secret())
-        .method(method, ofString(body))
-        .build();
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + proxy.port() + target))
+            .version(HttpClient.Version.HTTP_1_1)
+            .header("Authorization", "Bearer " + secrets.strongestKey().secret())
+            .method(method, ofString(body));
+    if (method.equals("PUT") || method.equals("DELETE")) {
+      request.header("Idempotency-Key", UUID.randomUUID().toString());
+    }
+    return request.build();
   }
 }

@@ -7,7 +7,6 @@ import java.net.ConnectException;
 import java.net.http.HttpConnectTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -95,13 +94,10 @@ final class Call {
   /**
    * The request must carry an idempotency key.
    *
-   * @param keyLeft for how much longer a try would find that key remembered
+   * @param left for how much longer to try, which must be within the life of that key
    */
-  static Call write(Cluster cluster, Request request, Supplier<Duration> keyLeft) {
-    Duration timeout = Collections.min(List.of(keyLeft.get(), cluster.timeouts.write()));
-    Supplier<Duration> timeLeft = Transport.countdown(timeout);
-    Supplier<Duration> left = () -> Collections.min(List.of(timeLeft.get(), keyLeft.get()));
-    return new Call(cluster, request, Kind.WRITE, timeout, left, WRITE_PATIENCE);
+  static Call write(Cluster cluster, Request request, Supplier<Duration> left) {
+    return new Call(cluster, request, Kind.WRITE, cluster.timeouts.write(), left, WRITE_PATIENCE);
   }
 
   /** A read that gives up after a few failures for each address, which may be a balancer's. */

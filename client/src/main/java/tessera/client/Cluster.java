@@ -33,6 +33,7 @@ final class Cluster implements AutoCloseable {
   final Transport transport;
   final Timeouts timeouts;
   final Hedges hedges = new Hedges();
+  final UnsettledWrites unsettled = new UnsettledWrites();
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(1, daemons("tessera-client"));
   private volatile boolean doubted;

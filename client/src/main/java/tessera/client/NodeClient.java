@@ -61,6 +61,11 @@ public final class NodeClient implements AutoCloseable {
     return call(Request.write(ndjson, idempotencyKey));
   }
 
+  /** The final answer under a key. If there was none, it is {@code settled} from now on. */
+  public Reply settle(String idempotencyKey) throws IOException {
+    return call(Request.settle(idempotencyKey));
+  }
+
   public Reply get(String id) throws IOException {
     return get(id, Map.of());
   }
@@ -123,7 +128,9 @@ public final class NodeClient implements AutoCloseable {
     return transport.call(address, request, timeout.plusMinutes(1));
   }
 
-  /** Any other request. The body is JSON, or empty. */
+  /**
+   * Any other request. The body is JSON, or empty. A PUT or a DELETE gets a new idempotency key.
+   */
   public Reply send(String method, String target, String body) throws IOException {
     return call(Request.json(method, target, body));
   }

@@ -2,7 +2,10 @@ package tessera.client;
 
 import java.util.function.Supplier;
 
-/** A write may have been applied, or may yet be. {@link #repeat} finds out. */
+/**
+ * A write may have been applied, or may yet be. {@link #repeat} finds out, and so does {@link
+ * Session#settle}. The client settles it before its next write, of whichever thread.
+ */
 public final class OutcomeUnknownException extends TesseraException {
   private static final long serialVersionUID = 1;
 
@@ -22,8 +25,8 @@ public final class OutcomeUnknownException extends TesseraException {
   /**
    * Tries the same batch under the same key for another write timeout. It is applied at most once.
    *
-   * @throws RefusedException if the cluster has refused the batch for good, so that no try is
-   *     applied
+   * @throws RefusedException if the cluster has refused the batch for good, or it was settled
+   *     first, so that no try is applied
    * @throws OutcomeUnknownException if that fails in any other way, or if the cluster might forget
    *     the key before it ends: ten minutes after the first try
    */

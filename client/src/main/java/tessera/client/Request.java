@@ -7,6 +7,7 @@ import java.net.URLEncoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 record Request(String method, String target, Map<String, String> headers, byte[] body) {
   private static final String CONTENT_TYPE = "Content-Type";
   private static final String NDJSON = "application/x-ndjson";
+  private static final String SETTLE = "/v1/writes/settle";
+  private static final String KEY = "Idempotency-Key";
   private static final List<String> CHANGED =
       List.of("/v1/writes", "/v1/listings", "/v1/config/", "/v1/cluster/");
 
@@ -30,6 +33,10 @@ record Request(String method, String target, Map<String, String> headers, byte[]
 
   static Request json(String method, String target, String json) {
     var request = new Request(method, target, Map.of(CONTENT_TYPE, "application/json"), utf8(json));
+    if (method.equals("PUT") || method.equals("DELETE")) {
+      // A proxy may repeat these.
+      request = request.with(KEY, UUID.randomUUID().toString());
+    }
     return json.isEmpty() ? request.safeBehindProxies("bodies") : request;
   }
 
@@ -43,6 +50,7 @@ record Request(String method, String target, Map<String, String> headers, byte[]
       return get("/v1/listings/?id=" + encode(id) + (query.isEmpty() ? "" : "&" + query));
     }
     return get("/v1/listings/" + encode(id) + (query.isEmpty() ? "" : "?" + query))
+        // Nodes of 0.3.0 want to be told so behind a proxy.
         .safeBehindProxies("paths, bodies");
   }
 
@@ -59,7 +67,9 @@ record Request(String method, String target, Map<String, String> headers, byte[]
 
   /** Whether it changes listings, the configuration or the cluster. */
   boolean isChange() {
-    return !method.equals("GET") && CHANGED.stream().anyMatch(target::startsWith);
+    return !method.equals("GET")
+        && !target.equals(SETTLE)
+        && CHANGED.stream().anyMatch(target::startsWith);
   }
 
   static Request search(String json) {
@@ -82,8 +92,12 @@ record Request(String method, String target, Map<String, String> headers, byte[]
     Map<String, String> headers =
         idempotencyKey == null
             ? Map.of(CONTENT_TYPE, NDJSON)
-            : Map.of(CONTENT_TYPE, NDJSON, "Idempotency-Key", idempotencyKey);
+            : Map.of(CONTENT_TYPE, NDJSON, KEY, idempotencyKey);
     return new Request("POST", "/v1/writes", headers, ndjson);
+  }
+
+  static Request settle(String idempotencyKey) {
+    return new Request("POST", SETTLE, Map.of(KEY, idempotencyKey), new byte[0]);
   }
 
   /** Half of a surrogate pair has no UTF-8, and would become a "?". So it is escaped. */

@@ -133,15 +133,29 @@ public sealed class Session permits Tessera {
    * minutes applies nothing. A failure says nothing about what those other calls did.
    */
   public Written write(String idempotencyKey, List<Operation> batch) {
-    if (!idempotencyKey.matches("[!-~]([ -~]*[!-~])?")) {
-      throw new IllegalArgumentException("an idempotency key must be printable ASCII, unpadded");
-    }
-    // A repeat gives its first answer, which may be older than a token from outside.
-    Mark held = mark.get();
-    if (held != null && held.seq == UNKNOWN_SEQ) {
-      checkMark();
-    }
+    requireSendable(idempotencyKey);
+    placeMark();
     return send(idempotencyKey, batch);
+  }
+
+  /**
+   * Ends the doubt about a write without sending it again: returns what was written under the key
+   * within the last ten minutes, or else makes sure that nothing will be.
+   */
+  public Optional<Written> settle(String idempotencyKey) {
+    requireSendable(idempotencyKey);
+    placeMark();
+    Optional<Written> written;
+    try {
+      written =
+          Write.settle(cluster, idempotencyKey, Transport.countdown(cluster.timeouts.write()));
+    } catch (TesseraException failure) {
+      throw new UnavailableException(
+          "the key is not settled, so its write may or may not be applied", failure);
+    }
+    cluster.unsettled.remove(idempotencyKey);
+    written.ifPresent(done -> advance(done.seq(), done.token()));
+    return written;
   }
 
   /** A writer that keeps the order of all its operations. The caller must close it. */
@@ -151,6 +165,20 @@ public sealed class Session permits Tessera {
 
   public Writer writer(Writer.Options options) {
     return new Writer(this::write, options);
+  }
+
+  private static void requireSendable(String idempotencyKey) {
+    if (!idempotencyKey.matches("[!-~]([ -~]*[!-~])?")) {
+      throw new IllegalArgumentException("an idempotency key must be printable ASCII, unpadded");
+    }
+  }
+
+  /** A key gives its first answer, which may be older than a token from outside. */
+  private void placeMark() {
+    Mark held = mark.get();
+    if (held != null && held.seq == UNKNOWN_SEQ) {
+      checkMark();
+    }
   }
 
   private Written send(String key, List<Operation> batch) {

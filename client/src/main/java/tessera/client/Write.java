@@ -4,8 +4,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,18 +52,60 @@ final class Write {
     if (unknown != null && keyLeft().isNegative()) {
       throw unknown;
     }
-    Call call = Call.write(cluster, request, this::keyLeft);
+    Supplier<Duration> timeLeft = Transport.countdown(cluster.timeouts.write());
+    if (unknown == null) {
+      cluster.unsettled.settleBefore(key, timeLeft);
+    }
+    Call call =
+        Call.write(cluster, request, () -> Collections.min(List.of(timeLeft.get(), keyLeft())));
     try {
       Written written = Written.of(call.run().json());
+      cluster.unsettled.remove(key);
       onWritten.accept(written);
       return written;
     } catch (RuntimeException failure) {
       boolean definite = failure instanceof TesseraException && !call.mayHaveTakenEffect();
-      if ((definite && unknown == null) || isOfEveryTry(failure)) {
+      if (isOfEveryTry(failure)) {
+        cluster.unsettled.remove(key);
+        throw failure;
+      }
+      if (definite && unknown == null) {
         throw failure;
       }
       unknown = new OutcomeUnknownException(key, this::send, failure);
+      cluster.unsettled.add(key, this);
       throw unknown;
+    }
+  }
+
+  /**
+   * Makes sure that no try is applied from now on. Every try's deadline is within the key's life.
+   */
+  void settle(Supplier<Duration> left) {
+    if (keyLeft().isNegative()) {
+      return;
+    }
+    try {
+      settle(cluster, key, left).ifPresent(onWritten);
+    } catch (RefusedException notUpgraded) {
+      // 0.3.0 cannot settle, but it remembers its refusal of an empty batch under the key.
+      finalAnswer(Call.write(cluster, Request.write(new byte[0], key), left)).ifPresent(onWritten);
+    }
+  }
+
+  /** What was written under a key, if anything. Nothing else will be. */
+  static Optional<Written> settle(Cluster cluster, String key, Supplier<Duration> left) {
+    return finalAnswer(Call.write(cluster, Request.settle(key), left));
+  }
+
+  private static Optional<Written> finalAnswer(Call call) {
+    try {
+      return Optional.of(Written.of(call.run().json()));
+    } catch (RefusedException refusal) {
+      if (isOfEveryTry(refusal)) {
+        return Optional.empty();
+      }
+      throw refusal;
     }
   }
 

@@ -143,6 +143,15 @@ final class Intake {
     }
   }
 
+  /** A key may be settled at any time, so it does not matter whether its client still waits. */
+  void take(Message.Settle request, Consumer<Message> reply) {
+    writer()
+        .ifPresentOrElse(
+            open ->
+                open.settle(request.key(), outcome -> reply.accept(answer(request.id(), outcome))),
+            () -> reply.accept(new Bounced(request.id())));
+  }
+
   void onWanted(Message.Wanted answer) {
     timeliness.onWanted(answer);
   }
@@ -156,7 +165,9 @@ final class Intake {
         .ifPresentOrElse(
             open ->
                 open.reconfigure(
-                    request.change(), outcome -> reply.accept(answer(request.id(), outcome))),
+                    request.change(),
+                    request.key(),
+                    outcome -> reply.accept(answer(request.id(), outcome))),
             () -> reply.accept(new Bounced(request.id())));
   }
 

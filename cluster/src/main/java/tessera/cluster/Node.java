@@ -213,6 +213,7 @@ public final class Node implements Network.Listener, AutoCloseable {
               .find(
                   found -> self.send(from, new Latest(ask.id(), found.token(), found.committed())));
       case Forward write -> intake.take(from.name(), write, reply -> self.send(from, reply));
+      case Message.Settle request -> intake.take(request, reply -> self.send(from, reply));
       case Reconfigure request -> intake.take(request, reply -> self.send(from, reply));
       case Message.Wanted answer -> intake.onWanted(answer);
       case Forwarded _, Bounced _, Message.Working _, Message.AskWanted _ ->

@@ -43,8 +43,14 @@ record NodeService(
   }
 
   @Override
-  public CompletableFuture<WriteOutcome> reconfigure(ConfigChange change, Caller caller) {
-    return writes.reconfigure(change, caller);
+  public CompletableFuture<WriteOutcome> settle(String key) {
+    return writes.settle(key);
+  }
+
+  @Override
+  public CompletableFuture<WriteOutcome> reconfigure(
+      ConfigChange change, @Nullable String key, Caller caller) {
+    return writes.reconfigure(change, key, caller);
   }
 
   @Override

@@ -35,8 +35,19 @@ public interface Service {
     return write(ndjson, idempotencyKey, Caller.PATIENT);
   }
 
+  /**
+   * The final answer under a key: that of its batch or change, or else {@code settled}, which no
+   * later try can alter. A refusal that is not remembered says nothing about the key.
+   */
+  CompletableFuture<WriteOutcome> settle(String idempotencyKey);
+
   /** Commits a change of the configuration, as {@link #write} does a batch. */
-  CompletableFuture<WriteOutcome> reconfigure(ConfigChange change, Caller caller);
+  CompletableFuture<WriteOutcome> reconfigure(
+      ConfigChange change, @Nullable String idempotencyKey, Caller caller);
+
+  default CompletableFuture<WriteOutcome> reconfigure(ConfigChange change, Caller caller) {
+    return reconfigure(change, null, caller);
+  }
 
   default CompletableFuture<WriteOutcome> reconfigure(ConfigChange change) {
     return reconfigure(change, Caller.PATIENT);

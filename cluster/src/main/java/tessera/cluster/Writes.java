@@ -28,7 +28,9 @@ import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.Member;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
+import tessera.store.Config;
 import tessera.store.ConfigChange;
+import tessera.store.Formats;
 import tessera.store.log.Epoch;
 import tessera.store.write.WriteOutcome;
 
@@ -61,6 +63,10 @@ final class Writes {
 
   /** A primary that has not vouched for this long is sent nothing, which keeps outcomes certain. */
   private static final Duration DOUBTED = Duration.ofSeconds(1);
+
+  private static final WriteOutcome NO_PRIMARY =
+      new WriteOutcome.Refused(
+          Code.UNAVAILABLE, "there is no primary with a standby; the batch was not applied");
 
   /**
    * A batch or a change of the configuration, as its message under any id.
@@ -141,15 +147,43 @@ final class Writes {
   }
 
   /** Any thread. */
-  CompletableFuture<WriteOutcome> reconfigure(ConfigChange change, Caller caller) {
+  CompletableFuture<WriteOutcome> reconfigure(
+      ConfigChange change, @Nullable String key, Caller caller) {
     try {
       self.store().config().ifPresent(change::requireFormats);
     } catch (Refusal refusal) {
       return CompletableFuture.completedFuture(refused(refusal));
     }
     CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
-    send(id -> new Reconfigure(id, change, Stamp.NONE), caller, () -> {}, result::complete);
+    send(id -> new Reconfigure(id, change, key, Stamp.NONE), caller, () -> {}, result::complete);
     return result;
+  }
+
+  /** Any thread. */
+  CompletableFuture<WriteOutcome> settle(String key) {
+    Formats formats = self.store().config().map(Config::formats).orElse(null);
+    CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
+    if (formats == null) {
+      result.complete(unsettled("this node has not caught up"));
+    } else if (formats.mayHavePreviousRelease()) {
+      result.complete(refused(Formats.needsThisRelease("settling a key")));
+    } else {
+      send(
+          id -> new Message.Settle(id, key),
+          Caller.PATIENT,
+          () -> {},
+          outcome ->
+              result.complete(
+                  outcome.equals(NO_PRIMARY)
+                      ? unsettled("there is no primary with a standby")
+                      : outcome));
+    }
+    return result;
+  }
+
+  /** Not {@code unavailable}, which would say that the key's batch was not applied. */
+  private static WriteOutcome unsettled(String why) {
+    return new WriteOutcome.Refused(Code.OUTCOME_UNKNOWN, why);
   }
 
   void onReply(Member from, Message reply) {
@@ -309,6 +343,8 @@ final class Writes {
       intake.take(self.name(), batch, reply -> onReply(primary, reply));
     } else if (message instanceof Wanted answer) {
       intake.onWanted(answer);
+    } else if (message instanceof Message.Settle request) {
+      intake.take(request, reply -> onReply(primary, reply));
     } else {
       intake.take((Reconfigure) message, reply -> onReply(primary, reply));
     }
@@ -318,10 +354,7 @@ final class Writes {
     // A primary that is at work takes no writes only while it is handing over.
     boolean planned = working.isPresent() || wasHandedOver();
     if (self.passed(planned ? HANDOVER_HOLD : HOLD, write.arrivedAt())) {
-      finish(
-          write,
-          new WriteOutcome.Refused(
-              Code.UNAVAILABLE, "there is no primary with a standby; the batch was not applied"));
+      finish(write, NO_PRIMARY);
     } else {
       held.add(write);
     }

@@ -103,7 +103,7 @@ final class HttpRequests implements Target {
     seeds.add(request("GET /v1/search?filter=%7B%22stock%22:1%7D&fresh=true&facets=brand", ""));
     seeds.add(request("GET /v1/listings/k%31?wait_ms=1&token=" + snapshot.token().encode(), ""));
     seeds.add(request("POST /v1/export?at=5", "{\"q\": \"7\", \"part\": [0, 1]}"));
-    seeds.add(request("PUT /v1/listings/%C3%A9", "{\n\"title\": \"x\"}"));
+    seeds.add(request("PUT /v1/listings/%C3%A9?id=%C3%A9&version=1", "{\n\"title\": \"x\"}"));
     seeds.add(request("HEAD /health/ready", "") + request("POST /v1/cluster/handover", "{}"));
     seeds.add(
         """

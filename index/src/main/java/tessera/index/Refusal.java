@@ -10,6 +10,7 @@ public final class Refusal extends RuntimeException {
   public enum Code {
     INVALID_REQUEST(400, false),
     NOT_FOUND(404, false),
+    SETTLED(409, false),
     SNAPSHOT_EXPIRED(410, false),
     WRITE_LOST(410, false),
     PRECONDITION_FAILED(412, false),

@@ -12,8 +12,8 @@ import tessera.server.http.Problem;
 import tessera.server.http.Response;
 
 /**
- * Refuses the forms of request that a proxy can turn into another without a trace, if one has come
- * through a proxy. Whoever knows that a form is safe, proxy or client, says so in a header.
+ * Refuses the forms of request that Varnish or a hop over HTTP/1.0 can spoil without a trace, if
+ * one has come that way. Whoever knows that a form is safe, proxy or client, says so in a header.
  */
 final class Proxies {
   private static final String VOUCHER = "Tessera-Proxy-Safe";
@@ -38,35 +38,16 @@ final class Proxies {
     }
   }
 
-  private static final Hazard PATHS =
-      new Hazard(
-          "paths",
-          exchange ->
-              isExposed(exchange) && exchange.target().path().length() > ListingIds.PREFIX.length(),
-          "id: a proxy may have changed this path into another listing's; use "
-              + ListingIds.PATH
-              + "?id=ID");
-  private static final Hazard REPEATED_WRITE =
-      new Hazard(
-          "repeats",
-          exchange -> isExposed(exchange) && exchange.headers("Idempotency-Key").isEmpty(),
-          "a proxy may repeat a PUT or DELETE after later writes (nginx's proxy_next_upstream);"
-              + " give it an Idempotency-Key");
-  private static final Hazard REPEATED_CHANGE =
-      new Hazard(
-          "repeats",
-          Proxies::isExposed,
-          "a proxy may repeat a PUT or DELETE after later changes (nginx's proxy_next_upstream);"
-              + " send it to a node itself");
   private static final Hazard UPLOADS =
       new Hazard(
           "uploads",
-          exchange -> isExposed(exchange) && !exchange.headers("Transfer-Encoding").isEmpty(),
-          "a proxy may end a batch that was cut as if it were whole; give it a Content-Length");
+          exchange ->
+              exchange.marks().showVarnish() && !exchange.headers("Transfer-Encoding").isEmpty(),
+          "Varnish may end a batch that was cut as if it were whole; give it a Content-Length");
   private static final Hazard EXPORTS =
       new Hazard(
           "exports",
-          Proxies::isExposed,
+          exchange -> exchange.marks().showHttp10() || exchange.marks().showVarnish(),
           "a proxy may end an export that was cut as if it were whole; every hop needs HTTP/1.1"
               + " (nginx's proxy_http_version), or the client must require the done line");
 
@@ -106,12 +87,7 @@ final class Proxies {
 
   private static List<Hazard> hazardsOf(String method, String path, Access needed) {
     List<Hazard> hazards = new ArrayList<>();
-    if (path.equals(ListingIds.PREFIX)) {
-      hazards.add(PATHS);
-    }
-    if (method.equals("PUT") || method.equals("DELETE")) {
-      hazards.add(path.startsWith(ListingIds.PATH) ? REPEATED_WRITE : REPEATED_CHANGE);
-    }
+
     if (path.equals("/v1/writes")) {
       hazards.add(UPLOADS);
     }
@@ -121,14 +97,10 @@ final class Proxies {
     if (method.equals("GET") && READS.stream().anyMatch(path::startsWith)) {
       hazards.add(BODIES);
     }
-    if (needed == Access.WRITE || needed == Access.ADMIN) {
+    // A key may be settled however late.
+    if ((needed == Access.WRITE || needed == Access.ADMIN) && !path.equals("/v1/writes/settle")) {
       hazards.add(DEPARTURES);
     }
     return hazards;
-  }
-
-  /** Whether it has passed a proxy that may rewrite or repeat it. */
-  private static boolean isExposed(Exchange exchange) {
-    return exchange.marks().showRewriter();
   }
 }

@@ -12,7 +12,6 @@ import tessera.index.Refusal;
 import tessera.index.text.Synonyms;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
-import tessera.server.http.Problem;
 import tessera.server.http.Response;
 import tessera.store.ConfigChange;
 import tessera.store.Limits;
@@ -63,6 +62,9 @@ final class Reconfigurations {
     } catch (Refusal refusal) {
       throw refusal.at("synonyms");
     }
+    if (ifSince.isEmpty()) {
+      IdempotencyKeys.require(exchange, ", or give if_since the since that a GET returns");
+    }
     submit(
         exchange,
         new ConfigChange.SetSynonyms(
@@ -82,14 +84,17 @@ final class Reconfigurations {
 
   void cancelFields(Exchange exchange) {
     Arguments.of(exchange).refuseRest();
+    IdempotencyKeys.require(exchange, "");
     submit(exchange, new ConfigChange.CancelFields());
   }
 
   private void submit(Exchange exchange, ConfigChange change) {
+    String key = IdempotencyKeys.of(exchange);
     exchange.change(
         Administration.SETTLING,
         caller ->
-            exchange.respondWhen(service.reconfigure(change, caller), Reconfigurations::answer));
+            exchange.respondWhen(
+                service.reconfigure(change, key, caller), Reconfigurations::answer));
   }
 
   private static Response answer(WriteOutcome outcome) {
@@ -100,7 +105,7 @@ final class Reconfigurations {
                   .createObjectNode()
                   .put("seq", saved.token().seq())
                   .put("token", saved.token().encode()));
-      case WriteOutcome.Refused(var code, var detail, _) -> Problem.of(code, detail).toResponse();
+      case WriteOutcome.Refused refused -> Writes.refusal(refused);
     };
   }
 

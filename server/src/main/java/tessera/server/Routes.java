@@ -53,7 +53,7 @@ final class Routes implements Application {
     var writes = new Writes(service);
     // The prefix stands for every path that goes on from it with an id.
     for (String path : List.of(ListingIds.PREFIX, ListingIds.PATH)) {
-      add(SEARCH, "GET", path, "get", queued(exchange -> gets.get(exchange, ListingIds::take)));
+      add(SEARCH, "GET", path, "get", queued(exchange -> gets.get(exchange, ListingIds::toRead)));
       for (String method : List.of("PUT", "PATCH", "DELETE")) {
         String verb = method.toLowerCase(Locale.ROOT);
         add(WRITE, method, path, verb, MAX_LISTING_BYTES, single -> writes.single(single, verb));
@@ -65,6 +65,7 @@ final class Routes implements Application {
     add(SEARCH, "POST", "/v1/gets", "gets", queued(searches::gets));
     add(EXPORT, "POST", "/v1/export", "export", exports::export);
     add(WRITE, "POST", "/v1/writes", "writes", MAX_BATCH_BYTES, writes::batch);
+    add(WRITE, "POST", "/v1/writes/settle", "settle", writes::settle);
 
     var backup = new BackupFiles(service);
     add(EXPORT, "POST", "/v1/backup", "backup", backup::start);

@@ -1,12 +1,9 @@
 package tessera.server;
 
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
-import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 import tessera.cluster.Service;
 import tessera.index.Json;
 import tessera.index.listing.Operations;
@@ -22,7 +19,6 @@ import tools.jackson.databind.node.ObjectNode;
  * unheard.
  */
 final class Writes {
-  private static final int MAX_KEY_BYTES = 256;
 
   /** It delays every batch, so it covers only a proxy or a link close by. */
   private static final Duration SETTLING = Duration.ofMillis(2);
@@ -41,32 +37,29 @@ final class Writes {
   /** A batch of one {@code put}, {@code patch} or {@code delete}. */
   void single(Exchange exchange, String verb) {
     Arguments arguments = Arguments.ofQuery(exchange);
-    String id = ListingIds.take(exchange, arguments);
+    String id = ListingIds.toWrite(exchange, arguments);
     OptionalLong version = arguments.takeNumber("version", Long.MAX_VALUE);
     arguments.refuseRest();
+    if (version.isEmpty() && !verb.equals("patch")) {
+      IdempotencyKeys.require(exchange, ", or add version=N to the query");
+    }
     submit(exchange, Operations.batchOfOne(verb, id, version, exchange.body()));
   }
 
+  void settle(Exchange exchange) {
+    String key = IdempotencyKeys.of(exchange);
+    if (key == null) {
+      throw INVALID_REQUEST.because("Idempotency-Key: give the key to settle in this header");
+    }
+    Arguments.of(exchange).refuseRest();
+    exchange.respondWhen(service.settle(key), Writes::answer);
+  }
+
   private void submit(Exchange exchange, byte[] ndjson) {
-    String key = idempotencyKey(exchange);
+    String key = IdempotencyKeys.of(exchange);
     exchange.change(
         SETTLING,
         caller -> exchange.respondWhen(service.write(ndjson, key, caller), Writes::answer));
-  }
-
-  private static @Nullable String idempotencyKey(Exchange exchange) {
-    List<String> keys = exchange.headers("Idempotency-Key");
-    if (keys.isEmpty()) {
-      return null;
-    }
-    String key = keys.getFirst();
-    if (keys.size() > 1 || key.isEmpty()) {
-      throw INVALID_REQUEST.because("Idempotency-Key: must be given once, and not be empty");
-    }
-    if (key.length() > MAX_KEY_BYTES) {
-      throw TOO_LARGE.because("Idempotency-Key: may have at most " + MAX_KEY_BYTES + " bytes");
-    }
-    return key;
   }
 
   private static Response answer(WriteOutcome outcome) {
@@ -83,11 +76,15 @@ final class Writes {
         }
         yield Response.json(json);
       }
-      case WriteOutcome.Refused(var code, var detail, var remembered) -> {
-        ObjectNode more = Json.MAPPER.createObjectNode();
-        yield Problem.of(code, detail)
-            .toResponse(remembered == null ? more : more.put("remembered", remembered));
-      }
+      case WriteOutcome.Refused refused -> refusal(refused);
     };
+  }
+
+  static Response refusal(WriteOutcome.Refused refused) {
+    ObjectNode more = Json.MAPPER.createObjectNode();
+    if (refused.remembered() != null) {
+      more.put("remembered", refused.remembered());
+    }
+    return Problem.of(refused.code(), refused.detail()).toResponse(more);
   }
 }

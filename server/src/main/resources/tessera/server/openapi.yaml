@@ -137,7 +137,11 @@ paths:
 
   /v1/listings/{id}:
     parameters:
-      - {name: id, in: path, required: true, schema: {type: string, minLength: 1}}
+      - name: id
+        in: path
+        required: true
+        description: A proxy may rewrite an id that has a slash, or is `.` or `..`. For those use `/v1/listings?id=`.
+        schema: {type: string, minLength: 1}
     get:
       operationId: getListing
       tags: [reads]
@@ -155,7 +159,9 @@ paths:
       operationId: putListing
       tags: [writes]
       summary: Create a listing, or replace all of it
+      description: Needs an `Idempotency-Key` or a `version`, and the id in the body or the query too.
       parameters:
+        - $ref: "#/components/parameters/idAgain"
         - $ref: "#/components/parameters/idempotencyKey"
         - $ref: "#/components/parameters/deadline"
         - $ref: "#/components/parameters/version"
@@ -167,7 +173,9 @@ paths:
       operationId: patchListing
       tags: [writes]
       summary: Set some of a listing's fields, and remove those that are null
+      description: Needs the id in the body or the query too.
       parameters:
+        - $ref: "#/components/parameters/idAgain"
         - $ref: "#/components/parameters/idempotencyKey"
         - $ref: "#/components/parameters/deadline"
         - $ref: "#/components/parameters/version"
@@ -179,7 +187,9 @@ paths:
       operationId: deleteListing
       tags: [writes]
       summary: Remove a listing
+      description: Needs an `Idempotency-Key` or a `version`, and the id in the query too.
       parameters:
+        - $ref: "#/components/parameters/idAgain"
         - $ref: "#/components/parameters/idempotencyKey"
         - $ref: "#/components/parameters/deadline"
         - $ref: "#/components/parameters/version"
@@ -208,6 +218,7 @@ paths:
       operationId: putListingByParameter
       tags: [writes]
       summary: Create a listing, or replace all of it
+      description: Needs an `Idempotency-Key` or a `version`.
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
         - $ref: "#/components/parameters/deadline"
@@ -232,6 +243,7 @@ paths:
       operationId: deleteListingByParameter
       tags: [writes]
       summary: Remove a listing
+      description: Needs an `Idempotency-Key` or a `version`.
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
         - $ref: "#/components/parameters/deadline"
@@ -255,6 +267,20 @@ paths:
           application/x-ndjson:
             schema: {type: string}
             x-line-schema: {$ref: "#/components/schemas/Operation"}
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/writes/settle:
+    post:
+      operationId: settle
+      tags: [writes]
+      summary: Get a key's final answer, and make sure that no later try is applied
+      description: >-
+        Returns the answer of the batch or the change that used the key within 10 minutes. If there is
+        none, it commits the refusal `settled` under the key. Only 200, or a refusal with `remembered`, is final.
+      parameters:
+        - $ref: "#/components/parameters/requiredKey"
       responses:
         "200": {$ref: "#/components/responses/Written"}
         default: {$ref: "#/components/responses/Problem"}
@@ -305,6 +331,9 @@ paths:
       operationId: setSynonyms
       tags: [configuration]
       summary: Replace the synonyms, at one snapshot on every node
+      description: Needs an `Idempotency-Key` or `if_since`.
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content:
@@ -327,6 +356,8 @@ paths:
       operationId: setLimits
       tags: [configuration]
       summary: Change some of the cluster's limits
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content:
@@ -341,6 +372,8 @@ paths:
       operationId: addFields
       tags: [configuration]
       summary: Begin to add fields, which come into force once every listing is indexed for them
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content:
@@ -359,6 +392,8 @@ paths:
       operationId: cancelFields
       tags: [configuration]
       summary: Give up the fields that are being added, and any re-index
+      parameters:
+        - $ref: "#/components/parameters/requiredKey"
       responses:
         "200": {$ref: "#/components/responses/Reconfigured"}
         default: {$ref: "#/components/responses/Problem"}
@@ -369,6 +404,8 @@ paths:
       tags: [configuration]
       summary: Begin to index every listing again, for changed fields or another analysis
       description: The change comes into force at one snapshot. It gets `unavailable` if the primary lacks the disk space.
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         content:
           application/json:
@@ -385,6 +422,8 @@ paths:
       operationId: cancelReindex
       tags: [configuration]
       summary: Give up the re-index, and any fields that are being added
+      parameters:
+        - $ref: "#/components/parameters/requiredKey"
       responses:
         "200": {$ref: "#/components/responses/Reconfigured"}
         default: {$ref: "#/components/responses/Problem"}
@@ -653,6 +692,12 @@ components:
         with `now_ms`. Changes of the configuration and of the primary take it too. The manual
         describes `Tessera-Clock-Deadline`, which does not depend on the caller's clock.
       schema: {type: integer, format: int64}
+    idAgain: {name: id, in: query, description: The same id as in the path., schema: {type: string}}
+    requiredKey:
+      name: Idempotency-Key
+      in: header
+      required: true
+      schema: {type: string, minLength: 1, maxLength: 256}
     idempotencyKey:
       name: Idempotency-Key
       in: header
@@ -666,7 +711,7 @@ components:
         application/json:
           schema:
             type: object
-            description: A listing's fields. An `id` must agree with the path's.
+            description: A listing's fields. An `id` must agree with the URL's.
             additionalProperties: true
 
   responses:
@@ -1143,6 +1188,7 @@ components:
             - too_large
             - wrong_cluster
             - key_reused
+            - settled
             - overloaded
             - internal_error
             - too_stale

@@ -56,7 +56,7 @@ class BudgetsTest extends ServerFixture {
     restart(new HttpLimits(1, 1 << 20, AMPLE, AMPLE, AMPLE), ReadLimits.DEFAULT);
     var outcome = new CompletableFuture<WriteOutcome>();
     service.onWrite = (_, _) -> outcome;
-    try (Wire _ = connect().send(Wire.request("PUT /v1/listings/a", "{}"))) {
+    try (Wire _ = connect().send(Wire.request("PUT /v1/listings?id=a&version=1", "{}"))) {
       await("the write to be under way", () -> outcome.getNumberOfDependents() > 0);
     }
     pause(Duration.ofMillis(200));

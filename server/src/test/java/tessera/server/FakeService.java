@@ -85,6 +85,10 @@ final class FakeService implements Service {
   volatile BiFunction<byte[], String, CompletableFuture<WriteOutcome>> onWrite =
       (ndjson, _) -> completedFuture(commit(ndjson));
 
+  volatile Function<String, WriteOutcome> onSettle =
+      _ -> new WriteOutcome.Refused(Refusal.Code.SETTLED, "settled", true);
+  volatile @Nullable String changeKey;
+
   /** Runs whenever a reader takes a snapshot's index, so that a test can act in mid-read. */
   volatile Runnable onRevocationCheck = () -> {};
 
@@ -312,7 +316,14 @@ final class FakeService implements Service {
   }
 
   @Override
-  public CompletableFuture<WriteOutcome> reconfigure(ConfigChange change, Caller caller) {
+  public CompletableFuture<WriteOutcome> settle(String key) {
+    return completedFuture(onSettle.apply(key));
+  }
+
+  @Override
+  public CompletableFuture<WriteOutcome> reconfigure(
+      ConfigChange change, String key, Caller caller) {
+    changeKey = key;
     return ifWaiting(caller, () -> apply(change));
   }
 

@@ -43,7 +43,7 @@ class OddClientsTest extends ServerFixture {
     var outcome = new CompletableFuture<WriteOutcome>();
     service.onWrite = (_, _) -> outcome;
     try (var socket = new Socket(server.address().getAddress(), server.address().getPort())) {
-      String put = Wire.request("PUT /v1/listings/a", "{}");
+      String put = Wire.request("PUT /v1/listings?id=a&version=1", "{}");
       socket.getOutputStream().write(put.getBytes(StandardCharsets.UTF_8));
       await("the write to be under way", () -> outcome.getNumberOfDependents() > 0);
       socket.shutdownOutput();

@@ -16,45 +16,110 @@ class ProxiedTest extends ServerFixture {
   private static final String VARNISH = "X-Varnish: 2";
 
   @ParameterizedTest
-  @CsvSource({
-    "GET /v1/listings/k0, paths, ?id=",
-    "PATCH /v1/listings/k0, paths, ?id=",
-    "PUT /v1/listings?id=k0, repeats, Idempotency-Key",
-    "DELETE /v1/listings?id=k0, repeats, proxy_next_upstream",
-    "DELETE /v1/config/reindex, repeats, proxy_next_upstream",
-    "POST /v1/export, exports, proxy_http_version"
-  })
-  void anUnsafeFormIsRefusedUnlessItIsVouchedFor(String line, String word, String advice)
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          PUT /v1/listings?id=k0                | {}              | Idempotency-Key
+          PUT /v1/listings/k0                   | {"id":"k0"}     | version=N
+          DELETE /v1/listings?id=k0             | ''              | Idempotency-Key
+          PUT /v1/listings/k0?version=9         | {}              | /v1/listings?id=ID
+          PUT /v1/listings/k0?version=9         | {"id":null}     | /v1/listings?id=ID
+          PUT /v1/listings/k0?version=9         | {"id":"./k0"}   | /v1/listings?id=ID
+          PUT /v1/listings/k0?id=k0&version=9   | {"id":"./k0"}   | /v1/listings?id=ID
+          PATCH /v1/listings/k0                 | {"title":"x"}   | /v1/listings?id=ID
+          PATCH /v1/listings/k0                 | {"x":{"id":1}}  | /v1/listings?id=ID
+          DELETE /v1/listings/k0?version=9      | ''              | /v1/listings?id=ID
+          DELETE /v1/listings/k0?id=&version=9  | ''              | /v1/listings?id=ID
+          DELETE /v1/listings/k0?id=/k0         | ''              | /v1/listings?id=ID
+          GET /v1/listings/k0?id=/k0            | ''              | /v1/listings?id=ID
+          GET /v1/listings/a/k0                 | ''              | /v1/listings?id=ID
+          GET /v1/listings/%2Fk0                | ''              | /v1/listings?id=ID
+          GET /v1/listings/a%2F%2e%2e%2Fk0      | ''              | /v1/listings?id=ID
+          GET /v1/listings/.                    | ''              | /v1/listings?id=ID
+          PUT /v1/config/synonyms               | {"synonyms":[]} | if_since
+          PUT /v1/config/synonyms?if_since=     | {"synonyms":[]} | Idempotency-Key
+          DELETE /v1/config/reindex             | ''              | Idempotency-Key
+          DELETE /v1/config/adding              | ''              | Idempotency-Key
+          """)
+  void whatAProxyCouldRepeatOrRedirectIsAlwaysRefused(String line, String body, String advice)
       throws IOException {
     stock(1, 0);
-    String body = line.startsWith("P") ? "{}" : "";
-    for (String mark : new String[] {VIA, "X-Forwarded-For: 10.0.0.1", "X-Real-IP: 10.0.0.1"}) {
-      assertInvalid(call(line, body, mark), advice);
+    assertInvalid(call(line, body), advice);
+    assertInvalid(call(line, body, VIA, "Tessera-Proxy-Safe: paths, repeats"), advice);
+    assertThat(service.newestSeq()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          GET /v1/listings/k0                   | ''                           |
+          GET /v1/listings/a%2Fb                | ''                           |
+          GET /v1/listings/a/b?id=a/b           | ''                           |
+          GET /v1/listings/?id=a/b              | ''                           |
+          PUT /v1/listings/a                    | {"id":"a"}                   | k
+          PUT /v1/listings/7?version=1          | {"id":7}                     |
+          PUT /v1/listings?id=a                 | {}                           | k
+          PATCH /v1/listings/a                  | {"id":"a"}                   |
+          DELETE /v1/listings/a                 | {"id":"a"}                   | k
+          DELETE /v1/listings/a?id=a&version=2  | ''                           |
+          POST /v1/writes                       | {"delete":{"id":"a"}}        |
+          PUT /v1/config/synonyms               | {"synonyms":[]}              | k
+          PUT /v1/config/synonyms               | {"synonyms":[],"if_since":0} |
+          PUT /v1/config/synonyms?if_since=0    | {"synonyms":[]}              |
+          DELETE /v1/config/reindex             | ''                           | k
+          """)
+  void theSafeFormsPassWhateverMarkTheyBear(String line, String body, String key)
+      throws IOException {
+    stock(1, 0);
+    service.commit("{\"put\":{\"id\":\"a/b\"}}");
+    String header = key == null ? "Accept: */*" : "Idempotency-Key: " + key;
+    for (String mark : List.of(VIA, "Via: 1.0 a", "X-Forwarded-For: a", "Forwarded: for=a")) {
+      ok(call(line, body, header, mark));
     }
-    try (Wire wire = connect().send(line + " HTTP/1.0\r\n\r\n")) {
-      assertInvalid(wire.answer().reply(), advice);
-    }
-    assertThat(ok(client.get("k0")).at("/listing/title").asString()).isEqualTo("red kettle");
-    try (Wire wire = connect()) {
-      wire.send(Wire.request(line, body, VIA, "Tessera-Proxy-Safe: other, " + word));
-      assertThat(wire.head().status()).isEqualTo(200);
+    try (Wire wire =
+        connect().send(Wire.request(line, body, header).replace("HTTP/1.1", "HTTP/1.0"))) {
+      ok(wire.reply());
     }
   }
 
   @Test
-  void theSafeFormsPass() throws IOException {
-    ok(call("PUT /v1/listings?id=a", "{}", VIA, "Idempotency-Key: k"));
-    ok(call("GET /v1/listings?id=a", "", VIA));
-    ok(call("POST /v1/writes", "{\"delete\":{\"id\":\"a\"}}", VIA));
+  void aChangeOfTheConfigurationTakesItsKeyAlong() throws IOException {
+    ok(call("DELETE /v1/config/adding", "", "Idempotency-Key: k"));
+    assertThat(service.changeKey).isEqualTo("k");
   }
 
   @Test
-  void aBatchOfUnknownLengthIsRefused() throws IOException {
+  void anExportIsRefusedOnlyWhereItsCutCouldBeHidden() throws IOException {
+    String export = "POST /v1/export";
+    try (Wire wire = connect().send(export + " HTTP/1.0\r\n\r\n")) {
+      assertInvalid(wire.reply(), "proxy_http_version");
+    }
+    for (String mark : List.of(VARNISH, "Via: 1.0 a", "Via: 1.1 a, HTTP/1.0 b")) {
+      assertInvalid(call(export, "{}", mark), "proxy_http_version");
+      assertThat(statusOf(export, mark, "Tessera-Proxy-Safe: other, exports")).isEqualTo(200);
+    }
+    assertThat(statusOf(export, "Via: 1.1 a (b/1.0)", "X-Forwarded-For: a")).isEqualTo(200);
+  }
+
+  private int statusOf(String line, String... headers) throws IOException {
+    try (Wire wire = connect().send(Wire.request(line, "{}", headers))) {
+      return wire.head().status();
+    }
+  }
+
+  @Test
+  void throughVarnishABatchOfUnknownLengthIsRefused() throws IOException {
     String line = "{\"put\":{\"id\":\"a\"}}\n";
     String chunks = "%x\r\n%s\r\n0\r\n\r\n".formatted(line.length(), line);
-    String head = Wire.request("POST /v1/writes", "", VIA, "Transfer-Encoding: chunked");
+    String head = Wire.request("POST /v1/writes", "", VARNISH, "Transfer-Encoding: chunked");
     try (Wire wire = connect().send(head + chunks)) {
       assertInvalid(wire.answer().reply(), "Content-Length");
+    }
+    try (Wire wire = connect().send(head.replace(VARNISH, VIA) + chunks)) {
+      ok(wire.reply());
     }
   }
 
@@ -88,6 +153,7 @@ class ProxiedTest extends ServerFixture {
     }
     assertThat(service.newestSeq()).isZero();
     ok(send("POST /v1/search", head));
+    assertProblem(send("POST /v1/writes/settle", head + "|idempotency-key: k"), 409, "settled", "");
     String patch = "PATCH /v1/listings?id=a";
     ok(send(patch, head + "|tessera-deadline: " + Long.MAX_VALUE));
     ok(send(patch, head + "|tessera-proxy-safe: departures"));
@@ -108,7 +174,7 @@ class ProxiedTest extends ServerFixture {
         "user-agent: any|host: localhost|accept: */*"
       })
   void clientsOwnHeadsAreNotTakenForAProxys(String head) throws IOException {
-    ok(send("PUT /v1/listings/a", head));
+    ok(send("PUT /v1/listings?id=a&version=1", head));
   }
 
   /** With an empty object as its body, and just these headers before the length. */

@@ -76,6 +76,7 @@ class SecretsTest extends ServerFixture {
     "SEARCH, GET /v1/no-such-path",
     "EXPORT, POST /v1/export",
     "WRITE, POST /v1/writes",
+    "WRITE, POST /v1/writes/settle",
     "WRITE, PUT /v1/listings/a",
     "WRITE, PATCH /v1/listings/a",
     "WRITE, DELETE /v1/listings/a",
@@ -99,7 +100,7 @@ class SecretsTest extends ServerFixture {
   @Test
   void plainHttpIsToldItsMistakeAndChangesNothing() throws IOException {
     String authorization = "Authorization: Bearer " + secrets.key("admin").secret();
-    assertInvalid(call("PUT /v1/listings/a", "{}", authorization), "https://");
+    assertInvalid(call("PUT /v1/listings?id=a&version=1", "{}", authorization), "https://");
     assertThat(service.newestSeq()).isZero();
   }
 

@@ -17,6 +17,7 @@ import tessera.index.Refusal;
 import tessera.store.write.WriteOutcome;
 
 class WritesTest extends ServerFixture {
+  private static final String KEY = "Idempotency-Key: k";
   private static final String PUT = "{\"put\":{\"id\":\"a\"}}\n";
 
   @Test
@@ -30,33 +31,46 @@ class WritesTest extends ServerFixture {
 
   @Test
   void oneListingIsPutPatchedAndDeleted() throws IOException {
-    ok(call("PUT /v1/listings/a", "{\n\"title\": \"Kettle\",\n\"stock\": 3}"));
-    ok(call("PATCH /v1/listings/a", "{\"price\": 17.50, \"title\": null}"));
+    ok(call("PUT /v1/listings/a", "{\n\"id\": \"a\",\n\"title\": \"Kettle\",\n\"stock\": 3}", KEY));
+    ok(call("PATCH /v1/listings?id=a", "{\"price\": 17.50, \"title\": null}"));
     assertThat(ok(client.get("a")).get("listing"))
         .isEqualTo(json("{\"id\":\"a\",\"price\":17.50,\"stock\":3}"));
-    assertThat(ok(call("DELETE /v1/listings/a", "")).get("missing")).isEmpty();
-    assertThat(ok(call("DELETE /v1/listings/a", "")).get("missing")).isEqualTo(json("[\"a\"]"));
-    assertInvalid(call("PUT /v1/listings/a", "{\"id\":\"b\"}"), "id");
-    assertInvalid(call("PUT /v1/listings/", "{}"), "id");
+    assertThat(ok(call("DELETE /v1/listings/a?id=a", "", KEY)).get("missing")).isEmpty();
+    assertThat(ok(call("DELETE /v1/listings?id=a", "", KEY)).get("missing"))
+        .isEqualTo(json("[\"a\"]"));
+    assertInvalid(call("PUT /v1/listings/a", "{\"id\":\"b\"}", KEY), "id");
+    assertInvalid(call("PUT /v1/listings/", "{}", KEY), "id");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"a/b", "a+b", "a b", "100%", "%2F", "a?b#c", "..", "à やかん 🫖", "\"\\"})
   void anyIdSurvivesThePath(String id) throws IOException {
-    ok(call("PUT /v1/listings/" + URLEncoder.encode(id, UTF_8).replace("+", "%20"), "{}"));
+    String encoded = URLEncoder.encode(id, UTF_8).replace("+", "%20");
+    ok(call("PUT /v1/listings/" + encoded + "?id=" + encoded, "{}", KEY));
     assertThat(ok(client.get(id)).at("/listing/id").stringValue()).isEqualTo(id);
   }
 
   @Test
   void anUnencodedPathMeansWhatItSays() throws IOException {
-    ok(call("PUT /v1/listings/a+b/à…", "{}"));
+    ok(call("PUT /v1/listings/a+b/à…", "{\"id\":\"a+b/\\u00e0\\u2026\"}", KEY));
     ok(client.get("a+b/à…"));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"%ff", "%c3", "%", "%2", "%zz", "%ed%a0%80"})
   void aPathThatIsNotUtf8IsRefused(String id) throws IOException {
-    assertInvalid(call("PUT /v1/listings/" + id, "{}"), "UTF-8");
+    assertInvalid(call("PUT /v1/listings/" + id, "{\"id\":\"a\"}", KEY), "UTF-8");
+  }
+
+  @Test
+  void aKeyIsSettledWithItsBatchsAnswerOrARefusal() throws IOException {
+    String settle = "POST /v1/writes/settle";
+    assertProblem(client.settle("k"), 409, "settled", "");
+    assertThat(call(settle, "{}", KEY).json().get("remembered").booleanValue()).isTrue();
+    service.onSettle = key -> new WriteOutcome.Saved(FakeService.token(3), List.of(key));
+    assertThat(ok(client.settle("k")).get("missing")).isEqualTo(json("[\"k\"]"));
+    assertInvalid(call(settle, "{\"key\":\"k\"}"), "Idempotency-Key");
+    assertInvalid(call(settle, PUT, KEY), "unknown member");
   }
 
   @Test
@@ -83,6 +97,7 @@ class WritesTest extends ServerFixture {
     "WRITE_LOST, 410, false",
     "TOO_LARGE, 413, false",
     "KEY_REUSED, 422, false",
+    "SETTLED, 409, false",
     "OVERLOADED, 429, true",
     "TOO_STALE, 503, true",
     "LAGGING, 503, true",

@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import tessera.bench.cluster.Security;
 import tessera.bench.http.Http;
@@ -164,7 +165,8 @@ public record TesseraEngine(
       Update update = updates.getFirst();
       String method = update.verb().toUpperCase(Locale.ROOT);
       String body = method.equals("DELETE") ? "" : update.object();
-      String query = update.version().isEmpty() ? "" : "?version=" + update.version();
+      String query =
+          "?id=" + update.id() + (update.version().isEmpty() ? "" : "&version=" + update.version());
       request = new Request(method, "/v1/listings/" + update.id() + query, body, idempotencyKey);
     } else {
       String body = updates.stream().map(Update::line).collect(joining("\n"));
@@ -175,7 +177,12 @@ public record TesseraEngine(
 
   @Override
   public Optional<Ack> setSynonyms(JsonNode rules) {
-    Request change = new Request("PUT", "/v1/config/synonyms", "{\"synonyms\":" + rules + "}");
+    Request change =
+        new Request(
+            "PUT",
+            "/v1/config/synonyms",
+            "{\"synonyms\":" + rules + "}",
+            UUID.randomUUID().toString());
     return Optional.of(ack(http.call(primary.http(), change)));
   }
 

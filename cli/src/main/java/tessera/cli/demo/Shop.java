@@ -95,7 +95,7 @@ public final class Shop implements AutoCloseable {
         curl -s http://%3$s/v1/search -H 'Content-Type: application/json' -d '{"q": "desk lamp", "filter": {"price": {"lt": 50}, "stock": {"gt": 0}}, "sort": "price:asc", "facets": ["brand"], "fields": ["title", "price"], "limit": 3}'
 
         # List something on one node, and read it at once from another.
-        curl -s -X PUT http://%1$s/v1/listings/mine -H 'Content-Type: application/json' -d '{"title": "Purple velvet armchair", "price": 249.00, "stock": 1}'
+        curl -s http://%1$s/v1/writes -H 'Content-Type: application/json' -d '{"put": {"id": "mine", "title": "Purple velvet armchair", "price": 249.00, "stock": 1}}'
         curl -s 'http://%4$s/v1/listings/mine?fresh=true'
 
         # Export every match from one snapshot.

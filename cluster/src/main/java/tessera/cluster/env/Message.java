@@ -36,7 +36,7 @@ public sealed interface Message {
   default Channel channel() {
     return switch (this) {
       case Append _ -> Channel.LOG;
-      case Forward _, Reconfigure _ -> Channel.WRITES;
+      case Forward _, Reconfigure _, Settle _ -> Channel.WRITES;
       case Chunk _, BackupBytes _ -> Channel.BULK;
       default -> Channel.CONTROL;
     };
@@ -346,7 +346,13 @@ public sealed interface Message {
   /**
    * An operator's change, on its way to the primary, which answers as it does a {@link Forward}.
    */
-  record Reconfigure(long id, ConfigChange change, @Nullable Stamp wantedAt) implements Message {}
+  record Reconfigure(long id, ConfigChange change, @Nullable String key, @Nullable Stamp wantedAt)
+      implements Message {}
+
+  /**
+   * Asks for a key's final answer, which comes as a {@link Forward}'s does. Only from wire 3 on.
+   */
+  record Settle(long id, String key) implements Message {}
 
   /**
    * Asks whether the client of a {@link Forward} still waits. Until it is told so, it does nothing.

@@ -230,7 +230,7 @@ public final class Subscription {
   }
 
   private boolean isReadableAfter(LogRecord record) {
-    return !(record.edit() instanceof Edit.Configure(Config config))
+    return !(record.edit() instanceof Edit.Configure(Config config, _))
         || self.canRead(config.formats());
   }
 

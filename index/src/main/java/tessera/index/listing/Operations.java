@@ -100,6 +100,12 @@ public final class Operations {
     return line.toByteArray();
   }
 
+  /** Whether such a body has an {@code id} of its own. */
+  public static boolean hasId(byte[] body) {
+    return !isBlank(body)
+        && Json.read(Arrays.copyOfRange(body, textStart(body), body.length)).has("id");
+  }
+
   /** The body on one line, with the id in it. Its values keep their bytes. */
   private static byte[] withId(String id, byte[] body) {
     if (body.length > MAX_LISTING_BYTES) {
@@ -114,7 +120,8 @@ public final class Operations {
     JsonNode given = listing.get("id");
     if (given != null) {
       if (!(given.isString() || given.isIntegralNumber()) || !idAsWritten(json).equals(id)) {
-        throw INVALID_REQUEST.because("field \"id\": must agree with the id in the path");
+        throw INVALID_REQUEST.because(
+            "field \"id\": must agree with the id in the URL; a proxy may rewrite a path, so use /v1/listings?id=ID");
       }
       return json;
     }

@@ -120,7 +120,14 @@ public final class Arguments {
       case "fields", "highlight" -> text.isEmpty() ? nodes.nullNode() : namesIn(text);
       case "filter", "exclude", "part", "weights", "boosts" ->
           text.isBlank() ? nodes.nullNode() : parse(name, text.getBytes(UTF_8));
-      case "at", "wait_ms", "limit", "offset", "window", "facet_limit", "count_up_to" -> {
+      case "at",
+          "wait_ms",
+          "limit",
+          "offset",
+          "window",
+          "facet_limit",
+          "count_up_to",
+          "if_since" -> {
         if (DIGITS.matcher(text).matches()) {
           yield nodes.numberNode(Long.parseLong(text));
         }

@@ -14,8 +14,10 @@ import java.util.Objects;
 final class LiveHeap {
   private record Reading(long collections, long bytes) {}
 
-  private final List<GarbageCollectorMXBean> collectors =
-      ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class);
+  /** Its pauses only mark, so what it reports includes all of the young garbage. */
+  private static final String MARKING = "G1 Concurrent GC";
+
+  private final List<GarbageCollectorMXBean> collectors;
   private final List<String> pools =
       ManagementFactory.getMemoryPoolMXBeans().stream()
           .filter(pool -> pool.getType() == MemoryType.HEAP)
@@ -23,6 +25,14 @@ final class LiveHeap {
           .toList();
 
   private volatile Reading last = new Reading(0, 0);
+
+  LiveHeap() {
+    this(ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class));
+  }
+
+  LiveHeap(List<GarbageCollectorMXBean> all) {
+    collectors = all.stream().filter(each -> !each.getName().equals(MARKING)).toList();
+  }
 
   /** Cheap, unless there has been a collection since the last call. */
   long bytes() {

@@ -4,8 +4,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.Caller;
 import tessera.index.Refusal;
@@ -15,9 +18,9 @@ import tessera.verify.history.SentBatch;
 import tessera.verify.history.Write;
 
 /**
- * Writes one batch at a time, and repeats it with its key until its outcome is known. It abandons
- * some that were refused, so that one that was applied all the same leaves a gap in the seqs. It
- * also goes on from some that got no answer, and asks for their outcome only at the end.
+ * Writes one batch at a time, and repeats it or settles its key until its outcome is known. It
+ * abandons some that were refused, so that one that was applied all the same leaves a gap in the
+ * seqs. It also goes on from some that got no answer, and asks for their outcome only at the end.
  */
 final class Seller {
   private static final int MAX_PATIENCE_MILLIS = 3_000;
@@ -34,6 +37,9 @@ final class Seller {
   private final Deque<SentBatch> doubtful = new ArrayDeque<>();
 
   private final Deque<SentBatch> unanswered = new ArrayDeque<>();
+
+  /** The visits that settle a key, and send no batch. */
+  private final Set<Visit> settling = new HashSet<>();
 
   private int batchCount;
   private @Nullable SentBatch batch;
@@ -85,15 +91,22 @@ final class Seller {
 
   private void send(SentBatch sent, Visit visit) {
     awaited = visit;
-    Caller caller = market.order.watch(sent, callerOf(visit));
+    String key = Objects.requireNonNull(sent.key());
+    boolean settles = mayBeApplied && market.dice.chance(0.3);
+    if (settles) {
+      settling.add(visit);
+    }
+    Caller caller = settles ? Caller.PATIENT : market.order.watch(sent, callerOf(visit));
     visit.ask(
-        service -> service.write(sent.body(), sent.key(), caller),
+        service -> settles ? service.settle(key) : service.write(sent.body(), key, caller),
         outcome -> {
           if (outcome instanceof WriteOutcome.Saved acknowledged) {
             market.acknowledged.add(acknowledged.token());
             market.order.noteSaved(sent, acknowledged.token().seq());
           }
-          answered(sent, visit, Answers.of(outcome));
+          Answer answer = Answers.of(outcome);
+          boolean saysNothing = settles && !answer.isOk() && !answer.isRemembered();
+          answered(sent, visit, saysNothing ? Answer.NONE : answer);
         },
         refusal -> answered(sent, visit, Answers.of(refusal)));
     market.world.after(
@@ -150,7 +163,7 @@ final class Seller {
   }
 
   private void answered(SentBatch sent, Visit visit, Answer answer) {
-    market.history.add(new Write(visit.call(), sent, answer));
+    market.history.add(new Write(visit.call(), sent, answer, settling.contains(visit)));
     market.world.note(() -> "  %s on %s: %s".formatted(sent, visit.call().node(), answer));
     market.world.coverage().count("writes: " + (answer.isOk() ? "saved" : answer.code()));
     if (!visit.equals(awaited)) {

@@ -39,7 +39,7 @@ final class OneFloor implements Invariant {
     read = read.isAfter(store.retainedAfter()) ? read : store.retainedAfter();
     while (store.committed().position().isAfter(read)) {
       read = read.next();
-      if (store.read(read).edit() instanceof Edit.Configure(Config config)) {
+      if (store.read(read).edit() instanceof Edit.Configure(Config config, _)) {
         note(config.limits().floor());
       }
     }

@@ -160,7 +160,7 @@ final class OneHistory implements Invariant {
       if (!checksums.containsKey(id)) {
         countPatches(record.edit());
         checkFormat(machine, record);
-        if (record.edit() instanceof Edit.Configure(Config config)) {
+        if (record.edit() instanceof Edit.Configure(Config config, _)) {
           notePendingLag(config);
         }
       }

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
@@ -37,7 +38,15 @@ public final class KeyRuns {
   private KeyRuns() {}
 
   /** The run of one flush. */
-  public static byte[] build(SortedMap<RequestKey, Receipt> receipts, long servedMillis)
+  public static byte[] build(SortedMap<RequestKey, Receipt> receipts, long servedMillis) {
+    try {
+      return encode(receipts, servedMillis);
+    } catch (IOException inMemory) {
+      throw new UncheckedIOException(inMemory);
+    }
+  }
+
+  private static byte[] encode(SortedMap<RequestKey, Receipt> receipts, long servedMillis)
       throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     ByteArrayOutputStream lists = new ByteArrayOutputStream();

@@ -29,6 +29,13 @@ public record Receipt(
   /** Stands before the counts, which come last. */
   private static final List<String> BEFORE_COUNTS = List.of(DIVIDER, DIVIDER);
 
+  /** What a key gets that is settled before any request is logged under it. */
+  public static final Receipt SETTLED =
+      of(
+          0,
+          Refusal.Code.SETTLED.because(
+              "this Idempotency-Key was settled with nothing applied under it; to write, take a new key"));
+
   public Receipt(long digest, long seq, List<String> missing, @Nullable List<String> stale) {
     this(digest, seq, missing, stale, null);
   }
@@ -64,6 +71,11 @@ public record Receipt(
         ? new Receipt(digest, seq, ids, null, matched)
         : new Receipt(
             digest, seq, ids.subList(0, divider), ids.subList(divider + 1, ids.size()), matched);
+  }
+
+  /** Whether it is the answer to a request with this digest, and not to another with its key. */
+  public boolean isFor(long requestDigest) {
+    return digest == requestDigest || (refusal != null && refusal.code() == Refusal.Code.SETTLED);
   }
 
   List<String> ids() {

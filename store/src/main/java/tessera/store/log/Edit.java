@@ -103,7 +103,21 @@ public sealed interface Edit {
   /** Names the oldest state that stays readable. A primary that lacks it gives an earlier seq. */
   record Reclaim(Position position, long seq) implements Edit {}
 
-  record Configure(Config config) implements Edit {
+  /**
+   * Sets the configuration.
+   *
+   * @param keys the answer to the change, if that had an idempotency key
+   */
+  record Configure(Config config, Optional<Part> keys) implements Edit {
+    public Configure(Config config) {
+      this(config, Optional.empty());
+    }
+
+    @Override
+    public List<Part> parts() {
+      return keys.stream().toList();
+    }
+
     /** Later records may have parts that an earlier release would misread, so it must stop here. */
     @Override
     public int logFormat() {

@@ -39,6 +39,7 @@ import tessera.store.part.PartId;
  * GROUP   = 6 bytes
  * MERGE   = 7 partId... part? rounds:part... positions patches         if it has rounds
  * CONFIG  = 8 as 4                                                     if the log skipped format 2
+ * CONFIG  = 14 keys:part CONFIG                                        if the change had a key
  * ANCESTORS = 10 clusterId:i64...
  *
  * part      = partId length crc32c:i32 inline:i8
@@ -57,6 +58,7 @@ public final class EditCodec {
   private static final byte MERGE_WITH_ROUNDS = 7;
   private static final byte CONFIG_PAST_SECOND_RELEASE = 8;
   private static final byte ANCESTORS = 10;
+  private static final byte CONFIG_WITH_KEY = 14;
 
   private static final List<VersionFloor.Unit> UNITS = List.of(VersionFloor.Unit.values());
 
@@ -71,7 +73,13 @@ public final class EditCodec {
         out.writeVLong(position.value());
         out.writeVLong(seq);
       }
-      case Edit.Configure(Config config) -> writeConfig(out, config);
+      case Edit.Configure(Config config, Optional<Part> keys) -> {
+        if (keys.isPresent()) {
+          out.writeByte(CONFIG_WITH_KEY);
+          keys.get().write(out);
+        }
+        writeConfig(out, config);
+      }
       case Edit.Lead(Jump jump) -> {
         out.writeByte(EPOCH);
         jump.write(out);
@@ -100,6 +108,10 @@ public final class EditCodec {
       case CONFIG, CONFIG_PAST_SECOND_RELEASE -> new Edit.Configure(readConfig(in, type != CONFIG));
       case EPOCH -> new Edit.Lead(Jump.read(in));
       case ANCESTORS -> readAncestors(in);
+      case CONFIG_WITH_KEY -> {
+        Optional<Part> keys = Optional.of(Part.read(in));
+        yield new Edit.Configure(readConfig(in, in.readByte() != CONFIG), keys);
+      }
       case GROUP -> new Edit.Group(Prefixed.bytes(in));
       default -> throw new IOException("unknown record type " + type);
     };

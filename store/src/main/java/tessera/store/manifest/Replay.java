@@ -197,6 +197,7 @@ final class Replay {
       segments.replaceAll(segment -> segment.under(next.schema()));
     }
     settings = next;
+    configure.keys().filter(part -> !isLost(part)).ifPresent(part -> keyRuns.add(openKeys(part)));
   }
 
   private void lead(Edit.Lead lead) {

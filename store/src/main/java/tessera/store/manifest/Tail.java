@@ -107,6 +107,11 @@ public final class Tail {
       host.room().refused();
       throw new DiskFullException("the log");
     }
+    appendIntoMargin(edit, parts);
+  }
+
+  /** The same, whatever room is left. The caller bounds what it takes. */
+  public void appendIntoMargin(Edit edit, List<byte[]> parts) {
     write(edit, parts);
     if (edit instanceof Edit.Commit commit) {
       flushedBytes += commit.segments().stream().mapToLong(Part::lengthBytes).sum();

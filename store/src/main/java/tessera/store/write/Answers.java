@@ -68,7 +68,7 @@ final class Answers {
 
   /** Answers once the receipt's batch is committed: this request, or an earlier with its key. */
   void await(Request request, Receipt receipt) {
-    Waiter waiter = new Waiter(receipt, receipt.digest() == request.batch().digest, request.done());
+    Waiter waiter = new Waiter(receipt, receipt.isFor(request.batch().digest), request.done());
     Refusal refusal = receipt.refusal();
     if (refusal == null && receipt.seq() <= tail.committed().seq()) {
       answer(waiter);

@@ -19,6 +19,7 @@ import tessera.store.Formats;
 import tessera.store.blob.BlobStore;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.Host;
+import tessera.store.keys.RequestKey;
 import tessera.store.log.Edit;
 import tessera.store.log.Position;
 import tessera.store.manifest.Manifest;
@@ -53,6 +54,7 @@ public final class EpochWriter implements Writer {
   private final BulkWriter bulk;
   private final Merges merges;
   private final Reconfigurer reconfigurer;
+  private final Settlements settlements;
   private final Rereading rereading;
   private final VersionSweeper sweeper;
   private final FloorKeeper floorKeeper;
@@ -76,12 +78,16 @@ public final class EpochWriter implements Writer {
     this.flusher =
         new Flusher(host, tail, queue, answers, () -> servedMillis, this::logged, this::advance);
     this.merges = new Merges(host, tail, blobs, this::advance);
-    this.reconfigurer = new Reconfigurer(host, tail, queue, clusterId, merges::nextSchemaLacksRoom);
+    this.reconfigurer =
+        new Reconfigurer(
+            host, tail, queue, clusterId, () -> servedMillis, merges::nextSchemaLacksRoom);
+    this.settlements = new Settlements(host, tail, clusterId);
     this.rereading = new Rereading(host, tail, queue, answers, this::admit, this::advance);
     this.bulk =
         new BulkWriter(host, tail, blobs, queue, answers, () -> servedMillis, this::advance);
     this.sweeper = new VersionSweeper(host, tail, this::advance);
-    this.floorKeeper = new FloorKeeper(host, sweeper, reconfigurer::add);
+    this.floorKeeper =
+        new FloorKeeper(host, sweeper, (change, done) -> reconfigurer.add(change, null, done));
     host.jobs().after(TICK, this::tick);
   }
 
@@ -139,9 +145,19 @@ public final class EpochWriter implements Writer {
   }
 
   @Override
-  public void reconfigure(ConfigChange change, Consumer<WriteOutcome> done) {
+  public void settle(String key, Consumer<WriteOutcome> done) {
     if (phase == Phase.SERVING) {
-      reconfigurer.add(change, done);
+      settlements.add(RequestKey.of(key), done);
+      advance();
+    } else {
+      settlements.leaveOpen(done, "the primary is changing");
+    }
+  }
+
+  @Override
+  public void reconfigure(ConfigChange change, @Nullable String key, Consumer<WriteOutcome> done) {
+    if (phase == Phase.SERVING) {
+      reconfigurer.add(change, key == null ? null : RequestKey.of(key), done);
       advance();
     } else {
       reconfigurer.refuse(done, UNAVAILABLE, "the primary is changing");
@@ -161,6 +177,7 @@ public final class EpochWriter implements Writer {
             && bulk.isEmpty()
             && !answers.holdsRefusals()
             && reconfigurer.isEmpty()
+            && settlements.isEmpty()
             && tail.committed().seq() == tail.staged().seq());
   }
 
@@ -260,6 +277,7 @@ public final class EpochWriter implements Writer {
       refuseAll("the primary has changed");
       answers.close();
       reconfigurer.close();
+      settlements.close();
       merges.close();
       fitRoomTo(OptionalLong.empty());
       tail.close();
@@ -275,6 +293,7 @@ public final class EpochWriter implements Writer {
     committedSinceTick = true;
     answers.release();
     reconfigurer.release();
+    settlements.release();
     planMerges();
     advance();
   }
@@ -289,6 +308,7 @@ public final class EpochWriter implements Writer {
     sweeper.logReady(servedMillis);
     dropKeysOnShortDisk();
     reconfigurer.logQueued();
+    settlements.logQueued(servedMillis);
     if (reconfigurer.logNextSchema()) {
       queue.outdate();
     }

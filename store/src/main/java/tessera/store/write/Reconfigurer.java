@@ -1,30 +1,39 @@
 package tessera.store.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static tessera.index.Refusal.Code.KEY_REUSED;
 import static tessera.index.Refusal.Code.OUTCOME_UNKNOWN;
 import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.Refusal;
+import tessera.index.io.CorruptDataException;
 import tessera.store.Config;
 import tessera.store.ConfigChange;
 import tessera.store.PendingLag;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.Host;
+import tessera.store.keys.KeyRuns;
+import tessera.store.keys.Receipt;
+import tessera.store.keys.RequestKey;
 import tessera.store.log.Edit;
-import tessera.store.log.Position;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.Tail;
 import tessera.store.merge.ReindexRoom;
+import tessera.store.part.Part;
+import tessera.store.part.PartId;
 
 /**
  * Turns changes of the configuration into records, and answers each once its record is committed.
@@ -36,31 +45,35 @@ final class Reconfigurer {
   /** Longer than merges take to give back room that is only passing. */
   private static final Duration EXHAUSTED = Duration.ofSeconds(5);
 
-  private record Logged(
-      Position position, long seq, @Nullable Refusal refusal, Consumer<WriteOutcome> done) {}
-
   private final Host host;
   private final Tail tail;
-  private final long clusterId;
+
+  private final LongSupplier servedMillis;
   private final BooleanSupplier nextSchemaLacksRoom;
   private final WriteQueue queue;
-  private final Queue<Logged> logged = new ArrayDeque<>();
+  private final CommitWaiters logged;
   private OptionalLong exhaustedSince = OptionalLong.empty();
   private @Nullable PendingLag awaitedLag;
   private long awaitedSinceNanos;
 
   Reconfigurer(
-      Host host, Tail tail, WriteQueue queue, long clusterId, BooleanSupplier nextSchemaLacksRoom) {
+      Host host,
+      Tail tail,
+      WriteQueue queue,
+      long clusterId,
+      LongSupplier servedMillis,
+      BooleanSupplier nextSchemaLacksRoom) {
+    this.servedMillis = servedMillis;
     this.nextSchemaLacksRoom = nextSchemaLacksRoom;
     this.host = host;
     this.tail = tail;
     this.queue = queue;
-    this.clusterId = clusterId;
+    this.logged = new CommitWaiters(host, tail, clusterId);
   }
 
-  void add(ConfigChange change, Consumer<WriteOutcome> done) {
+  void add(ConfigChange change, @Nullable RequestKey key, Consumer<WriteOutcome> done) {
     if (queue.all(WriteQueue.Configure.class).size() + logged.size() < MAX_UNANSWERED) {
-      queue.add(new WriteQueue.Configure(change, done));
+      queue.add(new WriteQueue.Configure(change, key, done));
     } else {
       refuse(done, OVERLOADED, "too many changes of the configuration are under way");
     }
@@ -75,7 +88,7 @@ final class Reconfigurer {
     logLagLimitOnceItBinds();
     while (tail.isSound() && queue.first() instanceof WriteQueue.Configure next) {
       queue.removeFirst();
-      log(next);
+      logOnce(next);
     }
     release();
   }
@@ -105,27 +118,15 @@ final class Reconfigurer {
 
   /** Answers all whose record is now committed. */
   void release() {
-    Manifest committed = tail.committed();
-    while (!logged.isEmpty() && !logged.element().position.isAfter(committed.position())) {
-      Logged change = logged.remove();
-      WriteOutcome outcome =
-          change.refusal == null
-              ? new WriteOutcome.Saved(committed.token(clusterId, change.seq), List.of())
-              : new WriteOutcome.Refused(change.refusal.code(), change.refusal.detail());
-      host.jobs().later(() -> change.done.accept(outcome));
-    }
+    logged.release();
   }
 
   boolean isEmpty() {
-    return logged.isEmpty();
+    return logged.size() == 0;
   }
 
   void close() {
-    logged.forEach(
-        change ->
-            refuse(
-                change.done, OUTCOME_UNKNOWN, "the primary changed before the change committed"));
-    logged.clear();
+    logged.close();
   }
 
   void refuse(Consumer<WriteOutcome> done, Refusal.Code code, String detail) {
@@ -173,7 +174,29 @@ final class Reconfigurer {
       LOG.error(
           "Giving up the change of the schema, whose index does not fit the disk or the heap. Add space, or see to the listing that the last error names, and ask for it again");
       exhaustedSince = OptionalLong.empty();
-      log(new WriteQueue.Configure(new ConfigChange.CancelFields(), _ -> {}));
+      logOnce(new WriteQueue.Configure(new ConfigChange.CancelFields(), null, _ -> {}));
+    }
+  }
+
+  /** A repeat gets the first answer. The previous release could not read a change's key. */
+  private void logOnce(WriteQueue.Configure next) {
+    RequestKey key = tail.staged().config().formats().mayHavePreviousRelease() ? null : next.key();
+    long digest = RequestKey.digest(next.change().toString().getBytes(UTF_8));
+    Receipt first;
+    try {
+      first = key == null ? null : tail.staged().receipt(key).orElse(null);
+    } catch (CorruptDataException damage) {
+      refuse(next.done(), OUTCOME_UNKNOWN, "the primary could not look up the idempotency key");
+      host.onDamage().accept(damage);
+      return;
+    }
+    if (first == null) {
+      log(next, key, digest);
+    } else if (first.isFor(digest)) {
+      logged.add(first, /* isRemembered= */ true, next.done());
+    } else {
+      Refusal reused = KEY_REUSED.because("this Idempotency-Key was used with another request");
+      logged.add(Receipt.of(digest, reused), /* isRemembered= */ false, next.done());
     }
   }
 
@@ -181,7 +204,7 @@ final class Reconfigurer {
    * A change that changes nothing, or is refused, is logged all the same: only its commit shows
    * that this node is still the primary, and that no later one has set something else.
    */
-  private void log(WriteQueue.Configure next) {
+  private void log(WriteQueue.Configure next, @Nullable RequestKey key, long digest) {
     Config config = tail.staged().config();
     Refusal refusal = null;
     try {
@@ -193,8 +216,15 @@ final class Reconfigurer {
     } catch (Refusal why) {
       refusal = why;
     }
+    long seq = tail.staged().seq() + (config.takesSeqAfter(tail.staged().config()) ? 1 : 0);
+    Receipt receipt =
+        refusal == null ? new Receipt(digest, seq, List.of(), null) : Receipt.of(digest, refusal);
+    SortedMap<RequestKey, Receipt> remembered = new TreeMap<>();
+    if (key != null && (refusal == null || !refusal.code().retryable())) {
+      remembered.put(key, receipt);
+    }
     try {
-      tail.append(new Edit.Configure(config), List.of());
+      append(config, remembered);
     } catch (DiskFullException evenWithBallast) {
       refuse(next.done(), UNAVAILABLE, "the primary's disk is full");
       return;
@@ -205,6 +235,16 @@ final class Reconfigurer {
           tail.staged().id(),
           next.change().getClass().getSimpleName());
     }
-    logged.add(new Logged(tail.staged().position(), tail.staged().seq(), refusal, next.done()));
+    logged.add(receipt, !remembered.isEmpty(), next.done());
+  }
+
+  private void append(Config config, SortedMap<RequestKey, Receipt> remembered) {
+    List<byte[]> runs =
+        remembered.isEmpty()
+            ? List.of()
+            : List.of(KeyRuns.build(remembered, servedMillis.getAsLong()));
+    Optional<Part> keys =
+        runs.stream().findAny().map(run -> Part.inline(tail.newPartId(PartId.Kind.KEYS), run));
+    tail.append(new Edit.Configure(config, keys), runs);
   }
 }

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.store.ConfigChange;
 import tessera.store.SizeLimits;
+import tessera.store.keys.RequestKey;
 
 /**
  * The one order of an epoch's writes, of every kind. It is what keeps an old request from undoing a
@@ -32,7 +33,8 @@ final class WriteQueue {
   /** A batch that was parsed for a schema which the log has since left. */
   record Outdated(Request request) implements Entry {}
 
-  record Configure(ConfigChange change, Consumer<WriteOutcome> done) implements Entry {}
+  record Configure(ConfigChange change, @Nullable RequestKey key, Consumer<WriteOutcome> done)
+      implements Entry {}
 
   private final Deque<Entry> entries = new ArrayDeque<>();
   private int plainCount;

@@ -3,6 +3,7 @@ package tessera.store.write;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.store.Blob;
 import tessera.store.ConfigChange;
 import tessera.store.log.Position;
@@ -28,7 +29,18 @@ public interface Writer {
    * once, as for a batch. Its token names the first snapshot that has the change, if that took a
    * seq.
    */
-  void reconfigure(ConfigChange change, Consumer<WriteOutcome> done);
+  void reconfigure(
+      ConfigChange change, @Nullable String idempotencyKey, Consumer<WriteOutcome> done);
+
+  default void reconfigure(ConfigChange change, Consumer<WriteOutcome> done) {
+    reconfigure(change, null, done);
+  }
+
+  /**
+   * Gives {@code done} the answer that is committed under a key, and commits {@code settled} under
+   * it if there is none. If it can do neither, the outcome is {@code outcome_unknown}.
+   */
+  void settle(String idempotencyKey, Consumer<WriteOutcome> done);
 
   /**
    * Says whether a batch could reach it and find a standby just now, which an idle log does not

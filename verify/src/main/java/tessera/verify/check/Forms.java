@@ -21,6 +21,7 @@ record Forms(Findings findings) {
       Map.ofEntries(
           entry("invalid_request", 400),
           entry("not_found", 404),
+          entry("settled", 409),
           entry("snapshot_expired", 410),
           entry("precondition_failed", 412),
           entry("too_large", 413),
@@ -44,12 +45,16 @@ record Forms(Findings findings) {
   void checkWrites(List<Write> writes, Predicate<Write> outgrown, Predicate<SentBatch> dependent) {
     Map<String, SentBatch> committedByKey = new HashMap<>();
     Set<@Nullable String> sharedKeys = new HashSet<>();
+    Set<@Nullable String> settledKeys = new HashSet<>();
     Map<String, SentBatch> firstByKey = new HashMap<>();
     for (Write write : writes) {
       SentBatch batch = write.batch();
       String key = batch.key();
       if (key == null) {
         continue;
+      }
+      if (write.settles()) {
+        settledKeys.add(key);
       }
       if (!firstByKey.computeIfAbsent(key, _ -> batch).equals(batch)) {
         sharedKeys.add(key);
@@ -68,6 +73,8 @@ record Forms(Findings findings) {
                 !valid || outgrown.test(write) || dependent.test(write.batch());
             case "too_large" -> !valid || outgrown.test(write);
             case "precondition_failed" -> valid && dependent.test(write.batch());
+            case "settled" ->
+                settledKeys.contains(write.batch().key()) && write.answer().isRemembered();
             case "key_reused" -> sharedKeys.contains(write.batch().key());
             default -> ANY_WRITE_MAY_GET.contains(code);
           };

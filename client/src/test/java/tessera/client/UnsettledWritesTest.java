@@ -1,0 +1,119 @@
+package tessera.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.client.FakeCluster.problem;
+import static tessera.client.FakeCluster.written;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tessera.client.FakeCluster.Answer;
+
+/** Each test starts with a write, under the key "old", whose thread was interrupted. */
+class UnsettledWritesTest {
+  private static final String SETTLE = "/v1/writes/settle";
+  private static final Answer SETTLED =
+      new Answer(409, "{\"code\":\"settled\",\"remembered\":true}");
+  private static final List<Operation> BATCH = List.of(Operation.delete("a"));
+
+  @AutoClose FakeCluster cluster;
+  @AutoClose Tessera tessera;
+
+  @BeforeEach
+  void interruptAWrite() throws IOException {
+    cluster = new FakeCluster();
+    tessera = cluster.client().writeTimeout(Duration.ofSeconds(3)).connect();
+    Thread writer = Thread.currentThread();
+    cluster.script =
+        request -> {
+          writer.interrupt();
+          Thread.sleep(Long.MAX_VALUE);
+          return FakeCluster.HANG_UP;
+        };
+    assertThatThrownBy(() -> tessera.write("old", BATCH))
+        .isInstanceOf(OutcomeUnknownException.class);
+    assertThat(Thread.interrupted()).isTrue();
+    cluster.seen.clear();
+  }
+
+  @Test
+  void itIsSettledOnceBeforeTheNextWriteOfAnySession() {
+    settleWith(SETTLED);
+    tessera.session().write("new", BATCH);
+    tessera.write("newer", BATCH);
+    assertSent(SETTLE + " old", "/v1/writes new", "/v1/writes newer");
+  }
+
+  @Test
+  void ifItWasAppliedItsSessionReadsIt() {
+    settleWith(written(7));
+    tessera.session().write("new", BATCH);
+    assertThat(tessera.token()).contains("t7");
+  }
+
+  @Test
+  void noWriteIsSentWhileItCannotBeSettled() {
+    settleWith(problem(504, "outcome_unknown"));
+    assertThatThrownBy(() -> tessera.write("new", BATCH)).isInstanceOf(UnavailableException.class);
+    assertThat(cluster.seen).isNotEmpty().allMatch(request -> request.target().equals(SETTLE));
+
+    settleWith(written(7));
+    tessera.session().write("new", BATCH);
+    assertThat(tessera.token()).contains("t7");
+  }
+
+  @Test
+  void aRepeatIsNotTheNextWrite() {
+    settleWith(SETTLED);
+    tessera.write("old", BATCH);
+    tessera.write("new", BATCH);
+    assertSent("/v1/writes old", "/v1/writes new");
+  }
+
+  @Test
+  void aRepeatThatIsTurnedAwayLeavesItOpen() {
+    cluster.script = request -> problem(401, "unauthorized");
+    assertThatThrownBy(() -> tessera.write("old", BATCH)).isInstanceOf(RefusedException.class);
+    settleWith(SETTLED);
+    tessera.write("new", BATCH);
+    assertSent("/v1/writes old", SETTLE + " old", "/v1/writes new");
+  }
+
+  @Test
+  void theCallerMaySettleIt() {
+    settleWith(SETTLED);
+    assertThat(tessera.settle("old")).isEmpty();
+    tessera.write("new", BATCH);
+    assertSent(SETTLE + " old", "/v1/writes new");
+
+    settleWith(written(9));
+    assertThat(tessera.settle("new")).map(Written::seq).contains(9L);
+  }
+
+  @Test
+  void duringAnUpgradeAnEmptyBatchTakesItsKey() {
+    cluster.script =
+        request -> {
+          if (request.target().equals(SETTLE)) {
+            return problem(404, "not_found");
+          }
+          return request.body().isEmpty() ? problem(422, "key_reused") : written(9);
+        };
+    tessera.write("new", BATCH);
+    assertSent(SETTLE + " old", "/v1/writes old", "/v1/writes new");
+  }
+
+  private void settleWith(Answer answer) {
+    cluster.script = request -> request.target().equals(SETTLE) ? answer : written(9);
+  }
+
+  private void assertSent(String... targetsAndKeys) {
+    assertThat(cluster.seen)
+        .map(seen -> seen.target() + " " + seen.key())
+        .containsExactly(targetsAndKeys);
+  }
+}

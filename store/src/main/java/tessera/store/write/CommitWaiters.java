@@ -1,0 +1,74 @@
+package tessera.store.write;
+
+import static tessera.index.Refusal.Code.OUTCOME_UNKNOWN;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import tessera.index.Refusal;
+import tessera.store.file.Host;
+import tessera.store.keys.Receipt;
+import tessera.store.log.Position;
+import tessera.store.manifest.Tail;
+
+/** Holds answers back until all that was staged when they were decided is committed. */
+final class CommitWaiters {
+  private record Waiter(
+      Position position, Receipt receipt, boolean isRemembered, Consumer<WriteOutcome> done) {}
+
+  private final Host host;
+  private final Tail tail;
+  private final long clusterId;
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
+
+  CommitWaiters(Host host, Tail tail, long clusterId) {
+    this.host = host;
+    this.tail = tail;
+    this.clusterId = clusterId;
+  }
+
+  /**
+   * Waits for the last record.
+   *
+   * @param isRemembered whether the receipt is logged under a key
+   */
+  void add(Receipt receipt, boolean isRemembered, Consumer<WriteOutcome> done) {
+    waiters.add(new Waiter(tail.staged().position(), receipt, isRemembered, done));
+  }
+
+  void release() {
+    Position committed = tail.committed().position();
+    while (!waiters.isEmpty() && !waiters.element().position.isAfter(committed)) {
+      Waiter waiter = waiters.remove();
+      send(waiter, outcomeOf(waiter));
+    }
+  }
+
+  int size() {
+    return waiters.size();
+  }
+
+  void close() {
+    var open = new WriteOutcome.Refused(OUTCOME_UNKNOWN, "the primary changed before it committed");
+    waiters.forEach(waiter -> send(waiter, open));
+    waiters.clear();
+  }
+
+  private WriteOutcome outcomeOf(Waiter waiter) {
+    Receipt receipt = waiter.receipt;
+    Refusal refusal = receipt.refusal();
+    if (refusal != null) {
+      return new WriteOutcome.Refused(
+          refusal.code(), refusal.detail(), waiter.isRemembered ? Boolean.TRUE : null);
+    }
+    return new WriteOutcome.Saved(
+        tail.committed().token(clusterId, receipt.seq()),
+        receipt.missing(),
+        receipt.stale(),
+        receipt.matched());
+  }
+
+  private void send(Waiter waiter, WriteOutcome outcome) {
+    host.jobs().later(() -> waiter.done.accept(outcome));
+  }
+}
