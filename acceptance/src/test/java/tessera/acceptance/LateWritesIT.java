@@ -29,7 +29,6 @@ import tessera.acceptance.Proxy.Kind;
 import tessera.bench.cluster.LocalProcess;
 import tessera.client.NodeClient;
 import tessera.client.OutcomeUnknownException;
-import tessera.client.RefusedException;
 import tessera.client.Tessera;
 
 /** A write lies in a stopped node or proxy while a newer one is acknowledged. */

@@ -13,7 +13,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import tessera.bench.cluster.Address;
 import tessera.bench.traffic.Driver;
@@ -31,7 +30,6 @@ import tessera.verify.history.SentBatch;
 import tessera.verify.history.Write;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -62,18 +60,17 @@ final class Shop implements AutoCloseable {
   }
 
   final Driver driver;
-  volatile Predicate<JsonNode> differsByRelease = _ -> false;
+
   private final Lines lines;
   private final Tessera tessera;
   private final Session shopper;
   private final AtomicLong batches = new AtomicLong();
   private final AtomicLong searches = new AtomicLong();
   private final AtomicLong cursorsPassed = new AtomicLong();
-  private final AtomicLong cursorsKept = new AtomicLong();
+
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> running = new ArrayList<>();
   private volatile boolean open;
-  private volatile boolean asksOnlyWhatBothAnswer = true;
 
   Shop(List<Address> nodes, Lines lines) {
     this.lines = lines;
@@ -146,11 +143,6 @@ final class Shop implements AutoCloseable {
     running.clear();
   }
 
-  /** For when no node of the last release is left. */
-  void askEverything() {
-    asksOnlyWhatBothAnswer = false;
-  }
-
   /** Has every node answer some searches, and export everything. */
   void readEveryNode() throws InterruptedException {
     for (String node : driver.nodes()) {
@@ -187,43 +179,25 @@ final class Shop implements AutoCloseable {
     return page;
   }
 
-  /**
-   * The second page comes from any node, so that cursors pass between the releases, unless they are
-   * to refuse each other's.
-   */
+  /** The second page comes from any node, so that cursors pass between the releases. */
   private Answer browse(String node) {
     ObjectNode request = nextSearch();
     Answer first = driver.search(node, request);
     if (first.next() == null) {
       return first;
     }
-    boolean stays = asksOnlyWhatBothAnswer && differsByRelease.test(request);
-    if (asksOnlyWhatBothAnswer && !request.path("q").asString("").isBlank()) {
-      (stays ? cursorsKept : cursorsPassed).incrementAndGet();
+    if (!request.path("q").asString("").isBlank()) {
+      cursorsPassed.incrementAndGet();
     }
-    return driver.search(
-        stays ? node : Driver.anyOf(driver.nodes()), request.put("after", first.next()));
+    return driver.search(Driver.anyOf(driver.nodes()), request.put("after", first.next()));
   }
 
-  /** The product itself says whose cursors the releases refuse, so it must not say that of many. */
-  void assertMostCursorsWithWordsPassed() {
-    long passed = cursorsPassed.get();
-    assertThat(passed).as("cursors with words that went to any node").isGreaterThanOrEqualTo(20);
-    assertThat(cursorsKept).as("those kept on their node").hasValueLessThanOrEqualTo(passed / 2);
+  void assertCursorsWithWordsPassed() {
+    assertThat(cursorsPassed).as("cursors with words").hasValueGreaterThanOrEqualTo(20);
   }
 
   private ObjectNode nextSearch() {
-    ObjectNode request = (ObjectNode) lines.search.apply(searches.getAndIncrement());
-    // The first release gave totals only for the facets that ignore their own filter.
-    if (asksOnlyWhatBothAnswer && request.get("facets") instanceof ArrayNode facets) {
-      for (int i = 0; i < facets.size(); i++) {
-        JsonNode given = facets.get(i);
-        ObjectNode facet =
-            given instanceof ObjectNode object ? object : Json.object().set("field", given);
-        facets.set(i, facet.put("ignore_own_filter", true));
-      }
-    }
-    return request;
+    return (ObjectNode) lines.search.apply(searches.getAndIncrement());
   }
 
   private Call callSince(long sentNanos) {

@@ -16,8 +16,6 @@ import tessera.bench.workload.Market;
 import tessera.bench.workload.Workload;
 import tessera.client.Written;
 import tessera.index.schema.Schema;
-import tessera.index.search.request.SearchRequest;
-import tessera.index.text.Synonyms;
 import tessera.store.Formats;
 import tessera.store.Token;
 import tessera.verify.check.Verdict;
@@ -54,10 +52,12 @@ abstract class Upgrade {
   @AutoClose MixedCluster cluster;
   @AutoClose Shop shop;
   private Written versioned;
+  private boolean previousHoldsEarlyPatches;
 
   /** Leaves versions, remembered deletes, keys, synonyms, an added field and merged segments. */
   void startOn(String commit, String workload) throws Exception {
     previous = Release.of(commit);
+    previousHoldsEarlyPatches = commit.equals(Release.THIRD);
     String lease = "--pin-lease=" + LIMITS.pinLease().toSeconds() + "s";
     cluster = new MixedCluster(directory.resolve("cluster"), previous, "--replicas=3", lease);
     cluster.startAll(previous);
@@ -70,14 +70,7 @@ abstract class Upgrade {
     shop.load();
     versioned = shop.write("versioned", VERSIONED);
     shop.driver.setSynonyms(synonyms(workload));
-    if (commit.equals(Release.SECOND)) {
-      Schema schema =
-          Schema.parse(cluster.ask(primary(), "/v1/config").required("schema").toString());
-      Synonyms rules = Synonyms.of(synonyms(workload).toString(), schema.analysis());
-      shop.differsByRelease =
-          search ->
-              SearchRequest.parse(search, schema).query.mayDifferInSecondRelease(schema, rules);
-    }
+
     addField("colour", "keyword");
     for (int i = 0; i < 300; i++) {
       shop.update();
@@ -137,7 +130,7 @@ abstract class Upgrade {
     for (String node : cluster.nodes) {
       assertThat(shop.driver.search(node, byColour()).json().path("hits")).isNotEmpty();
     }
-    Set<Long> earlier = cluster.epochsLedBy(previous);
+    Set<Long> earlier = previousHoldsEarlyPatches ? Set.of() : cluster.epochsLedBy(previous);
     History history = shop.driver.history();
     history.writes().stream()
         .filter(write -> write.answer().isOk())

@@ -6,11 +6,13 @@ import static tessera.acceptance.Release.THIS;
 import static tessera.acceptance.Testbed.PATIENCE;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.bench.cluster.Await;
 import tessera.bench.traffic.Driver;
 import tessera.verify.history.Answer;
@@ -25,13 +27,14 @@ class UpgradeIT extends Upgrade {
     Release.FIRST + ",market",
     Release.FIRST + ",reference",
     Release.SECOND + ",market",
-    Release.SECOND + ",reference"
+    Release.SECOND + ",reference",
+    Release.THIRD + ",market"
   })
   void itsDirectoriesAndItsBackupOpenWhole(String commit, String workload) throws Exception {
     startOn(commit, workload);
     String status = THIS.run("status", "--to", http(primary()));
     assertThat(status).contains("pinned");
-    assertThat(status.contains("free")).as(status).isEqualTo(commit.equals(Release.SECOND));
+    assertThat(status.contains("free")).as(status).isEqualTo(!commit.equals(Release.FIRST));
     Path shelf = directory.resolve("backups");
     previous.run("backup", "take", "--to", http(primary()), "--dir", shelf);
     List<Object> backedUp = contents(shop.driver, primary());
@@ -42,7 +45,6 @@ class UpgradeIT extends Upgrade {
     cluster.killAll();
     cluster.nodes.forEach(this::noteRestart);
     cluster.startAll(THIS);
-    shop.askEverything();
     assertNothingIsForgotten("late");
     assertPromisesKept();
     cluster.killAll();
@@ -65,10 +67,10 @@ class UpgradeIT extends Upgrade {
     startOn(Release.FIRST, "market");
     shop.write("case", List.of("{\"put\":{\"id\":\"case\",\"title\":\"iPad case\"}}"));
     ObjectNode search = Testbed.fresh().put("q", "case for ipad");
+    cluster.killAll();
+    cluster.nodes.forEach(this::noteRestart);
+    cluster.startAll(THIS);
     shop.open();
-    for (String node : cluster.nodes) {
-      replace(node, THIS);
-    }
     Await.until("the newest formats", UNTIL_THE_FORMATS_RISE, () -> formats().equals(newest()));
     assertThat(shop.driver.search(primary(), search).json().required("hits")).isEmpty();
 
@@ -76,9 +78,29 @@ class UpgradeIT extends Upgrade {
 
     noteSchema();
     assertThat(shop.driver.search(primary(), search).json().path("hits")).hasSize(1);
-    shop.askEverything();
+
     shop.pause();
     assertNothingIsForgotten("late after a re-index");
+    assertPromisesKept();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {Release.FIRST, Release.SECOND})
+  void aNodeTakesNoPartBesideOneThatIsTooOldAndSaysWhy(String commit) throws Exception {
+    startOn(commit, "reference");
+    String early = cluster.withRole("standby").getFirst();
+    stop(early);
+    cluster.start(early, THIS);
+    Await.until(
+        early + " to say why", PATIENCE, () -> cluster.log(early).contains("older than 0.3.0"));
+    shop.update();
+    Thread.sleep(Duration.ofSeconds(3));
+    assertThat(cluster.ask(early, "/v1/status").required("serving").asBoolean()).isFalse();
+    assertThat(cluster.withRole("primary")).doesNotContain(early);
+
+    cluster.killAll();
+    cluster.nodes.forEach(this::noteRestart);
+    cluster.startAll(THIS);
     assertPromisesKept();
   }
 

@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -231,7 +230,7 @@ final class Founding {
 
   /** A forced recovery that failed adds nothing to a log's worth. */
   private static LogId endOf(Opinion opinion) {
-    return Objects.requireNonNullElse(opinion.beforeOpening(), opinion.log().last());
+    return opinion.beforeOpening();
   }
 
   private static List<String> namesOf(Map<Member, Opinion> opinions, Predicate<Opinion> chosen) {

@@ -45,6 +45,7 @@ import tessera.cluster.env.Message.Reconfigure;
 import tessera.cluster.env.Message.Succeed;
 import tessera.cluster.env.Network;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.env.PeerGate;
 import tessera.cluster.env.Polls;
 import tessera.cluster.env.Self;
 import tessera.cluster.fresh.Freshness;
@@ -94,6 +95,7 @@ public final class Node implements Network.Listener, AutoCloseable {
   private final Census census;
   private final Fitness fitness;
   private final Service service;
+  private final PeerGate gate;
   private Post post;
   private boolean closed;
 
@@ -103,6 +105,7 @@ public final class Node implements Network.Listener, AutoCloseable {
         Store.open(
             environment.disk(), loop, environment.random(), settings.tuning(), this::onDamage);
     self = new Self(settings, environment, store, new News());
+    gate = new PeerGate(self, this::admitted);
     Freshness freshness = new Freshness(self);
     LatestQueries latest = new LatestQueries(self, id -> post().askLatest(id));
     Polls polls = new Polls(self, this::opinion);
@@ -183,6 +186,12 @@ public final class Node implements Network.Listener, AutoCloseable {
 
   @Override
   public void received(Envelope envelope) {
+    if (!closed) {
+      gate.pass(envelope);
+    }
+  }
+
+  private void admitted(Envelope envelope) {
     if (!closed && envelope.clusterId() != store.clusterId()) {
       parts.coordination().doubt();
     }

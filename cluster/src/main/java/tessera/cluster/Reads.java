@@ -207,7 +207,7 @@ final class Reads {
       if (terms.fresh()) {
         latest.find(
             found -> {
-              if (terms.wholeLog() && found.committed() != null) {
+              if (terms.wholeLog()) {
                 awaited = found.committed();
               }
               terms = terms.freshAsOf(found.token());

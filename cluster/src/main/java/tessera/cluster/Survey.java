@@ -15,7 +15,6 @@ import tessera.cluster.ClusterStatus.Entry;
 import tessera.cluster.ClusterStatus.Missing;
 import tessera.cluster.env.Coordinator.Server;
 import tessera.cluster.env.Coordinator.Sighting;
-import tessera.cluster.env.Message.Health;
 import tessera.cluster.env.Message.Opinion;
 import tessera.cluster.env.Self;
 import tessera.cluster.group.Evidence;
@@ -182,9 +181,8 @@ final class Survey {
   }
 
   static Entry entry(Member node, Opinion opinion) {
-    Health health = opinion.health();
-    String unready = health == null ? null : health.unready();
-    String stuck = health == null ? null : health.hardship();
+    String unready = opinion.health().unready();
+    String stuck = opinion.health().hardship();
     String hardship = opinion.shortOfDisk() ? "is short of disk" : stuck != null ? stuck : unready;
     return new Entry(
         node.name(),

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.AskWanted;
 import tessera.cluster.env.Message.Stamp;
@@ -42,14 +41,9 @@ final class Timeliness {
     return new Stamp(self.member().incarnation(), self.loop().elapsedNanos());
   }
 
-  /**
-   * Runs either {@code start} or {@code drop}, now or later.
-   *
-   * @param wantedAt absent if the sender is of a release that cannot be asked
-   */
-  void admit(
-      long id, @Nullable Stamp wantedAt, Consumer<Message> reply, Runnable start, Runnable drop) {
-    if (wantedAt == null || ageNanos(wantedAt) <= RECENT.toNanos()) {
+  /** Runs either {@code start} or {@code drop}, now or later. */
+  void admit(long id, Stamp wantedAt, Consumer<Message> reply, Runnable start, Runnable drop) {
+    if (ageNanos(wantedAt) <= RECENT.toNanos()) {
       start.run();
     } else {
       ask(new Held(id, reply, start, drop), RECENT.toNanos());
@@ -77,7 +71,7 @@ final class Timeliness {
   void readmit(
       String sender,
       long id,
-      @Nullable Stamp wantedAt,
+      Stamp wantedAt,
       Stamp queuedAt,
       Consumer<Message> reply,
       Runnable start,

@@ -6,7 +6,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -188,7 +187,7 @@ final class Writes {
 
   void onReply(Member from, Message reply) {
     if (reply instanceof Forwarded forwarded) {
-      stamp = Objects.requireNonNullElse(forwarded.sentAt(), Stamp.NONE);
+      stamp = forwarded.sentAt();
       noteCrossed(forwarded.id());
       takeSent(forwarded.id()).ifPresent(write -> finish(write, forwarded.outcome()));
     } else if (reply instanceof AskWanted question) {

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Operations;
 import tessera.index.listing.Overlay;
-import tessera.index.segment.LegacyPatches;
 import tessera.index.updates.PatchSet;
 import tessera.store.file.Extent;
 import tessera.store.log.Epoch;
@@ -44,11 +43,9 @@ final class PatchSets implements Target {
   }
 
   @Override
-  public List<byte[]> seeds() throws IOException {
-    PatchSet moves = new PatchSet.Builder().add(3, overlay("\"stock\": 9, \"price\": 1.5")).build();
-    try (scratch) {
-      return List.of(sound().bytes(), LegacyPatches.downgrade(open(moves).live()).bytes());
-    }
+  public List<byte[]> seeds() {
+    byte[] addsSevenToAStockInLogFormatOne = {9, 1, 14, 14, 0, 7, 3, (byte) 0xE0, 1};
+    return List.of(sound().bytes(), addsSevenToAStockInLogFormatOne);
   }
 
   @Override

@@ -72,39 +72,9 @@ public record Formats(int wire, int log, int segment, int analysis) {
 
   /** The refusal of something that such a node could not read. */
   public static Refusal needsThisRelease(String what) {
-    return needsSecondRelease(what);
-  }
-
-  /** Whether patches may be logged as overlays. Until then every change indexes its listing. */
-  public boolean hasOverlays() {
-    return log > FIRST_LOG;
-  }
-
-  /** Whether a merge's record may name files of late changes. */
-  public boolean hasRounds() {
-    return log > SECOND_LOG;
-  }
-
-  /** Whether every primary goes on offering a file until its record is committed. */
-  public boolean hasLastingOffers() {
-    return log > SECOND_LOG;
-  }
-
-  /** Whether the cluster may still have a node of the first release. */
-  public boolean hasFirstRelease() {
-    return log == FIRST_LOG || wire == FIRST_WIRE;
-  }
-
-  /** The refusal of something that such a node could not read. */
-  public static Refusal needsSecondRelease(String what) {
     return INVALID_REQUEST.because(
         what
             + " needs every node to run this release; the cluster allows it a minute after the last is upgraded");
-  }
-
-  /** Whether a merge's output may be shipped by {@link Recipe}s. */
-  public boolean hasRecipes() {
-    return wire > FIRST_WIRE;
   }
 
   public Formats min(Formats other) {

@@ -350,8 +350,9 @@ public final class Store implements AutoCloseable {
     if (parent.isEmpty()) {
       tail.append(new Edit.Ancestors(List.of()), List.of());
     }
-    if (!tail.staged().config().equals(config)) {
-      tail.append(new Edit.Configure(config), List.of());
+    Config raised = config.raisedTo(Formats.PREVIOUS);
+    if (!tail.staged().config().equals(raised)) {
+      tail.append(new Edit.Configure(raised), List.of());
     }
     tail.close();
   }

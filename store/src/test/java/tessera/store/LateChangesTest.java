@@ -131,27 +131,6 @@ class LateChangesTest {
     assertThat(primary.write(patch("k1", 3), null)).isInstanceOf(WriteOutcome.Saved.class);
   }
 
-  @Test
-  void untilTheFormatsRiseAMergeWithTooManyIsBegunAgain() {
-    Formats newest = Formats.Range.THIS_RELEASE.newest();
-    primary.formats =
-        new Formats(newest.wire(), Formats.SECOND_LOG, newest.segment(), newest.analysis());
-    offerAMerge();
-    Blob first = primary.writer.offers().getFirst();
-    for (int i = 0; i < 5; i++) {
-      change(i, 400);
-    }
-    for (int i = 0; i < 3; i++) {
-      primary.logMerges();
-      primary.loop.pass(Duration.ofMillis(250));
-    }
-
-    assertThat(mergeRecords().stream().flatMap(record -> record.needs().stream()))
-        .singleElement()
-        .isNotEqualTo(first);
-    assertThat(primary.stock()).isEqualTo(stock);
-  }
-
   /** Leaves the merge of all listings on offer. */
   private void offerAMerge() {
     primary.lead();

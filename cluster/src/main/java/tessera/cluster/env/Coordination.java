@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -99,9 +98,7 @@ public final class Coordination {
    */
   public LogId worthOf(Opinion opinion) {
     LogId last = opinion.log().last();
-    return self.roster().isOfUnfinishedRecovery(last.epoch())
-        ? Objects.requireNonNullElse(opinion.beforeOpening(), last)
-        : last;
+    return self.roster().isOfUnfinishedRecovery(last.epoch()) ? opinion.beforeOpening() : last;
   }
 
   /** Registers the node's present incarnation. */
@@ -303,9 +300,7 @@ public final class Coordination {
       reachedAt = self.now();
       hasRegistry = true;
       self.setRegistry(members.get());
-      if (self.store().config().filter(config -> config.formats().hasFirstRelease()).isPresent()) {
-        coordinator.remember(members.get());
-      }
+
     } else if (!reading && self.roster().lists(self.name())) {
       // The registry's one session may be stuck at a frozen server, and a read asks all of them.
       reading = true;

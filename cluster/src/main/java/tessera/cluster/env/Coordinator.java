@@ -54,9 +54,6 @@ public interface Coordinator {
    */
   void sightings(Set<String> except, Consumer<Optional<List<Sighting>>> done);
 
-  /** Adds to the sightings these registered nodes, if their release does not do that itself. */
-  default void remember(List<Member> registered) {}
-
   /** Leaves a node out of the sightings until it registers again. False if that may have failed. */
   void forget(String name, Consumer<Boolean> done);
 

@@ -51,7 +51,7 @@ public sealed interface Message {
    * The state of a child and of all below it.
    *
    * @param oldestUsed the oldest position that any of them has needed since the last report
-   * @param read the snapshots that they have read since then; absent from an earlier release
+   * @param read the snapshots that they have read since then, if any
    * @param silence true if one of them has fallen silent since then, with reads that may go unheard
    * @param held the offers that the child holds
    * @param settled the offers for which nobody in its subtree need be waited for
@@ -79,8 +79,6 @@ public sealed interface Message {
    * @param room whether it would take the prober as a child
    * @param retainedAfter a child that is behind this must be copied
    * @param offers merge outputs to copy ahead
-   * @param standing absent in wire format 1
-   * @param pins absent from an earlier release
    */
   record Pulse(
       long id,
@@ -92,8 +90,8 @@ public sealed interface Message {
       boolean room,
       Position retainedAfter,
       List<Blob> offers,
-      @Nullable Standing standing,
-      @Nullable Pins pins)
+      Standing standing,
+      Pins pins)
       implements Message {}
 
   /**
@@ -146,9 +144,9 @@ public sealed interface Message {
   /**
    * The answer.
    *
-   * @param committed the end of the primary's committed log; absent from an earlier release
+   * @param committed the end of the primary's committed log
    */
-  record Latest(long id, Token token, @Nullable Position committed) implements Message {}
+  record Latest(long id, Token token, Position committed) implements Message {}
 
   /** Tells a sender that its epoch is over. The envelope says the rest. */
   record Outdated() implements Message {}
@@ -157,15 +155,10 @@ public sealed interface Message {
 
   /**
    * Subscribes to the records after one. Only a claimant asks for the uncommitted {@code tail}.
-   * With {@code anyOrder}, which wire format 1 lacks, the child puts appends back in order. Only a
-   * child that asks for records {@code inPieces} gets any, so that works whatever the formats are.
+   * With {@code anyOrder}, the child puts appends back in order. A parent of 0.3.0 sends a large
+   * record in pieces only if {@code inPieces} is true, as it always is.
    */
-  record Follow(
-      long session,
-      LogId after,
-      boolean tail,
-      @Nullable Boolean anyOrder,
-      @Nullable Boolean inPieces)
+  record Follow(long session, LogId after, boolean tail, boolean anyOrder, boolean inPieces)
       implements Message {}
 
   /** Ends a subscription from the parent's side. */
@@ -222,8 +215,8 @@ public sealed interface Message {
 
   // Files.
 
-  /** Asks for the whole chunk, unless {@code byRecipe} is true. Wire format 1 lacks that. */
-  record AskChunk(Blob blob, long offset, @Nullable Boolean byRecipe) implements Message {}
+  /** Asks for the whole chunk, unless {@code byRecipe} is true. */
+  record AskChunk(Blob blob, long offset, boolean byRecipe) implements Message {}
 
   /**
    * With a recipe, the bytes are its literals. Without, there are none if the sender does not hold
@@ -268,10 +261,8 @@ public sealed interface Message {
    * @param coordinated whether it reaches the coordinator, and so could take over
    * @param trouble why it stands aside or is leaving, if so
    * @param reads the formats that it reads
-   * @param health absent in wire format 1
    * @param beforeOpening where its log ends, less any records that only open a forced epoch.
-   *     Earlier releases do not say.
-   * @param underQuota whether it has met a quota. Earlier releases do not say.
+   * @param underQuota whether it has met a quota
    */
   record Opinion(
       long id,
@@ -286,8 +277,8 @@ public sealed interface Message {
       @Nullable String parent,
       @Nullable String trouble,
       Formats.Range reads,
-      @Nullable Health health,
-      @Nullable LogId beforeOpening,
+      Health health,
+      LogId beforeOpening,
       @Nullable Boolean underQuota)
       implements Message {
     /** Those of the nodes that can be counted on to answer a fence. */
@@ -337,16 +328,14 @@ public sealed interface Message {
   /**
    * A client's batch, on its way to the primary.
    *
-   * @param wantedAt the client was seen waiting after this. Releases that leave it out cannot
-   *     answer {@link AskWanted}.
+   * @param wantedAt the client was seen waiting after this.
    */
-  record Forward(long id, byte[] body, @Nullable String key, @Nullable Stamp wantedAt)
-      implements Message {}
+  record Forward(long id, byte[] body, @Nullable String key, Stamp wantedAt) implements Message {}
 
   /**
    * An operator's change, on its way to the primary, which answers as it does a {@link Forward}.
    */
-  record Reconfigure(long id, ConfigChange change, @Nullable String key, @Nullable Stamp wantedAt)
+  record Reconfigure(long id, ConfigChange change, @Nullable String key, Stamp wantedAt)
       implements Message {}
 
   /**
@@ -362,11 +351,11 @@ public sealed interface Message {
   record Wanted(long id, Stamp asked, boolean yes) implements Message {}
 
   /** The primary's answer to a {@link Forward}, with a stamp for the sender's next ones. */
-  record Forwarded(long id, WriteOutcome outcome, @Nullable Stamp sentAt) implements Message {}
+  record Forwarded(long id, WriteOutcome outcome, Stamp sentAt) implements Message {}
 
   /** The receiver of a {@link Forward} takes no writes just now, and did nothing with it. */
   record Bounced(long id) implements Message {}
 
-  /** The receiver of a {@link Forward} is still at work on it. Only from wire 2 on. */
+  /** The receiver of a {@link Forward} is still at work on it. */
   record Working(long id) implements Message {}
 }

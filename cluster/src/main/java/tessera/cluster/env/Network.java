@@ -1,7 +1,9 @@
 package tessera.cluster.env;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.cluster.group.Member;
+import tessera.store.Formats;
 import tessera.store.log.Epoch;
 
 /**
@@ -42,8 +44,17 @@ public interface Network {
   /** Tries a connection and sends nothing. {@code done} runs on the loop, within seconds. */
   void knock(String peerAddress, Consumer<Door> done);
 
-  /** A message with its sender, and the epoch that the sender had promised. */
-  record Envelope(long clusterId, Member from, Epoch epoch, Message message) {}
+  /**
+   * A message with its sender, and the epoch that the sender had promised.
+   *
+   * @param wire the newest wire format that the sender reads; absent up to release 0.3.0
+   */
+  record Envelope(
+      long clusterId, Member from, Epoch epoch, Message message, @Nullable Integer wire) {
+    public Envelope(long clusterId, Member from, Epoch epoch, Message message) {
+      this(clusterId, from, epoch, message, Formats.WIRE);
+    }
+  }
 
   /** What the network tells a node, on its loop. */
   interface Listener {

@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.env.PeerGate;
 import tessera.index.listing.Operations;
 import tessera.index.memory.HeapLedger;
+import tools.jackson.databind.DatabindException;
 
 /**
  * The receiving end of one connection. It stops reading while the loop is behind, which pushes back
@@ -227,7 +229,9 @@ final class Inbound extends ByteToMessageDecoder {
       LOG.warn(
           "Closing the connection from {}: {}",
           context.channel().remoteAddress(),
-          cause.getMessage());
+          cause instanceof DatabindException
+              ? PeerGate.TOO_OLD + " (" + cause.getMessage() + ")"
+              : cause.getMessage());
     }
     var _ = context.close();
   }

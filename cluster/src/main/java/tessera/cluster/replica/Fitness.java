@@ -162,8 +162,8 @@ public final class Fitness {
       return;
     }
     Strain.Sign sign = strain.worst();
-    boolean loaded = sign.ofLoad() && sign.level() >= EASY;
-    long fit = others.stream().filter(other -> isFit(other, loaded)).count();
+
+    long fit = others.stream().filter(other -> other.health().condition() == Condition.FIT).count();
     if (2 * fit < others.size()) {
       catchingUp = false;
       comeBack("most other nodes are no better off");
@@ -181,14 +181,6 @@ public final class Fitness {
           fit,
           others.size());
     }
-  }
-
-  /** A node of the first release tells only its lag, and may be as loaded as this one. */
-  private static boolean isFit(Opinion opinion, boolean loaded) {
-    Health health = opinion.health();
-    return health != null
-        ? health.condition() == Condition.FIT
-        : !loaded && opinion.serving() && !ParentSearch.isStale(opinion.lagNanos(), List.of());
   }
 
   private void comeBack(String why) {

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,7 @@ final class ParentSearch {
   /** How long a parent's surplus children look for one as fit, before taking a strained one. */
   private static final Duration CROWDED = Duration.ofSeconds(3);
 
-  /** What is assumed of a node whose release does not say. */
+  /** What is assumed of a parent before its first pulse. */
   private static final Standing UNSTATED =
       new Standing(Condition.FIT, RelayTree.DEGREE, List.of(), false);
 
@@ -85,17 +84,15 @@ final class ParentSearch {
 
   /** Takes in the pulse of the node that is, or is about to be, the parent. */
   void heardFromParent(Pulse pulse) {
-    Standing standing = pulse.standing();
+
     if (ofParent.children() <= RelayTree.DEGREE) {
       uncrowdedAt = self.now();
     }
-    ofParent = standingIn(pulse);
+    ofParent = pulse.standing();
     heardFromParentAt = self.now();
     restlessness.heardFromParent(
         !isStale(pulse.lagNanos(), pulse.path()) && ofParent.condition() != Condition.WITHDRAWN);
-    if (standing != null) {
-      self.setFarZones(standing.farZones());
-    }
+    self.setFarZones(ofParent.farZones());
   }
 
   /**
@@ -209,7 +206,7 @@ final class ParentSearch {
 
   /** Conditions are compared, so that nodes which are all cold or all busy still form the tree. */
   private boolean isBetter(Member node, Pulse pulse, Optional<Member> wellParent) {
-    Standing offered = standingIn(pulse);
+    Standing offered = pulse.standing();
     if (wellParent.isEmpty()) {
       return offered.condition() == Condition.FIT || self.passed(BEFORE_SETTLING, settledAt);
     }
@@ -226,10 +223,6 @@ final class ParentSearch {
             && pulse.path().contains(wellParent.get().name());
     return isRightful(node)
         || (offered.children() < RelayTree.DEGREE && !stillBelow && !tree.isDetour(node));
-  }
-
-  private static Standing standingIn(Pulse pulse) {
-    return Objects.requireNonNullElse(pulse.standing(), UNSTATED);
   }
 
   private boolean isRightful(Member node) {

@@ -32,9 +32,7 @@ final class Spares {
    * @param lagNanos how far this node is behind, or {@link Long#MAX_VALUE} if records are waiting
    */
   void review(List<Blob> wanted, long lagNanos) {
-    if (self.store().config().filter(now -> now.formats().hasLastingOffers()).isEmpty()) {
-      return;
-    }
+
     wanted.forEach(blob -> offeredAt.put(blob, self.now()));
     if (self.store().isShortOfDisk()) {
       // The records that would show what is still needed may be waiting for this very room.

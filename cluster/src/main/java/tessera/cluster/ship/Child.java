@@ -18,7 +18,6 @@ import tessera.cluster.env.Message.Report;
 import tessera.cluster.env.Self;
 import tessera.cluster.group.Member;
 import tessera.store.Blob;
-import tessera.store.SizeLimits;
 import tessera.store.Store;
 import tessera.store.log.LogId;
 import tessera.store.log.Position;
@@ -87,7 +86,7 @@ public final class Child {
     this.member = member;
     this.follow = follow;
     this.uptake = new Uptake(self);
-    this.windowBytes = takesPieces() ? FIRST_WINDOW_BYTES : WINDOW_BYTES;
+    this.windowBytes = FIRST_WINDOW_BYTES;
     this.sent = follow.after().position();
     this.heardAt = self.now();
     this.goalSetAt = heardAt;
@@ -238,10 +237,6 @@ public final class Child {
     return Optional.empty();
   }
 
-  private boolean takesPieces() {
-    return Boolean.TRUE.equals(follow.inPieces());
-  }
-
   private boolean maySendUpTo(Position limit) {
     return limit.isAfter(sent) && inFlightBytes < windowBytes;
   }
@@ -268,7 +263,7 @@ public final class Child {
       inFlight.addLast(new InFlight(upTo, append.dataBytes()));
       inFlightBytes += append.dataBytes();
     }
-    if (append.carriesData() && Boolean.TRUE.equals(follow.anyOrder())) {
+    if (append.carriesData() && follow.anyOrder()) {
       self.sendInAnyOrder(member, append);
     } else {
       self.send(member, append);
@@ -277,11 +272,11 @@ public final class Child {
 
   /** Whole records, up to one that must go in pieces. */
   private List<byte[]> nextRecords(Position limit) {
-    int enoughBytes = takesPieces() ? self.tuning().pieceBytes() : SizeLimits.APPEND_BYTES;
+    int enoughBytes = self.tuning().pieceBytes();
     List<byte[]> records = new ArrayList<>();
     for (long bytes = 0; maySendUpTo(limit) && bytes < enoughBytes; ) {
       RecordReader next = self.store().reader(sent.next());
-      if (takesPieces() && next.lengthBytes() > enoughBytes) {
+      if (next.lengthBytes() > enoughBytes) {
         break;
       }
       records.add(self.store().read(sent.next()).bytes());

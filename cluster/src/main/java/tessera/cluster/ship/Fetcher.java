@@ -99,8 +99,7 @@ public final class Fetcher {
    * for yet. Those come oldest first, and give way to the log.
    */
   public void wantMerged(Member peer, List<Blob> needed, List<Blob> ahead) {
-    boolean byRecipe = self.store().config().filter(now -> now.formats().hasRecipes()).isPresent();
-    want(peer, needed, ahead, byRecipe, false);
+    want(peer, needed, ahead, true, false);
   }
 
   private void want(

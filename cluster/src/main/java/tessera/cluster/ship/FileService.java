@@ -35,7 +35,7 @@ public final class FileService {
   public void onAskChunk(Member from, AskChunk ask) {
     Recipes recipes = self.store().recipes();
     Optional<Recipe> found = recipes.find(ask.blob(), ask.offset());
-    if (found.isEmpty() || !Boolean.TRUE.equals(ask.byRecipe())) {
+    if (found.isEmpty() || !ask.byRecipe()) {
       sendWhole(from, ask);
       return;
     }

@@ -33,7 +33,6 @@ final class KnownNodes {
   private final CuratorFramework curator;
   private final List<ACL> acl;
   private @Nullable Member written;
-  private Set<Member> remembered = Set.of();
 
   // A reading of the ensemble's clock, and when it was taken. This machine's serves until then.
   private long writtenMillis = System.currentTimeMillis();
@@ -60,17 +59,6 @@ final class KnownNodes {
     written = self;
     writtenMillis = stat.getMtime();
     writtenNanos = System.nanoTime();
-  }
-
-  /** Writes the entries of those of these nodes that have none. */
-  void remember(List<Member> registered) throws Exception {
-    for (Member node : registered) {
-      if (!remembered.contains(node)
-          && curator.checkExists().forPath(pathOf(node.name())) == null) {
-        create(node, new Stat());
-      }
-    }
-    remembered = Set.copyOf(registered);
   }
 
   private void create(Member node, Stat into) throws Exception {

@@ -142,17 +142,6 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   }
 
   @Override
-  public void remember(List<Member> registered) {
-    askSoon(
-        "Could not note the registered nodes",
-        () -> {
-          registry.known().remember(registered);
-          return registered;
-        },
-        _ -> {});
-  }
-
-  @Override
   public void forget(String name, Consumer<Boolean> done) {
     askSoon(
         "Could not remove a node",

@@ -91,7 +91,8 @@ class CodecTest {
 
   @Test
   void aNullOrAbsentComponentIsRefusedUnlessDeclared() {
-    byte[] withNull = CODEC.encode(envelope(new Message.Forward(1, null, "key", null)));
+    byte[] withNull =
+        CODEC.encode(envelope(new Message.Forward(1, null, "key", Message.Stamp.NONE)));
     assertThatThrownBy(() -> CODEC.decode(withNull)).hasMessageContaining("body");
     byte[] ofAnotherType = new Codec<>(Member.class).encode(SENDER);
     assertThatThrownBy(() -> CODEC.decode(ofAnotherType)).isInstanceOf(RuntimeException.class);
@@ -101,7 +102,7 @@ class CodecTest {
   void aRefusalThatQuotesHalfACharacterStillArrives() {
     var refusal = new WriteOutcome.Refused(Refusal.Code.INVALID_REQUEST, "field \ud83d!");
     Envelope received =
-        CODEC.decode(CODEC.encode(envelope(new Message.Forwarded(1, refusal, null))));
+        CODEC.decode(CODEC.encode(envelope(new Message.Forwarded(1, refusal, Message.Stamp.NONE))));
     assertThat(((Message.Forwarded) received.message()).outcome())
         .isEqualTo(new WriteOutcome.Refused(Refusal.Code.INVALID_REQUEST, "field \ufffd!"));
   }

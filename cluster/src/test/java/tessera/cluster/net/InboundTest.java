@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Forward;
 import tessera.cluster.env.Network.Envelope;
 import tessera.index.memory.HeapLedger;
@@ -22,7 +23,7 @@ class InboundTest {
   private static final Codec<Envelope> CODEC = new Codec<>(Envelope.class);
 
   private final byte[] frame =
-      CODEC.encode(CodecTest.envelope(new Forward(1, new byte[3 << 20], null, null)));
+      CODEC.encode(CodecTest.envelope(new Forward(1, new byte[3 << 20], null, Message.Stamp.NONE)));
   private final HeapLedger ledger = HeapLedger.OF_THIS_JVM;
   private final long beforeBytes = ledger.takenBytes();
   private final BlockingQueue<Envelope> received = new LinkedBlockingQueue<>();

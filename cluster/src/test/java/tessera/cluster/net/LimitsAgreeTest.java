@@ -40,7 +40,7 @@ class LimitsAgreeTest {
   @Test
   void theLargestBatchIsTakenAndForwarded() {
     byte[] body = new byte[Operations.MAX_BATCH_BYTES];
-    assertThat(frameBytes(new Message.Forward(1, body, "k".repeat(256), null)))
+    assertThat(frameBytes(new Message.Forward(1, body, "k".repeat(256), Message.Stamp.NONE)))
         .isLessThan((int) SizeLimits.UNANSWERED_BATCH_BYTES)
         .isLessThan(FIRST_RELEASE_FRAME_BYTES);
     assertThat(SizeLimits.UNANSWERED_BATCH_BYTES).isLessThanOrEqualTo(Link.MAX_BACKLOG_BYTES);

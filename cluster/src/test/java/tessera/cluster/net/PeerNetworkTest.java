@@ -101,7 +101,9 @@ class PeerNetworkTest {
     Peer a = new Peer();
     Peer b = new Peer();
     for (int id = 0; id < 2000; id++) {
-      a.send(b.address, new Forward(id, new byte[id % 200 == 0 ? 3 * MIB : id], null, null));
+      a.send(
+          b.address,
+          new Forward(id, new byte[id % 200 == 0 ? 3 * MIB : id], null, Message.Stamp.NONE));
     }
     for (int id = 0; id < 2000; id++) {
       assertThat(((Forward) b.next()).id()).isEqualTo(id);
@@ -116,7 +118,7 @@ class PeerNetworkTest {
       link.delay(Duration.ofMillis(100));
       assertThat(a.network.crossingNanos()).isZero();
       for (int id = 0; a.network.crossingNanos() == 0; id++) {
-        a.send(link.address(), new Forward(id, new byte[MIB], null, null));
+        a.send(link.address(), new Forward(id, new byte[MIB], null, Message.Stamp.NONE));
         b.next();
       }
       assertThat(b.network.crossingNanos()).isZero();
@@ -152,11 +154,11 @@ class PeerNetworkTest {
                 SslContextBuilder.forClient().keyManager(foreign.key(), foreign.certificate())));
     for (PeerTls tls : strangers) {
       Peer stranger = new Peer(tls);
-      stranger.send(member.address, new Forward(1, new byte[100], null, null));
+      stranger.send(member.address, new Forward(1, new byte[100], null, Message.Stamp.NONE));
       assertThat(stranger.next()).isEqualTo(member.address);
     }
     Peer impostor = new Peer(PeerTls.of(foreign));
-    member.send(impostor.address, new Forward(2, new byte[100], null, null));
+    member.send(impostor.address, new Forward(2, new byte[100], null, Message.Stamp.NONE));
     assertThat(member.next()).isEqualTo(impostor.address);
     assertThat(impostor.poll(100)).isNull();
 
@@ -167,12 +169,12 @@ class PeerNetworkTest {
                 channel ->
                     channel.pipeline().addFirst(asANodeShowsClients.newHandler(channel.alloc())),
                 Encryption.NONE));
-    member.send(balancer.address, new Forward(2, new byte[100], null, null));
+    member.send(balancer.address, new Forward(2, new byte[100], null, Message.Stamp.NONE));
     assertThat(member.next()).isEqualTo(balancer.address);
     assertThat(balancer.poll(100)).isNull();
 
     new Peer(PeerTls.of(authority))
-        .send(member.address, new Forward(3, new byte[3 * MIB], null, null));
+        .send(member.address, new Forward(3, new byte[3 * MIB], null, Message.Stamp.NONE));
     assertThat(((Forward) member.next()).id()).isEqualTo(3);
   }
 
@@ -192,7 +194,7 @@ class PeerNetworkTest {
     Peer b = new Peer();
     byte[] body = new byte[256 * MIB];
     new Random(1).nextBytes(body);
-    a.send(b.address, new Forward(1, body, null, null));
+    a.send(b.address, new Forward(1, body, null, Message.Stamp.NONE));
     assertThat(Arrays.mismatch(((Forward) b.next()).body(), body)).isEqualTo(-1);
   }
 
@@ -202,7 +204,7 @@ class PeerNetworkTest {
     Peer b = new Peer();
     byte[] body = new byte[MIB];
     for (int id = 0; id < 1000; id++) {
-      a.send(b.address, new Forward(id, body, null, null));
+      a.send(b.address, new Forward(id, body, null, Message.Stamp.NONE));
     }
     // Longer than a silent connection would be kept.
     Thread.sleep(3000);
@@ -219,7 +221,7 @@ class PeerNetworkTest {
     }
     assertThat(ids).isSorted().doesNotHaveDuplicates().hasSizeBetween(32, 200);
     assertThat(a.poll(0)).isNull();
-    a.send(b.address, new Forward(-1, body, null, null));
+    a.send(b.address, new Forward(-1, body, null, Message.Stamp.NONE));
     assertThat(((Forward) b.next()).id()).isEqualTo(-1);
   }
 

@@ -189,16 +189,4 @@ class ZooKeeperCoordinatorTest {
     assertThat(members()).isEmpty();
     assertThat(members()).isEmpty();
   }
-
-  @Test
-  void aNodeThatDoesNotNoteItselfIsKnownOnceAnotherRemembersIt() throws Exception {
-    eventually(
-        "the old node is known",
-        () -> {
-          observer.remember(List.of(member("old", 1)));
-          return sightings(Set.of()).size() == 1;
-        });
-
-    assertThat(sightings(Set.of())).extracting(Sighting::member).containsExactly(member("old", 1));
-  }
 }

@@ -7,11 +7,7 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.apache.lucene.store.ByteArrayDataInput;
-import org.apache.lucene.store.ByteBuffersDataOutput;
-import org.apache.lucene.store.DataOutput;
-import tessera.index.columns.NumericColumn;
 import tessera.index.listing.Overlay;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
@@ -59,16 +55,6 @@ public final class LegacyPatches {
     }
   }
 
-  /**
-   * All that a snapshot sees, for a node that reads only log format 1. While a cluster has such
-   * nodes its primary lays nothing over a listing, so every overlay came from {@link #upgrade}.
-   */
-  public static PatchSet downgrade(LiveSegment live) {
-    return live.patched() == 0
-        ? PatchSet.EMPTY
-        : Reading.of(List.of(live), read -> encode(read.getFirst()));
-  }
-
   private static Piece next(PatchSet set, Piece last, LiveSegment live, int mostBytes) {
     return Reading.of(
         List.of(live), read -> decode(set, last, read.getFirst().segment(), mostBytes));
@@ -112,51 +98,5 @@ public final class LegacyPatches {
     in.readZLong();
     in.readVInt();
     in.readVInt();
-  }
-
-  private static PatchSet encode(LiveSegment live) {
-    ByteBuffersDataOutput out = new ByteBuffersDataOutput();
-    try {
-      for (Field field : live.segment().schema().fields()) {
-        if (live.patches().column(field.ordinal()) != null) {
-          encodeRun(live, field, out);
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return new PatchSet(out.toArrayCopy());
-  }
-
-  private static void encodeRun(LiveSegment live, Field field, DataOutput out) throws IOException {
-    int[] docs =
-        IntStream.range(0, live.segment().size())
-            .filter(doc -> live.isLive(doc) && live.overlay(doc).json(field) != null)
-            .toArray();
-    if (docs.length == 0) {
-      return;
-    }
-    NumericColumn written = live.segment().numbers(field);
-    NumericColumn now = live.numbers(field);
-    out.writeVInt(field.ordinal());
-    out.writeVInt(docs.length);
-    out.writeZLong(IntStream.of(docs).mapToLong(now::get).min().orElseThrow());
-    out.writeZLong(IntStream.of(docs).mapToLong(now::get).max().orElseThrow());
-    out.writeVInt(0); // The greatest jump bounds every move, so no ratio is needed.
-    long jump =
-        IntStream.of(docs)
-            .mapToLong(doc -> Math.abs(now.get(doc) - written.get(doc)))
-            .max()
-            .orElseThrow();
-    out.writeVInt(Math.toIntExact(jump));
-    int previous = 0;
-    for (int doc : docs) {
-      long move = now.get(doc) - written.get(doc);
-      int crossed = (written.get(doc) > 0) == (now.get(doc) > 0) ? 0 : 1;
-      int decimals = new BigDecimal(live.overlay(doc).json(field)).scale();
-      out.writeVInt(doc - previous);
-      out.writeZInt(Math.toIntExact(move << MOVE_SHIFT) | (crossed << DECIMALS_BITS) | decimals);
-      previous = doc;
-    }
   }
 }

@@ -19,10 +19,9 @@ public final class Term {
 
   // These end the keys of starts. UTF-8 has no such bytes, and none that sorts after them.
   private static final byte AND_MORE = (byte) 0xFF;
-  private static final byte AND_MORE_AT_TOP = (byte) 0xFE;
 
-  /** The top of a segment is one of this many equal parts of its docs. */
-  public static final int TOP_SHARE = 32;
+  /** Only format 4 has such starts, whose lists nothing reads. */
+  private static final byte AND_MORE_AT_TOP = (byte) 0xFE;
 
   private final byte[] key;
   private final int hash;
@@ -53,14 +52,6 @@ public final class Term {
    */
   public static Term start(BytesRef start) {
     return ended(start, AND_MORE);
-  }
-
-  /**
-   * As {@link #start}, for a start that fewer words share. Its list has only the docs before {@code
-   * size / TOP_SHARE}. Only format 4 has these, for nodes of the release that reads them.
-   */
-  public static Term startAtTop(BytesRef start) {
-    return ended(start, AND_MORE_AT_TOP);
   }
 
   private static Term ended(BytesRef start, byte last) {

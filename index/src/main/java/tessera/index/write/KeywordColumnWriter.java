@@ -2,13 +2,11 @@ package tessera.index.write;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import org.apache.lucene.util.BytesRef;
 import tessera.index.io.Ints;
 import tessera.index.io.Packed;
 import tessera.index.io.SegmentOutput;
 import tessera.index.io.Spool;
 import tessera.index.postings.PostingList;
-import tessera.index.terms.Term;
 
 /**
  * Turns each keyword field's postings, as they pass, into its {@link
@@ -18,44 +16,34 @@ import tessera.index.terms.Term;
  * section   if no doc has two values:  {@link Packed} ordinal + 1 of each doc, or 0
  *           otherwise:  {@link Packed} first entry of each doc, and the end of the last;
  *                       {@link Packed} ordinals, ascending within a doc
- *           then {@link Packed} {@link ValueCode} of each ordinal; of no width in a small
- *           segment, and from format 5 on
+ *           then an unused {@link Packed} of no width, in which format 4 had codes
  * contents  number of the field's first term, value count, 1 if multi-valued, the arrays' own
  * </pre>
  */
 final class KeywordColumnWriter {
-  /** A smaller segment has a value for nearly every listing, and few of any search's matches. */
-  private static final int MIN_SIZE_FOR_CODES = 2_048;
-
-  private static final int LAST_FORMAT_WITH_CODES = 4;
 
   private final int size;
-  private final boolean hasCodes;
+
   private final Arena scratch;
 
   /** A doc in the high half and an ordinal in the low half. */
   private final Spool pairs;
 
-  private final Spool codes;
   private final Ints byDoc;
   private int valueCount;
   private boolean multiValued;
 
   KeywordColumnWriter(int size, Arena scratch) {
     this.size = size;
-    this.hasCodes = size >= MIN_SIZE_FOR_CODES;
+
     this.scratch = scratch;
     this.pairs = new Spool(scratch);
-    this.codes = new Spool(scratch);
+
     this.byDoc = Ints.allocate(size + 1L, scratch);
   }
 
   /** Takes the field's next value. */
-  void add(BytesRef key, PostingList postings) {
-    if (hasCodes) {
-      int kind = Term.KIND_BYTES;
-      codes.addLong(ValueCode.of(new BytesRef(key.bytes, key.offset + kind, key.length - kind)));
-    }
+  void add(PostingList postings) {
     for (int i = 0; i < postings.size(); i++) {
       int doc = postings.doc(i);
       if (byDoc.get(doc) == 0) {
@@ -78,12 +66,7 @@ final class KeywordColumnWriter {
     } else {
       Packed.write(out, size, valueCount, byDoc::get);
     }
-    Packed.write(
-        out,
-        valueCount,
-        hasCodes && out.version() <= LAST_FORMAT_WITH_CODES ? -1 : 0,
-        codes::longAt);
-    codes.clear();
+    Packed.write(out, valueCount, 0, _ -> 0);
     byDoc.memory().fill((byte) 0);
     pairs.clear();
     valueCount = 0;

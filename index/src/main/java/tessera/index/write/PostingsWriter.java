@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.jspecify.annotations.Nullable;
 import tessera.index.io.SegmentOutput;
 import tessera.index.io.Varints;
 import tessera.index.postings.DensePostings;
@@ -17,18 +16,18 @@ import tessera.index.postings.SparsePostings;
  *
  * <pre>
  * list     members: {@link DensePostings} or {@link SparsePostings}, as the two sizes decide;
- *          headline bits, if only some members have one; in format 4, {@link SortedPrefixWriter prefixes}
+ *          headline bits, if only some members have one
  * address  varint size * 4 + {@link ListedPostings.Headline} code, varint offset
  * </pre>
  */
 final class PostingsWriter {
   private final SegmentOutput out;
-  private final @Nullable SortedPrefixWriter prefixes;
+
   private final int segmentSize;
 
-  PostingsWriter(SegmentOutput out, @Nullable SortedPrefixWriter prefixes, int segmentSize) {
+  PostingsWriter(SegmentOutput out, int segmentSize) {
     this.out = out;
-    this.prefixes = prefixes;
+
     this.segmentSize = segmentSize;
   }
 
@@ -36,13 +35,6 @@ final class PostingsWriter {
   void write(PostingList list, boolean ofKeyword, BytesRefBuilder address) throws IOException {
     ListedPostings.Headline headline = survey(list);
     writeMembers(list, ofKeyword ? ListedPostings.Headline.KEYWORD : headline, address);
-    if (prefixes != null) {
-      prefixes.write(out, list, ofKeyword);
-    }
-  }
-
-  void writeWithoutPrefixes(PostingList list, BytesRefBuilder address) throws IOException {
-    writeMembers(list, survey(list), address);
   }
 
   private void writeMembers(
@@ -57,7 +49,7 @@ final class PostingsWriter {
     }
   }
 
-  /** As {@link #writeWithoutPrefixes}, for a dense list that is given 64 docs at a time. */
+  /** As {@link #write}, for a dense list that is given 64 docs at a time. */
   void writeBitmaps(
       int size, IntToLongFunction members, IntToLongFunction headline, BytesRefBuilder address)
       throws IOException {
@@ -67,10 +59,6 @@ final class PostingsWriter {
         out.writeLowBytes(bitmap.applyAsLong(word), Long.BYTES);
       }
     }
-  }
-
-  int version() {
-    return out.version();
   }
 
   int segmentSize() {

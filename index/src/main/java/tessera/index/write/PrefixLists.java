@@ -7,7 +7,6 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.io.Ints;
 import tessera.index.io.Longs;
-import tessera.index.io.SegmentOutput;
 import tessera.index.postings.DensePostings;
 import tessera.index.postings.PostingList;
 import tessera.index.terms.Term;
@@ -15,19 +14,14 @@ import tessera.index.text.Analysis;
 
 /**
  * Adds to a dictionary the union of the lists of all words with one start, wherever so many words
- * share it that a search should not visit them one by one. See {@link Term#start} and {@link
- * Term#startAtTop}.
+ * share it that a search should not visit them one by one. See {@link Term#start} .
  *
  * <p>Such a term sorts just after the last of its words, so one pass suffices: the postings under
  * the current first letter are kept end to end, and those of each open start are a tail of them.
- * The lists have no sorted prefixes, which would double a merge's time.
  */
 public final class PrefixLists {
   /** A search for any other start reads fewer lists than this in a segment. */
   static final int MIN_WORDS = 2_048;
-
-  /** In format 4, a start of this many words has a list for the top of the segment. */
-  static final int MIN_WORDS_FOR_TOP = 256;
 
   /** A smaller segment has few enough words, and is merged away too soon to repay the work. */
   public static final int MIN_SEGMENT_SIZE = 16_384;
@@ -35,7 +29,7 @@ public final class PrefixLists {
   private final TermDictionaryWriter dictionary;
   private final PostingsWriter lists;
   private final int segmentSize;
-  private final int minWords;
+
   private final Arena scratch;
   private final PostingList listed;
   private final BytesRefBuilder address = new BytesRefBuilder();
@@ -57,7 +51,7 @@ public final class PrefixLists {
     this.dictionary = dictionary;
     this.lists = lists;
     segmentSize = lists.segmentSize();
-    minWords = lists.version() == SegmentOutput.OLDEST_VERSION ? MIN_WORDS_FOR_TOP : MIN_WORDS;
+
     this.scratch = scratch;
     listed = new PostingList(segmentSize / DensePostings.MIN_SHARE, scratch);
     union = Longs.allocate(2L * Math.ceilDiv(segmentSize, Long.SIZE), scratch);
@@ -88,13 +82,9 @@ public final class PrefixLists {
   private void closeLongerThan(int kept) throws IOException {
     for (int length = previous.length(); length > kept; length--) {
       int words = wordCount - firstWord[length];
-      if (words >= minWords && endsOnLetter(length)) {
+      if (words >= MIN_WORDS && endsOnLetter(length)) {
         BytesRef start = new BytesRef(previous.bytes(), Term.KIND_BYTES, length - Term.KIND_BYTES);
-        if (words >= MIN_WORDS) {
-          addUnion(Term.start(start), firstPosting[length], segmentSize);
-        } else {
-          addUnion(Term.startAtTop(start), firstPosting[length], segmentSize / Term.TOP_SHARE);
-        }
+        addUnion(Term.start(start), firstPosting[length]);
       }
     }
     if (kept == Term.KIND_BYTES) {
@@ -106,30 +96,25 @@ public final class PrefixLists {
     return length == previous.length() || (previous.byteAt(length) & 0xC0) != 0x80;
   }
 
-  /** Adds the union of the pending postings from {@code first} on that lie before a doc. */
-  private void addUnion(Term term, long first, int end) throws IOException {
-    mark(first, end);
-    int wordsInUse = Math.ceilDiv(end, Long.SIZE);
+  /** Adds the union of the pending postings from {@code first} on. */
+  private void addUnion(Term term, long first) throws IOException {
+    mark(first);
+    int wordsInUse = Math.ceilDiv(segmentSize, Long.SIZE);
     int size = countMembers(wordsInUse);
-    if (size == 0) {
-      return;
-    }
+
     address.clear();
     if (DensePostings.suits(size, segmentSize)) {
       lists.writeBitmaps(size, this::members, word -> bits(word, 1), address);
     } else {
-      lists.writeWithoutPrefixes(listed(size), address);
+      lists.write(listed(size), /* ofKeyword= */ false, address);
     }
     union.memory().asSlice(0, 2L * wordsInUse * Long.BYTES).fill((byte) 0);
     dictionary.addListed(new BytesRef(term.key()), address.get());
   }
 
-  private void mark(long first, int end) {
+  private void mark(long first) {
     for (long i = first; i < pendingCount; i++) {
-      int posting = pending.get(i);
-      if (PostingList.docOf(posting) < end) {
-        union.setBit(posting);
-      }
+      union.setBit(pending.get(i));
     }
   }
 

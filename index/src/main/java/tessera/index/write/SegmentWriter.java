@@ -32,7 +32,7 @@ import tessera.index.text.Analysis;
  * ids        a {@link BytesColumn}, and a {@link HashIndex} from an id to its doc
  * large      {@link Packed} 1 for each listing near the size limit; of no width if none is
  * numbers    for each numeric field, its {@linkplain NumericValues#write column}
- * prefixes   contents: offset; in format 4, the {@linkplain SortedPrefixWriter prefixes} of all docs
+ * unused     contents only: an offset, at which format 4 had a section
  * words      the {@linkplain PostingsWriter lists} of words
  * keywords   for each keyword field, its lists and its {@linkplain KeywordColumnWriter column}
  * terms      the {@linkplain TermDictionaryWriter dictionary}
@@ -81,8 +81,9 @@ public final class SegmentWriter {
     StoredListings.write(out, size, source::stored, starts);
     writeIds(starts);
     writeLarge();
-    SortedPrefixWriter prefixes = writePrefixesOfAll(writeNumbers());
-    writeTerms(new TermDictionaryWriter(new PostingsWriter(out, prefixes, size), scratch));
+    writeNumbers();
+    out.describe(out.offset());
+    writeTerms(new TermDictionaryWriter(new PostingsWriter(out, size), scratch));
     out.finish();
   }
 
@@ -114,30 +115,13 @@ public final class SegmentWriter {
     Packed.write(out, size, any ? 1 : 0, doc -> source.isLarge(doc) ? 1 : 0);
   }
 
-  /** Returns the values by field ordinal. */
-  private NumericValues[] writeNumbers() throws IOException {
+  private void writeNumbers() throws IOException {
     NumericValues[] numbers = NumericValues.readAll(source, schema, scratch);
     for (Field field : schema.fields()) {
       if (field.type().isNumeric()) {
         numbers[field.ordinal()].write(out, field.equals(schema.rank()));
       }
     }
-    return numbers;
-  }
-
-  /** Returns what writes the lists' prefixes, in a format that has them. */
-  private @Nullable SortedPrefixWriter writePrefixesOfAll(NumericValues[] numbers)
-      throws IOException {
-    out.describe(out.offset());
-    if (out.version() > Segment.OLDEST_FORMAT) {
-      return null;
-    }
-    for (int doc = 0; doc < size; doc++) {
-      postings.add(PostingList.posting(doc, 0));
-    }
-    SortedPrefixWriter prefixes = new SortedPrefixWriter(schema, numbers, size);
-    prefixes.write(out, postings, false);
-    return prefixes;
   }
 
   private void writeTerms(TermDictionaryWriter dictionary) throws IOException {
@@ -166,7 +150,7 @@ public final class SegmentWriter {
     for (; key != null && Term.kindOf(key) == field.ordinal(); key = source.nextTerm(postings)) {
       dictionary.add(key, postings);
       if (field.type().hasKeywords()) {
-        column.add(key, postings);
+        column.add(postings);
       }
     }
     return key;

@@ -14,7 +14,10 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.Test;
 import tessera.index.columns.NumericColumn;
@@ -229,7 +232,7 @@ class PatchesTest {
   }
 
   @Test
-  void patchesOfLogFormatOneAreReadAndWrittenBack() {
+  void patchesOfLogFormatOneAreRead() {
     // Price 1 becomes 0.5 and 1.25 at docs 0 and 2, and stock 0 becomes 7 at doc 1.
     byte[] price = {8, 2, 100, (byte) 250, 1, 0, 50, 0, (byte) 0xBD, 12, 2, (byte) 0xA4, 6};
     byte[] stock = {9, 1, 14, 14, 0, 7, 1, (byte) 0xF0, 1};
@@ -246,22 +249,18 @@ class PatchesTest {
     assertThat(live.newest().overlay(0).json(PRICE)).isEqualTo("0.5");
     assertThat(live.newest().overlay(2).json(PRICE)).isEqualTo("1.25");
     assertThat(live.newest().numbers(STOCK).get(1)).isEqualTo(7);
-    assertThat(LegacyPatches.downgrade(live.newest()).bytes()).isEqualTo(both);
   }
 
   @Test
-  void manyPatchesOfLogFormatOneAreTranslatedInPieces() {
+  void manyPatchesOfLogFormatOneAreTranslatedInPieces() throws IOException {
     List<Listing> listings =
         IntStream.range(0, 30_000)
             .mapToObj(id -> RandomListings.parse("{\"id\":" + id + ",\"price\":1,\"stock\":0}"))
             .toList();
-    LiveSegment source = open(listings);
-    var all = new PatchSet.Builder();
-    for (int doc = 0; doc < listings.size(); doc++) {
-      all.add(doc, Overlay.of(patch("\"price\":" + doc + ".5,\"stock\":" + doc), SCHEMA));
-    }
-    source.patches().apply(all.build());
-    PatchSet legacy = LegacyPatches.downgrade(source.newest());
+    var out = new ByteBuffersDataOutput();
+    writeLegacyRun(out, PRICE, listings.size(), doc -> (100 * doc - 50) * 16 + 1);
+    writeLegacyRun(out, STOCK, listings.size(), doc -> doc * 16);
+    PatchSet legacy = new PatchSet(out.toArrayCopy());
 
     LiveSegment live = open(listings);
     List<PatchSet> pieces = new ArrayList<>();
@@ -271,7 +270,22 @@ class PatchesTest {
     assertThat(pieces.stream().mapToInt(piece -> piece.bytes().length))
         .hasSizeGreaterThan(2)
         .allMatch(length -> length < PatchSet.PIECE_BYTES + 100);
-    assertThat(LegacyPatches.downgrade(live.newest()).bytes()).isEqualTo(legacy.bytes());
+    for (int doc = 0; doc < listings.size(); doc++) {
+      assertThat(live.newest().overlay(doc).json(PRICE)).isEqualTo(doc + ".5");
+      assertThat(live.newest().numbers(STOCK).get(doc)).isEqualTo(doc);
+    }
+  }
+
+  /** A run that patches every doc. Its bounds are not read, so they are left at zero. */
+  private static void writeLegacyRun(DataOutput out, Field field, int docs, IntUnaryOperator cell)
+      throws IOException {
+    out.writeVInt(field.ordinal());
+    out.writeVInt(docs);
+    out.writeInt(0);
+    for (int doc = 0; doc < docs; doc++) {
+      out.writeVInt(Math.min(doc, 1));
+      out.writeZInt(cell.applyAsInt(doc));
+    }
   }
 
   private static PatchIndex indexOf(State state) {

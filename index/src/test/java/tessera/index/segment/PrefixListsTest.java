@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.junit.jupiter.api.Test;
 import tessera.index.listing.Listing;
@@ -18,9 +17,7 @@ import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
 import tessera.index.terms.Term;
 import tessera.index.updates.Deletes;
-import tessera.index.write.Document;
 import tessera.index.write.PrefixLists;
-import tessera.index.write.SegmentBuilder;
 import tessera.index.write.SegmentMerger;
 
 class PrefixListsTest {
@@ -57,34 +54,6 @@ class PrefixListsTest {
     }
     assertThat(segment.postings(Term.start(new BytesRef("q"))).isDense()).isFalse();
     assertThat(segment.postings(Term.start(new BytesRef("abx7")))).isNull();
-  }
-
-  @Test
-  void aStartOfFewerWordsHasAListForTheTopInFormat4Alone() {
-    List<Document> documents =
-        IntStream.range(0, SIZE)
-            .mapToObj(n -> Document.of(listing(n), RandomListings.SCHEMA))
-            .toList();
-    Segment segment =
-        RandomListings.open(
-            SegmentBuilder.build(documents, RandomListings.SCHEMA, Segment.OLDEST_FORMAT), arena);
-    BytesRef start = new BytesRef("qqa1");
-    BytesRefBuilder id = new BytesRefBuilder();
-    List<Integer> expected = new ArrayList<>();
-    for (int doc = 0; doc < SIZE / Term.TOP_SHARE; doc++) {
-      segment.id(doc, id);
-      String number = id.get().utf8ToString();
-      if (number.startsWith("1") && Integer.parseInt(number) % 64 == 0) {
-        expected.add(doc);
-      }
-    }
-
-    assertThat(segment.postings(Term.start(start))).isNull();
-    assertThat(RandomListings.open(build(0, SIZE), arena).postings(Term.startAtTop(start)))
-        .isNull();
-    assertThat(members(segment.postings(Term.startAtTop(start)), false))
-        .isEqualTo(expected)
-        .isNotEmpty();
   }
 
   @Test

@@ -82,11 +82,7 @@ public final class ClusterSimulation {
     }
     RecordLoss recordLoss = new RecordLoss(cluster, dice.fork());
     Clients clients = new Clients(cluster);
-    if (rollout == null) {
-      clients.allowDependentLines();
-    } else {
-      clients.noteFirstRelease();
-    }
+    clients.allowDependentLines();
     Storm storm = new Storm(cluster, clients);
     storm.start();
     world.runFor(Duration.ofSeconds(dice.between(8, 25)));

@@ -72,11 +72,6 @@ public final class Clients {
         });
   }
 
-  /** The cluster starts on the formats of the first release. */
-  public void noteFirstRelease() {
-    market.history.noteFirstRelease();
-  }
-
   /** They begin nothing new, and go on repeating the batches whose outcome they do not know. */
   public void stop() {
     market.open = false;

@@ -81,17 +81,29 @@ public final class SimulatedNetwork {
 
   /** The network as the process at this address sees it. */
   public Network from(String address) {
+    return from(address, _ -> false);
+  }
+
+  /** The same, for a process of the previous release, as these receivers see it. */
+  public Network from(String address, Predicate<String> seeNoWireFormat) {
     return new Network() {
       private int unordered;
 
+      private Envelope asSeenBy(String to, Envelope sent) {
+        return seeNoWireFormat.test(to)
+            ? new Envelope(sent.clusterId(), sent.from(), sent.epoch(), sent.message(), null)
+            : sent;
+      }
+
       @Override
       public void send(String to, Envelope envelope) {
-        SimulatedNetwork.this.send(new Packet(address, to, envelope, 0));
+        SimulatedNetwork.this.send(new Packet(address, to, asSeenBy(to, envelope), 0));
       }
 
       @Override
       public void sendUnordered(String to, Envelope envelope) {
-        SimulatedNetwork.this.send(new Packet(address, to, envelope, unordered++ % STRIPES));
+        SimulatedNetwork.this.send(
+            new Packet(address, to, asSeenBy(to, envelope), unordered++ % STRIPES));
       }
 
       @Override

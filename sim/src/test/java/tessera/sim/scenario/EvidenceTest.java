@@ -16,9 +16,11 @@ import org.junit.jupiter.api.Test;
 import tessera.cluster.Caller;
 import tessera.cluster.Service;
 import tessera.cluster.env.Message.Append;
+import tessera.cluster.env.Message.Chunk;
 import tessera.cluster.env.Message.Decline;
 import tessera.cluster.env.Message.Fenced;
 import tessera.cluster.env.Message.Follow;
+import tessera.cluster.env.Network.Envelope;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.index.io.CorruptDataException;
@@ -103,14 +105,31 @@ class EvidenceTest extends Scenario {
     saveOnlyOn(s1);
     cutFromCoordinator(p);
     long diskId = s1.store().diskId();
-    // The primary is there to be asked, so the log can go, but nobody has a sound copy.
-    cluster.machines().forEach(each -> each.flipByte(file, 300));
+    // The primary is there to be asked, so the log can go, but nobody has the file.
+    drop(carrying(Chunk.class).and(packet -> packet.payloadBytes() > 0));
+    cluster
+        .network()
+        .observe(
+            packet -> {
+              if (s1.isUp()
+                  && s1.store().diskId() == diskId
+                  && packet.message() instanceof Chunk chunk
+                  && chunk.bytes().length > 0) {
+                Envelope sent = packet.envelope();
+                var none = new Chunk(chunk.blob(), chunk.offset(), new byte[0], null);
+                cluster
+                    .network()
+                    .from(packet.from())
+                    .send(
+                        packet.to(),
+                        new Envelope(sent.clusterId(), sent.from(), sent.epoch(), none));
+              }
+            });
+    s1.flipByte(file, 300);
     s1.service().reportDamage(new CorruptDataException(file, "wrong checksum"));
     cluster.await(s1 + " starts over", () -> s1.store().diskId() != diskId);
     p.cutPower();
     cluster.heal();
-    // Flipped back, before the scrub can find it.
-    Stream.of(p, s2).forEach(each -> each.flipByte(file, 300));
 
     assertWaits(s2, p);
     assertRecoversWith(W);

@@ -74,11 +74,11 @@ class LargeRecordTest extends Scenario {
   }
 
   @Test
-  void aClusterThatStoppedWithItUncommittedHealsOnTheOldestFormats() {
-    Formats oldest = Formats.Range.THIS_RELEASE.oldest();
+  void aClusterThatStoppedWithItUncommittedHealsOnThePreviousFormats() {
+
     cluster = new Cluster(world, Layout.of(3).with(Tuning.DEFAULT));
-    cluster.coordinator().initialiseWith(oldest);
-    cluster.machines().forEach(each -> each.install(new Formats.Range(oldest, oldest)));
+    cluster.coordinator().initialiseWith(Formats.PREVIOUS);
+    cluster.machines().forEach(each -> each.install(Formats.Range.PREVIOUS_RELEASE));
     cluster.machines().forEach(Machine::start);
     cluster.awaitHealthy();
     cast();

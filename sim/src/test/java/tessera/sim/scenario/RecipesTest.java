@@ -11,7 +11,6 @@ import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -19,13 +18,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Message.AskChunk;
 import tessera.cluster.env.Message.Chunk;
-import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.Blob;
 import tessera.store.Blobs;
-import tessera.store.Formats;
 import tessera.store.Limits;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
@@ -100,29 +97,6 @@ class RecipesTest extends Scenario {
 
     cluster.await("the rest", () -> leaf.store().blobs().holds(merged));
     assertThat(chunks).isNotEmpty().allMatch(later).anyMatch(packet -> !isWhole(packet));
-  }
-
-  @Test
-  void noRecipeIsAskedForWhileANodeOfTheOldReleaseIsThere() {
-    Formats released = Formats.Range.THIS_RELEASE.oldest();
-    cluster = new Cluster(world, roomy(4));
-    cluster.machines().forEach(each -> each.install(new Formats.Range(released, released)));
-    cluster.machines().forEach(Machine::start);
-    cluster.awaitHealthy();
-    cast();
-    for (Machine machine : List.of(s1, s2)) {
-      cluster.await(machine.stop());
-      machine.install(Formats.Range.THIS_RELEASE);
-      machine.start();
-      cluster.awaitHealthy();
-    }
-    List<Packet> asked = watch(carrying(AskChunk.class));
-
-    mergeOnEveryNode();
-
-    assertThat(asked)
-        .isNotEmpty()
-        .noneMatch(packet -> Objects.equals(((AskChunk) packet.message()).byRecipe(), true));
   }
 
   private static Layout roomy(int nodes) {

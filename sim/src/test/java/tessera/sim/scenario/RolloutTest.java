@@ -4,6 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.around;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.Caller;
 import tessera.cluster.ClusterStatus;
 import tessera.cluster.Service;
+import tessera.cluster.env.Message.Opinion;
 import tessera.sim.cluster.Machine;
 import tessera.store.Formats;
 import tessera.store.write.WriteOutcome.Saved;
@@ -128,6 +131,24 @@ class RolloutTest extends Scenario {
     cluster.runFor(LONG_ENOUGH);
 
     assertThat(formatsOf(cluster.primary())).isEqualTo(NEW);
+  }
+
+  @Test
+  void noNodeHeedsOneThatIsOlderThanThePreviousRelease() {
+    start(3);
+    Formats tooOld = new Formats(OLD.wire(), Formats.SECOND_LOG, OLD.segment(), OLD.analysis());
+    s2.kill();
+    s2.install(new Formats.Range(tooOld, tooOld));
+    cluster.runFor(A_WHILE);
+    List<?> answers = watch(sentTo(s2).and(carrying(Opinion.class)));
+    s2.start();
+    cluster.runFor(A_WHILE);
+    cluster.await(s2.call(Service::cluster));
+
+    assertThat(answers).as("the answers to a node that is too old").isEmpty();
+    s2.install(Formats.Range.THIS_RELEASE);
+    s2.restart();
+    assertRecoversWith("first");
   }
 
   private void remove(Machine stopped) {

@@ -8,14 +8,10 @@ import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.ClusterStatus;
 import tessera.cluster.Service;
-import tessera.cluster.env.Message.Opinion;
-import tessera.cluster.env.Network.Envelope;
 import tessera.sim.cluster.Machine;
-import tessera.sim.world.SimulatedNetwork.Packet;
 
 /** A node that is doing worse than the others says that it is not ready, and no other does. */
 class RotationTest extends Scenario {
@@ -94,23 +90,8 @@ class RotationTest extends Scenario {
   }
 
   @Test
-  void nodesOfTheFirstReleaseAreNotTakenToHaveCoresToSpare() {
+  void nodesThatAllLackCoresAllStay() {
     settle();
-    Predicate<Packet> tellingOfHealth =
-        packet -> packet.message() instanceof Opinion opinion && opinion.health() != null;
-    drop(sentTo(r).and(tellingOfHealth));
-    cluster
-        .network()
-        .observe(
-            packet -> {
-              if (sentTo(r).and(tellingOfHealth).test(packet)) {
-                cluster
-                    .network()
-                    .from(packet.from())
-                    .send(packet.to(), withoutHealth(packet.envelope()));
-              }
-            });
-
     for (int i = 0; i < 40; i++) {
       cluster.machines().forEach(Machine::pause);
       cluster.runFor(ofMillis(90));
@@ -119,30 +100,6 @@ class RotationTest extends Scenario {
     }
 
     assertThat(unready()).isEmpty();
-  }
-
-  private static Envelope withoutHealth(Envelope envelope) {
-    var told = (Opinion) envelope.message();
-    return new Envelope(
-        envelope.clusterId(),
-        envelope.from(),
-        envelope.epoch(),
-        new Opinion(
-            told.id(),
-            told.roster(),
-            told.log(),
-            told.silentNanos(),
-            told.coordinated(),
-            told.shortOfDisk(),
-            told.role(),
-            told.serving(),
-            told.lagNanos(),
-            told.parent(),
-            told.trouble(),
-            told.reads(),
-            null,
-            null,
-            null));
   }
 
   @Test

@@ -19,7 +19,6 @@ import tessera.index.Prefixed;
 import tessera.index.io.CorruptDataException;
 import tessera.index.io.Loads;
 import tessera.index.schema.Schema;
-import tessera.index.segment.LegacyPatches;
 import tessera.index.segment.LiveSegment;
 import tessera.index.updates.Deletes;
 import tessera.index.updates.PatchSet;
@@ -117,14 +116,17 @@ public final class CheckpointCodec {
     for (StoredSegment segment : manifest.allSegments()) {
       writePlaced(out, segment, use);
       writeDeletes(out, segment.live());
-      writePatches(out, segment.live(), manifest.config().formats());
+      writePatches(out, segment.live());
     }
     out.writeVInt(manifest.keyRuns().size());
     for (KeyRun run : manifest.keyRuns()) {
       writePlaced(out, run, use);
     }
     stream.write(
-        footer(Math.max(manifest.history().logFormat(), manifest.config().formats().log()))
+        footer(
+                Math.max(
+                    manifest.history().logFormat(),
+                    manifest.config().formats().max(Formats.PREVIOUS).log()))
             .encode(stream.written().checksum()));
     return stream.written();
   }
@@ -299,12 +301,7 @@ public final class CheckpointCodec {
     EditCodec.writePositions(out, deleted.stream().toArray());
   }
 
-  private static void writePatches(DataOutput out, LiveSegment live, Formats formats)
-      throws IOException {
-    if (!formats.hasOverlays()) {
-      LegacyPatches.downgrade(live).write(out);
-      return;
-    }
+  private static void writePatches(DataOutput out, LiveSegment live) throws IOException {
     PatchSet.Builder set = new PatchSet.Builder();
     Loads loads = new Loads();
     int size = live.patched() > 0 ? live.segment().size() : 0;

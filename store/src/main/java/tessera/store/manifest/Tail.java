@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import tessera.index.io.CorruptDataException;
 import tessera.store.Config;
+import tessera.store.Formats;
 import tessera.store.SizeLimits;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.Host;
@@ -61,7 +62,12 @@ public final class Tail {
       ledger.stage();
       tail.write(new Edit.Lead(forced ? Jump.BY_EPOCH : Jump.NONE), List.of());
       if (!ledger.staged().isReadable()) {
-        tail.write(new Edit.Configure(initial), List.of());
+        tail.write(new Edit.Configure(initial.raisedTo(Formats.PREVIOUS)), List.of());
+      }
+      Config config = ledger.staged().config();
+      if (!config.raisedTo(Formats.PREVIOUS).equals(config)) {
+        // No node that lacks these formats is heeded, so there is none to wait for.
+        tail.write(new Edit.Configure(config.raisedTo(Formats.PREVIOUS)), List.of());
       }
       List<Long> logged = ledger.staged().history().ancestorIds();
       if (!logged.containsAll(ancestors)) {

@@ -55,12 +55,6 @@ public final class Merges {
 
   private static final Logger LOG = LoggerFactory.getLogger(Merges.class);
 
-  /**
-   * Until the formats allow rounds, a record carries this many times the usual late changes. A
-   * merge with more is given up: the next of those inputs has them in its output.
-   */
-  private static final int LATE_FACTOR_WITHOUT_ROUNDS = 8;
-
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
   private final Host host;
@@ -222,7 +216,7 @@ public final class Merges {
   }
 
   private boolean mayHaveRounds(Merge merge) {
-    return !merge.files().isEmpty() && tail.committed().config().formats().hasRounds();
+    return !merge.files().isEmpty();
   }
 
   /** Half of a record's room is left for what comes while it is got ready. */
@@ -232,8 +226,8 @@ public final class Merges {
   }
 
   private boolean fitsARecord(Merge merge, Manifest state) {
-    int factor = tail.committed().config().formats().hasRounds() ? 1 : LATE_FACTOR_WITHOUT_ROUNDS;
-    return merge.lateBytes(state) <= factor * host.tuning().lateChangesBytes();
+
+    return merge.lateBytes(state) <= host.tuning().lateChangesBytes();
   }
 
   private void startRound(Merge merge) {

@@ -102,7 +102,7 @@ final class SegmentRewrite implements Rewrite {
   @Override
   public Map<Long, Recipe> recipesOf(SealedFile output) {
     Journals journals = output.journals();
-    if (!formats.hasRecipes() || origins == null || journals == null) {
+    if (origins == null || journals == null) {
       return Map.of();
     }
     Segment written = Segment.open(journals.bytes(), schema);

@@ -14,7 +14,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
-import tessera.store.Formats;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.Host;
 import tessera.store.keys.Receipt;
@@ -59,11 +58,6 @@ final class Answers {
 
   void rememberRefusalsBy(Consumer<Request> flusher) {
     remember = flusher;
-  }
-
-  /** Whether a refusal is final, and every node can read it under a key. */
-  static boolean canRemember(Refusal refusal, Manifest state) {
-    return !refusal.code().retryable() && state.config().formats().log() > Formats.SECOND_LOG;
   }
 
   /** Answers once the receipt's batch is committed: this request, or an earlier with its key. */
@@ -154,7 +148,7 @@ final class Answers {
   }
 
   private boolean tryToRemember(Request request, Refusal refusal) {
-    if (remember == null || request.batch().key == null || !canRemember(refusal, tail.staged())) {
+    if (remember == null || request.batch().key == null || refusal.code().retryable()) {
       return false;
     }
     remember.accept(new Request(request.batch().refusedFor(refusal), request.done()));

@@ -15,7 +15,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.store.Blob;
 import tessera.store.ConfigChange;
-import tessera.store.Formats;
 import tessera.store.blob.BlobStore;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.Host;
@@ -116,9 +115,7 @@ public final class EpochWriter implements Writer {
       queue.add(new WriteQueue.Outdated(request));
     } else if (batch.refusal != null) {
       answers.refuseInvalid(request, batch.refusal);
-    } else if (batch.hasRules && tail.staged().config().formats().hasFirstRelease()) {
-      answers.refuseInvalid(
-          request, Formats.needsSecondRelease("delete_where, patch_where, add or if"));
+
     } else if (phase == Phase.WAITING) {
       answers.refuse(request, UNAVAILABLE, "the primary is still taking over");
     } else if (host.room().takesOnlyDeletes() && !batch.onlyDeletes()) {

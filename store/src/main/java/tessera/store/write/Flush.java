@@ -280,7 +280,7 @@ final class Flush {
   }
 
   private Verdict refuse(Batch batch, Refusal refusal) {
-    if (batch.key == null || !Answers.canRemember(refusal, base)) {
+    if (batch.key == null || refusal.code().retryable()) {
       return new Verdict.Refused(refusal);
     }
     Receipt receipt = Receipt.of(batch.digest, refusal);

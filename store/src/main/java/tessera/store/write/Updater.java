@@ -96,8 +96,7 @@ final class Updater {
     }
     Overlay whole = now.overlay().then(overlay);
     boolean allowed =
-        base.config().formats().hasOverlays()
-            && !isOfNextSchema(overlay, base, base.segments().get(now.segment()).editions())
+        !isOfNextSchema(overlay, base, base.segments().get(now.segment()).editions())
             && PatchPolicy.allows(segments.get(now.segment()), now.doc(), whole);
     return allowed ? now.under(whole) : null;
   }

@@ -21,20 +21,13 @@ import tessera.bench.cluster.Await;
 import tessera.client.NodeClient;
 import tools.jackson.databind.JsonNode;
 
-/** Each earlier release has a class of its own, so that they run side by side. */
-abstract class RollingUpgrade extends Upgrade {
+class RollingUpgradeIT extends Upgrade {
   private static final String REFUSAL = "and this release reads";
-
-  private final String commit;
-
-  RollingUpgrade(String commit) {
-    this.commit = commit;
-  }
 
   @ParameterizedTest
   @ValueSource(strings = {"market", "reference"})
   void aClusterTakesItOneNodeAtATimeUnderLoad(String workload) throws Exception {
-    startOn(commit, workload);
+    startOn(Release.THIRD, workload);
     JsonNode oldFormats = formats();
     String first = cluster.withRole("standby").getFirst();
     String last = cluster.withRole("standby").getLast();
@@ -65,8 +58,7 @@ abstract class RollingUpgrade extends Upgrade {
     }
     replace(last, THIS);
     replace(first, THIS);
-    shop.assertMostCursorsWithWordsPassed();
-    shop.askEverything();
+    shop.assertCursorsWithWordsPassed();
     Await.until("the newest formats", UNTIL_THE_FORMATS_RISE, () -> formats().equals(newest()));
     assertNothingIsForgotten("late on the newest formats");
     shop.readEveryNode();

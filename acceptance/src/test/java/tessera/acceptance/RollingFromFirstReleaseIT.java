@@ -1,7 +1,0 @@
-package tessera.acceptance;
-
-class RollingFromFirstReleaseIT extends RollingUpgrade {
-  RollingFromFirstReleaseIT() {
-    super(Release.FIRST);
-  }
-}

@@ -1,7 +1,0 @@
-package tessera.acceptance;
-
-class RollingFromSecondReleaseIT extends RollingUpgrade {
-  RollingFromSecondReleaseIT() {
-    super(Release.SECOND);
-  }
-}
