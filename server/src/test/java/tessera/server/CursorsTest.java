@@ -1,5 +1,7 @@
 package tessera.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,9 +16,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.Export;
 import tessera.client.Reply;
+import tessera.index.Json;
 import tessera.index.schema.Schema;
+import tessera.index.search.request.ExportRequest;
+import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.text.Synonyms;
@@ -30,6 +36,9 @@ import tools.jackson.databind.JsonNode;
 /** A cursor goes on exactly, or is refused. */
 class CursorsTest extends ServerFixture {
   private static final String STAND = "'q':'tv stand'";
+
+  /** Where a cursor has the hash of its request. */
+  private static final int MEANING = 26;
 
   /** A snapshot, as if its listings had been indexed under other settings. */
   private record Changed(Snapshot of, Schema schema, Config config) implements Snapshot {
@@ -166,22 +175,10 @@ class CursorsTest extends ServerFixture {
     assertThat(paged).isEqualTo(all);
   }
 
-  @ParameterizedTest
-  @CsvSource({"true", "false"})
-  void aCursorThatCannotKeepItsSynonymsIsRefusedWhereTheyOrderTheHits(boolean hasTooMany)
-      throws IOException {
+  @Test
+  void aCursorThatCannotKeepItsSynonymsIsRefusedWhereTheyOrderTheHits() throws IOException {
     String byPrice = STAND + ",'sort':'price:asc'";
-    Formats formats = service.config.formats();
-    if (hasTooMany) {
-      List<String> many =
-          IntStream.range(0, 99).mapToObj(n -> "\"sideboardwithdrawers" + n + "\"").toList();
-      changeSynonymsTo("[{\"from\":\"stand\",\"to\":" + many + "}]");
-    } else {
-      service.config =
-          service.config.withFormats(
-              new Formats(
-                  formats.wire(), Formats.SECOND_LOG, formats.segment(), formats.analysis()));
-    }
+    changeSynonymsTo(tooManyFor("stand"));
     String after = afterFirstPage(STAND) + ",'newest':true";
     String afterByPrice = afterFirstPage(byPrice) + ",'newest':true";
     assertThat(after).hasSizeLessThan(200);
@@ -192,24 +189,31 @@ class CursorsTest extends ServerFixture {
     ok(send(byPrice + afterByPrice));
   }
 
-  @Test
-  void besideOlderReleasesItHasTheirFormatAndOutlivesThemButNoReindex() throws IOException {
-    Config newest = service.config;
-    Formats formats = newest.formats();
-    service.config =
-        newest.withFormats(
-            new Formats(formats.wire(), Formats.SECOND_LOG, formats.segment(), formats.analysis()));
-    String after = afterFirstPage(STAND);
-    // What 7a438ea gives.
-    assertThat(after)
-        .contains("QwEAAAAAAAAATQAAAAAAAAADAAAAAAAAAAQBQhmUYG4jBzgAAAAAAAAAAAAAAAAAAAAAADAGN8b4");
+  @ParameterizedTest
+  @ValueSource(strings = {"[]", "[{'words':['couch','sofa']},{'words':['kettle','boiler']}]"})
+  void aLaterPageThatFirstNeedsTyposHasTheSynonymsOfTheFirst(String laterRules) throws IOException {
+    String search = "'q':'cuoch','typos':true";
+    changeSynonymsTo("[{\"words\":[\"couch\",\"sofa\"]}]");
+    String after = afterTheMisspeltHaveGone(search);
 
-    service.config = newest;
-    assertThat(ok(send(STAND + after)).path("hits").findValuesAsString("id"))
-        .containsExactly("1", "2", "3");
-    ok(send(STAND + after + ",'newest':true"));
-    changeTo(Schema.listings(), "[]");
-    assertInvalid(send(STAND + after + ",'newest':true"), "after:");
+    changeSynonymsTo(laterRules.replace('\'', '"'));
+
+    assertThat(ok(send(search + after)).path("hits").findValuesAsString("id"))
+        .containsExactly("sofa");
+  }
+
+  @Test
+  void ifThoseWereTooManyToKeepOnlyAPageThatNeedsThemIsRefused() throws IOException {
+    String search = "'q':'cuoch','typos':true";
+    changeSynonymsTo(tooManyFor("couch"));
+    String after = afterTheMisspeltHaveGone(search);
+    ok(send(search + after));
+
+    changeSynonymsTo("[]");
+
+    assertInvalid(send(search + after), "synonyms have changed");
+    IntStream.range(0, 12).forEach(n -> put("c" + n, "cuoch"));
+    ok(send(search + after));
   }
 
   @ParameterizedTest
@@ -218,43 +222,72 @@ class CursorsTest extends ServerFixture {
       quoteCharacter = '`',
       textBlock =
           """
-          'q':'Wi-F','prefix':true | true
-          'q':'linen con shorts' | true
-          'q':'coupe' | true
-          'q':'coupee','typos':true | true
-          'q':'car pet' | true
-          'q':'Wi-Fi' | false
-          'q':'coupe','synonyms':false | false
-          'q':'linen sho','prefix':true,'typos':true | false
+          'q':'toybox' | true
+          'q':'toy box' | true
+          'q':'wood' | true
+          'q':'crisper' | true
+          'q':'1 litre' | true
+          'q':'coupe','typos':true | true
+          'q':'' | false
+          'q':'tv stand' | false
+          'q':'toybox wood','filter':{'id':['x','y']} | true
+          'q':'toybox coupe' | false
+          'q':'coupe' | false
+          'q':'crisper','synonyms':false | false
+          'q':'linnen sho','prefix':true,'typos':true,'match':'most' | false
           """)
-  void itPassesToAndFromTheSecondReleaseOnlyIfThatFindsTheSame(String search, boolean differs)
+  void itPassesToAndFromThePreviousReleaseOnlyIfThatFindsTheSame(String search, boolean differs)
       throws IOException {
-    for (String id : List.of("x", "y")) {
-      service.commit(
-          "{'put':{'id':'%s','title':'wi fi coupe car pet linen con shorts'}}"
-              .formatted(id)
-              .replace('\'', '"'));
-    }
+    put("x", "toybox wood coupe crisper 1 litre");
+    put("y", "toybox wood coupe crisper 1 litre");
+    put("z", "wooden toy box");
+    String rules =
+        "[{'words':['Sports  Cars','coupe']},{'words':['airfryer','crisper']},{'words':['1l','1000ml']}]"
+            .replace('\'', '"');
+    changeSynonymsTo(rules);
+    byte[] own = cursorOfFirstPage(search);
     Formats formats = service.config.formats();
     service.config =
         service.config.withFormats(
-            new Formats(formats.wire(), Formats.SECOND_LOG, formats.segment(), 2));
-    changeTo(
-        Schema.listings().changedBy("{\"analysis\":2}"),
-        "[{\"words\":[\"sports car\",\"coupe\"]},{\"words\":[\"carpet\",\"rug\"]}]");
-    JsonNode page = ok(send(search + ",'limit':1"));
-    String own = page.get("next").stringValue();
-    ok(send(search + ",'after':'" + own + "'"));
-    byte[] cursor = Base64.getUrlDecoder().decode(own);
-    assertThat(cursor[1]).as("a version that it cannot read").isEqualTo((byte) (differs ? 2 : 1));
+            new Formats(formats.wire(), Formats.THIRD_LOG, formats.segment(), formats.analysis()));
+    changeSynonymsTo(rules);
+    var request =
+        SearchRequest.parse(
+            Json.MAPPER.readTree("{" + search.replace('\'', '"') + "}"), Schema.listings());
+    long previous = request.meaningIn(new IndexView(Schema.listings(), List.of()));
+
+    byte[] shared = cursorOfFirstPage(search);
+
+    assertThat(ByteBuffer.wrap(shared).getLong(MEANING) != previous)
+        .as("that release refuses it")
+        .isEqualTo(differs);
+    ok(send(search + ",'after':'" + sealed(shared) + "'"));
+    ok(send(search + ",'after':'" + sealed(own) + "'"));
+    ByteBuffer.wrap(shared).putLong(MEANING, previous);
+    Reply fromPrevious = send(search + ",'after':'" + sealed(shared) + "'");
     if (differs) {
-      // What that release gives: no meaning, and no synonyms before the place.
-      int placeBytes = 1 + 8 + 9 + 8 + page.at("/hits/0/id").stringValue().length();
-      ByteBuffer old = ByteBuffer.allocate(26 + placeBytes + 4).put(cursor, 0, 26).put(1, (byte) 1);
-      old.put(cursor, cursor.length - 4 - placeBytes, placeBytes);
-      assertInvalid(
-          send(search + ",'after':'" + sealed(old.array()) + "'"), "of an earlier release");
+      assertInvalid(fromPrevious, "of an earlier release");
+    } else {
+      ok(fromPrevious);
+      assertThat(new String(shared, ISO_8859_1)).as("it has folded words").doesNotContain("Sports");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"toybox, 400", "pine, 200"})
+  void soDoesAnExports(String q, int status) throws IOException {
+    put("z", "toy box");
+    service.commit(
+        IntStream.range(0, 1_500)
+            .mapToObj("{\"put\":{\"id\":\"t%d\",\"title\":\"pine toybox\"}}"::formatted)
+            .collect(joining("\n")));
+    String members = "{\"q\":\"" + q + "\"";
+    ByteBuffer cursor = ByteBuffer.wrap(Base64.getUrlDecoder().decode(firstCursor(members + "}")));
+    var request = ExportRequest.parse(Json.MAPPER.readTree(members + "}"), Schema.listings());
+    cursor.putLong(MEANING, request.meaningIn(new IndexView(Schema.listings(), List.of()), ""));
+
+    assertThat(statusOfExport(members + ",\"after\":\"" + sealed(cursor.array()) + "\"}"))
+        .isEqualTo(status);
   }
 
   @Test
@@ -276,6 +309,30 @@ class CursorsTest extends ServerFixture {
     String after = "\"after\":\"" + firstCursor("{}") + "\"}";
     assertThat(statusOfExport("{" + after)).isEqualTo(200);
     assertThat(statusOfExport("{\"misfits\":\"price\"," + after)).isEqualTo(400);
+  }
+
+  private void put(String id, String title) {
+    service.commit("{\"put\":{\"id\":\"%s\",\"title\":\"%s\"}}".formatted(id, title));
+  }
+
+  /** A cursor from when so many listings had the typo that it was none. */
+  private String afterTheMisspeltHaveGone(String search) throws IOException {
+    put("sofa", "sofa");
+    IntStream.range(0, 12).forEach(n -> put("c" + n, "cuoch"));
+    String after = afterFirstPage(search) + ",'newest':true";
+    IntStream.range(0, 12).forEach(n -> service.commit("{\"delete\":{\"id\":\"c" + n + "\"}}"));
+    return after;
+  }
+
+  private static String tooManyFor(String word) {
+    List<String> many =
+        IntStream.range(0, 99).mapToObj(n -> "\"sideboardwithdrawers" + n + "\"").toList();
+    return "[{\"from\":\"" + word + "\",\"to\":" + many + "}]";
+  }
+
+  private byte[] cursorOfFirstPage(String search) throws IOException {
+    String next = ok(send(search + ",'limit':1")).get("next").stringValue();
+    return Base64.getUrlDecoder().decode(next);
   }
 
   private static String sealed(byte[] cursor) {

@@ -90,7 +90,20 @@ public sealed interface ConfigChange {
       if (ifSince != null && ifSince != old.since()) {
         throw INVALID_REQUEST.because("if_since: the synonyms were last set by seq " + old.since());
       }
+      requireFormats(config);
       return config.withSynonyms(new SynonymRules(json, nextSeq));
+    }
+
+    /** Under analysis 1, a long unspaced phrase would fail every search on a node of 0.3.0. */
+    @Override
+    public void requireFormats(Config config) {
+      // Thai is the first such script.
+      if (config.formats().mayHavePreviousRelease()
+          && json.codePoints().anyMatch(letter -> letter >= 0x0E00)
+          && !Schema.parse(config.schema()).analysis().isExtended()
+          && !config.synonyms().json().equals(json)) {
+        throw Formats.needsThisRelease("under analysis 1, a synonym in a script without spaces");
+      }
     }
   }
 

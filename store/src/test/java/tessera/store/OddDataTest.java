@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
 import tessera.index.search.Searcher;
-import tessera.index.text.Alternative;
+import tessera.index.text.Synonym;
 import tessera.store.env.Loop.Lane;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
@@ -138,9 +138,9 @@ class OddDataTest {
 
     try (Snapshot newest = rig.store.snapshots().newest()) {
       var query = rig.schema.analysis().parse(word(7) + " " + word(3), false);
-      assertThat(newest.index().synonyms().of(query))
-          .hasSize(200)
-          .contains(new Alternative(0, 2, List.of(word(7), word(99))));
+      List<Synonym> found = new ArrayList<>();
+      newest.index().synonyms().forEachOf(query, found::add, found::add, () -> {});
+      assertThat(found).hasSize(100).contains(new Synonym(0, 2, word(7) + " " + word(99), ""));
     }
     assertThat(threads.getCurrentThreadAllocatedBytes() - set).isLessThan(1000L * rules.length());
   }

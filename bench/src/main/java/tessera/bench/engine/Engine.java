@@ -63,7 +63,8 @@ public interface Engine {
 
   /** The schema that it was started with, under the analysis by which it answers. */
   default Schema inForce(Schema asked) {
-    return asked;
+    // No other engine joins or splits words, and nor does the first analysis.
+    return asked.changedBy("{\"analysis\":1}");
   }
 
   /** May be empty, and then the primary takes the reads. */

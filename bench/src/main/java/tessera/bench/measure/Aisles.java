@@ -12,6 +12,7 @@ final class Aisles {
   private static final int WATCHED_ONE_IN = 64;
   private static final int FIRST_CATEGORY_WORD = 400_000;
   private static final int WORDS_PER_CATEGORY = 500;
+  private static final int MAX_LETTERS = 8;
   private static final String CONSONANTS = "bdfghjklmnprtvz";
   private static final String VOWELS = "aeiou";
   private static final int SYLLABLES = CONSONANTS.length() * VOWELS.length();
@@ -39,19 +40,30 @@ final class Aisles {
 
   /** The only category whose listings have the word, or an empty string. */
   static String categoryOf(String word) {
+    long amongCategories = numberOf(word) - FIRST_CATEGORY_WORD;
+    return amongCategories < 0 ? "" : "c" + amongCategories / WORDS_PER_CATEGORY;
+  }
+
+  /** Whether it is spelt as the workload's words, or its brands, are. */
+  static boolean isWord(String word) {
+    String bare = word.startsWith("x") ? word.substring(1) : word;
+    return bare.length() <= MAX_LETTERS && numberOf(bare) >= 0;
+  }
+
+  /** Negative if it is no word. */
+  private static long numberOf(String word) {
     if (word.length() % 2 != 0) {
-      return "";
+      return -1;
     }
     long number = 0;
     for (int i = word.length() - 2; i >= 0; i -= 2) {
       int consonant = CONSONANTS.indexOf(word.charAt(i));
       int vowel = VOWELS.indexOf(word.charAt(i + 1));
       if (consonant < 0 || vowel < 0) {
-        return "";
+        return -1;
       }
       number = number * SYLLABLES + (long) vowel * CONSONANTS.length() + consonant;
     }
-    long amongCategories = number - SYLLABLES - FIRST_CATEGORY_WORD;
-    return amongCategories < 0 ? "" : "c" + amongCategories / WORDS_PER_CATEGORY;
+    return number - SYLLABLES;
   }
 }

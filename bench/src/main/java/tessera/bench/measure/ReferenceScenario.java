@@ -111,6 +111,11 @@ final class ReferenceScenario extends Scenario {
   }
 
   @Override
+  public boolean mayBeAWord(String word) {
+    return Aisles.isWord(word);
+  }
+
+  @Override
   int batchSize(long n, boolean flatOut) {
     return flatOut ? FLAT_OUT_BATCH_SIZE : PACED_BATCH_SIZE;
   }

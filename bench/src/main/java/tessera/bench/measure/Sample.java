@@ -38,13 +38,20 @@ import tools.jackson.databind.node.ObjectNode;
 final class Sample {
   private static final int MAX_READS = 5_000;
   private static final int MAX_EXPORTS = 6;
+
+  /** A longer page would be a heavy search. */
+  private static final int MAX_OTHERS = 200;
+
   private static final int BATCHES_PREPARED_AT_ONCE = 4_096;
 
   /** The watched part of a batch, with the moments, by count of events, that it was in flight. */
   private record Written(List<Update> updates, Ack ack, long sentAt, long answeredAt) {}
 
   private record Read(
-      Query query, Answer answer, Optional<CompletableFuture<Answer>> listingsOfHits) {}
+      Query query,
+      Answer answer,
+      Optional<CompletableFuture<Answer>> listingsOfHits,
+      List<CompletableFuture<Answer>> others) {}
 
   /** The watched listings that an export gave, before it ended or was left. */
   record Export(String request, long snapshot, List<String> listings, boolean whole) {}
@@ -121,7 +128,8 @@ final class Sample {
 
   /** Offers the answer to a covered read, to be checked later. */
   synchronized void keep(Query query, Answer answer) {
-    reads.offer(() -> new Read(query, answer, listingsOfHits(query, answer)));
+    reads.offer(
+        () -> new Read(query, answer, listingsOfHits(query, answer), others(query, answer)));
   }
 
   synchronized void keep(Export export) {
@@ -211,10 +219,13 @@ final class Sample {
 
   /** Says what is wrong with the answer to a covered read, if anything. */
   Optional<String> fault(Query query, Answer answer) {
-    return fault(new Read(query, answer, listingsOfHits(query, answer)));
+    return fault(new Read(query, answer, listingsOfHits(query, answer), others(query, answer)));
   }
 
-  /** How many answers had hits that are not watched, so that totals and facets went unchecked. */
+  /**
+   * How many answers had matches that are not watched, so that facets went unchecked, and totals
+   * from above.
+   */
   long checkedInPart() {
     return checkedInPart.get();
   }
@@ -236,26 +247,83 @@ final class Sample {
       return difference(query, oracle.gets(snapshot, request), actual);
     }
     var search = new SampledSearch(oracle, watch, snapshot, request);
+    Optional<SampledSearch> whole = withOthers(search, read);
+    if (whole.isPresent()) {
+      return difference(query, whole.get().answer(), actual);
+    }
     return difference(query, search.answer(), actual)
         .filter(
             _ -> search.possibleAnswers().allMatch(it -> difference(query, it, actual).isPresent()))
         .filter(_ -> !isRightGuess(search, actual, read));
   }
 
+  /** The same search of an oracle with all its matches, if those that are not watched are known. */
+  private Optional<SampledSearch> withOthers(SampledSearch search, Read read) {
+    Map<String, JsonNode> matches = new HashMap<>();
+    for (Answer others : read.others.stream().map(CompletableFuture::join).toList()) {
+      JsonNode hits =
+          others.served() ? others.body().get().path("hits") : MissingNode.getInstance();
+      if (!hits.isArray() || hits.size() == MAX_OTHERS) {
+        return Optional.empty();
+      }
+      hits.valueStream()
+          .filter(hit -> !isWatched(hit))
+          .forEach(hit -> matches.put(hit.path("id").asString(), hit));
+    }
+    if (matches.isEmpty()) {
+      return Optional.of(search).filter(_ -> !read.others.isEmpty());
+    }
+    search.watchedMatches().forEach(own -> matches.put(own.path("id").asString(), own));
+    Oracle whole = oracleOf(matches.values(), search.snapshot());
+    return Optional.of(new SampledSearch(whole, watch, whole.seq(), search.search()));
+  }
+
+  /** Asks for the listings that may match by a split or a join, while their snapshot is kept. */
+  private List<CompletableFuture<Answer>> others(Query query, Answer answer) {
+    if (!answer.served() || !engine.hasSnapshots() || query.isGet() || query.isGets()) {
+      return List.of();
+    }
+    long snapshot = answer.body().get().required("snapshot").asLong();
+    return new SampledSearch(oracle, watch, snapshot, (ObjectNode) Json.parse(query.argument()))
+        .queriesForOthers().stream()
+            .map(
+                q ->
+                    Json.object()
+                        .put("q", q)
+                        .put("limit", MAX_OTHERS)
+                        .put("count_up_to", 0)
+                        .put("at", snapshot))
+            .map(
+                body ->
+                    engine.read(engine.readers().getFirst(), new Query("search", body.toString())))
+            .toList();
+  }
+
+  private Oracle oracleOf(Iterable<? extends JsonNode> listings, long snapshot) {
+    var few = new Oracle(oracle.schemaAt(snapshot));
+    few.setSynonyms(snapshot < synonymsSince ? Json.object().arrayNode() : synonyms, 0);
+    listings.forEach(listing -> few.apply(Update.put(listing.toString()).line().getBytes(UTF_8)));
+    return few;
+  }
+
   private boolean isRightGuess(SampledSearch search, JsonNode actual, Read read) {
     Optional<Answer> fetched =
         read.listingsOfHits.map(CompletableFuture::join).filter(Answer::served);
-    if (fetched.isEmpty() || !search.mayFindOthers()) {
+    List<JsonNode> hits = actual.path("hits").valueStream().toList();
+    if ((fetched.isEmpty() && !hits.stream().allMatch(this::isWatched))
+        || !search.mayFindOthers()
+        || !search.countsTheWatched(actual)) {
       return false;
     }
-    var ofHits = new Oracle(oracle.schemaAt(search.snapshot()));
-    ofHits.setSynonyms(search.snapshot() < synonymsSince ? Json.object().arrayNode() : synonyms, 0);
-    JsonNode listings = fetched.get().body().get().path("listings");
-    for (JsonNode listing : listings) {
-      ofHits.apply(Update.put(listing.toString()).line().getBytes(UTF_8));
-    }
+    Iterable<? extends JsonNode> listings =
+        fetched.isPresent()
+            ? fetched.get().body().get().path("listings")
+            : hits.stream()
+                .flatMap(hit -> oracle.get(search.snapshot(), hit.path("id").asString()).stream())
+                .toList();
+    Oracle ofHits = oracleOf(listings, search.snapshot());
     checkedInPart.incrementAndGet();
-    return search.confirms(actual.path("hits").valueStream().toList(), this::isWatched, ofHits);
+    return search.confirms(hits, this::isWatched, ofHits);
   }
 
   /** If any is not watched, asks for them all while their snapshot is still kept. */

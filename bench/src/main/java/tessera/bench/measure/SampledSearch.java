@@ -1,13 +1,19 @@
 package tessera.bench.measure;
 
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tessera.index.text.Alternative;
+import tessera.index.text.Analysis;
+import tessera.index.text.Guesses;
+import tessera.index.text.ParsedQuery;
 import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
 import tessera.verify.oracle.Page;
@@ -34,12 +40,82 @@ record SampledSearch(Oracle oracle, Watch watch, long snapshot, ObjectNode searc
   /** Whether a guess at a word may find listings that are not watched. */
   boolean mayFindOthers() {
     return !watch.confines(search.deepCopy().without("q").toString())
-        && !oracle.unknownWords(snapshot, search).isEmpty();
+        && (!oracle.unknownWords(snapshot, search).isEmpty() || othersMayHaveEachWord());
+  }
+
+  /** They may have a watched word as two others, or joined to its neighbour. */
+  private boolean othersMayHaveEachWord() {
+    ParsedQuery query = query();
+    List<Alternative> open = openGuesses(query);
+    IntPredicate isOpen =
+        place -> !confines(query.words().get(place).typed()) || !over(place, open).isEmpty();
+    IntStream places = IntStream.range(0, query.words().size());
+    return !open.isEmpty()
+        && (search.has("match") ? places.anyMatch(isOpen) : places.allMatch(isOpen));
+  }
+
+  /**
+   * Queries whose exact matches include every match that is not watched. None if there can be no
+   * such match, or if more than the words decides which there are.
+   */
+  List<String> queriesForOthers() {
+    if (Stream.of("typos", "prefix", "match").anyMatch(search::has)
+        || watch.confines(search.deepCopy().without("q").toString())
+        || !othersMayHaveEachWord()) {
+      return List.of();
+    }
+    ParsedQuery query = query();
+    List<Alternative> open = openGuesses(query);
+    List<String> words = query.forms();
+    String certain =
+        IntStream.range(0, words.size())
+            .filter(place -> over(place, open).isEmpty())
+            .mapToObj(place -> " " + words.get(place))
+            .collect(joining());
+    return IntStream.range(0, words.size())
+        .filter(place -> confines(words.get(place)))
+        .limit(1)
+        .boxed()
+        .flatMap(place -> over(place, open).stream())
+        .map(guess -> String.join(" ", guess.words()) + certain)
+        .toList();
+  }
+
+  /** The watched listings that have its words. */
+  Stream<ObjectNode> watchedMatches() {
+    return oracle.export(snapshot, search.deepCopy().retain("q", "synonyms"));
+  }
+
+  private ParsedQuery query() {
+    return oracle.schemaAt(snapshot).analysis().parse(search.path("q").asString(""), false);
+  }
+
+  /** Those that a listing which is not watched may have. */
+  private List<Alternative> openGuesses(ParsedQuery query) {
+    Analysis analysis = oracle.schemaAt(snapshot).analysis();
+    return Guesses.of(query, analysis, Guesses.Sieve.NONE).stream()
+        .filter(
+            guess -> analysis.isExtended() && guess.words().stream().allMatch(watch::mayBeAWord))
+        .filter(guess -> !confines(String.join(" ", guess.words())))
+        .toList();
+  }
+
+  private static List<Alternative> over(int place, List<Alternative> guesses) {
+    return guesses.stream().filter(guess -> guess.from() <= place && place < guess.to()).toList();
+  }
+
+  /** Whether an answer counts at least the watched matches, and just its hits if those are all. */
+  boolean countsTheWatched(JsonNode answer) {
+    long total = answer.at("/total/value").asLong();
+    int hits = answer.path("hits").size();
+    boolean hasAll = !search.has("after") && hits < search.path("limit").asInt(20);
+    return (!hasAll || total == hits)
+        && possibleAnswers().anyMatch(own -> own.at("/total/value").asLong() <= total);
   }
 
   /**
    * Whether hits that a guess found are right: they match and are in order, and they pass over no
-   * watched listing. Totals and facets cannot be told.
+   * watched listing. Facets cannot be told.
    *
    * @param ofHits an oracle whose newest snapshot has the listings of these hits alone
    */

@@ -7,4 +7,9 @@ interface Watch {
 
   /** Takes the compact JSON of a search. */
   boolean confines(String search);
+
+  /** False if no listing of the workload can have it. */
+  default boolean mayBeAWord(String word) {
+    return true;
+  }
 }

@@ -49,22 +49,46 @@ class SampledSearchTest {
     assertThat(sample.checkedInPart()).isZero();
   }
 
-  @Test
-  void hitsThatAreNotWatchedAreFetchedAndConfirmed() {
+  /** With typos, other listings decide what matches, so only the hits can be checked. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"'' | 0", ",\"typos\":true | 1"})
+  void hitsThatAreNotWatchedAreFetchedAndConfirmed(String members, long inPart) {
+    var guessed = new Query("search", "{\"q\":\"rainjacket\"" + members + "}");
     put("a", "watched", "Rain jacket");
     put("b", "other", "Rain jacket");
     put("c", "watched", "Jacket for rain");
     put("d", "other", "Lamp");
     sample.applyWrites();
 
-    assertThat(engine.answer(GUESSED).path("hits")).hasSize(3);
-    assertThat(fault(GUESSED, _ -> {})).isEmpty();
-    assertThat(sample.checkedInPart()).isOne();
-    assertThat(fault(GUESSED, all -> all.remove(0))).isPresent();
+    assertThat(engine.answer(guessed).path("hits")).hasSize(3);
+    assertThat(fault(guessed, _ -> {})).isEmpty();
+    assertThat(sample.checkedInPart()).isEqualTo(inPart);
+    assertThat(fault(guessed, all -> all.remove(0))).isPresent();
+    assertThat(fault(guessed, all -> all.remove(2))).isPresent();
+    assertThat(fault(guessed, all -> all.add(all.remove(1)))).isPresent();
+    assertThat(fault(guessed, all -> all.add(listing("d")))).isPresent();
+    assertThat(fault(guessed, all -> all.get(1).asObject().put("title", "Rain"))).isPresent();
+  }
+
+  @Test
+  void matchesThatAreNotWatchedMayLieBeyondThePage() {
+    var first = new Query("search", "{\"q\":\"rainjacket\",\"limit\":2}");
+    put("a", "watched", "Rainjacket");
+    put("b", "watched", "Rainjacket");
+    put("c", "other", "Rain jacket");
+    sample.applyWrites();
+
+    assertThat(fault(first, _ -> {})).isEmpty();
+    assertThat(fault(first, all -> all.add(all.remove(0)))).isPresent();
+    assertThat(fault(first, all -> all.remove(1))).isPresent();
     assertThat(fault(GUESSED, all -> all.remove(2))).isPresent();
-    assertThat(fault(GUESSED, all -> all.add(all.remove(1)))).isPresent();
-    assertThat(fault(GUESSED, all -> all.add(listing("d")))).isPresent();
-    assertThat(fault(GUESSED, all -> all.get(1).asObject().put("title", "Rain"))).isPresent();
+    for (int wrong : List.of(2, 4)) {
+      ObjectNode miscounted = engine.answer(first);
+      miscounted.withObject("/total").put("value", wrong);
+      assertThat(sample.fault(first, new Answer(true, () -> miscounted))).isPresent();
+    }
   }
 
   private void put(String id, String seller, String title) {

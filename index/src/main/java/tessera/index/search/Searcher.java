@@ -18,6 +18,7 @@ import tessera.index.search.explain.Highlighter;
 import tessera.index.search.facet.FacetCounter;
 import tessera.index.search.facet.Sidebar;
 import tessera.index.search.fuzzy.MatchTiers;
+import tessera.index.search.fuzzy.PreviousMatching;
 import tessera.index.search.page.Collectors;
 import tessera.index.search.page.Entry;
 import tessera.index.search.page.MatchSet;
@@ -26,6 +27,7 @@ import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.FrequentRanges;
 import tessera.index.search.request.GetsRequest;
 import tessera.index.search.request.KeptSynonyms;
+import tessera.index.search.request.Query;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IdFinder;
@@ -85,6 +87,21 @@ public final class Searcher {
       BytesRefBuilder json) {
     return read(
         view, (readers, scratch) -> answer(readers, scratch, request, after, checkpoint, json));
+  }
+
+  /** See {@link PreviousMatching#isTheSame}. */
+  public boolean matchesAsPreviousRelease(
+      IndexView view,
+      Query query,
+      boolean isScored,
+      @Nullable SearchAfter after,
+      Runnable checkpoint) {
+    KeptSynonyms synonyms = after == null ? null : after.synonyms();
+    return read(
+        view,
+        (readers, scratch) ->
+            new PreviousMatching(readers, scratch.batch, checkpoint)
+                .isTheSame(query, isScored, synonyms));
   }
 
   /** Appends the listing with this id as a JSON object, or nothing if there is none. */

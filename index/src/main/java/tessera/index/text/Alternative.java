@@ -7,5 +7,10 @@ import java.util.List;
  * word of the range.
  *
  * @param to exclusive
+ * @param needsHeadline whether they count only in the headline, if the schema has one
  */
-public record Alternative(int from, int to, List<String> words) {}
+public record Alternative(int from, int to, List<String> words, boolean needsHeadline) {
+  public Alternative(int from, int to, List<String> words) {
+    this(from, to, words, false);
+  }
+}

@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param words in order, repeats included, stop words left out
  * @param typed the same with the stop words
+ * @param runs those of unspaced scripts, from analysis 2 on
  * @param starts if the last word is unfinished, what it may be the start of: first of all, as typed
  * @param alternatives other spellings, which count as the words themselves do
  * @param completions like those, but the one word of each is the start of any word
- * @param fallbacks those that count only if no listing matches without them, besides the joined
- *     words of {@link #allFallbacks}
- * @param links the places of other languages' stop words. When the fallbacks count, a listing has
+ * @param fallbacks the {@link Guesses} that cannot be made from the words alone
+ * @param links the places of other languages' stop words. If no listing has every word, one has
  *     each of these if it has the {@linkplain #firstTellingPlace first other word} in any way.
  * @param wholeWords a listing is a better match if its headline has all these too: each code that
  *     was typed with links, as one word, or else the unfinished word as it stands
@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record ParsedQuery(
     List<QueryWord> words,
     List<TypedWord> typed,
+    List<UnspacedRun> runs,
     List<String> starts,
     List<Alternative> alternatives,
     List<Alternative> completions,
@@ -30,7 +31,6 @@ public record ParsedQuery(
     List<Integer> links,
     List<Alternative> wholeWords,
     List<String> ids) {
-  private static final int MIN_JOINED_LETTERS = 5;
 
   /**
    * The same, unless it is an id that holds no word, such as "-----". That gets a word which no
@@ -41,6 +41,7 @@ public record ParsedQuery(
         ? new ParsedQuery(
             List.of(new QueryWord("-", "-", false)),
             typed,
+            runs,
             starts,
             alternatives,
             completions,
@@ -49,16 +50,6 @@ public record ParsedQuery(
             wholeWords,
             ids)
         : this;
-  }
-
-  /** The same, as if each word and the next might be one. */
-  ParsedQuery withoutBreaks() {
-    List<TypedWord> bound =
-        typed.stream()
-            .map(word -> new TypedWord(word.word(), word.place(), word.counts(), true))
-            .toList();
-    return new ParsedQuery(
-        words, bound, starts, alternatives, completions, fallbacks, links, wholeWords, ids);
   }
 
   /** The last word, if it may be just the start of one. */
@@ -93,22 +84,5 @@ public record ParsedQuery(
             .map(QueryWord::word)
             .toList()
             .equals(other.words());
-  }
-
-  /** With each pair of neighbours as one word. Few searches come to need these. */
-  public List<Alternative> allFallbacks() {
-    List<Alternative> all = new ArrayList<>(fallbacks);
-    for (int i = 0; i + 1 < words.size(); i++) {
-      QueryWord left = words.get(i);
-      QueryWord right = words.get(i + 1);
-      String joined = left.typed() + right.typed();
-      if (left.spelt()
-          && right.spelt()
-          && joined.length() >= MIN_JOINED_LETTERS
-          && !Ascii.hasDigit(joined)) {
-        all.add(new Alternative(i, i + 2, List.of(Plurals.fold(joined))));
-      }
-    }
-    return all;
   }
 }

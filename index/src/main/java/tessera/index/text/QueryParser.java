@@ -57,6 +57,7 @@ final class QueryParser {
     return new ParsedQuery(
         words,
         query.typed(),
+        spellings.runs(),
         starts,
         spellings.alternatives(),
         starts.isEmpty() ? QueryStarts.ofUnspaced(query, unfinished) : QueryStarts.of(query),
@@ -71,6 +72,7 @@ final class QueryParser {
     return new ParsedQuery(
         words,
         typed,
+        List.of(),
         starts,
         List.of(),
         List.of(),

@@ -26,6 +26,7 @@ final class QuerySpellings {
   private final List<Alternative> compounds = new ArrayList<>(0);
   private final List<Alternative> alternatives = new ArrayList<>(0);
   private final List<Alternative> fallbacks = new ArrayList<>(0);
+  private final List<UnspacedRun> runs = new ArrayList<>(0);
 
   QuerySpellings(QueryText query, boolean unfinished) {
     this.query = query;
@@ -34,15 +35,20 @@ final class QuerySpellings {
     query.analysis.languages().forEach(this::addStems);
     addOfWords(pieces);
     Folding.withUmlautsSpeltOut(query.written)
-        .map(speltOut -> query.analysis.queryPieces(query.analysis.fold(speltOut)))
-        .filter(others -> others.size() == pieces.size())
-        .ifPresent(this::addOfWords);
+        .map(speltOut -> new QueryText(query.analysis, speltOut))
+        .filter(other -> other.pieces().size() == pieces.size())
+        .ifPresent(this::addSpeltOut);
     Quantities.read(query.folded, pieces, () -> true, this::addQuantity);
     for (int i = 0; i < pieces.size(); i++) {
       if (pieces.get(i).isUnspaced()) {
-        UnspacedRun run = new UnspacedRun(pieces.get(i).characters(), query.firstWordOf(i));
+        UnspacedRun run =
+            new UnspacedRun(
+                pieces.get(i).characters(),
+                query.firstWordOf(i),
+                unfinished && i == pieces.size() - 1);
+        runs.add(run);
         run.addBreaks(alternatives, fallbacks);
-        if (unfinished && i == pieces.size() - 1) {
+        if (run.unfinished()) {
           run.addContinuations(alternatives);
         }
       }
@@ -58,6 +64,18 @@ final class QuerySpellings {
 
   List<Alternative> fallbacks() {
     return fallbacks;
+  }
+
+  List<UnspacedRun> runs() {
+    return runs;
+  }
+
+  /** Takes the query with its umlauts spelt out. */
+  private void addSpeltOut(QueryText other) {
+    addOfWords(other.pieces());
+    if (other.words().size() == query.words().size()) {
+      fallbacks.addAll(Guesses.joinsAndSplits(other.typed(), Guesses.Sieve.NONE));
+    }
   }
 
   private void addCompounds() {

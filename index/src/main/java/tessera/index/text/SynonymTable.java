@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.UnicodeUtil;
@@ -29,9 +30,12 @@ final class SynonymTable {
   static final int MAX_PHRASE_WORDS = 8;
   private static final int MAX_PER_PHRASE = 100;
 
+  /** Of the pairs of characters in a phrase's unspaced runs, each of which counts as one word. */
+  private static final int MAX_PHRASE_PAIRS = 49;
+
   private final Analysis analysis;
 
-  /** By number, with spaces between their words. */
+  /** Those that rules lead to, by number, as the rules have them. */
   private final List<String> phrases;
 
   /** By rule, the numbers of the phrases that it leads to. */
@@ -42,8 +46,15 @@ final class SynonymTable {
 
   private final int[][] rulesOfKeys;
 
-  /** Each word of the phrases that have synonyms, in the singular and the plural. */
-  final List<String> spellings;
+  /** The same phrases, by their other spellings. */
+  private final LatticeIndex lattices;
+
+  private final int[][] rulesOfLattices;
+
+  /** Whether they all {@linkplain #isPlain are plain}. */
+  private final boolean arePlain;
+
+  final RuleWords words;
 
   /** Under the oldest analysis it throws a {@link Refusal} that names the rule and the cause. */
   SynonymTable(JsonNode rules, Analysis analysis) {
@@ -58,10 +69,14 @@ final class SynonymTable {
         throw refusal.at("rule " + (rule + 1));
       }
     }
-    phrases = new PackedStrings(draft.numbers.keySet());
+    phrases = new PackedStrings(draft.texts);
     keys = new PackedStrings(draft.rulesByKey.keySet());
-    rulesOfKeys = draft.rulesOfKeys();
-    spellings = new PackedStrings(draft.spellings);
+    rulesOfKeys = draft.usefulRules(draft.rulesByKey, !analysis.isExtended());
+    lattices = new LatticeIndex(draft.rulesByLattice.keySet());
+    rulesOfLattices = draft.usefulRules(draft.rulesByLattice, false);
+    arePlain = draft.arePlain;
+
+    words = new RuleWords(draft.spellings);
   }
 
   boolean isEmpty() {
@@ -72,46 +87,69 @@ final class SynonymTable {
     return new Reader();
   }
 
-  /** Looks up the phrases of one query, and makes the words of each synonym just once. */
+  /** Looks up the phrases of one query, and makes the text of each synonym just once. */
   final class Reader {
-    private final Map<Integer, List<String>> made = new HashMap<>();
+    private final Map<Integer, String> made = new HashMap<>();
 
-    /** The synonyms of some words of a query, each once. */
-    Set<List<String>> of(List<TypedWord> words) {
-      Set<List<String>> synonyms = new LinkedHashSet<>();
-      if (analysis.isExtended()) {
-        Phrase.ofQuery(words, false)
-            .forEach(phrase -> addOfKeys(phrase, (char) (Phrase.SEPARATOR + 1), synonyms));
-      } else {
-        addOfKeys(new Phrase(spaced(words), ""), (char) (Phrase.SEPARATOR + 1), synonyms);
-        synonyms.remove(wordsOf(spaced(words)));
-      }
+    /** The synonyms of some words of a query, apart or run together, each once. */
+    Set<String> of(List<TypedWord> words) {
+      Set<String> synonyms = new LinkedHashSet<>();
+      List<Phrase> typed =
+          analysis.isExtended()
+              ? Phrase.ofQuery(words, false)
+              : List.of(new Phrase(spaced(words), ""));
+      typed.forEach(phrase -> addOfKeys(phrase, (char) (Phrase.SEPARATOR + 1), synonyms));
       return synonyms;
     }
 
-    /** The synonyms of all phrases that start so, each once. The oldest analysis has none. */
-    Set<List<String>> ofStart(Phrase start) {
-      Set<List<String>> synonyms = new LinkedHashSet<>();
-      if (analysis.isExtended()) {
-        addOfKeys(start, Character.MAX_VALUE, synonyms);
-      }
+    /** The synonyms of all phrases that start so, each once. */
+    Set<String> ofStart(Phrase start) {
+      Set<String> synonyms = new LinkedHashSet<>();
+      addOfKeys(start, Character.MAX_VALUE, synonyms);
       return synonyms;
+    }
+
+    /** Gives those of the phrases that a query has in any spelling, and of those that it starts. */
+    void ofSpellings(
+        Lattice query, Consumer<Synonym> found, Consumer<Synonym> completed, Runnable checkpoint) {
+      lattices.find(
+          query,
+          (from, to, phrase, isStart) ->
+              textsOf(IntStream.of(rulesOfLattices[phrase]))
+                  .forEach(text -> query.replace(from, to, text, isStart ? completed : found)),
+          checkpoint);
     }
 
     /** Takes the keys that start with a phrase's text, and whose next char is below a bound. */
-    private void addOfKeys(Phrase phrase, char bound, Set<List<String>> synonyms) {
+    private void addOfKeys(Phrase phrase, char bound, Set<String> synonyms) {
       int from = placeOf(phrase.text());
       if (from < keys.size() && keys.get(from).startsWith(phrase.text())) {
-        IntStream.range(from, placeOf(phrase.text() + bound))
-            .filter(key -> phrase.fits(keys.get(key)))
-            .flatMap(key -> IntStream.of(rulesOfKeys[key]))
-            .distinct()
-            .flatMap(rule -> IntStream.of(targets[rule]))
-            .forEach(
-                number ->
-                    synonyms.add(made.computeIfAbsent(number, _ -> wordsOf(phrases.get(number)))));
+        textsOf(
+                IntStream.range(from, placeOf(phrase.text() + bound))
+                    .filter(key -> phrase.fits(keys.get(key)))
+                    .flatMap(key -> IntStream.of(rulesOfKeys[key]))
+                    .distinct())
+            .forEach(synonyms::add);
       }
     }
+
+    private Stream<String> textsOf(IntStream rules) {
+      return rules
+          .flatMap(rule -> IntStream.of(targets[rule]))
+          .mapToObj(number -> made.computeIfAbsent(number, phrases::get));
+    }
+  }
+
+  /** False if {@link Reader#ofSpellings} would give a query nothing that the keys do not. */
+  boolean needsLattice(ParsedQuery query) {
+    return !arePlain || !isPlain(query);
+  }
+
+  /** Whether a text is just words, each with one spelling. */
+  private static boolean isPlain(ParsedQuery text) {
+    return text.alternatives().isEmpty()
+        && text.completions().isEmpty()
+        && text.words().stream().allMatch(QueryWord::spelt);
   }
 
   private int placeOf(String key) {
@@ -120,7 +158,7 @@ final class SynonymTable {
   }
 
   /** Those of a rule's phrase, both with its stop words and without. */
-  private static Stream<Phrase> spellingsOf(List<TypedWord> phrase) {
+  static Stream<Phrase> spellingsOf(List<TypedWord> phrase) {
     List<TypedWord> counted = counted(phrase);
     Stream<Phrase> spellings = Phrase.ofRule(counted).stream();
     return counted.size() == phrase.size()
@@ -140,15 +178,17 @@ final class SynonymTable {
         : counted(words).stream().map(typed -> typed.word().word()).collect(joining(" "));
   }
 
-  private static List<String> wordsOf(String phrase) {
-    return List.of(phrase.split(" ", -1));
-  }
+  /** A phrase of a rule. */
+  private record Given(String text, ParsedQuery parsed) {}
 
   /** What is needed only while the rules are read. */
   private final class Draft {
-    final Map<String, Integer> numbers = new LinkedHashMap<>();
+    final Map<String, Integer> numbers = new HashMap<>();
+    final List<String> texts = new ArrayList<>();
     final SortedMap<String, List<Integer>> rulesByKey = new TreeMap<>();
+    final Map<String, List<Integer>> rulesByLattice = new LinkedHashMap<>();
     final Set<String> spellings = new LinkedHashSet<>();
+    boolean arePlain = true;
 
     /** Returns the rule's targets. */
     int[] add(int index, JsonNode rule) {
@@ -156,49 +196,56 @@ final class SynonymTable {
       require(
           mutual || (rule.size() == 2 && rule.has("from") && rule.has("to")),
           "must have words, or from and to");
-      List<List<TypedWord>> from = phrases(rule, mutual ? "words" : "from");
-      List<List<TypedWord>> to = mutual ? from : phrases(rule, "to");
+      List<Given> from = phrases(rule, mutual ? "words" : "from");
+      List<Given> to = mutual ? from : phrases(rule, "to");
       requireOfOldest(!mutual || from.size() > 1, "words: must hold at least two phrases");
-      for (List<TypedWord> phrase : from) {
-        if (analysis.isExtended()) {
-          counted(phrase).stream()
-              .map(typed -> typed.word().word())
-              .filter(word -> !Alphabets.of(word).isEmpty())
-              .forEach(word -> spellings.addAll(Plurals.spellings(word)));
-          spellingsOf(phrase).forEach(spelling -> lead(spelling.key(), index));
-        } else {
-          lead(spaced(phrase), index);
-        }
-      }
-      return to.stream()
-          .flatMap(this::waysToList)
-          .mapToInt(phrase -> numbers.computeIfAbsent(phrase, _ -> numbers.size()))
-          .distinct()
-          .toArray();
+      from.forEach(phrase -> addSource(phrase.parsed, index));
+      return to.stream().mapToInt(this::numberOf).distinct().toArray();
     }
 
-    private void lead(String key, int rule) {
+    private void addSource(ParsedQuery phrase, int rule) {
+      arePlain &= isPlain(phrase);
+      Lattice lattice = new Lattice(phrase);
+      if (lattice.size() <= LatticeIndex.MAX_UNITS) {
+        lead(rulesByLattice, LatticeIndex.pack(lattice), rule);
+      }
+      if (!analysis.isExtended()) {
+        lead(rulesByKey, spaced(phrase.typed()), rule);
+        return;
+      }
+      spellingsOf(phrase.typed()).forEach(spelling -> lead(rulesByKey, spelling.key(), rule));
+      for (int unit = 0; unit < lattice.size(); unit++) {
+        for (Lattice.Edge edge : lattice.edgesFrom(unit)) {
+          if (!Alphabets.of(edge.word()).isEmpty()) {
+            spellings.addAll(Plurals.spellings(edge.word()));
+          }
+        }
+      }
+    }
+
+    /** Under the oldest analysis, whose limits count, phrases with the same words are one. */
+    private int numberOf(Given phrase) {
+      return numbers.computeIfAbsent(
+          analysis.isExtended() ? phrase.text : spaced(phrase.parsed.typed()),
+          _ -> {
+            texts.add(phrase.text);
+            return texts.size() - 1;
+          });
+    }
+
+    private static void lead(Map<String, List<Integer>> rulesByKey, String key, int rule) {
       List<Integer> own = rulesByKey.computeIfAbsent(key, _ -> new ArrayList<>(1));
       if (own.isEmpty() || own.getLast() != rule) {
         own.add(rule);
       }
     }
 
-    /** From analysis 2 on, a listing may have a phrase as one word. */
-    private Stream<String> waysToList(List<TypedWord> phrase) {
-      Stream<String> apart = Stream.of(spaced(phrase));
-      return analysis.isExtended() && phrase.size() > 1
-          ? Stream.concat(
-              apart, spellingsOf(phrase).map(Phrase::text).filter(text -> text.indexOf(' ') < 0))
-          : apart;
-    }
-
-    int[][] rulesOfKeys() {
+    int[][] usefulRules(Map<String, List<Integer>> rulesByKey, boolean isLimited) {
       int[][] rules = new int[rulesByKey.size()][];
       int[] marks = new int[numbers.size()];
       int index = 0;
       for (Map.Entry<String, List<Integer>> key : rulesByKey.entrySet()) {
-        rules[index] = usefulRules(key.getKey(), key.getValue(), marks, index + 1);
+        rules[index] = usefulRules(key.getKey(), key.getValue(), marks, index + 1, isLimited);
         index++;
       }
       return rules;
@@ -207,14 +254,15 @@ final class SynonymTable {
     /**
      * Those that give a key something new. Phrases that it has already get its mark.
      *
-     * @throws Refusal under the oldest analysis, if they give it too much
+     * @throws Refusal if it is limited, and they give it too much
      */
-    private int[] usefulRules(String key, List<Integer> rules, int[] marks, int mark) {
-      if (analysis.isExtended() && rules.size() == 1) {
+    private int[] usefulRules(
+        String key, List<Integer> rules, int[] marks, int mark, boolean isLimited) {
+      if (!isLimited && rules.size() == 1) {
         return new int[] {rules.getFirst()};
       }
       Integer itself = numbers.get(key);
-      if (!analysis.isExtended() && itself != null) {
+      if (isLimited && itself != null) {
         marks[itself] = mark;
       }
       IntStream.Builder useful = IntStream.builder();
@@ -225,7 +273,7 @@ final class SynonymTable {
           count += marks[phrase] == mark ? 0 : 1;
           marks[phrase] = mark;
         }
-        if (count > MAX_PER_PHRASE && !analysis.isExtended()) {
+        if (count > MAX_PER_PHRASE && isLimited) {
           throw TOO_LARGE.because(
               "rule %d: gives %s more than %d synonyms"
                   .formatted(rule + 1, Json.excerpt(key), MAX_PER_PHRASE));
@@ -239,24 +287,36 @@ final class SynonymTable {
   }
 
   /** One phrase may stand without a list. */
-  private List<List<TypedWord>> phrases(JsonNode rule, String member) {
+  private List<Given> phrases(JsonNode rule, String member) {
     JsonNode given = rule.get(member);
-    List<List<TypedWord>> phrases = new ArrayList<>();
+    List<Given> phrases = new ArrayList<>();
     for (JsonNode phrase : given.isArray() ? given.values() : List.of(given)) {
       require(
           phrase.isString() && UnicodeUtil.validUTF16String(phrase.stringValue()),
           member + ": must be a string or a list of strings");
-      List<TypedWord> words = analysis.parse(phrase.stringValue(), false).typed();
-      if (!words.isEmpty() && counted(words).size() <= MAX_PHRASE_WORDS) {
-        phrases.add(words);
+      // A cursor ends a phrase with a NUL, which means no more than any control character does.
+      String text = phrase.stringValue().replace('\0', '\1');
+      ParsedQuery parsed = analysis.parse(text, false);
+      if (isWithinLimits(parsed.words())) {
+        phrases.add(new Given(text, parsed));
       } else if (!analysis.isExtended()) {
         throw INVALID_REQUEST.because(
-            "%s: %s must hold from 1 to %d words"
-                .formatted(member, Json.excerpt(phrase.stringValue()), MAX_PHRASE_WORDS));
+            "%s: %s must hold from 1 to %d words, and up to %d characters of scripts without spaces"
+                .formatted(member, Json.excerpt(text), MAX_PHRASE_WORDS, MAX_PHRASE_PAIRS + 1));
       }
     }
     requireOfOldest(!phrases.isEmpty(), member + ": must not be empty");
     return phrases;
+  }
+
+  private static boolean isWithinLimits(List<QueryWord> words) {
+    long count =
+        IntStream.range(0, words.size())
+            .filter(i -> i == 0 || words.get(i).spelt() || words.get(i - 1).spelt())
+            .count();
+    return count >= 1
+        && count <= MAX_PHRASE_WORDS
+        && words.stream().filter(word -> !word.spelt()).count() <= MAX_PHRASE_PAIRS;
   }
 
   private void requireOfOldest(boolean holds, String otherwise) {

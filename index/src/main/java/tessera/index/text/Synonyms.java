@@ -6,13 +6,10 @@ import static tessera.index.text.SynonymTable.MAX_PHRASE_WORDS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.ObjIntConsumer;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
-import org.apache.lucene.util.automaton.CharacterRunAutomaton;
-import org.apache.lucene.util.automaton.LevenshteinAutomata;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
@@ -29,7 +26,10 @@ import tools.jackson.databind.JsonNode;
  */
 public final class Synonyms {
   /** Fewer letters are the start of too many phrases to say which is meant. */
-  private static final int MIN_START_LETTERS = 4;
+  static final int MIN_START_LETTERS = 4;
+
+  /** In place of the word that no listing may have, if there is none. */
+  public static final int ANY_CATALOGUE = -3;
 
   private static final int QUICKLY_READ_CHARS = 10_000;
 
@@ -78,72 +78,122 @@ public final class Synonyms {
     return fingerprint;
   }
 
-  /** The synonyms of a query's phrases. Rules are not chained. */
-  public List<Alternative> of(ParsedQuery query) {
-    List<Alternative> found = new ArrayList<>(0);
-    forEachOf(query, found::add, found::add);
-    return found;
-  }
-
   /**
-   * The same, one at a time, since a long query may have millions. They share their words.
+   * Gives the synonyms of a query's phrases one at a time, since a long query may have millions.
+   * They share their texts, and may be repeated. Rules are not chained.
    *
    * @param completed gets those of the phrases that an unfinished query is the start of
    */
   public void forEachOf(
-      ParsedQuery query, Consumer<Alternative> found, Consumer<Alternative> completed) {
+      ParsedQuery query,
+      Consumer<Synonym> found,
+      Consumer<Synonym> completed,
+      Runnable checkpoint) {
     if (query.words().isEmpty() || table().isEmpty()) {
       return;
     }
-    SynonymTable.Reader rules = table().reader();
-    forEachRun(query.typed(), run -> add(rules.of(run), run, found));
-    if (query.unfinished() != null) {
-      addCompletions(query.typed(), completed);
+    forEachAsWritten(query, found, completed);
+    if (table().needsLattice(query)) {
+      Consumer<Synonym> ofStarts = analysis.isExtended() ? completed : _ -> {};
+      table().reader().ofSpellings(new Lattice(query), found, ofStarts, checkpoint);
     }
+  }
+
+  /** The same, for just the phrases that it spells as the rules do, apart or run together. */
+  public void forEachAsWritten(
+      ParsedQuery query, Consumer<Synonym> found, Consumer<Synonym> completed) {
+    addAsWritten(query.typed(), query.unfinished() != null, found, completed);
   }
 
   /**
-   * The synonyms that a query would have if the word at an index were spelt as a rule spells it.
+   * Gives those that a query would have if its words were spelt as the rules spell them, and
+   * perhaps some that it has anyway. With each comes the place of a word that no listing may have
+   * for it to count, or {@link #ANY_CATALOGUE}.
    */
-  public List<Alternative> despiteTypo(ParsedQuery query, int index) {
-    QueryWord word = query.words().get(index);
-    List<Alternative> found = new ArrayList<>(0);
-    if (!word.mayHaveTypoIfUnknown() || table().spellings.isEmpty()) {
-      return found;
+  public void forEachDespiteTypos(
+      ParsedQuery query, ObjIntConsumer<Synonym> found, Runnable checkpoint) {
+    if (!analysis.isExtended() || table().isEmpty()) {
+      return;
     }
-    int edits = Math.max(1, word.maxTypos());
-    var near =
-        new CharacterRunAutomaton(new LevenshteinAutomata(word.typed(), true).toAutomaton(edits));
-    SynonymTable.Reader rules = table().reader();
-    for (String meant : table().spellings) {
-      if (near.run(meant)) {
-        forEachRun(
-            with(query.typed(), index, Plurals.fold(meant)),
-            run -> {
-              if (run.getFirst().place() <= index && index < endOf(run)) {
-                add(rules.of(run), run, found::add);
-              }
-            });
+    List<QueryWord> words = query.words();
+    List<Set<String>> usual = new ArrayList<>(words.size());
+    for (QueryWord word : words) {
+      checkpoint.run();
+      usual.add(word.maxTypos() == 0 ? Set.of() : table().words.near(word, word.maxTypos(), false));
+    }
+    Consumer<Synonym> always = synonym -> found.accept(synonym, ANY_CATALOGUE);
+    addOfAll(query, usual, always, checkpoint);
+    for (int place = 0; place < words.size(); place++) {
+      addOfEach(query, place, usual.get(place), always, checkpoint);
+    }
+    for (int place = 0; place < words.size(); place++) {
+      QueryWord word = words.get(place);
+      boolean asStart = word.maxTypos() > 0;
+      if (asStart
+          ? place == words.size() - 1 && query.unfinished() != null
+          : word.mayHaveTypoIfUnknown()) {
+        int unknown = place;
+        Consumer<Synonym> ifUnknown = synonym -> found.accept(synonym, unknown);
+        List<Set<String>> meant = new ArrayList<>(usual);
+        meant.set(place, table().words.near(word, 1, asStart));
+        addOfAll(query, meant, over(place, ifUnknown), checkpoint);
+        addOfEach(query, place, meant.get(place), ifUnknown, checkpoint);
       }
     }
-    return found;
   }
 
-  /** Whether any rule meets some of a query's words if they are run together, or have a typo. */
-  public boolean mayApplyTo(ParsedQuery query, boolean typos) {
-    if (query.words().isEmpty() || table().isEmpty()) {
-      return false;
+  /** With any of the words replaced at once, each by one of those that it may be a slip for. */
+  private void addOfAll(
+      ParsedQuery query, List<Set<String>> meant, Consumer<Synonym> found, Runnable checkpoint) {
+    if (meant.stream().allMatch(Set::isEmpty)) {
+      return;
     }
-    ParsedQuery joined = query.withoutBreaks();
-    var isMet = new AtomicBoolean();
-    forEachOf(joined, _ -> isMet.set(true), _ -> isMet.set(true));
-    return isMet.get()
-        || (typos
-            && IntStream.range(0, query.words().size())
-                .anyMatch(index -> !despiteTypo(joined, index).isEmpty()));
+    Lattice lattice = new Lattice(query);
+    for (int place = 0; place < meant.size(); place++) {
+      for (String word : meant.get(place)) {
+        lattice.add(place, word, false);
+      }
+    }
+    table().reader().ofSpellings(lattice, found, found, checkpoint);
   }
 
-  private void addCompletions(List<TypedWord> words, Consumer<Alternative> found) {
+  /** With one replaced. The phrase may then have stop words, or be run together. */
+  private void addOfEach(
+      ParsedQuery query,
+      int place,
+      Set<String> meant,
+      Consumer<Synonym> found,
+      Runnable checkpoint) {
+    boolean unfinished = query.unfinished() != null && place < query.words().size() - 1;
+    Consumer<Synonym> over = over(place, found);
+    for (String word : meant) {
+      checkpoint.run();
+      List<TypedWord> words = with(query.typed(), place, word);
+      addAsWritten(words, unfinished && endOf(words) == query.words().size(), over, over);
+    }
+  }
+
+  private static Consumer<Synonym> over(int place, Consumer<Synonym> found) {
+    return synonym -> {
+      if (synonym.from() <= place && place < synonym.to()) {
+        found.accept(synonym);
+      }
+    };
+  }
+
+  private void addAsWritten(
+      List<TypedWord> words,
+      boolean unfinished,
+      Consumer<Synonym> found,
+      Consumer<Synonym> completed) {
+    SynonymTable.Reader rules = table().reader();
+    forEachRun(words, run -> add(rules.of(run), run, found));
+    if (unfinished && analysis.isExtended()) {
+      addCompletions(words, completed);
+    }
+  }
+
+  private void addCompletions(List<TypedWord> words, Consumer<Synonym> found) {
     TypedWord last = words.getLast();
     addOfStarts(words, last.word().typed().length(), false, found);
     for (String form : Plurals.hiddenCompletions(last.word().typed())) {
@@ -155,7 +205,7 @@ public final class Synonyms {
    * @param letters how many of the last word's were typed
    */
   private void addOfStarts(
-      List<TypedWord> words, int letters, boolean isWhole, Consumer<Alternative> found) {
+      List<TypedWord> words, int letters, boolean isWhole, Consumer<Synonym> found) {
     int untyped = words.getLast().word().typed().length() - letters;
     forEachRun(
         words,
@@ -199,11 +249,10 @@ public final class Synonyms {
     return run.getLast().place() + (run.getLast().counts() ? 1 : 0);
   }
 
-  private static void add(
-      Set<List<String>> synonyms, List<TypedWord> run, Consumer<Alternative> found) {
+  private static void add(Set<String> synonyms, List<TypedWord> run, Consumer<Synonym> found) {
     int from = run.getFirst().place();
     if (from < endOf(run)) {
-      synonyms.forEach(synonym -> found.accept(new Alternative(from, endOf(run), synonym)));
+      synonyms.forEach(synonym -> found.accept(new Synonym(from, endOf(run), synonym, "")));
     }
   }
 

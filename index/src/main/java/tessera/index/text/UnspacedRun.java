@@ -7,16 +7,14 @@ import java.util.List;
 /**
  * A query's run of a script without spaces. Its words are its pairs of neighbouring characters, or
  * its one character.
+ *
+ * @param unfinished whether it ends the query, and is still being typed
  */
-final class UnspacedRun {
+public record UnspacedRun(List<String> characters, int firstWord, boolean unfinished) {
   private static final List<String> VOICING_MARKS = List.of("\u3099", "\u309A");
 
-  private final List<String> characters;
-  private final int firstWord;
-
-  UnspacedRun(List<String> characters, int firstWord) {
-    this.characters = characters;
-    this.firstWord = firstWord;
+  public int wordCount() {
+    return Math.max(1, characters.size() - 1);
   }
 
   /**

@@ -29,7 +29,7 @@ import tessera.index.search.request.GetsRequest;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
-import tessera.index.text.Alternative;
+import tessera.index.text.Synonym;
 import tessera.index.text.Synonyms;
 import tools.jackson.databind.JsonNode;
 
@@ -154,8 +154,9 @@ class IsolationTest {
           last[0] = now;
         };
     var _ = searcher.search(view, request, null, checkpoint, new BytesRefBuilder());
-    List<Alternative> found = synonyms.of(request.query.parsed());
-    assertThat(found.getLast().words()).isSameAs(found.get(found.size() / 5_000 - 1).words());
+    List<Synonym> found = new ArrayList<>();
+    synonyms.forEachOf(request.query.parsed(), found::add, found::add, () -> {});
+    assertThat(found.getLast().text()).isSameAs(found.get(found.size() / 5_000 - 1).text());
   }
 
   private static void countUpToFirstBuild(IndexView view, String body) {

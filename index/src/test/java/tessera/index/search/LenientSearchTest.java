@@ -72,7 +72,7 @@ class LenientSearchTest {
       delimiter = '|',
       textBlock =
           """
-          settle | Settle, Kettle, Red kettle
+          settle | Settle, Kettle, Red kettle, Sofa
           ketle | Kettle, Red kettle
           ekttle | Kettle, Red kettle
           ketlte red | Red kettle

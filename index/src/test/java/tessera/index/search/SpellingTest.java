@@ -71,15 +71,16 @@ class SpellingTest {
   }
 
   @Test
-  void aWordThatAListingHasIsNotTakenForAnother() {
+  void aWordThatAListingHasComesBeforeWhatItMayBeTakenFor() {
     List<String> shop =
-        List.of("Carpet", "Pet seat for the car", "Lamp", "Lamb", "Heated", "Heating");
+        List.of("Pet seat for the car", "Carpet", "Lamp", "Lamb", "Heating", "Heated");
 
-    assertThat(search(schema(2, null), shop, "carpet", "")).containsExactly("Carpet");
+    assertThat(search(schema(2, null), shop, "carpet", ""))
+        .containsExactly("Carpet", "Pet seat for the car");
     assertThat(search(schema(2, null), shop, "car pet", ""))
-        .containsExactly("Pet seat for the car");
+        .containsExactly("Pet seat for the car", "Carpet");
     assertThat(search(schema(2, null), shop, "lamp", "\"typos\": true")).containsExactly("Lamp");
-    assertThat(search(schema(2, null), shop, "heated", "")).containsExactly("Heated");
+    assertThat(search(schema(2, null), shop, "heated", "")).containsExactly("Heated", "Heating");
   }
 
   @Test

@@ -5,7 +5,6 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.nio.ByteBuffer;
 import java.util.Base64;
-import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 import tessera.index.Refusal;
 import tessera.store.Token;
@@ -15,18 +14,18 @@ import tessera.store.Token;
  *
  * <pre>
  *   1 byte    magic, 'C'
- *   1 byte    version, 1 or 2
+ *   1 byte    version, 2
  *   24 bytes  the snapshot's token: cluster id, epoch and seq, big-endian
- *   8 bytes   in version 2, the meaning of its request; see {@link Cursors}
+ *   8 bytes   the meaning of its request; see {@link Cursors}
  *   n bytes   the search's place
  *   4 bytes   CRC32C of all before
  * </pre>
  */
-record Cursor(Token snapshot, OptionalLong meaning, byte[] place) {
+record Cursor(Token snapshot, long meaning, byte[] place) {
   private static final byte MAGIC = 'C';
   private static final byte WITHOUT_MEANING = 1;
   private static final byte WITH_MEANING = 2;
-  private static final int FIXED_BYTES = 2 + Token.FIELD_BYTES + Integer.BYTES;
+  private static final int FIXED_BYTES = 2 + Token.FIELD_BYTES + Long.BYTES + Integer.BYTES;
 
   /** Reads what {@link #encode} gave, or throws {@code invalid_request}. */
   static Cursor parse(String text) {
@@ -39,9 +38,11 @@ record Cursor(Token snapshot, OptionalLong meaning, byte[] place) {
     if (in.remaining() < FIXED_BYTES || in.get() != MAGIC) {
       throw damaged();
     }
-    boolean hasMeaning = in.get() == WITH_MEANING && in.capacity() >= FIXED_BYTES + Long.BYTES;
+    if (in.get() == WITHOUT_MEANING) {
+      throw ofEarlierRelease();
+    }
     Token token = Token.readFrom(in);
-    OptionalLong meaning = hasMeaning ? OptionalLong.of(in.getLong()) : OptionalLong.empty();
+    long meaning = in.getLong();
     byte[] place = new byte[in.remaining() - Integer.BYTES];
     in.get(place);
     var cursor = new Cursor(token, meaning, place);
@@ -57,16 +58,21 @@ record Cursor(Token snapshot, OptionalLong meaning, byte[] place) {
   }
 
   byte[] encodeAsAscii() {
-    ByteBuffer out =
-        ByteBuffer.allocate(FIXED_BYTES + (meaning.isPresent() ? Long.BYTES : 0) + place.length);
-    out.put(MAGIC).put(meaning.isPresent() ? WITH_MEANING : WITHOUT_MEANING);
+    ByteBuffer out = ByteBuffer.allocate(FIXED_BYTES + place.length);
+    out.put(MAGIC).put(WITH_MEANING);
     snapshot.writeTo(out);
-    meaning.ifPresent(out::putLong);
+    out.putLong(meaning);
     out.put(place);
     var checksum = new CRC32C();
     checksum.update(out.array(), 0, out.position());
     out.putInt((int) checksum.getValue());
     return Base64.getUrlEncoder().withoutPadding().encode(out.array());
+  }
+
+  static Refusal ofEarlierRelease() {
+    return INVALID_REQUEST.because(
+        "after: is the cursor of an earlier release, which may find other listings for this q;"
+            + " start again from the first page");
   }
 
   private static Refusal damaged() {

@@ -56,7 +56,7 @@ final class ExportLines {
       ExportRequest request,
       Extras extras,
       @Nullable MisfitFinder misfits,
-      @Nullable Cursor after,
+      byte @Nullable [] given,
       Cursors cursors,
       HeavyShare share) {
     this.share = share;
@@ -64,7 +64,7 @@ final class ExportLines {
     this.cursors = cursors;
     this.extras = extras;
     this.misfits = misfits;
-    byte[] given = after == null ? null : cursors.placeOf(after);
+
     Tombstone reached = given != null && extras.deleted ? Tombstone.decode(given) : null;
     SearchAfter place = given == null || reached != null ? null : request.place(given);
     this.sent = new Progress(place, reached, 0);

@@ -5,6 +5,7 @@ import static tessera.index.Refusal.Code.OVERLOADED;
 
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.ReadTerms;
@@ -13,11 +14,10 @@ import tessera.index.Json;
 import tessera.index.listing.MisfitFinder;
 import tessera.index.memory.AllocationMeter;
 import tessera.index.schema.Schema;
+import tessera.index.search.Searcher;
 import tessera.index.search.request.ExportRequest;
-import tessera.index.text.Synonyms;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
-import tessera.store.Config;
 import tools.jackson.databind.JsonNode;
 
 /** Admits exports, up to a number at once. */
@@ -61,7 +61,8 @@ public final class Exports implements AutoCloseable {
         read -> {
           Supplier<ExportStream> parser =
               () -> parse(read, arguments.rest(), extras, misfits, cursor, parsing.bytes());
-          if (Parsing.mayBeSlow(arguments.rest(), read.index())) {
+          // The cursors of an export with words may take a search to choose.
+          if (arguments.rest().has("q") || Parsing.mayBeSlow(arguments.rest(), read.index())) {
             parsers.execute(() -> read.run(_ -> admitOnLoop(read, parser.get())));
           } else {
             admit(parser.get());
@@ -87,16 +88,16 @@ public final class Exports implements AutoCloseable {
     ExportRequest request = ExportRequest.parse(members, schema);
     MisfitFinder finder = misfits == null ? null : finderOf(misfits, schema);
     parsing.stop();
-    Config config = read.config();
     long meaning = request.meaningIn(read.index(), Objects.toString(misfits, ""));
-    Synonyms rules = read.index().synonyms();
-    var cursors =
-        new Cursors(
-            read.token(),
-            config,
-            () -> meaning,
-            () -> request.query.mayDifferInSecondRelease(schema, rules));
-    var lines = new ExportLines(request, extras, finder, cursor, cursors, share);
+    var own = new Cursors(read.token(), () -> meaning, !request.query.words().isEmpty());
+    BooleanSupplier matchesAsBefore =
+        () ->
+            new Searcher()
+                .matchesAsPreviousRelease(read.index(), request.query, false, null, () -> {});
+    byte[] place = cursor == null ? null : own.placeOf(cursor);
+    own.requireSameMatching(cursor, matchesAsBefore);
+    Cursors cursors = own.under(read.config().formats(), matchesAsBefore);
+    var lines = new ExportLines(request, extras, finder, place, cursors, share);
     return new ExportStream(read, lines, pool, memory.open(), membersBytes + parsing.bytes());
   }
 

@@ -5,6 +5,7 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
@@ -14,7 +15,6 @@ import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.ListingReader;
-import tessera.store.Config;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -31,20 +31,20 @@ final class Pages {
     void write(Read read, Workspace workspace, Runnable checkpoint);
   }
 
-  private record Hits(SearchRequest request, Cursors cursors, @Nullable SearchAfter after)
+  private record Hits(
+      SearchRequest request, Cursors cursors, @Nullable Cursor cursor, @Nullable SearchAfter after)
       implements Page {
     static Hits of(Search search, IndexView view, Read read) {
       SearchRequest request = SearchRequest.parse(search.members(), view.schema());
-      Config config = read.config();
       var cursors =
           new Cursors(
-              read.token(),
-              config,
-              () -> request.meaningIn(view),
-              () -> request.query.mayDifferInSecondRelease(view.schema(), view.synonyms()));
+              read.token(), () -> request.meaningIn(view), !request.query.words().isEmpty());
       Cursor cursor = search.cursor();
-      return new Hits(
-          request, cursors, cursor == null ? null : cursors.placeOf(cursor, request, view));
+      SearchAfter after =
+          cursor == null
+              ? null
+              : request.placeWithSynonyms(cursors.placeOf(cursor), view.synonyms());
+      return new Hits(request, cursors, cursor, after);
     }
 
     @Override
@@ -55,11 +55,22 @@ final class Pages {
     @Override
     public void write(Read read, Workspace workspace, Runnable checkpoint) {
       Answer answer = workspace.answer();
+      boolean isScored = request.relevance.isPresent();
+      BooleanSupplier matchesAsBefore =
+          () ->
+              workspace
+                  .searcher()
+                  .matchesAsPreviousRelease(
+                      read.index(), request.query, isScored, after, checkpoint);
+      cursors.requireSameMatching(cursor, matchesAsBefore);
       Optional<SearchAfter> next =
           workspace.searcher().search(read.index(), request, after, checkpoint, answer.json());
       if (next.isPresent()) {
-        byte[] cursor = cursors.ofPage(next.get()).encodeAsAscii();
-        answer.append(",\"next\":\"").append(cursor).append("\"");
+        Cursor made =
+            cursors
+                .under(read.config().formats(), matchesAsBefore)
+                .ofPage(next.get(), read.index().schema().analysis());
+        answer.append(",\"next\":\"").append(made.encodeAsAscii()).append("\"");
       }
     }
   }

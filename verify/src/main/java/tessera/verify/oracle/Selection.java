@@ -90,6 +90,9 @@ final class Selection {
   /** Whether some text of a field has, by itself, any of the words. */
   boolean hasAWord(String text, Field field) {
     List<Term> terms = termsOf(text, field);
+    if (field.headline()) {
+      terms.addAll(wording.inHeadline(terms));
+    }
     return words.stream().anyMatch(word -> word.isIn(terms));
   }
 

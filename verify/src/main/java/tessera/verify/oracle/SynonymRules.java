@@ -6,11 +6,14 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
-import tessera.index.text.Alternative;
 import tessera.index.text.Analysis;
 import tessera.index.text.Compounds;
+import tessera.index.text.ParsedQuery;
 import tessera.index.text.Plurals;
+import tessera.index.text.QueryWord;
+import tessera.index.text.Synonym;
 import tessera.index.text.TypedWord;
 import tools.jackson.databind.JsonNode;
 
@@ -26,8 +29,88 @@ record SynonymRules(JsonNode rules, Analysis analysis) {
     }
   }
 
-  /** The synonyms of each range of some words that is a rule's phrase. */
-  List<Alternative> of(List<TypedWord> words) {
+  /** The synonyms of each part of a query that is a rule's phrase, in any spelling. */
+  List<Synonym> of(ParsedQuery query) {
+    List<Synonym> found = of(query.typed());
+    found.addAll(bySpelling(new Spelling(query, _ -> List.of()), false));
+    return found.stream().distinct().toList();
+  }
+
+  /** Those of the phrases that an unfinished query ends in the start of. */
+  List<Synonym> completing(ParsedQuery query) {
+    if (!analysis.isExtended()) {
+      return List.of();
+    }
+    List<Synonym> found = bySpelling(new Spelling(query, _ -> List.of()), true);
+    if (query.unfinished() != null) {
+      found.addAll(completing(query.typed()));
+    }
+    return found.stream().distinct().toList();
+  }
+
+  /** Takes, for the place of each word, the words of the rules that it may be a slip for. */
+  List<Synonym> despiteTypos(ParsedQuery query, IntFunction<List<String>> meant) {
+    var spelling = new Spelling(query, meant);
+    List<Synonym> found = bySpelling(spelling, false);
+    found.addAll(bySpelling(spelling, true));
+    for (int place = 0; place < query.words().size(); place++) {
+      for (String word : meant.apply(place)) {
+        List<TypedWord> corrected = with(query.typed(), place, word);
+        found.addAll(of(corrected));
+        if (query.unfinished() != null && place < query.words().size() - 1) {
+          found.addAll(completing(corrected));
+        }
+      }
+    }
+    return found;
+  }
+
+  /** The ways in which a listing may have a synonym's words run together. */
+  List<List<String>> asOneWord(ParsedQuery synonym) {
+    return analysis.isExtended()
+        ? listed(synonym.typed()).map(one -> List.of(one.text)).toList()
+        : List.of();
+  }
+
+  private List<Synonym> bySpelling(Spelling query, boolean ofStarts) {
+    List<Synonym> found = new ArrayList<>();
+    for (JsonNode rule : rules) {
+      for (String phrase : phrases(rule, "from")) {
+        var spelling = new Spelling(analysis.parse(phrase, false), _ -> List.of());
+        found.addAll(query.replace(spelling, ofStarts, phrases(rule, "to")));
+      }
+    }
+    return found;
+  }
+
+  private List<Synonym> completing(List<TypedWord> words) {
+    String start = words.getLast().word().typed();
+    List<Synonym> found = completing(words, OptionalInt.empty());
+    words()
+        .filter(form -> !form.startsWith(start))
+        .filter(form -> Plurals.spellings(form).stream().anyMatch(one -> one.startsWith(start)))
+        .forEach(
+            form ->
+                found.addAll(
+                    completing(
+                        with(words, words.getLast().place(), form),
+                        OptionalInt.of(form.length() - start.length()))));
+    return found;
+  }
+
+  /** Some words, with one replaced. */
+  private static List<TypedWord> with(List<TypedWord> words, int index, String form) {
+    return words.stream()
+        .map(
+            word ->
+                word.counts() && word.place() == index
+                    ? new TypedWord(new QueryWord(form, form, true), index, true, word.bound())
+                    : word)
+        .toList();
+  }
+
+  /** The synonyms of each range of some words that is a rule's phrase as it is written. */
+  private List<Synonym> of(List<TypedWord> words) {
     return where(
         words,
         (range, phrase) ->
@@ -44,7 +127,7 @@ record SynonymRules(JsonNode rules, Analysis analysis) {
    *
    * @param untyped if present, the last word is whole, and so much longer than what was typed
    */
-  List<Alternative> completing(List<TypedWord> words, OptionalInt untyped) {
+  private List<Synonym> completing(List<TypedWord> words, OptionalInt untyped) {
     BiPredicate<Joined, Joined> starts =
         (typed, listed) ->
             typed.text.length() - untyped.orElse(0) >= 4
@@ -58,15 +141,15 @@ record SynonymRules(JsonNode rules, Analysis analysis) {
                 && anyPair(joined(range, false, false), phrase, starts));
   }
 
-  /** Every word of a phrase that has synonyms. */
+  /** Every word of a phrase that has synonyms, in every spelling. */
   Stream<String> words() {
     return rules
         .valueStream()
         .flatMap(rule -> phrases(rule, "from").stream())
-        .flatMap(phrase -> forms(phrase).stream());
+        .flatMap(phrase -> new Spelling(analysis.parse(phrase, false), _ -> List.of()).words());
   }
 
-  private List<Alternative> where(
+  private List<Synonym> where(
       List<TypedWord> words, BiPredicate<List<TypedWord>, List<TypedWord>> applies) {
     List<List<TypedWord>> ranges = new ArrayList<>();
     for (List<TypedWord> all : readings(words)) {
@@ -76,13 +159,15 @@ record SynonymRules(JsonNode rules, Analysis analysis) {
         }
       }
     }
-    List<Alternative> found = new ArrayList<>();
+    List<Synonym> found = new ArrayList<>();
     for (JsonNode rule : rules) {
-      for (List<TypedWord> phrase : phrases(rule, "from")) {
+      for (String text : phrases(rule, "from")) {
+        List<TypedWord> phrase = analysis.parse(text, false).typed();
         for (List<TypedWord> range : ranges) {
           if (applies.test(range, phrase)) {
             int from = range.getFirst().place();
-            addSynonyms(rule, from, from + forms(range).size(), found);
+            int to = from + forms(range).size();
+            phrases(rule, "to").forEach(synonym -> found.add(new Synonym(from, to, synonym, "")));
           }
         }
       }
@@ -90,19 +175,10 @@ record SynonymRules(JsonNode rules, Analysis analysis) {
     return found;
   }
 
-  private void addSynonyms(JsonNode rule, int from, int to, List<Alternative> found) {
-    for (List<TypedWord> synonym : phrases(rule, "to")) {
-      found.add(new Alternative(from, to, forms(synonym)));
-      if (analysis.isExtended()) {
-        listed(synonym).forEach(one -> found.add(new Alternative(from, to, List.of(one.text))));
-      }
-    }
-  }
-
-  private List<List<TypedWord>> phrases(JsonNode rule, String side) {
+  private List<String> phrases(JsonNode rule, String side) {
     return Json.values(rule.path(rule.has("words") ? "words" : side)).stream()
-        .map(phrase -> analysis.parse(phrase.stringValue(), false).typed())
-        .filter(phrase -> !phrase.isEmpty() && forms(phrase).size() <= MAX_WORDS)
+        .map(JsonNode::stringValue)
+        .filter(phrase -> !analysis.parse(phrase, false).words().isEmpty())
         .toList();
   }
 

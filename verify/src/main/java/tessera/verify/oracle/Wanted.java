@@ -9,7 +9,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.index.text.Alphabets;
-import tessera.index.text.Guesses;
 import tessera.index.text.Plurals;
 import tessera.index.text.QueryWord;
 
@@ -32,6 +31,10 @@ final class Wanted {
   // A listing needs all the terms of any one list.
   private final List<List<Term>> alternatives = new ArrayList<>();
   private final List<List<Term>> guesses = new ArrayList<>();
+
+  // Or all the words of one of these. The second count as a typo does.
+  private final List<List<Wanted>> synonyms = new ArrayList<>();
+  private final List<List<Wanted>> looseSynonyms = new ArrayList<>();
 
   /**
    * @param starts none, unless it is unfinished
@@ -67,16 +70,17 @@ final class Wanted {
   /** Lets it have another word instead, in any way, which counts as a typo does. */
   void giveUpFor(Wanted other) {
     if (!other.equals(this)) {
-      slips.addAll(other.exact);
-      slips.addAll(other.slips);
-      guesses.addAll(other.alternatives);
-      guesses.addAll(other.guesses);
+      looseSynonyms.add(List.of(other));
     }
   }
 
-  /** Lets it have all these words, which count as a typo does. */
-  void addGuess(List<String> words) {
-    guesses.add(words.stream().map(vocabulary::word).toList());
+  void addSynonym(List<Wanted> words, boolean isExact) {
+    (isExact ? synonyms : looseSynonyms).add(words);
+  }
+
+  /** Lets it have all these terms, which count as a typo does. */
+  void addGuess(List<Term> terms) {
+    guesses.add(terms);
   }
 
   void allowTypos() {
@@ -85,19 +89,29 @@ final class Wanted {
     }
   }
 
-  /** Widens a word that no listing has. */
-  void guess(boolean typos) {
-    Guesses.of(word).forEach(this::addGuess);
-    if (typos && word.typed().length() == 4) {
+  /** Allows those of a word that no listing has. */
+  void allowTyposOfUnknown() {
+    if (word.typed().length() == 4) {
       slips.addAll(vocabulary.words(this::isSlipFor));
     }
-    if (typos && unfinished && word.typed().length() >= 5 && !alphabet.isEmpty()) {
+    if (mayStartWithTypo()) {
       slips.addAll(vocabulary.words(this::hasNearStart));
     }
   }
 
+  /** Whether it may be a slip for a rule's word, given whether no listing has it. */
+  boolean mayMean(String other, boolean isUnknown) {
+    return (isUnknown && mayStartWithTypo())
+        ? anySpelling(other, this::hasNearStart)
+        : (isUnknown || word.typed().length() >= 5) && isSlipFor(other);
+  }
+
+  private boolean mayStartWithTypo() {
+    return unfinished && word.typed().length() >= 5 && !alphabet.isEmpty();
+  }
+
   /** Whether it is a few edits from some spelling of a word. */
-  boolean isSlipFor(String other) {
+  private boolean isSlipFor(String other) {
     String typed = word.typed();
     int edits = typed.length() >= 9 ? 2 : 1;
     return typed.length() >= 4
@@ -110,26 +124,43 @@ final class Wanted {
   /** Whether it is among a listing's terms with no typo. */
   boolean isExactlyIn(List<Term> terms) {
     return !Collections.disjoint(exact, terms)
-        || (!alternatives.isEmpty() && alternatives.stream().anyMatch(terms::containsAll));
+        || (!alternatives.isEmpty() && alternatives.stream().anyMatch(terms::containsAll))
+        || anyHasAll(synonyms, other -> other.isExactlyIn(terms));
   }
 
   boolean isIn(List<Term> terms) {
     return isExactlyIn(terms)
         || (!slips.isEmpty() && !Collections.disjoint(slips, terms))
-        || (!guesses.isEmpty() && guesses.stream().anyMatch(terms::containsAll));
+        || (!guesses.isEmpty() && guesses.stream().anyMatch(terms::containsAll))
+        || anyHasAll(synonyms, other -> other.isIn(terms))
+        || anyHasAll(looseSynonyms, other -> other.isIn(terms));
   }
 
   boolean isPartlyIn(List<Term> terms) {
     return isIn(terms)
         || Stream.concat(alternatives.stream(), guesses.stream())
-            .anyMatch(phrase -> !Collections.disjoint(phrase, terms));
+            .anyMatch(phrase -> !Collections.disjoint(phrase, terms))
+        || allSynonyms().flatMap(List::stream).anyMatch(other -> other.isPartlyIn(terms));
   }
 
   /** A listing that has this word has one of these. */
   List<Term> clues() {
     Stream<Term> firsts =
         Stream.concat(alternatives.stream(), guesses.stream()).map(List::getFirst);
-    return Stream.of(exact.stream(), slips.stream(), firsts).flatMap(terms -> terms).toList();
+    Stream<Term> ofSynonyms = allSynonyms().flatMap(words -> words.getFirst().clues().stream());
+    return Stream.of(exact.stream(), slips.stream(), firsts, ofSynonyms)
+        .flatMap(terms -> terms)
+        .distinct()
+        .toList();
+  }
+
+  private Stream<List<Wanted>> allSynonyms() {
+    return Stream.concat(synonyms.stream(), looseSynonyms.stream());
+  }
+
+  private static boolean anyHasAll(List<List<Wanted>> phrases, Predicate<Wanted> isHeld) {
+    return !phrases.isEmpty()
+        && phrases.stream().anyMatch(words -> words.stream().allMatch(isHeld));
   }
 
   private boolean hasNearStart(String other) {

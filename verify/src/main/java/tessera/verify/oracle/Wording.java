@@ -4,17 +4,20 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.text.Alternative;
+import tessera.index.text.Analysis;
+import tessera.index.text.Guesses;
 import tessera.index.text.ParsedQuery;
-import tessera.index.text.Plurals;
 import tessera.index.text.QueryWord;
-import tessera.index.text.TypedWord;
+import tessera.index.text.Synonym;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -39,7 +42,12 @@ final class Wording {
   private final List<Wanted> inPlace = new ArrayList<>();
   private final List<Wanted> distinct;
   private final Map<String, Term> termsById = new HashMap<>();
-  private final List<Wanted> unknown = new ArrayList<>();
+  private final Analysis analysis;
+  private final Vocabulary vocabulary;
+  private final Set<String> unknown = new LinkedHashSet<>();
+
+  /** For some words, a term that a listing has if its headline has the word. */
+  private final Map<Term, Term> headlineTerms = new HashMap<>();
 
   Wording(
       JsonNode request,
@@ -48,6 +56,8 @@ final class Wording {
       Vocabulary vocabulary,
       Listings listings) {
     this.listings = listings;
+    this.vocabulary = vocabulary;
+    analysis = schema.analysis();
     searchedFields = schema.fields().stream().filter(Field::searched).toList();
     query =
         schema
@@ -65,32 +75,44 @@ final class Wording {
               _ -> new Wanted(word, starts, vocabulary)));
     }
     distinct = List.copyOf(byWord.values());
-    boolean extended = schema.analysis().isExtended() && !distinct.isEmpty();
-    addAlternatives(extended, vocabulary);
-    query.wholeWords().forEach(whole -> addWhole(whole, schema.analysis().isRevised(), vocabulary));
-    long exact = extended ? countExact() + listings.unheld().exactMatches() : 1;
-    boolean typos = request.path("typos").asBoolean(false);
-    boolean guesses = exact == 0 && inPlace.size() <= MAX_WORDS_GUESSED;
-    if (guesses) {
-      guess(typos);
-    }
-    if (typos && exact < PLENTY) {
+    boolean extended = analysis.isExtended() && !distinct.isEmpty();
+    boolean guesses = extended && inPlace.size() <= MAX_WORDS_GUESSED;
+    addSpellings(query, inPlace, guesses);
+    addStartsAndIds();
+
+    // All that depends on other listings is settled before any synonym is added.
+    long exact = extended ? countExact(distinct) + listings.unheld().exactMatches() : 1;
+    boolean typos = request.path("typos").asBoolean(false) && exact < PLENTY;
+    List<Wanted> lacked =
+        guesses && typos && exact == 0
+            ? distinct.stream().filter(word -> isRare(word, 1)).toList()
+            : List.of();
+    if (typos) {
       distinct.forEach(Wanted::allowTypos);
+      lacked.forEach(Wanted::allowTyposOfUnknown);
     }
-    if (guesses) {
+    if (guesses && exact == 0) {
       for (int link : query.links()) {
         inPlace.get(link).giveUpFor(inPlace.get(query.firstTellingPlace()));
       }
     }
+
+    List<Synonym> asTyped = rules.of(query);
+    asTyped.forEach(synonym -> add(synonym, true, guesses, guesses && typos));
+    rules.completing(query).forEach(synonym -> add(synonym, true, guesses, false));
+    if (guesses && typos) {
+      addDespiteTypos(lacked);
+    }
+    query.wholeWords().forEach(whole -> addWhole(whole, asTyped));
   }
 
   List<Wanted> words() {
     return distinct;
   }
 
-  /** The words, as typed, that were guessed at because no listing has them. */
+  /** The words, as typed or in a synonym, that get typos because too few listings have them. */
   List<String> unknownWords() {
-    return unknown.stream().map(Wanted::typed).toList();
+    return List.copyOf(unknown);
   }
 
   /** Those of some fields, and that of its id if the query names it. */
@@ -99,6 +121,9 @@ final class Wording {
     for (Field field : fields) {
       Cell cell = item.cell(field);
       terms.addAll(cell == null ? List.of() : cell.terms());
+      if (cell != null && field.headline()) {
+        terms.addAll(inHeadline(cell.terms()));
+      }
     }
     Term ofId = termsById.get(item.id());
     if (ofId != null) {
@@ -107,31 +132,42 @@ final class Wording {
     return terms;
   }
 
-  private void addAlternatives(boolean extended, Vocabulary vocabulary) {
-    List<Alternative> all = new ArrayList<>(query.alternatives());
-    all.addAll(rules.of(query.typed()));
-    if (extended && query.unfinished() != null) {
-      String start = query.starts().getFirst();
-      all.addAll(rules.completing(query.typed(), OptionalInt.empty()));
-      rules
-          .words()
-          .filter(form -> !form.startsWith(start))
-          .filter(form -> Plurals.spellings(form).stream().anyMatch(one -> one.startsWith(start)))
-          .forEach(
-              form ->
-                  all.addAll(
-                      rules.completing(
-                          with(inPlace.size() - 1, form),
-                          OptionalInt.of(form.length() - start.length()))));
+  /** The further terms of a listing that has these in its headline. */
+  List<Term> inHeadline(List<Term> terms) {
+    return headlineTerms.isEmpty()
+        ? List.of()
+        : terms.stream().filter(headlineTerms::containsKey).map(headlineTerms::get).toList();
+  }
+
+  /** Takes the query or a synonym, and its words. */
+  private void addSpellings(ParsedQuery text, List<Wanted> words, boolean guesses) {
+    for (Alternative other : text.alternatives()) {
+      words.subList(other.from(), other.to()).forEach(word -> word.addAlternative(termsOf(other)));
     }
+    for (Alternative guess :
+        guesses ? Guesses.of(text, analysis, Guesses.Sieve.NONE) : List.<Alternative>of()) {
+      words.subList(guess.from(), guess.to()).forEach(word -> word.addGuess(termsOf(guess)));
+    }
+  }
+
+  private List<Term> termsOf(Alternative other) {
+    List<Term> terms = new ArrayList<>(termsOf(other.words()));
+    if (other.needsHeadline() && searchedFields.stream().anyMatch(Field::headline)) {
+      termsOf(other.words())
+          .forEach(word -> terms.add(headlineTerms.computeIfAbsent(word, _ -> new Term())));
+    }
+    return terms;
+  }
+
+  private List<Term> termsOf(List<String> words) {
+    return words.stream().map(vocabulary::word).toList();
+  }
+
+  private void addStartsAndIds() {
     for (Alternative start : query.completions()) {
       inPlace
           .subList(start.from(), start.to())
           .forEach(word -> word.addStart(start.words().getFirst()));
-    }
-    for (Alternative other : all) {
-      List<Term> terms = other.words().stream().map(vocabulary::word).toList();
-      inPlace.subList(other.from(), other.to()).forEach(word -> word.addAlternative(terms));
     }
     query.ids().forEach(id -> listings.termOfId(id).ifPresent(term -> termsById.put(id, term)));
     termsById
@@ -139,22 +175,73 @@ final class Wording {
         .forEach(term -> distinct.forEach(word -> word.addAlternative(List.of(term))));
   }
 
-  private void addWhole(Alternative whole, boolean inAnyForm, Vocabulary vocabulary) {
+  /** A synonym is wanted as it would be if it were typed. */
+  private void add(Synonym synonym, boolean isExact, boolean guesses, boolean typos) {
+    ParsedQuery phrase = analysis.parse(synonym.text(), false);
+    List<Wanted> words = new ArrayList<>();
+    for (QueryWord word : phrase.words()) {
+      Wanted wanted = new Wanted(word, List.of(), vocabulary);
+      if (typos
+          && word.mayHaveTypoIfUnknown()
+          && isRare(wanted, word.maxTypos() > 0 ? PLENTY : 1)) {
+        wanted.allowTypos();
+        wanted.allowTyposOfUnknown();
+      }
+      words.add(wanted);
+    }
+    addSpellings(phrase, words, guesses);
+    for (List<String> joined : rules.asOneWord(phrase)) {
+      words.forEach(word -> word.addAlternative(termsOf(joined)));
+    }
+    String beside = synonym.beside();
+    if (!beside.isEmpty()) {
+      words.add(new Wanted(new QueryWord(beside, beside, false), List.of(), vocabulary));
+    }
+    inPlace.subList(synonym.from(), synonym.to()).forEach(word -> word.addSynonym(words, isExact));
+  }
+
+  /** Of the words that no listing has, only one at a time gets the further typos of such words. */
+  private void addDespiteTypos(List<Wanted> lacked) {
+    List<String> known = rules.words().distinct().toList();
+    Set<Synonym> found = new LinkedHashSet<>();
+    for (int place = -1; place < inPlace.size(); place++) {
+      int chosen = place;
+      if (place < 0 || lacked.contains(inPlace.get(place))) {
+        IntFunction<List<String>> meant =
+            at ->
+                known.stream().filter(word -> inPlace.get(at).mayMean(word, at == chosen)).toList();
+        found.addAll(rules.despiteTypos(query, meant));
+      }
+    }
+    found.forEach(synonym -> add(synonym, false, true, false));
+  }
+
+  private void addWhole(Alternative whole, List<Synonym> synonyms) {
     List<List<Term>> phrases = new ArrayList<>();
-    phrases.add(whole.words().stream().map(vocabulary::word).toList());
-    if (inAnyForm) {
+    phrases.add(termsOf(whole.words()));
+    if (analysis.isRevised()) {
       termsById.values().forEach(term -> phrases.add(List.of(term)));
-      Stream.concat(query.alternatives().stream(), rules.of(query.typed()).stream())
+      Stream.concat(query.alternatives().stream(), synonyms.stream().flatMap(this::inOnePiece))
           .filter(other -> other.from() <= whole.from() && other.to() >= whole.to())
           .filter(other -> !other.words().equals(query.forms().subList(other.from(), other.to())))
-          .forEach(other -> phrases.add(other.words().stream().map(vocabulary::word).toList()));
+          .forEach(other -> phrases.add(termsOf(other.words())));
     }
     wholeWords.add(phrases);
   }
 
-  private long countExact() {
+  private Stream<Alternative> inOnePiece(Synonym synonym) {
+    ParsedQuery phrase = analysis.parse(synonym.text(), false);
+    List<List<String>> ways = new ArrayList<>(rules.asOneWord(phrase));
+    ways.add(phrase.forms());
+    phrase.alternatives().stream()
+        .filter(other -> other.from() == 0 && other.to() == phrase.words().size())
+        .forEach(other -> ways.add(other.words()));
+    return ways.stream().map(words -> new Alternative(synonym.from(), synonym.to(), words));
+  }
+
+  private long countExact(List<Wanted> words) {
     List<Term> rarest =
-        distinct.stream()
+        words.stream()
             .map(Wanted::clues)
             .min(
                 Comparator.comparingLong(
@@ -163,45 +250,18 @@ final class Wording {
     return listings
         .holding(rarest)
         .map(item -> terms(item, searchedFields))
-        .filter(terms -> distinct.stream().allMatch(word -> word.isExactlyIn(terms)))
+        .filter(terms -> words.stream().allMatch(word -> word.isExactlyIn(terms)))
         .limit(PLENTY)
         .count();
   }
 
-  private void guess(boolean typos) {
-    unknown.addAll(distinct.stream().filter(this::isUnknown).toList());
-    query.allFallbacks().forEach(this::addGuess);
-    for (Wanted word : unknown) {
-      word.guess(typos);
-      int index = inPlace.indexOf(word);
-      rules
-          .words()
-          .filter(meant -> typos && word.isSlipFor(meant))
-          .flatMap(meant -> rules.of(with(index, meant)).stream())
-          .filter(synonym -> synonym.from() <= index && index < synonym.to())
-          .forEach(this::addGuess);
+  /** Whether fewer than so many listings have a word, which is then among the unknown ones. */
+  private boolean isRare(Wanted word, int enough) {
+    boolean isRare =
+        !listings.unheld().words().contains(word.typed()) && countExact(List.of(word)) < enough;
+    if (isRare) {
+      unknown.add(word.typed());
     }
-  }
-
-  private boolean isUnknown(Wanted word) {
-    return !listings.unheld().words().contains(word.typed())
-        && listings
-            .holding(word.clues())
-            .noneMatch(item -> word.isExactlyIn(terms(item, searchedFields)));
-  }
-
-  private void addGuess(Alternative guess) {
-    inPlace.subList(guess.from(), guess.to()).forEach(word -> word.addGuess(guess.words()));
-  }
-
-  /** The query's words, with one replaced. */
-  private List<TypedWord> with(int index, String form) {
-    return query.typed().stream()
-        .map(
-            word ->
-                word.counts() && word.place() == index
-                    ? new TypedWord(new QueryWord(form, form, true), index, true, word.bound())
-                    : word)
-        .toList();
+    return isRare;
   }
 }

@@ -30,7 +30,10 @@ class SpellingCataloguesTest {
           lamb,iPhone13,iphone 13,iphone13,55in,55 inch,1/2",2",H&M,h & m,C++,c,for,the,de,sofa,couch,\
           couches,t shirt,tshirt,tee,Lederjacke,Jacken,Stühle,stuhl,d'olive,olive,无线蓝牙耳机,无线耳机,\
           革財布,革の財布,마우스,망,30x40,30 * 40,2.50,2.5,<b>pet</b>,sku-1,SKU-2,headphones,headband,\
-          slip on,loafer,sportscar,sports car,hoodies,la,3/16",3/1,wi-f,men's,mice\
+          slip on,loafer,sportscar,sports car,hoodies,la,3/16",3/1,wi-f,men's,mice,toybox,toy box,\
+          box,without,out,slipon,Handy,Mobiltelefone,rote Jacken,roter Anorak,Kopfhoerer,Kopfhörer,1 litre,\
+          1l,1000 ml,スマホケース,携帯ケース,携帯カバー,手机壳,电话套,电话,红色鞋,红色靴,ノイズキャンセリング,\
+          ノイズ キャンセリング,anc,무선이어폰,Gartenstühle,Garten Stuhl,Kuehl Schrank,Kühlschrank\
           """
               .split(",", -1));
 
@@ -38,19 +41,27 @@ class SpellingCataloguesTest {
       """
       [{"words": ["sofa", "couch"]}, {"words": ["t-shirt", "tee"]},
        {"words": ["slip on", "loafer"]}, {"words": ["sports car", "carpet", "hoodie"]},
+       {"words": ["handy", "mobiltelefon", "スマホ", "携帯"]}, {"words": ["ケース", "カバー"]},
+       {"words": ["rote Jacke", "roter Anorak", "toybox"]}, {"words": ["1l", "1000ml"]},
+       {"words": ["Kopfhörer", "headphones", "무선 이어폰"]}, {"words": ["手机", "电话"]},
+       {"words": ["壳", "套"]}, {"from": "鞋", "to": "靴"}, {"words": ["ノイズキャンセリング", "anc"]},
        {"from": "wooden table", "to": ["car pet", "lamp"]}]
       """;
 
   private SplittableRandom random = new SplittableRandom();
 
+  /** The first are drawn most often. */
+  private List<String> phrases = PHRASES;
+
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 24));
+    return LongStream.range(0, Long.getLong("seeds", 40));
   }
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void answersAsTheOracleDoes(long seed, @TempDir Path directory) {
     random = new SplittableRandom(seed);
+    phrases = seed / 24 % 2 == 0 ? PHRASES : PHRASES.reversed();
     Schema schema = schema((int) (seed % 4));
     int idCount = 6 << (seed % 7);
     try (Catalogue catalogue = new Catalogue(directory, schema, schema, Long.MAX_VALUE)) {
@@ -142,7 +153,7 @@ class SpellingCataloguesTest {
   }
 
   private String phrases(int most) {
-    return Stream.generate(() -> PHRASES.get(random.nextInt(1 + random.nextInt(PHRASES.size()))))
+    return Stream.generate(() -> phrases.get(random.nextInt(1 + random.nextInt(phrases.size()))))
         .limit(1 + random.nextInt(most))
         .collect(joining(" "));
   }

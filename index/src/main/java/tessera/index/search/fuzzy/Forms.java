@@ -9,16 +9,19 @@ import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
+import tessera.index.schema.Field;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
 import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
 import tessera.index.text.Alternative;
 
 /**
- * Some ways to have one word of a query: all the words of a phrase, any word with a start, or being
- * a listing whose id was typed. One search uses it, and adds them all before it reads any.
+ * Some ways to have one word of a query: all the words of a phrase, any word with a start, each
+ * word of a synonym in any of its own forms, or being a listing whose id was typed. One search uses
+ * it, and adds them all before it reads any.
  */
 final class Forms {
   /** A live listing, by its segment's place in the view. */
@@ -28,6 +31,15 @@ final class Forms {
   private final Set<List<String>> phrases = new LinkedHashSet<>(2);
   private final List<Term> starts = new ArrayList<>(0);
   private List<Listing> named = List.of();
+
+  /** Whether the phrases count only in the headline. */
+  private final boolean needsHeadline;
+
+  /** The further phrases that do. */
+  private @Nullable Forms inHeadline;
+
+  /** A listing needs all the forms of one of these lists. Those forms have only phrases. */
+  private Set<List<Forms>> conjunctions = Set.of();
 
   // Each is made on first use, for all segments.
 
@@ -40,29 +52,38 @@ final class Forms {
   private final List<@Nullable Completions> completions = new ArrayList<>(0);
 
   Forms(IndexView view) {
-    this.view = view;
+    this(view, false);
   }
 
-  /** Those of some alternatives whose first word is in some segment. */
-  static List<Alternative> thatMayBeIn(IndexView view, List<Alternative> alternatives) {
-    List<Term> terms = new ArrayList<>(alternatives.size());
-    alternatives.forEach(other -> terms.add(Term.word(new BytesRef(other.words().getFirst()))));
-    // Most of these are no words, and would only crowd the cache of terms.
-    TermFinder finder = TermFinder.ofEach(view.segments(), terms);
-    List<Alternative> found = new ArrayList<>(0);
-    for (int term = 0; term < terms.size(); term++) {
-      for (int index = 0; index < view.segments().size(); index++) {
-        if (finder.postings(index, term) != null) {
-          found.add(alternatives.get(term));
-          break;
-        }
-      }
-    }
-    return found;
+  private Forms(IndexView view, boolean needsHeadline) {
+    this.view = view;
+    this.needsHeadline = needsHeadline;
   }
 
   void add(List<String> phrase) {
     phrases.add(phrase);
+  }
+
+  void add(Alternative other) {
+    boolean confined =
+        other.needsHeadline() && view.schema().fields().stream().anyMatch(Field::headline);
+    (confined ? inHeadline() : this).add(other.words());
+  }
+
+  void addConjunction(List<Forms> all) {
+    if (conjunctions.isEmpty()) {
+      conjunctions = new LinkedHashSet<>();
+    }
+    conjunctions.add(all);
+  }
+
+  /** Takes some that have no starts, and name no listing. */
+  void addAll(Forms others) {
+    phrases.addAll(others.phrases);
+    if (others.inHeadline != null) {
+      inHeadline().addAll(others.inHeadline);
+    }
+    others.conjunctions.forEach(this::addConjunction);
   }
 
   void addStart(String start) {
@@ -77,18 +98,30 @@ final class Forms {
   /**
    * Adds those of the words of one of a listing's texts that have a start, or are of a phrase that
    * the listing has whole.
+   *
+   * @param inParts false if only phrases of one word count
    */
-  void addAmong(Set<String> ofText, Listing listing, Set<String> found) {
+  void addAmong(Set<String> ofText, Listing listing, boolean inParts, Set<String> found) {
     int term = 0;
     for (List<String> phrase : phrases) {
       List<String> here = phrase.stream().filter(ofText::contains).toList();
-      if (here.size() == phrase.size() || (!here.isEmpty() && has(listing, term, phrase.size()))) {
+      boolean isAllHere = here.size() == phrase.size() && !needsHeadline;
+      if ((inParts || phrase.size() == 1)
+          && (isAllHere || (!here.isEmpty() && has(listing, term, phrase.size())))) {
         found.addAll(here);
       }
       term += phrase.size();
     }
     if (!starts.isEmpty()) {
       ofText.stream().filter(word -> hasStartOf(Term.word(new BytesRef(word)))).forEach(found::add);
+    }
+    if (inHeadline != null) {
+      inHeadline.addAmong(ofText, listing, inParts, found);
+    }
+    for (List<Forms> all : conjunctions) {
+      if (inParts && all.stream().allMatch(word -> word.isIn(listing))) {
+        all.forEach(word -> word.addAmong(ofText, listing, inParts, found));
+      }
     }
   }
 
@@ -110,7 +143,12 @@ final class Forms {
       }
       term += phrase.size();
     }
-    return false;
+    for (List<Forms> all : conjunctions) {
+      if (all.stream().allMatch(word -> word.hasPhraseIn(index))) {
+        return true;
+      }
+    }
+    return inHeadline != null && inHeadline.hasPhraseIn(index);
   }
 
   /** Adds the listings of the segment at an index that have any of them. */
@@ -118,12 +156,20 @@ final class Forms {
     int term = 0;
     for (List<String> phrase : phrases) {
       List<Postings> lists = listsOf(index, term, phrase.size());
-      if (lists.size() == 1) {
+      if (lists.size() == 1 && !needsHeadline) {
         holders.add(lists.getFirst());
       } else if (!lists.isEmpty()) {
-        holders.addIntersection(lists);
+        holders.addIntersection(lists, needsHeadline);
       }
       term += phrase.size();
+    }
+    if (inHeadline != null) {
+      inHeadline.addTo(holders, index, batch);
+    }
+    for (List<Forms> all : conjunctions) {
+      List<UnionPostings> each = new ArrayList<>(all.size());
+      all.forEach(word -> each.add(word.holdersIn(index, batch)));
+      holders.addIntersectionOfUnions(each);
     }
     for (int start = 0; start < starts.size(); start++) {
       Postings written = finderFor(index).postings(index, term + start);
@@ -140,10 +186,48 @@ final class Forms {
     }
   }
 
+  /** The listings of the segment at an index that have any of them. */
+  UnionPostings holdersIn(int index, DocBatch batch) {
+    UnionPostings holders = new UnionPostings(view.segments().get(index).segment().size(), batch);
+    addTo(holders, index, batch);
+    return holders;
+  }
+
+  /** Whether at least so many listings that are not deleted have any of them. */
+  boolean haveHolders(int wanted, DocBatch batch, Runnable checkpoint) {
+    int count = 0;
+    for (int index = 0; index < view.segments().size() && count < wanted; index++) {
+      LiveSegment live = view.segments().get(index);
+      count += holdersIn(index, batch).countLive(live, wanted - count, batch, checkpoint);
+    }
+    return count >= wanted;
+  }
+
+  private Forms inHeadline() {
+    if (inHeadline == null) {
+      inHeadline = new Forms(view, true);
+    }
+    return inHeadline;
+  }
+
+  /** Whether a listing has any of the phrases. */
+  private boolean isIn(Listing listing) {
+    int term = 0;
+    for (List<String> phrase : phrases) {
+      if (has(listing, term, phrase.size())) {
+        return true;
+      }
+      term += phrase.size();
+    }
+    return inHeadline != null && inHeadline.isIn(listing);
+  }
+
   private boolean has(Listing listing, int firstTerm, int length) {
     List<Postings> lists = listsOf(listing.segment, firstTerm, length);
+    int[] doc = {listing.doc};
     return !lists.isEmpty()
-        && lists.stream().allMatch(list -> list.keep(new int[] {listing.doc}, 1) == 1);
+        && lists.stream()
+            .allMatch(list -> (needsHeadline ? list.keepHeadline(doc, 1) : list.keep(doc, 1)) == 1);
   }
 
   /** Those of a phrase's words, or none if the segment lacks one. */
@@ -151,7 +235,7 @@ final class Forms {
     List<Postings> lists = new ArrayList<>(length);
     for (int term = firstTerm; term < firstTerm + length; term++) {
       Postings list = finderFor(index).postings(index, term);
-      if (list == null) {
+      if (list == null || (needsHeadline && !list.hasHeadline())) {
         return List.of();
       }
       lists.add(list);

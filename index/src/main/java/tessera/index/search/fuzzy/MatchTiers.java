@@ -20,9 +20,9 @@ import tessera.index.segment.IndexView;
  * without a typo, and the <i>near</i> ones. Those are not looked for until they are asked for, and
  * a search that the exact ones settle never asks.
  *
- * <p>Whether typos and guesses count, and how many words a match may lack, is decided by the words
- * alone, among all the listings. Were it decided among those that pass the filters, a further
- * filter could bring in new matches.
+ * <p>Whether typos count, and how many words a match may lack, is decided by the words alone, among
+ * all the listings. Were it decided among those that pass the filters, a further filter could bring
+ * in new matches. Synonyms have no say in typos, or a new rule could take hits away.
  */
 public final class MatchTiers {
   /**
@@ -43,7 +43,7 @@ public final class MatchTiers {
   private @Nullable List<Near> near;
   private boolean fellBack;
 
-  /** Whether typos and guesses count. It is known once {@link #near} is. */
+  /** Whether any typos or guesses count. It is known once {@link #near} is. */
   private boolean isLoose;
 
   /** There are at least so many exact matches. */
@@ -54,6 +54,9 @@ public final class MatchTiers {
 
   /** The matches of the same words with no filter, once they have been needed. */
   private @Nullable MatchTiers unfiltered;
+
+  /** The same with no synonyms either, if the words have any. */
+  private @Nullable MatchTiers asTyped;
 
   /** The matches of which these are a {@linkplain #part part}, or else these. */
   private MatchTiers requested = this;
@@ -162,9 +165,9 @@ public final class MatchTiers {
     return !hasExact(ENOUGH) && !near().isEmpty() && fellBack;
   }
 
-  /** Those that have counted so far. */
+  /** Those that count on this page, or may on a later one. */
   public KeptSynonyms usedSynonyms() {
-    return wording.usedSynonyms();
+    return wording.synonymsForCursor();
   }
 
   public SoughtWords soughtWords() {
@@ -172,16 +175,16 @@ public final class MatchTiers {
     return new SoughtWords(wording.segments(), wording.words(), isLoose, batch);
   }
 
+  Wording wording() {
+    return wording;
+  }
+
   private List<Near> findNear() {
     Leniency leniency = query.leniency();
     boolean extended = view.schema().analysis().isExtended();
-    boolean guessed = extended && !hasExact(1) && wording.guess(() -> !unfiltered().hasExact(1));
-    if (!guessed && (!leniency.admitsNear() || (extended && hasEnoughWithoutFilters()))) {
-      return List.of();
-    }
-    isLoose = true;
-    List<Near> found = leniency.typos() || guessed ? lacking(0) : new ArrayList<>();
-    if (leniency.most()) {
+    isLoose = wording.widen(this::areMatchedAsTyped);
+    List<Near> found = isLoose ? lacking(0) : new ArrayList<>(0);
+    if (leniency.most() && !(extended && hasExactWithoutFilters(ENOUGH))) {
       long count = count(exact, ENOUGH - 1) + count(matchesOf(found), ENOUGH - 1);
       int enough = ENOUGH;
       for (int missing = 1;
@@ -214,8 +217,20 @@ public final class MatchTiers {
         || (!all.hasExact(ENOUGH) && !all.near().isEmpty() && missing <= all.givenUp);
   }
 
-  private boolean hasEnoughWithoutFilters() {
-    return hasExact(ENOUGH) || (query.isFiltered() && unfiltered().hasExact(ENOUGH));
+  /** Whether so many listings have every word exactly, with no filter and no synonym. */
+  boolean areMatchedAsTyped(int atLeast) {
+    Wording plain = wording.withoutSynonyms();
+    if (plain.equals(wording)) {
+      return hasExactWithoutFilters(atLeast);
+    }
+    if (asTyped == null) {
+      asTyped = new MatchTiers(view, query.unfiltered(), plain, batch, checkpoint);
+    }
+    return asTyped.hasExact(atLeast);
+  }
+
+  private boolean hasExactWithoutFilters(int atLeast) {
+    return hasExact(atLeast) || (query.isFiltered() && unfiltered().hasExact(atLeast));
   }
 
   private boolean hasExact(int atLeast) {

@@ -1,11 +1,13 @@
 package tessera.index.search.fuzzy;
 
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.request.KeptSynonyms;
-import tessera.index.text.Alternative;
 import tessera.index.text.ParsedQuery;
+import tessera.index.text.Synonym;
 import tessera.index.text.Synonyms;
 
 /**
@@ -13,13 +15,18 @@ import tessera.index.text.Synonyms;
  * else those of the rules, which are then kept for the next cursor.
  */
 final class QuerySynonyms {
-  final KeptSynonyms kept;
+  private final KeptSynonyms kept;
+  private final Runnable checkpoint;
   private final ParsedQuery query;
 
   /** Null if they have changed. */
   private final @Nullable Synonyms rules;
 
-  QuerySynonyms(ParsedQuery query, Synonyms rules, @Nullable KeptSynonyms ofCursor) {
+  private boolean hasTypos;
+
+  QuerySynonyms(
+      ParsedQuery query, Synonyms rules, @Nullable KeptSynonyms ofCursor, Runnable checkpoint) {
+    this.checkpoint = checkpoint;
     this.query = query;
     if (ofCursor != null && ofCursor.areAll() && !ofCursor.areOf(rules.fingerprint())) {
       this.rules = null;
@@ -31,7 +38,7 @@ final class QuerySynonyms {
   }
 
   /** As {@link Synonyms#forEachOf}. */
-  void forEach(Consumer<Alternative> found, Consumer<Alternative> completed) {
+  void forEach(Consumer<Synonym> found, Consumer<Synonym> completed) {
     if (rules == null) {
       kept.of(KeptSynonyms.AS_TYPED).forEach(found);
       kept.of(KeptSynonyms.COMPLETED).forEach(completed);
@@ -39,17 +46,48 @@ final class QuerySynonyms {
       rules.forEachOf(
           query,
           found.andThen(synonym -> kept.add(KeptSynonyms.AS_TYPED, synonym)),
-          completed.andThen(synonym -> kept.add(KeptSynonyms.COMPLETED, synonym)));
+          completed.andThen(synonym -> kept.add(KeptSynonyms.COMPLETED, synonym)),
+          checkpoint);
     }
   }
 
-  /** As {@link Synonyms#despiteTypo}. */
-  List<Alternative> despiteTypo(int place) {
+  /**
+   * Whether the rules give all these to the query as it is written. A cursor's own are taken to.
+   */
+  boolean areAsWritten(Set<Synonym> synonyms) {
     if (rules == null) {
-      return kept.of(place);
+      return true;
     }
-    List<Alternative> found = rules.despiteTypo(query, place);
-    found.forEach(synonym -> kept.add(place, synonym));
-    return found;
+    Set<Synonym> written = new HashSet<>();
+    rules.forEachAsWritten(query, written::add, written::add);
+    return written.containsAll(synonyms);
+  }
+
+  /** As {@link Synonyms#forEachDespiteTypos}. */
+  void forEachDespiteTypos(ObjIntConsumer<Synonym> found) {
+    if (rules == null) {
+      kept.forEachDespiteTypos(found);
+      return;
+    }
+    rules.forEachDespiteTypos(
+        query,
+        (synonym, unknown) -> {
+          kept.add(unknown, synonym);
+          found.accept(synonym, unknown);
+        },
+        checkpoint);
+    hasTypos = true;
+  }
+
+  /**
+   * All that any later page may need, whatever becomes of the listings.
+   *
+   * @param typos whether the request allows them
+   */
+  KeptSynonyms forCursor(boolean typos) {
+    Synonyms present = rules;
+    return present == null || hasTypos || !typos
+        ? kept
+        : kept.withTypos(found -> present.forEachDespiteTypos(query, found, checkpoint));
   }
 }

@@ -23,7 +23,7 @@ final class QueryTerm {
   /** What counts as having it exactly. */
   final Forms exact;
 
-  /** What else counts, as a typo does, in a search that has no exact match. */
+  /** What else counts, as a typo does. */
   final Forms guessed;
 
   private final IndexView view;
@@ -42,8 +42,7 @@ final class QueryTerm {
   /**
    * @param starts none, unless it is unfinished
    */
-  QueryTerm(
-      IndexView view, TypoFinder typoFinder, QueryWord word, List<String> starts, boolean typos) {
+  QueryTerm(IndexView view, TypoFinder typoFinder, QueryWord word, List<String> starts) {
     this.view = view;
     this.typoFinder = typoFinder;
     this.word = word;
@@ -52,7 +51,7 @@ final class QueryTerm {
     String typed = word.typed();
     letters = word.word().codePointCount(0, word.word().length());
     unfinished = !starts.isEmpty();
-    mayHaveTypos = typos && word.maxTypos() > 0;
+
     starts.forEach(exact::addStart);
     if (!unfinished || !word.word().startsWith(typed)) {
       exact.add(List.of(word.word()));
@@ -64,6 +63,15 @@ final class QueryTerm {
 
   int letters() {
     return letters;
+  }
+
+  void allowTypos() {
+    mayHaveTypos = word.maxTypos() > 0;
+  }
+
+  /** Whether its guesses are all that counts besides its exact forms. */
+  boolean hasOnlyGuesses() {
+    return !mayHaveTypos && nearStarts == null && standIn == null;
   }
 
   /** Allows the typos that are tried only for a word that no listing has. */
@@ -82,9 +90,7 @@ final class QueryTerm {
 
   /** The listings of the segment at an index that have it without a typo. */
   UnionPostings exactlyIn(int index, DocBatch batch) {
-    UnionPostings holders = new UnionPostings(view.segments().get(index).segment().size(), batch);
-    exact.addTo(holders, index, batch);
-    return holders;
+    return exact.holdersIn(index, batch);
   }
 
   /** Adds those that have it with a typo. If there are none, returns {@code exactly} itself. */
@@ -105,13 +111,17 @@ final class QueryTerm {
     return mayHaveTypos ? slips(batch).with(holders, index) : holders;
   }
 
-  /** Those of the words of one of a listing's texts that count towards having it. */
+  /**
+   * Those of the words of one of a listing's texts that count towards having it.
+   *
+   * @param hasExactly whether the listing has the word itself. Its parts then count for nothing.
+   */
   Set<String> formsAmong(
-      Set<String> ofText, Forms.Listing listing, boolean loosely, DocBatch batch) {
+      Set<String> ofText, Forms.Listing listing, boolean hasExactly, DocBatch batch) {
     Set<String> found = new HashSet<>();
-    exact.addAmong(ofText, listing, found);
-    if (loosely) {
-      guessed.addAmong(ofText, listing, found);
+    exact.addAmong(ofText, listing, true, found);
+    guessed.addAmong(ofText, listing, !hasExactly, found);
+    if (mayHaveTypos || nearStarts != null) {
       for (String other : ofText) {
         if ((mayHaveTypos && slips(batch).includes(other))
             || (nearStarts != null && nearStarts.includes(other))) {

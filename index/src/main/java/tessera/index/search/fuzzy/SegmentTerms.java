@@ -2,6 +2,7 @@ package tessera.index.search.fuzzy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.apache.lucene.util.IntsRef;
@@ -34,6 +35,9 @@ public final class SegmentTerms {
   private static final int COST_PER_PROBE = 8;
 
   private static final int WORDS_PER_CHECKPOINT = 16;
+
+  /** Seeing whether so few have all the parts of a guess costs less than finding other words. */
+  private static final int FEW_HOLDERS = 32;
 
   // A grade's parts. Each is more than all that a query can add up to in the parts before it.
   static final int OUTSIDE_HEADLINE = 1 << 13;
@@ -112,19 +116,7 @@ public final class SegmentTerms {
 
   /** Whether any listing that is not deleted has a word with no typo. */
   boolean hasLiveHolder(int word) {
-    UnionPostings holders = exact(word);
-    int size = live.segment().size();
-    for (int from = 0, want = 1; from < size && !holders.isEmpty(); ) {
-      checkpoint.run();
-      want = Math.min(4 * want, DocBatch.CAPACITY);
-      from = holders.read(from, size, want, batch);
-      for (int i = 0; i < batch.count; i++) {
-        if (live.isLive(batch.docs[i])) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return exact(word).countLive(live, 1, batch, checkpoint) > 0;
   }
 
   /**
@@ -134,6 +126,8 @@ public final class SegmentTerms {
   void near(int missing, BiConsumer<Demand, Integer> demands) {
     if (missing > 0) {
       lacking(missing, demands);
+    } else if (hasOnlyGuesses()) {
+      byFirstGuess(demands);
     } else if (mayHaveAll() && !Arrays.equals(exact, loose) && hasLead(present().holders)) {
       Demand exactly = allExactly();
       List<DocFilter> inexact = exactly == null ? List.of() : List.of(notAll(exactly.words()));
@@ -173,6 +167,53 @@ public final class SegmentTerms {
               + (held - ((score >>> HEADLINE_SHIFT) & 0xFF)) * OUTSIDE_HEADLINE
               + (letters - (score & 0xFFFF));
     }
+  }
+
+  private boolean hasOnlyGuesses() {
+    for (QueryTerm word : words) {
+      if (!word.hasOnlyGuesses()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * One demand for each word that may be the first that a listing has only by a guess. Few listings
+   * have a guess, so it leads, and the exact matches are not read again.
+   */
+  private void byFirstGuess(BiConsumer<Demand, Integer> demands) {
+    for (int first = 0; first < words.size(); first++) {
+      Forms guessed = words.get(first).guessed;
+      if (!guessed.hasPhraseIn(index)) {
+        continue;
+      }
+      List<UnionPostings> all = new ArrayList<>(words.size());
+      all.add(guessed.holdersIn(index, batch));
+      if (all.getFirst().size() <= FEW_HOLDERS
+          && !all.getFirst().mayHaveMemberThatPasses(List.of(), batch)) {
+        continue;
+      }
+      for (int word = 0; word < words.size() && !all.getLast().isEmpty(); word++) {
+        if (word != first) {
+          all.add(word < first ? exact(word) : loose(word));
+        }
+      }
+      if (!all.getLast().isEmpty()) {
+        DocFilter inexact = notAll(List.of(exact(first)));
+        if (mayBeMet(all, inexact)) {
+          demands.accept(new Demand(all, List.of(inexact)), TYPO);
+        }
+      }
+    }
+  }
+
+  /** Tries the members of the smallest union if they are few, which usually saves a plan. */
+  private boolean mayBeMet(List<UnionPostings> all, DocFilter filter) {
+    all.sort(Comparator.comparingInt(UnionPostings::size));
+    List<DocFilter> tests = new ArrayList<>(all.subList(1, all.size()));
+    tests.add(filter);
+    return all.getFirst().mayHaveMemberThatPasses(tests, batch);
   }
 
   private int keepScoring(int least) {

@@ -33,6 +33,11 @@ public final class SoughtWords {
     return lacked;
   }
 
+  /** The folded word at an index. */
+  public String word(int index) {
+    return words.get(index).word.word();
+  }
+
   public int count() {
     return words.size();
   }
@@ -45,7 +50,12 @@ public final class SoughtWords {
   /** For each, those of the words of one of a listing's texts that count towards having it. */
   public List<Set<String>> formsAmong(Set<String> ofText, Segment segment, int doc) {
     Forms.Listing listing = new Forms.Listing(indexOf(segment), doc);
-    return words.stream().map(word -> word.formsAmong(ofText, listing, loose, batch)).toList();
+    List<Set<String>> forms = new ArrayList<>(words.size());
+    for (int word = 0; word < words.size(); word++) {
+      boolean hasExactly = loose && segments.get(listing.segment()).has(doc, word, false);
+      forms.add(words.get(word).formsAmong(ofText, listing, hasExactly, batch));
+    }
+    return forms;
   }
 
   private int indexOf(Segment segment) {

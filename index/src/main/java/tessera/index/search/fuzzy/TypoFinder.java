@@ -1,5 +1,7 @@
 package tessera.index.search.fuzzy;
 
+import static tessera.index.search.fuzzy.Vocabulary.LESSON_WORDS;
+
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,9 +14,6 @@ import tessera.index.text.QueryWord;
 
 /** Finds one search's typos in all the segments of its snapshot at once. */
 final class TypoFinder {
-  /** So many words are learnt at a time. They are all of a usual flush, and take 0.4 ms. */
-  private static final int LESSON_WORDS = 16_384;
-
   // What asking a segment's own dictionary about a word costs, in words learnt.
   private static final int COST_OF_ONE_EDIT = 2_000;
   private static final int COST_OF_TWO_EDITS = 32_000;

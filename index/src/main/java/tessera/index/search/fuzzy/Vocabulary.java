@@ -19,15 +19,19 @@ import tessera.index.terms.Term;
 import tessera.index.terms.TermDictionary;
 
 /**
- * Learns the words of an index's segments, so that a word's typos are found once and not in each
- * segment. Any superset of a segment's words gives the same answers, so all snapshots share it.
+ * Learns the words of an index's segments, so that a word's typos and guesses are found once and
+ * not in each segment. Any superset of a segment's words gives the same answers, so all snapshots
+ * share it.
  *
- * <p>Each search that needs typos learns a little, so it costs nothing unless it is used. No thread
- * waits for another: two that learn the same words at once just do the same work.
+ * <p>Each search that needs it learns a little. No thread waits for another: two that learn the
+ * same words at once just do the same work.
  */
 final class Vocabulary {
   private static final Derived.Key<Vocabulary> OF_INDEX = new Derived.Key<>();
   private static final Derived.Key<Learnt> OF_SEGMENT = new Derived.Key<>();
+
+  /** So many words are learnt at a time. They are all of a usual flush, and take 0.4 ms. */
+  static final int LESSON_WORDS = 16_384;
 
   private static final int FIRST_CAPACITY = 1 << 10;
   private static final int GROWTH = 4;
@@ -82,6 +86,20 @@ final class Vocabulary {
             OF_INDEX,
             () ->
                 new Vocabulary(HeapBudget.OF_THIS_JVM.knownWordsBytes(), view.derived()::newArena));
+  }
+
+  /** Whether a set that covers a segment would have this word, if the segment had. */
+  static boolean learns(String word) {
+    for (int i = 0; i < word.length(); i++) {
+      if (!learnsWordsWith(word.charAt(i))) {
+        return false;
+      }
+    }
+    return word.charAt(0) < 0x80 || word.length() > 2;
+  }
+
+  static boolean learnsWordsWith(char letter) {
+    return (letter < '0' || letter > '9') && !Character.isSurrogate(letter);
   }
 
   /** A set that has all the segment's words, if there is one yet. */

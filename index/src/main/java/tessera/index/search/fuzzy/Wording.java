@@ -4,41 +4,43 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
-import tessera.index.postings.Postings;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.request.KeptSynonyms;
 import tessera.index.search.request.Leniency;
 import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.TermFinder;
-import tessera.index.terms.Term;
 import tessera.index.text.Alternative;
-import tessera.index.text.Guesses;
 import tessera.index.text.ParsedQuery;
 import tessera.index.text.QueryWord;
+import tessera.index.text.Synonym;
 import tessera.index.text.Synonyms;
 
 /**
  * What a query's words stand for in one snapshot, whatever its filters are. Nothing is worked out
- * for a query that is {@linkplain #isLiteral literal} unless it finds nothing.
+ * for a query that is {@linkplain #isLiteral literal}, unless some listing may have a guess at its
+ * words.
  */
 final class Wording {
-  private static final int HOLDERS_TRIED = 4;
+
   private static final int ALTERNATIVES_PER_CHECKPOINT = 256;
 
   private final IndexView view;
-  private final List<Term> literalWords;
+  private final Query request;
   private final ParsedQuery query;
   private final Leniency leniency;
   private final QuerySynonyms synonyms;
   private final DocBatch batch;
   private final Runnable checkpoint;
+  private final TypoFinder typoFinder;
+  private final SynonymForms synonymForms;
   private final boolean hasSynonyms;
   private final List<Forms.Listing> named = new ArrayList<>(0);
 
@@ -47,7 +49,10 @@ final class Wording {
   private final List<QueryTerm> distinct = new ArrayList<>();
   private final List<SegmentTerms> segments = new ArrayList<>();
 
-  private @Nullable Boolean guessed;
+  private @Nullable Boolean widened;
+  private boolean hasTypos;
+  private boolean hasSynonymsDespiteTypos;
+  private @Nullable Wording withoutSynonyms;
   private int alternativeCount;
 
   Wording(
@@ -56,14 +61,31 @@ final class Wording {
       @Nullable KeptSynonyms ofCursor,
       DocBatch batch,
       Runnable checkpoint) {
+    this(
+        view,
+        query,
+        query.leniency().synonyms() ? view.synonyms() : Synonyms.NONE,
+        ofCursor,
+        batch,
+        checkpoint);
+  }
+
+  private Wording(
+      IndexView view,
+      Query query,
+      Synonyms rules,
+      @Nullable KeptSynonyms ofCursor,
+      DocBatch batch,
+      Runnable checkpoint) {
     this.view = view;
     this.query = query.parsed();
-    literalWords = query.words();
+    request = query;
     this.batch = batch;
     this.checkpoint = checkpoint;
     leniency = query.leniency();
-    Synonyms rules = leniency.synonyms() ? view.synonyms() : Synonyms.NONE;
-    synonyms = new QuerySynonyms(this.query, rules, ofCursor);
+    typoFinder = new TypoFinder(view, checkpoint);
+    synonymForms = new SynonymForms(view, typoFinder, batch, checkpoint);
+    synonyms = new QuerySynonyms(this.query, rules, ofCursor, checkpoint);
     // They are not listed, since a long query that repeats a phrase may have millions.
     synonyms.forEach(_ -> countAlternative(), _ -> countAlternative());
     hasSynonyms = alternativeCount > 0;
@@ -80,8 +102,17 @@ final class Wording {
             && named.isEmpty());
   }
 
-  KeptSynonyms usedSynonyms() {
-    return synonyms.kept;
+  KeptSynonyms synonymsForCursor() {
+    return synonyms.forCursor(leniency.typos() && mayGuess());
+  }
+
+  /** This itself, if no rule applies. */
+  Wording withoutSynonyms() {
+    if (withoutSynonyms == null) {
+      withoutSynonyms =
+          hasSynonyms ? new Wording(view, request, Synonyms.NONE, null, batch, checkpoint) : this;
+    }
+    return withoutSynonyms;
   }
 
   /** One for each segment. */
@@ -124,7 +155,9 @@ final class Wording {
         forms.name(named);
         query.alternatives().forEach(offer);
         if (hasSynonyms) {
-          synonyms.forEach(offer, _ -> countAlternative());
+          synonyms.forEach(
+              synonym -> synonymForms.wholeSpellings(synonym).forEach(offer),
+              _ -> countAlternative());
         }
       }
       all.add(forms);
@@ -133,71 +166,97 @@ final class Wording {
   }
 
   /**
-   * Lets the words stand for more, if no listing at all matches exactly, and says whether that may
-   * find any. Call it before anything asks for near matches.
+   * Lets the words stand for all that ranks as a typo does, and says whether that may find any
+   * listing. Call it before anything asks for near matches.
    *
-   * @param matchesNothing may be slow, and is asked only if something depends on it
+   * @param areMatched whether so many listings have every word, synonyms and filters aside. It may
+   *     be slow, and is asked only if something depends on it.
    */
-  boolean guess(BooleanSupplier matchesNothing) {
-    if (guessed == null) {
-      guessed = query.words().size() <= Leniency.MAX_NEAR_WORDS && tryGuesses(matchesNothing);
+  boolean widen(IntPredicate areMatched) {
+    if (widened == null) {
+      boolean extended = view.schema().analysis().isExtended();
+      hasTypos = leniency.typos() && !(extended && areMatched.test(MatchTiers.ENOUGH));
+      widened = hasTypos;
+      if (hasTypos) {
+        var _ = segments();
+        distinct.forEach(QueryTerm::allowTypos);
+      }
+      if (mayGuess()) {
+        boolean isUnmatched = (hasTypos || !query.links().isEmpty()) && !areMatched.test(1);
+        widened |= addGuesses();
+        widened |= isUnmatched && giveUpLinks();
+        if (hasTypos) {
+          addFurtherTypos(isUnmatched ? unknownWords() : Set.of());
+        }
+      }
     }
-    return guessed;
+    return widened;
   }
 
-  private boolean tryGuesses(BooleanSupplier matchesNothing) {
-    List<QueryTerm> unknown = new ArrayList<>(0);
-    boolean allKnown = isLiteral() && largestSegmentShowsEveryWord();
-    for (int word = 0; !allKnown && !segments().isEmpty() && word < distinct.size(); word++) {
-      if (!isInAnyListing(word)) {
+  QuerySynonyms synonyms() {
+    return synonyms;
+  }
+
+  /** It is known once this has been {@linkplain #widen widened}. */
+  boolean hasSynonymsDespiteTypos() {
+    return hasSynonymsDespiteTypos;
+  }
+
+  boolean mayGuess() {
+    return view.schema().analysis().isExtended() && query.words().size() <= Leniency.MAX_NEAR_WORDS;
+  }
+
+  /** Says whether there are any. */
+  private boolean addGuesses() {
+    List<Alternative> guesses = HeldWords.guessesAt(query, view);
+    if (!guesses.isEmpty()) {
+      var _ = segments();
+    }
+    for (Alternative guess : guesses) {
+      byPlace.subList(guess.from(), guess.to()).forEach(term -> term.guessed.add(guess));
+    }
+    if (hasSynonyms) {
+      synonyms.forEach(
+          synonym -> addGuess(synonym, synonymForms.loosely(synonym, hasTypos)),
+          synonym -> addGuess(synonym, synonymForms.loosely(synonym, false)));
+    }
+    return !guesses.isEmpty() || synonymForms.hasLooseForms();
+  }
+
+  /** Says whether there are any. */
+  private boolean giveUpLinks() {
+    var _ = segments();
+    for (int link : query.links()) {
+      byPlace.get(link).giveUpFor(byPlace.get(query.firstTellingPlace()));
+    }
+    return !query.links().isEmpty();
+  }
+
+  private void addFurtherTypos(Set<QueryTerm> unknown) {
+    unknown.forEach(term -> term.allowTyposOfUnknown(batch));
+    synonyms.forEachDespiteTypos(
+        (synonym, place) -> {
+          if (place == Synonyms.ANY_CATALOGUE || unknown.contains(byPlace.get(place))) {
+            hasSynonymsDespiteTypos = true;
+            addGuess(synonym, synonymForms.exactly(synonym));
+            addGuess(synonym, synonymForms.loosely(synonym, false));
+          }
+        });
+  }
+
+  /** Those that no listing has, unless by a synonym. */
+  private Set<QueryTerm> unknownWords() {
+    Set<QueryTerm> unknown = new LinkedHashSet<>();
+    for (int word = 0; word < distinct.size(); word++) {
+      if (!withoutSynonyms().isInAnyListing(word)) {
         unknown.add(distinct.get(word));
       }
     }
-    List<Alternative> fallbacks = Forms.thatMayBeIn(view, query.allFallbacks());
-    boolean hasNone = fallbacks.isEmpty() && query.links().isEmpty();
-    if (unknown.isEmpty() && (hasNone || !matchesNothing.getAsBoolean())) {
-      return false;
-    }
-    var _ = segments();
-    fallbacks.forEach(this::addGuess);
-    query
-        .links()
-        .forEach(link -> byPlace.get(link).giveUpFor(byPlace.get(query.firstTellingPlace())));
-    for (QueryTerm term : unknown) {
-      checkpoint.run();
-      Guesses.of(term.word).forEach(term.guessed::add);
-      if (leniency.typos()) {
-        term.allowTyposOfUnknown(batch);
-        synonyms.despiteTypo(byPlace.indexOf(term)).forEach(this::addGuess);
-      }
-    }
-    return true;
-  }
-
-  /** Most searches that find nothing have only common words, which this shows at little cost. */
-  private boolean largestSegmentShowsEveryWord() {
-    if (view.segments().isEmpty()) {
-      return false;
-    }
-    LiveSegment largest = view.segments().getFirst();
-    TermFinder finder = TermFinder.of(view, literalWords);
-    finder.findEachIn(0);
-    for (int word = 0; word < literalWords.size(); word++) {
-      Postings list = finder.postings(0, word);
-      int count =
-          list == null ? 0 : list.decode(0, largest.segment().size(), batch.docs, HOLDERS_TRIED);
-      while (count > 0 && !largest.isLive(batch.docs[count - 1])) {
-        count--;
-      }
-      if (count == 0) {
-        return false;
-      }
-    }
-    return true;
+    return unknown;
   }
 
   private boolean isInAnyListing(int word) {
-    for (SegmentTerms segment : segments) {
+    for (SegmentTerms segment : segments()) {
       if (segment.hasLiveHolder(word)) {
         return true;
       }
@@ -205,8 +264,9 @@ final class Wording {
     return false;
   }
 
-  private void addGuess(Alternative guess) {
-    byPlace.subList(guess.from(), guess.to()).forEach(term -> term.guessed.add(guess.words()));
+  private void addGuess(Synonym synonym, Forms forms) {
+    countAlternative();
+    byPlace.subList(synonym.from(), synonym.to()).forEach(term -> term.guessed.addAll(forms));
   }
 
   /**
@@ -214,20 +274,19 @@ final class Wording {
    * a listing with part of one still has those words.
    */
   private void makeTerms() {
-    TypoFinder typoFinder = new TypoFinder(view, checkpoint);
     Map<String, QueryTerm> byWord = new LinkedHashMap<>();
     for (QueryWord word : query.words()) {
       List<String> starts = byPlace.size() == query.words().size() - 1 ? query.starts() : List.of();
       byPlace.add(
           byWord.computeIfAbsent(
               starts.isEmpty() ? word.word() : "",
-              _ -> new QueryTerm(view, typoFinder, word, starts, leniency.typos())));
+              _ -> new QueryTerm(view, typoFinder, word, starts)));
     }
     distinct.addAll(byWord.values());
     distinct.forEach(term -> term.exact.name(named));
     query.alternatives().forEach(this::addExact);
     if (hasSynonyms) {
-      synonyms.forEach(this::addExact, this::addExact);
+      synonyms.forEach(this::addSynonym, this::addSynonym);
     }
     for (Alternative start : query.completions()) {
       byPlace
@@ -239,6 +298,12 @@ final class Wording {
   private void addExact(Alternative other) {
     countAlternative();
     byPlace.subList(other.from(), other.to()).forEach(term -> term.exact.add(other.words()));
+  }
+
+  private void addSynonym(Synonym synonym) {
+    countAlternative();
+    Forms forms = synonymForms.exactly(synonym);
+    byPlace.subList(synonym.from(), synonym.to()).forEach(term -> term.exact.addAll(forms));
   }
 
   private void countAlternative() {

@@ -12,6 +12,7 @@ import tessera.index.postings.DensePostings;
 import tessera.index.postings.InlinePostings;
 import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
+import tessera.index.segment.LiveSegment;
 
 /**
  * The docs of one segment that are in any of some lists, such as those of a word, its synonyms, its
@@ -28,18 +29,32 @@ public final class UnionPostings implements Clause {
 
   private static final IntsRef NO_POOL = new IntsRef();
 
-  /** The docs that are in a list and in all of some others. */
-  private record Source(Postings list, List<Postings> others) {
+  /**
+   * The docs that are in a list, in all of some others, and in all of some unions.
+   *
+   * @param needsHeadline whether they must have those words in a headline field
+   */
+  private record Source(
+      Postings list, List<Postings> others, boolean needsHeadline, List<UnionPostings> unions) {
+    boolean isList() {
+      return others.isEmpty() && !needsHeadline && unions.isEmpty();
+    }
+
     int keep(int[] docs, int count, boolean inHeadline) {
       int kept = inHeadline ? list.keepHeadline(docs, count) : list.keep(docs, count);
       return keepOthers(docs, kept, inHeadline);
     }
 
+    /** Takes members of the list. */
     int keepOthers(int[] docs, int count, boolean inHeadline) {
-      int kept = count;
+      int kept = needsHeadline && !inHeadline ? list.keepHeadline(docs, count) : count;
       for (int i = 0; i < others.size(); i++) {
         Postings other = others.get(i);
-        kept = inHeadline ? other.keepHeadline(docs, kept) : other.keep(docs, kept);
+        kept =
+            inHeadline || needsHeadline ? other.keepHeadline(docs, kept) : other.keep(docs, kept);
+      }
+      for (int i = 0; i < unions.size() && kept > 0; i++) {
+        kept = unions.get(i).keepWithoutScratch(docs, kept, inHeadline);
       }
       return kept;
     }
@@ -67,13 +82,26 @@ public final class UnionPostings implements Clause {
   }
 
   public void add(Postings list) {
-    add(new Source(list, List.of()));
+    add(new Source(list, List.of(), false, List.of()));
   }
 
-  /** Adds the docs that are in all of some lists, which it sorts. */
-  public void addIntersection(List<Postings> lists) {
+  /**
+   * Adds the docs that are in all of some lists, which it sorts.
+   *
+   * @param inHeadline whether they must have each word in a headline field
+   */
+  public void addIntersection(List<Postings> lists, boolean inHeadline) {
     lists.sort(Comparator.comparingInt(Postings::size));
-    add(new Source(lists.getFirst(), lists.subList(1, lists.size())));
+    add(new Source(lists.getFirst(), lists.subList(1, lists.size()), inHeadline, List.of()));
+  }
+
+  /** The same for unions, which hold only lists and intersections of lists. */
+  public void addIntersectionOfUnions(List<UnionPostings> unions) {
+    unions.sort(Comparator.comparingInt(UnionPostings::size));
+    List<UnionPostings> rest = unions.subList(1, unions.size());
+    for (Source lead : unions.getFirst().sources) {
+      add(new Source(lead.list, lead.others, lead.needsHeadline, rest));
+    }
   }
 
   /** Adds postings in any order, which it does not change. */
@@ -241,12 +269,40 @@ public final class UnionPostings implements Clause {
       }
     }
     for (Source source : sources) {
-      if (source.list().isDense() && source.others().isEmpty()) {
+      if (source.list().isDense() && source.isList()) {
         addDense(source.list(), firstLong, bits, longCount);
       } else {
         addSparse(source, first, end, bits);
       }
     }
+  }
+
+  /** False only if none passes them all. It tries the members only if they fit in one batch. */
+  public boolean mayHaveMemberThatPasses(List<DocFilter> filters, DocBatch batch) {
+    if (pending != null || pool.length > 0 || listed >= DocBatch.CAPACITY) {
+      return true;
+    }
+    for (Source source : sources) {
+      int count = source.list().decode(0, segmentSize, batch.docs, DocBatch.CAPACITY);
+      if (DocFilter.keepAll(filters, batch.docs, source.keepOthers(batch.docs, count, false)) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** How many members are not deleted, or any number from {@code enough} on if that many are. */
+  public int countLive(LiveSegment live, int enough, DocBatch batch, Runnable checkpoint) {
+    int count = 0;
+    for (int from = 0, want = enough; from < segmentSize && count < enough && !isEmpty(); ) {
+      checkpoint.run();
+      want = Math.min(4 * want, DocBatch.CAPACITY);
+      from = read(from, segmentSize, want, batch);
+      for (int i = 0; i < batch.count; i++) {
+        count += live.isLive(batch.docs[i]) ? 1 : 0;
+      }
+    }
+    return count;
   }
 
   /** About what {@link #readBits} of the whole segment takes, in members read. */
@@ -272,7 +328,7 @@ public final class UnionPostings implements Clause {
   }
 
   boolean isOneList() {
-    return pending == null && isOneSource() && sources.getFirst().others().isEmpty();
+    return pending == null && isOneSource() && sources.getFirst().isList();
   }
 
   private boolean isOneSource() {
@@ -326,6 +382,28 @@ public final class UnionPostings implements Clause {
       }
     }
     return scratch.found.keep(docs, count);
+  }
+
+  /** As {@link #keep}, for a union within another, which is using the scratch. */
+  private int keepWithoutScratch(int[] docs, int count, boolean inHeadline) {
+    int[] members = new int[count];
+    boolean[] isMember = new boolean[count];
+    for (Source source : sources) {
+      System.arraycopy(docs, 0, members, 0, count);
+      int found = source.keep(members, count, inHeadline);
+      for (int i = 0, next = 0; next < found; i++) {
+        if (docs[i] == members[next]) {
+          isMember[i] = true;
+          next++;
+        }
+      }
+    }
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      docs[kept] = docs[i];
+      kept += isMember[i] ? 1 : 0;
+    }
+    return kept;
   }
 
   private void findInPool(boolean inHeadline) {

@@ -8,9 +8,13 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.apache.lucene.util.BytesRef;
-import tessera.index.text.Alternative;
 import tessera.index.text.Analysis;
+import tessera.index.text.Synonym;
+import tessera.index.text.SynonymPhrase;
+import tessera.index.text.Synonyms;
 
 /**
  * The synonyms that a search used. They decide a listing's place, so its cursor carries them, and
@@ -20,28 +24,38 @@ import tessera.index.text.Analysis;
  * long   fingerprint of the rules
  * short  how many synonyms follow, or -1 if they were too many to keep
  *        for each:
- * short    the place of the word that had a typo, or {@link #AS_TYPED} or {@link #COMPLETED}
+ * short    {@link #AS_TYPED}, {@link #COMPLETED}, or as {@link Synonyms#forEachDespiteTypos} gives
  * short    from, and
  * short    to, the places of the words that it stands for
  * short    the length of
- * bytes    its words, as UTF-8 with spaces between
+ * bytes    its text as UTF-8, and if it has a character beside it, a NUL and that
  * </pre>
  */
 public final class KeptSynonyms {
-  /** In place of the word with a typo, for a synonym of the words as they were typed. */
+  /** Marks a synonym of the words as they were typed. */
   public static final int AS_TYPED = -1;
 
   /** The same, for one of a phrase that they are the start of. */
   public static final int COMPLETED = -2;
+
+  static final String HAVE_CHANGED =
+      "after: the synonyms have changed, and this cursor does not hold those that ordered its"
+          + " hits; go on without newest, or start again from the first page";
+
+  /**
+   * Stands for those that count despite a typo, if they were too many and no page had used them.
+   */
+  private static final Kept TYPOS_LEFT_OUT = new Kept(-4, new Synonym(0, 1, "-", ""));
 
   /** A cursor must fit in a URL. */
   private static final int MAX_BYTES = 1_500;
 
   private static final int BYTES_OF_EACH = 4 * Short.BYTES;
 
-  private record Kept(int typo, Alternative synonym) {
-    byte[] words() {
-      return String.join(" ", synonym.words()).getBytes(UTF_8);
+  private record Kept(int kind, Synonym synonym) {
+    byte[] text() {
+      String beside = synonym.beside();
+      return (beside.isEmpty() ? synonym.text() : synonym.text() + '\0' + beside).getBytes(UTF_8);
     }
   }
 
@@ -63,15 +77,69 @@ public final class KeptSynonyms {
     return bytes <= MAX_BYTES;
   }
 
-  public void add(int typo, Alternative synonym) {
-    Kept one = new Kept(typo, synonym);
-    if (areAll() && !kept.contains(new Kept(AS_TYPED, synonym)) && kept.add(one)) {
-      bytes += synonym.to() > Short.MAX_VALUE ? MAX_BYTES + 1 : BYTES_OF_EACH + one.words().length;
+  public void add(int kind, Synonym synonym) {
+    Kept one = new Kept(kind, synonym);
+    if (areAll() && !countsAnyway(one) && kept.add(one)) {
+      bytes += synonym.to() > Short.MAX_VALUE ? MAX_BYTES + 1 : BYTES_OF_EACH + one.text().length;
     }
   }
 
-  public List<Alternative> of(int typo) {
-    return kept.stream().filter(one -> one.typo == typo).map(Kept::synonym).toList();
+  /** These and those that count despite a typo, which no page has needed yet, if they fit. */
+  public KeptSynonyms withTypos(Consumer<ObjIntConsumer<Synonym>> despiteTypos) {
+    KeptSynonyms all = copy();
+    if (areAll()) {
+      despiteTypos.accept((synonym, kind) -> all.add(kind, synonym));
+    }
+    if (all.areAll()) {
+      return all;
+    }
+    KeptSynonyms some = copy();
+    some.add(TYPOS_LEFT_OUT.kind, TYPOS_LEFT_OUT.synonym);
+    return some;
+  }
+
+  public List<Synonym> of(int kind) {
+    return kept.stream().filter(one -> one.kind == kind).map(Kept::synonym).toList();
+  }
+
+  /** As {@link Synonyms#forEachDespiteTypos}. It throws a refusal if they were left out. */
+  public void forEachDespiteTypos(ObjIntConsumer<Synonym> found) {
+    RequestBody.require(!kept.contains(TYPOS_LEFT_OUT), HAVE_CHANGED);
+    kept.stream()
+        .filter(one -> one.kind >= 0 || one.kind == Synonyms.ANY_CATALOGUE)
+        .forEach(one -> found.accept(one.synonym, one.kind));
+  }
+
+  /** The same as 0.3.0 reads them: folded words, with one space between. */
+  KeptSynonyms asWords(Analysis analysis) {
+    if (!areAll()) {
+      return this;
+    }
+    KeptSynonyms all = new KeptSynonyms(rules);
+    for (Kept one : kept) {
+      Synonym synonym = one.synonym;
+      List<List<String>> ways =
+          one.kind == AS_TYPED || one.kind == COMPLETED
+              ? SynonymPhrase.of(synonym.text(), analysis).written()
+              : List.of(List.of(synonym.text().strip().split(" +", -1)));
+      for (List<String> words : ways) {
+        String text = String.join(" ", words);
+        all.add(one.kind, new Synonym(synonym.from(), synonym.to(), text, synonym.beside()));
+      }
+    }
+    return all;
+  }
+
+  private boolean countsAnyway(Kept one) {
+    return kept.contains(new Kept(AS_TYPED, one.synonym))
+        || (one.kind != AS_TYPED && kept.contains(new Kept(COMPLETED, one.synonym)));
+  }
+
+  private KeptSynonyms copy() {
+    KeptSynonyms copy = new KeptSynonyms(rules);
+    copy.kept.addAll(kept);
+    copy.bytes = bytes;
+    return copy;
   }
 
   /** These, and then some other bytes. */
@@ -80,10 +148,10 @@ public final class KeptSynonyms {
     ByteBuffer out = ByteBuffer.allocate(length).putLong(rules);
     out.putShort((short) (areAll() ? kept.size() : -1));
     for (Kept one : areAll() ? kept : Set.<Kept>of()) {
-      byte[] words = one.words();
-      out.putShort((short) one.typo);
+      byte[] text = one.text();
+      out.putShort((short) one.kind);
       out.putShort((short) one.synonym.from()).putShort((short) one.synonym.to());
-      out.putShort((short) words.length).put(words);
+      out.putShort((short) text.length).put(text);
     }
     return out.put(rest).array();
   }
@@ -95,29 +163,28 @@ public final class KeptSynonyms {
       int count = in.getShort();
       all.bytes = count < 0 ? MAX_BYTES + 1 : 0;
       for (int i = 0; i < count; i++) {
-        int typo = in.getShort();
+        int kind = in.getShort();
         int from = in.getShort();
         int to = in.getShort();
-        List<String> words = readWords(in);
-        RequestBody.require(0 <= from && from < to && to <= wordCount, SearchAfter.NO_CURSOR);
-        all.add(typo, new Alternative(from, to, words));
+        byte[] utf8 = new byte[Short.toUnsignedInt(in.getShort())];
+        in.get(utf8);
+        String[] parts = new String(utf8, UTF_8).split("\0", 2);
+        String beside = parts.length > 1 ? parts[1] : "";
+        RequestBody.require(
+            new BytesRef(beside).length <= Analysis.MAX_WORD_BYTES, SearchAfter.NO_CURSOR);
+        RequestBody.require(
+            0 <= from
+                && from < to
+                && to <= wordCount
+                && TYPOS_LEFT_OUT.kind <= kind
+                && kind < wordCount,
+            SearchAfter.NO_CURSOR);
+        all.add(kind, new Synonym(from, to, parts[0], beside));
         RequestBody.require(all.areAll(), SearchAfter.NO_CURSOR);
       }
       return all;
     } catch (BufferUnderflowException cutShort) {
       throw INVALID_REQUEST.because(SearchAfter.NO_CURSOR);
     }
-  }
-
-  private static List<String> readWords(ByteBuffer in) {
-    byte[] utf8 = new byte[Short.toUnsignedInt(in.getShort())];
-    in.get(utf8);
-    List<String> words = List.of(new String(utf8, UTF_8).split(" ", -1));
-    for (String word : words) {
-      RequestBody.require(
-          !word.isEmpty() && new BytesRef(word).length <= Analysis.MAX_WORD_BYTES,
-          SearchAfter.NO_CURSOR);
-    }
-    return words;
   }
 }

@@ -1,6 +1,5 @@
 package tessera.index.search.request;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.ArrayList;
@@ -13,7 +12,6 @@ import tessera.index.schema.Schema;
 import tessera.index.segment.IndexView;
 import tessera.index.terms.Term;
 import tessera.index.text.ParsedQuery;
-import tessera.index.text.Synonyms;
 import tools.jackson.databind.JsonNode;
 
 /** Which listings match: all that a search and an export have in common. Immutable. */
@@ -141,20 +139,6 @@ public final class Query {
   /** The first release gives up words by the matches that pass the filters, and later ones not. */
   boolean variesByRelease(Schema schema) {
     return leniency.most() && isFiltered() && !schema.analysis().isExtended();
-  }
-
-  /**
-   * Whether the second release, which has analysis 2 at most, may find other listings for the same
-   * {@link #fingerprint}. It has no completions, takes fewer texts for ids, and has other rules for
-   * links and synonyms. A query that is too long to be tried against the rules quickly may differ.
-   */
-  public boolean mayDifferInSecondRelease(Schema schema, Synonyms rules) {
-    return schema.analysis().version() == 2
-        && (!parsed.completions().isEmpty()
-            || !parsed.links().isEmpty()
-            || (!parsed.ids().isEmpty() && !US_ASCII.newEncoder().canEncode(text))
-            || parsed.words().size() > Leniency.MAX_NEAR_WORDS
-            || (leniency.synonyms() && rules.mayApplyTo(parsed, leniency.typos())));
   }
 
   /** How many words and values each segment is asked about. */

@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.Segment;
+import tessera.index.text.Analysis;
 
 /**
  * Where a page or an export stopped. It means the same in any snapshot and any segments, since it
@@ -61,7 +62,12 @@ public final class SearchAfter implements Comparable<SearchAfter> {
     return synonyms;
   }
 
-  /** For {@link SearchRequest#placeWithSynonyms}. Earlier releases cannot read it. */
+  /** The same place, for a cursor that a node of 0.3.0 may be given. */
+  public SearchAfter withSynonymsAsWords(Analysis analysis) {
+    return new SearchAfter(this, Objects.requireNonNull(synonyms).asWords(analysis));
+  }
+
+  /** For {@link SearchRequest#placeWithSynonyms}. */
   public byte[] encodeWithSynonyms() {
     return Objects.requireNonNull(synonyms).encodeBefore(encode());
   }

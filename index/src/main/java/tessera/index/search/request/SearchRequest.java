@@ -180,8 +180,7 @@ public final class SearchRequest {
         query.words().isEmpty()
             || !query.leniency().synonyms()
             || !(sort.getLast() instanceof Order.BestMatch || distinct.isPresent()),
-        "after: the synonyms have changed, and this cursor does not hold those that ordered its"
-            + " hits; go on without newest, or start again from the first page");
+        KeptSynonyms.HAVE_CHANGED);
   }
 
   /** Whether the hits are just the matches in order of one key. */

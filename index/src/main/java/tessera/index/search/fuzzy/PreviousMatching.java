@@ -1,0 +1,75 @@
+package tessera.index.search.fuzzy;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.search.request.KeptSynonyms;
+import tessera.index.search.request.Leniency;
+import tessera.index.search.request.Query;
+import tessera.index.segment.IndexView;
+import tessera.index.text.ParsedQuery;
+import tessera.index.text.Synonym;
+
+/**
+ * Tells whether 0.3.0 has the same matches for a query in a snapshot, in the same order, so that a
+ * cursor may pass between its nodes and this release's. When in doubt it says no.
+ *
+ * <p>That release guesses only when nothing matches, takes rules only as they are written, and lets
+ * synonyms rule out typos.
+ */
+public record PreviousMatching(IndexView view, DocBatch batch, Runnable checkpoint) {
+  /**
+   * Takes about as long as the search.
+   *
+   * @param isScored whether the order is by relevance, to which a guess counts in exact matches too
+   */
+  public boolean isTheSame(Query query, boolean isScored, @Nullable KeptSynonyms ofCursor) {
+    Leniency leniency = query.leniency();
+    MatchTiers matches = MatchTiers.of(view, query.unfiltered(), ofCursor, batch, checkpoint);
+    Wording wording = matches.wording();
+    List<ParsedQuery> texts = new ArrayList<>(List.of(query.parsed()));
+    if (!wording.withoutSynonyms().equals(wording)) {
+      int needed =
+          leniency.typos() ? MatchTiers.ENOUGH : Math.min(1, query.parsed().links().size());
+      if (query.parsed().words().size() > Leniency.MAX_NEAR_WORDS
+          || (wording.mayGuess() && needed > 0 && !matches.areMatchedAsTyped(needed))
+          || !addSynonyms(wording.synonyms(), texts)) {
+        return false;
+      }
+    }
+    if (!wording.mayGuess()) {
+      return true;
+    }
+    boolean hasNear = matches.near().stream().anyMatch(part -> part.matches().count(0, batch) > 0);
+    return (!hasNear && !isScored && matches.areMatchedAsTyped(1))
+        || !(wording.hasSynonymsDespiteTypos() || hasHolderOfAGuess(texts));
+  }
+
+  /** Returns false if any applies by another spelling, or has one. */
+  private boolean addSynonyms(QuerySynonyms synonyms, List<ParsedQuery> texts) {
+    Set<Synonym> all = new HashSet<>();
+    synonyms.forEach(all::add, all::add);
+    List<ParsedQuery> phrases =
+        all.stream()
+            .map(Synonym::text)
+            .distinct()
+            .map(text -> view.schema().analysis().parse(text, false))
+            .toList();
+    texts.addAll(phrases);
+    return synonyms.areAsWritten(all)
+        && phrases.stream().allMatch(phrase -> phrase.alternatives().isEmpty());
+  }
+
+  /** In any field, since that release confines no guess to the headline. */
+  private boolean hasHolderOfAGuess(List<ParsedQuery> texts) {
+    Forms guesses = new Forms(view);
+    for (ParsedQuery text : texts) {
+      checkpoint.run();
+      HeldWords.guessesAt(text, view).forEach(guess -> guesses.add(guess.words()));
+    }
+    return guesses.haveHolders(1, batch, checkpoint);
+  }
+}

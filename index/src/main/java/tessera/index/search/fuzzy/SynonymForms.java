@@ -1,0 +1,132 @@
+package tessera.index.search.fuzzy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.segment.IndexView;
+import tessera.index.terms.Term;
+import tessera.index.text.Alternative;
+import tessera.index.text.QueryWord;
+import tessera.index.text.Synonym;
+import tessera.index.text.SynonymPhrase;
+
+/**
+ * The ways in which a listing may have each synonym of one search: all those that count when the
+ * synonym is typed. Each is worked out once, however often the query has its phrase.
+ */
+final class SynonymForms {
+  private enum Degree {
+    EXACT,
+    GUESSED,
+    MISTYPED
+  }
+
+  private record Key(String text, String beside, Degree degree) {}
+
+  private final IndexView view;
+  private final TypoFinder typoFinder;
+  private final DocBatch batch;
+  private final Runnable checkpoint;
+  private final Map<String, SynonymPhrase> phrases = new HashMap<>();
+  private final Map<Key, Forms> made = new HashMap<>();
+  private boolean hasLooseForms;
+
+  SynonymForms(IndexView view, TypoFinder typoFinder, DocBatch batch, Runnable checkpoint) {
+    this.view = view;
+    this.typoFinder = typoFinder;
+    this.batch = batch;
+    this.checkpoint = checkpoint;
+  }
+
+  Forms exactly(Synonym synonym) {
+    return of(synonym, Degree.EXACT);
+  }
+
+  /** The further ways, which rank as typos do. */
+  Forms loosely(Synonym synonym, boolean typos) {
+    return of(synonym, typos ? Degree.MISTYPED : Degree.GUESSED);
+  }
+
+  /** Whether {@link #loosely} has given any. */
+  boolean hasLooseForms() {
+    return hasLooseForms;
+  }
+
+  Stream<Alternative> wholeSpellings(Synonym synonym) {
+    return phraseOf(synonym.text()).wholeSpellings().stream()
+        .map(words -> new Alternative(synonym.from(), synonym.to(), words));
+  }
+
+  private Forms of(Synonym synonym, Degree degree) {
+    return made.computeIfAbsent(new Key(synonym.text(), synonym.beside(), degree), this::make);
+  }
+
+  private Forms make(Key key) {
+    checkpoint.run();
+    SynonymPhrase phrase = phraseOf(key.text);
+    List<Alternative> others = new ArrayList<>(0);
+    Forms forms = new Forms(view);
+    if (key.degree != Degree.EXACT) {
+      others.addAll(HeldWords.guessesAt(phrase.query(), view));
+      if (key.degree == Degree.MISTYPED) {
+        addTypos(phrase.query().words(), others);
+      }
+      if (others.isEmpty()) {
+        return forms;
+      }
+      hasLooseForms = true;
+    }
+    others.addAll(phrase.query().alternatives());
+    phrase.written().forEach(words -> forms.add(with(key.beside, words)));
+    List<Alternative> partial = new ArrayList<>(0);
+    for (Alternative other : others) {
+      if (phrase.isAll(other)) {
+        forms.add(new Alternative(0, 1, with(key.beside, other.words()), other.needsHeadline()));
+      } else {
+        partial.add(other);
+      }
+    }
+    if (!partial.isEmpty()) {
+      List<Forms> each =
+          with(key.beside, phrase.query().forms()).stream().map(this::justWord).toList();
+      partial.forEach(other -> each.subList(other.from(), other.to()).forEach(w -> w.add(other)));
+      forms.addConjunction(each);
+    }
+    return forms;
+  }
+
+  /** A word that enough listings have is spelt right, as it would be if it were typed alone. */
+  private void addTypos(List<QueryWord> words, List<Alternative> others) {
+    for (int place = 0; place < words.size(); place++) {
+      QueryWord word = words.get(place);
+      int enough = word.maxTypos() > 0 ? MatchTiers.ENOUGH : 1;
+      if (word.mayHaveTypoIfUnknown()
+          && !justWord(word.word()).haveHolders(enough, batch, checkpoint)) {
+        for (Term typo : typoFinder.typosOf(word)) {
+          byte[] key = typo.key();
+          String text = new String(key, Term.KIND_BYTES, key.length - Term.KIND_BYTES, UTF_8);
+          others.add(new Alternative(place, place + 1, List.of(text)));
+        }
+      }
+    }
+  }
+
+  private SynonymPhrase phraseOf(String text) {
+    return phrases.computeIfAbsent(text, _ -> SynonymPhrase.of(text, view.schema().analysis()));
+  }
+
+  private Forms justWord(String word) {
+    Forms forms = new Forms(view);
+    forms.add(List.of(word));
+    return forms;
+  }
+
+  private static List<String> with(String beside, List<String> words) {
+    return beside.isEmpty() ? words : Stream.concat(words.stream(), Stream.of(beside)).toList();
+  }
+}

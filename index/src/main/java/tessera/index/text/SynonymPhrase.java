@@ -1,0 +1,41 @@
+package tessera.index.text;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a listing needs to have a {@link Synonym}.
+ *
+ * @param query the phrase, read as if it had been typed
+ * @param written its words, and from analysis 2 on those run together
+ */
+public record SynonymPhrase(ParsedQuery query, List<List<String>> written) {
+  public static SynonymPhrase of(String text, Analysis analysis) {
+    ParsedQuery query = analysis.parse(text, false);
+    List<List<String>> written = new ArrayList<>(1);
+    if (!query.words().isEmpty()) {
+      written.add(query.forms());
+    }
+    if (analysis.isExtended()
+        && query.typed().size() > 1
+        && query.words().size() <= SynonymTable.MAX_PHRASE_WORDS) {
+      SynonymTable.spellingsOf(query.typed())
+          .map(Phrase::text)
+          .filter(joined -> joined.indexOf(' ') < 0 && joined.length() <= Splitter.MAX_WORD_CHARS)
+          .forEach(joined -> written.add(List.of(joined)));
+    }
+    return new SynonymPhrase(query, written);
+  }
+
+  /** As it is written, and in the other spellings that cover all of it. */
+  public List<List<String>> wholeSpellings() {
+    List<List<String>> all = new ArrayList<>(written);
+    query.alternatives().stream().filter(this::isAll).forEach(other -> all.add(other.words()));
+    return all;
+  }
+
+  /** Whether an alternative to its words stands for all of them. */
+  public boolean isAll(Alternative other) {
+    return other.to() - other.from() == query.words().size();
+  }
+}
