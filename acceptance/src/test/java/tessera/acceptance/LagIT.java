@@ -71,6 +71,28 @@ class LagIT {
     }
   }
 
+  @Test
+  void aLoweredLimitBindsAReplicaThatIsCutOffOnceTheCommandReturns() throws Exception {
+    try (var sites = new TwoSites(directory)) {
+      sites.init(Release.THIS, "--max-lag=30s");
+      sites.start(TwoSites.Site.NEAR, 1, 2, 3);
+      sites.awaitHealth(1, 2, 3);
+      sites.start(TwoSites.Site.FAR, 4);
+      sites.save(1, "recalled");
+      assertThat(sites.ids(4)).containsExactly("recalled");
+      sites.cut();
+
+      String said = Release.THIS.run("set", "--to", sites.http(1), "--max-lag=1s");
+
+      try (var connected = new NodeClient(sites.http(1));
+          var cutOff = new NodeClient(sites.http(4))) {
+        assertThat(connected.write("{\"delete\":{\"id\":\"recalled\"}}").isOk()).isTrue();
+        assertThat(cutOff.search("{}").json().path("code").asString("")).isEqualTo("lagging");
+      }
+      assertThat(said).containsSubsequence("is pending", "--max-lag is now 1s");
+    }
+  }
+
   private static Answer get(Testbed bed, String node) {
     return bed.driver.get(node, "sold", Json.object());
   }
