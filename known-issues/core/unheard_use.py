@@ -9,9 +9,9 @@ rig.enter_namespace()
 LEASE = 10
 C = rig.Cluster(4, 1, init=["--max-lag", "30s", "--pin-lease", f"{LEASE}s"])
 primary, _, (replica,) = C.roles()
-snapshot = rig.ask(primary.http, "PUT", "/v1/listings/a", {"title": "kettle"})[1]["seq"]
+snapshot = rig.ask(primary.http, "PUT", "/v1/listings?id=a&version=1", {"title": "kettle"})[1]["seq"]
 time.sleep(1)
-assert rig.ask(primary.http, "PUT", "/v1/listings/b", {"title": "mug"})[0] == 200
+assert rig.ask(primary.http, "PUT", "/v1/listings?id=b&version=1", {"title": "mug"})[0] == 200
 time.sleep(0.5)
 if "--control" not in sys.argv:
     C.cut([replica])

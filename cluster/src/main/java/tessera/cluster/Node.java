@@ -91,7 +91,9 @@ public final class Node implements Network.Listener, AutoCloseable {
   private final Reads reads;
   private final RelayedBackups backups;
   private final Intake intake;
+  private final PrimaryRoute route;
   private final Writes writes;
+  private final WriteRelay relay;
   private final Census census;
   private final Fitness fitness;
   private final Service service;
@@ -133,7 +135,9 @@ public final class Node implements Network.Listener, AutoCloseable {
         new Intake(
             self,
             () -> post() instanceof Primary primary ? Optional.of(primary) : Optional.empty());
-    writes = new Writes(self, freshness, intake);
+    route = new PrimaryRoute(self, () -> post().parent());
+    writes = new Writes(self, freshness, intake, route);
+    relay = new WriteRelay(self, writes);
     census = new Census(self, parts.children(), () -> Survey.entry(member(), opinion(0)));
     Operator operator = new Operator(parts, census, this::post);
     service =
@@ -203,6 +207,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     }
     Member from = envelope.from();
     self.heardFrom(from);
+    route.heardFrom(from);
     self.promise(envelope.epoch());
     if (post instanceof Aside && Aside.ignores(envelope.message())) {
       return;
@@ -224,7 +229,11 @@ public final class Node implements Network.Listener, AutoCloseable {
       case Forward write -> intake.take(from.name(), write, reply -> self.send(from, reply));
       case Message.Settle request -> intake.take(request, reply -> self.send(from, reply));
       case Reconfigure request -> intake.take(request, reply -> self.send(from, reply));
-      case Message.Wanted answer -> intake.onWanted(answer);
+      case Message.Relay request -> relay.take(request, reply -> self.send(from, reply));
+      case Message.Wanted answer -> {
+        intake.onWanted(answer);
+        relay.onWanted(answer);
+      }
       case Forwarded _, Bounced _, Message.Working _, Message.AskWanted _ ->
           writes.onReply(from, envelope.message());
       case AskChunk ask -> files.onAskChunk(from, ask);

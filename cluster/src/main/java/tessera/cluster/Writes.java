@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.Ask;
 import tessera.cluster.env.Message.AskWanted;
 import tessera.cluster.env.Message.Bounced;
 import tessera.cluster.env.Message.Forward;
@@ -21,7 +20,6 @@ import tessera.cluster.env.Message.Forwarded;
 import tessera.cluster.env.Message.Reconfigure;
 import tessera.cluster.env.Message.Stamp;
 import tessera.cluster.env.Message.Wanted;
-import tessera.cluster.env.Pace;
 import tessera.cluster.env.Self;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.Member;
@@ -100,7 +98,7 @@ final class Writes {
   private final Self self;
   private final Freshness freshness;
   private final Intake intake;
-  private final Pace knocking;
+  private final PrimaryRoute route;
   private final WriteBudget budget = new WriteBudget();
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
   private List<Write> held = new ArrayList<>();
@@ -118,16 +116,23 @@ final class Writes {
   private Optional<Member> working = Optional.empty();
   private Epoch workingIn = Epoch.NONE;
   private OptionalLong handedOverAt = OptionalLong.empty();
+  private Optional<Member> handedOverBy = Optional.empty();
 
-  Writes(Self self, Freshness freshness, Intake intake) {
+  Writes(Self self, Freshness freshness, Intake intake, PrimaryRoute route) {
     this.self = self;
     this.freshness = freshness;
     this.intake = intake;
-    this.knocking = new Pace(self, Duration.ofMillis(200));
+    this.route = route;
   }
 
   /** Any thread. */
   CompletableFuture<WriteOutcome> write(byte[] body, @Nullable String key, Caller caller) {
+    return write(body, key, caller, () -> {});
+  }
+
+  /** {@code onWorking} runs whenever the primary says that it is still at work on the batch. */
+  CompletableFuture<WriteOutcome> write(
+      byte[] body, @Nullable String key, Caller caller, Runnable onWorking) {
     WriteBudget.Share share = budget.tryTake(body).orElse(null);
     if (share == null) {
       return CompletableFuture.completedFuture(WriteBudget.SPENT);
@@ -137,7 +142,10 @@ final class Writes {
     send(
         id -> new Forward(id, body, key, before),
         caller,
-        share::giveBack,
+        () -> {
+          share.giveBack();
+          onWorking.run();
+        },
         outcome -> {
           share.giveBack();
           result.complete(outcome);
@@ -241,11 +249,16 @@ final class Writes {
 
   /** A handover is under way. The successor must be told, since it stops hearing the primary. */
   void onHandover() {
+    noteHandover(self.primary());
+  }
+
+  private void noteHandover(Optional<Member> by) {
+    handedOverBy = by;
     handedOverAt = OptionalLong.of(self.now());
   }
 
   void tick() {
-    knock();
+    route.tick();
     watchForHandover();
     long now = self.now();
     Optional<Member> primary = primary();
@@ -255,8 +268,7 @@ final class Writes {
     for (Iterator<Sent> all = sent.values().iterator(); all.hasNext(); ) {
       Sent one = all.next();
       if (!primary.equals(Optional.of(one.to))) {
-        Duration grace =
-            wasHandedOver() && !self.isUnreachable(one.to) ? LAST_WORDS_AFTER_HANDOVER : LAST_WORDS;
+        Duration grace = isSureToAnswer(one.to) ? LAST_WORDS_AFTER_HANDOVER : LAST_WORDS;
         one.deadline = Math.min(one.deadline, now + grace.toNanos());
       } else if (one.id >= crossedId && !self.passed(LONGEST_CROSSING, one.write.arrivedAt())) {
         one.deadline = Math.min(one.deadline + crossedNanos, now + TIMEOUT.toNanos());
@@ -277,21 +289,20 @@ final class Writes {
     again.forEach(this::route);
   }
 
-  /** A node deep in the tree hears from the primary only when it asks, so it must ask again. */
-  private void knock() {
-    self.primary()
-        .filter(primary -> self.isUnreachable(primary) && knocking.isDue())
-        .ifPresent(primary -> self.send(primary, new Ask(self.nextId())));
-  }
-
   /** An epoch that ends while its primary is at work has been handed over, and not taken over. */
   private void watchForHandover() {
     if (self.epoch().isAfter(workingIn)
         && working.filter(node -> !self.isUnreachable(node)).isPresent()) {
-      onHandover();
+      noteHandover(working);
     }
     working = workingPrimary();
     workingIn = self.epoch();
+  }
+
+  private boolean isSureToAnswer(Member former) {
+    return wasHandedOver()
+        && handedOverBy.equals(Optional.of(former))
+        && !self.isUnreachable(former);
   }
 
   private boolean wasHandedOver() {
@@ -303,7 +314,7 @@ final class Writes {
   }
 
   private Optional<Member> primary() {
-    return self.primary().filter(primary -> !self.isUnreachable(primary));
+    return self.primary().filter(primary -> route.nextHopTo(primary).isPresent());
   }
 
   private void send(
@@ -332,7 +343,9 @@ final class Writes {
     long id = self.nextId();
     Message request = write.request().apply(id);
     sent.put(id, new Sent(id, write, primary.get(), self.now() + TIMEOUT.toNanos()));
-    deliver(primary.get(), request);
+    Member hop = route.nextHopTo(primary.get()).orElseThrow();
+    route.expectWordFrom(primary.get());
+    deliver(hop, hop.name().equals(primary.get().name()) ? request : new Message.Relay(request));
   }
 
   private void deliver(Member primary, Message message) {

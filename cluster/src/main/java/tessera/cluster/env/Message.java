@@ -36,7 +36,7 @@ public sealed interface Message {
   default Channel channel() {
     return switch (this) {
       case Append _ -> Channel.LOG;
-      case Forward _, Reconfigure _, Settle _ -> Channel.WRITES;
+      case Forward _, Reconfigure _, Settle _, Relay _ -> Channel.WRITES;
       case Chunk _, BackupBytes _ -> Channel.BULK;
       default -> Channel.CONTROL;
     };
@@ -342,6 +342,12 @@ public sealed interface Message {
    * Asks for a key's final answer, which comes as a {@link Forward}'s does. Only from wire 3 on.
    */
   record Settle(long id, String key) implements Message {}
+
+  /**
+   * One of those three, from a node that cannot reach the primary. Its receiver passes it on, and
+   * answers as the primary would. Only from wire 3 on.
+   */
+  record Relay(Message request) implements Message {}
 
   /**
    * Asks whether the client of a {@link Forward} still waits. Until it is told so, it does nothing.

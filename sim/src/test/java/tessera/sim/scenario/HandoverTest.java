@@ -96,6 +96,20 @@ class HandoverTest extends Scenario {
   }
 
   @Test
+  void aSuccessorThatIsLostIsNotAwaitedAsItsPredecessorWas() {
+    start(3);
+    var _ = p.call(node -> node.handOver(s1.name(), Caller.PATIENT));
+    awaitPrimary(s1);
+    cluster.runFor(ofSeconds(2));
+    s1.pause();
+    CompletableFuture<WriteOutcome> outcome = cluster.put(s2, W);
+    cluster.awaitPrimaryOtherThan(s1);
+    cluster.runFor(ofMillis(500));
+
+    assertThat(outcome).isDone();
+  }
+
+  @Test
   void aWriteIsStillRefusedSoonWhenThePrimaryIsLost() {
     start(5);
     p.kill();
