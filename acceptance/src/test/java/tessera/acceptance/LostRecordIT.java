@@ -101,7 +101,9 @@ class LostRecordIT {
     }
     sites.start(NEAR, 4, release, List.of());
     sites.awaitHealth(1, 2, 3, 4);
-    sites.save(1, "first"); sites.kill(1); sites.save(2, "last");
+    sites.save(1, "first");
+    sites.kill(1);
+    sites.save(2, "last");
     assertThat(sites.ids(4)).contains("last");
     sites.kill(COORDINATOR, 2, 3, 4);
     sites.lose(COORDINATOR, 2, 3);

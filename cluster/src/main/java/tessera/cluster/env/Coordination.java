@@ -1,6 +1,5 @@
 package tessera.cluster.env;
 
-import tessera.store.Config;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -16,6 +15,7 @@ import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Evidence;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
+import tessera.store.Config;
 import tessera.store.log.Epoch;
 import tessera.store.log.LogId;
 
@@ -161,9 +161,14 @@ public final class Coordination {
           Optional<Versioned> ours = read.filter(found -> isOurs(found, known.epoch()));
           if (ours.isPresent() && ours.get().record().mayStandInForALostOne()) {
             markLost(ours.get(), "was made by the `init` of a release before 0.3.0", done);
-          } else if (ours.isPresent() && self.store().config().map(Config::formats).filter(ours.get().record()::wasRewrittenByAnOldNode).isPresent()) {
-  markLost(ours.get(), "was rewritten by a node of a release before 0.3.0", done);
-} else if (ours.isEmpty() || !known.isAfter(ours.get().record().roster())) {
+          } else if (ours.isPresent()
+              && self.store()
+                  .config()
+                  .map(Config::formats)
+                  .filter(ours.get().record()::wasRewrittenByAnOldNode)
+                  .isPresent()) {
+            markLost(ours.get(), "was rewritten by a node of a release before 0.3.0", done);
+          } else if (ours.isEmpty() || !known.isAfter(ours.get().record().roster())) {
             learnAndPass(ours, done);
           } else if (ours.get().record().roster().isLost()) {
             restoreIfNewest(ours.get(), done);

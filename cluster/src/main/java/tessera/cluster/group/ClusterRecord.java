@@ -37,10 +37,16 @@ public record ClusterRecord(
   }
 
   /**
-   * Whether a node older than 0.3.0 must have put this roster in place of a lost one, which it does with no evidence. Nothing else joins this release's {@code init}, a group that this release has not listed, and a log that old.
+   * Whether a node older than 0.3.0 must have put this roster in place of a lost one, which it does
+   * with no evidence. Nothing else joins this release's {@code init}, a group that this release has
+   * not listed, and a log that old.
    */
   public boolean wasRewrittenByAnOldNode(Formats ofLog) {
-    return ofLog.log() <= Formats.SECOND_LOG && !config.formats().mayHavePreviousRelease() && origin == null && !roster.members().isEmpty() && roster.leased() == null;
+    return ofLog.log() <= Formats.SECOND_LOG
+        && !config.formats().mayHavePreviousRelease()
+        && origin == null
+        && !roster.members().isEmpty()
+        && roster.leased() == null;
   }
 
   public ClusterRecord with(Roster next) {

@@ -12,7 +12,8 @@ class ClusterRecordTest {
   private static final Formats OLD = new Formats(2, Formats.SECOND_LOG, 5, 2);
   private static final Config CONFIG = new Config("", Limits.DEFAULT);
   private static final Member NODE = new Member("n", 1, 1, "n:1", "n:2", "");
-  private static final Roster LISTED = Roster.INITIAL.claimedBy(NODE).with(new Group(NODE, List.of(NODE)));
+  private static final Roster LISTED =
+      Roster.INITIAL.claimedBy(NODE).with(new Group(NODE, List.of(NODE)));
 
   @Test
   void anOldLogsGroupUnderThisReleasesInitWasWrittenWithoutEvidence() {
@@ -21,8 +22,11 @@ class ClusterRecordTest {
 
   @Test
   void anUpgradeIsNotTakenForThat() {
-    assertThat(new ClusterRecord(1, CONFIG.withFormats(OLD), LISTED).wasRewrittenByAnOldNode(OLD)).isFalse();
-    assertThat(new ClusterRecord(1, CONFIG, LISTED).wasRewrittenByAnOldNode(Formats.PREVIOUS)).isFalse();
-    assertThat(new ClusterRecord(1, CONFIG, LISTED.underLease()).wasRewrittenByAnOldNode(OLD)).isFalse();
+    assertThat(new ClusterRecord(1, CONFIG.withFormats(OLD), LISTED).wasRewrittenByAnOldNode(OLD))
+        .isFalse();
+    assertThat(new ClusterRecord(1, CONFIG, LISTED).wasRewrittenByAnOldNode(Formats.PREVIOUS))
+        .isFalse();
+    assertThat(new ClusterRecord(1, CONFIG, LISTED.underLease()).wasRewrittenByAnOldNode(OLD))
+        .isFalse();
   }
 }
