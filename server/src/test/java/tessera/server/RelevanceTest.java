@@ -218,6 +218,8 @@ class RelevanceTest extends ServerFixture {
           watermelon | <p>A [Water]<span><i><u>[melon]</u></i></span></p> |
           5 | 5.5 mm drill, [5] pack |
           2 | Pipe 1/2 inch, [2] pack |
+          s24+ | S24 and [S24+] or [S24 Plus] case | Not for the S24
+          camera a+ | [Camera], class [A+] |
           table | <table><tr><td>Oak [table]</td></tr></table> | <p hidden>table</p>
           red | <a href="/red-kettle">[Red]</a> kettle | <p>&#60;[red]&#62; &amp[red]</p>
           16gb | [16 GB] RAM, [16GB] disk |

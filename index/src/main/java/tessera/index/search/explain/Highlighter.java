@@ -11,6 +11,7 @@ import tessera.index.search.collect.Hit;
 import tessera.index.search.fuzzy.SoughtWords;
 import tessera.index.segment.ListingReader;
 import tessera.index.text.Analysis;
+import tessera.index.text.Plurals;
 import tessera.index.text.WordOffsets;
 
 /** Writes hits' text as HTML that is safe to show, with the query's words marked. */
@@ -76,7 +77,19 @@ public final class Highlighter {
     var offsets = new WordOffsets(text, end + CONTEXT_CHARS, field.language(), analysis);
     work += offsets.work();
     return Occurrences.in(
-        offsets, sought.formsAmong(offsets.words(), hit.segment(), hit.doc()), word -> false, end);
+        offsets,
+        sought.formsAmong(offsets.words(), hit.segment(), hit.doc()),
+        word -> hasItsPlus(word, hit),
+        end);
+  }
+
+  /** Whether the next word is its plus, as 24+ is that of s24, and the listing has that too. */
+  private boolean hasItsPlus(int word, Hit hit) {
+    String next = word + 1 < sought.count() ? sought.word(word + 1) : "";
+    return next.endsWith("+")
+        && Plurals.spellings(sought.word(word)).stream()
+            .anyMatch(own -> analysis.parse(own + "+", false).forms().contains(next))
+        && sought.isHeldBy(word + 1, hit.segment(), hit.doc());
   }
 
   private static String html(String text, BitSet marked) {

@@ -38,6 +38,11 @@ public final class SoughtWords {
     return words.get(index).word.word();
   }
 
+  /** Whether a listing has the word at an index. */
+  public boolean isHeldBy(int word, Segment segment, int doc) {
+    return segments.get(indexOf(segment)).has(doc, word, loose);
+  }
+
   public int count() {
     return words.size();
   }
