@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.cluster.Caller;
@@ -93,6 +94,7 @@ final class Injector {
               SUSPEND,
               CLOCK_JUMP,
               STALL,
+              BUSY_WRITER,
               STOP,
               HANDOVER,
               NEW_LIMITS,
@@ -120,6 +122,7 @@ final class Injector {
       case SUSPEND -> pause(victim.loop(), true);
       case CLOCK_JUMP -> once(() -> victim.loop().jumpWallClock(dice.millis(100, 10_000_000)));
       case STALL -> stall(victim.loop(), dice.pick(List.of(Lane.values())));
+      case BUSY_WRITER -> busyWriter(victim);
       case SLOW_JOBS -> slowJobs(victim);
       case FAILED_SYNC -> failSync(victim);
       case FULL_DISK -> fill(victim);
@@ -205,6 +208,33 @@ final class Injector {
   private static Runnable stall(SimulatedLoop process, Lane lane) {
     process.stall(lane);
     return () -> process.unstall(lane);
+  }
+
+  /** Only a primary has such jobs, so it strikes every node. */
+  private Runnable busyWriter(Machine operated) {
+    if (dice.chance(0.5)) {
+      cluster.world().after(dice.millis(100, 1_500), stallEverywhere(Lane.MERGE));
+      strike(Fault.REINDEX, operated).run();
+    }
+    if (dice.chance(0.3)) {
+      return stallEverywhere(Lane.DRAFT);
+    }
+    AtomicBoolean over = new AtomicBoolean();
+    slowEachFlush(over);
+    return () -> over.set(true);
+  }
+
+  private void slowEachFlush(AtomicBoolean over) {
+    if (!over.get()) {
+      Duration time = dice.millis(300, 900);
+      cluster.world().after(time, stallEverywhere(Lane.FLUSH));
+      cluster.world().after(time.plus(dice.millis(1, 10)), () -> slowEachFlush(over));
+    }
+  }
+
+  private Runnable stallEverywhere(Lane lane) {
+    List<Runnable> ends = cluster.running().stream().map(each -> stall(each.loop(), lane)).toList();
+    return () -> ends.forEach(Runnable::run);
   }
 
   private Runnable slowJobs(Machine victim) {

@@ -26,6 +26,7 @@ final class Storm {
       List.of(
           List.of(),
           List.of(),
+          List.of(Fault.BUSY_WRITER),
           List.of(
               Fault.BROKEN_LINK, Fault.CENSORSHIP, Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.KILL),
           List.of(Fault.SLOW_JOBS, Fault.POWER_CUT, Fault.POWER_CUT_AT_OPERATION, Fault.BLACKOUT),
