@@ -70,7 +70,9 @@ final class Forms {
     (confined ? inHeadline() : this).add(other.words());
   }
 
-  void addConjunction(List<Forms> all) {
+  boolean hasNoPhrase() { return phrases.isEmpty() && inHeadline == null && conjunctions.isEmpty(); }
+
+void addConjunction(List<Forms> all) {
     if (conjunctions.isEmpty()) {
       conjunctions = new LinkedHashSet<>();
     }
