@@ -70,9 +70,7 @@ final class Forms {
     (confined ? inHeadline() : this).add(other.words());
   }
 
-  boolean hasNoPhrase() { return phrases.isEmpty() && inHeadline == null && conjunctions.isEmpty(); }
-
-void addConjunction(List<Forms> all) {
+  void addConjunction(List<Forms> all) {
     if (conjunctions.isEmpty()) {
       conjunctions = new LinkedHashSet<>();
     }

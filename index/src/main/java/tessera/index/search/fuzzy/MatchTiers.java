@@ -1,6 +1,4 @@
 package tessera.index.search.fuzzy;
-import tessera.index.segment.LiveSegment;
-import tessera.index.terms.Term;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -250,7 +248,8 @@ public final class MatchTiers {
   }
 
   private List<Near> lacking(int missing) {
-    List<Near> level = new ArrayList<>(); for (SegmentTerms terms : missing == 0 ? thatMayHaveEveryWord() : wording.segments()) {
+    List<Near> level = new ArrayList<>();
+    for (SegmentTerms terms : wording.segments()) {
       checkpoint.run();
       terms.near(
           missing,
@@ -262,24 +261,6 @@ public final class MatchTiers {
           });
     }
     return level;
-  }
-
-  /** The words that have no guesses often rule out every segment, before any guess is looked up. */
-  @SuppressWarnings("ReferenceEquality") // They are the view's own.
-  private List<SegmentTerms> thatMayHaveEveryWord() {
-    List<SegmentTerms> all = wording.segments();
-    List<Term> certain = wording.wordsWithOneForm();
-    if (certain.isEmpty()) {
-      return all;
-    }
-    List<LiveSegment> left = Planner.shortlist(view, certain, query, batch, checkpoint);
-    List<SegmentTerms> some = new ArrayList<>(left.size());
-    for (int i = 0; some.size() < left.size(); i++) {
-      if (all.get(i).live == left.get(some.size())) {
-        some.add(all.get(i));
-      }
-    }
-    return some;
   }
 
   private @Nullable Matches narrowed(int segment, Demand further) {

@@ -1,5 +1,4 @@
 package tessera.index.search.fuzzy;
-import tessera.index.terms.Term;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -192,17 +191,6 @@ final class Wording {
       }
     }
     return widened;
-  }
-
-  /** Words that even a near match must have as they are, unless it lacks them. */
-  List<Term> wordsWithOneForm() {
-    List<Term> words = new ArrayList<>(distinct.size());
-    for (int word = 0; isLiteral() && word < distinct.size(); word++) {
-      if (distinct.get(word).hasOnlyGuesses() && distinct.get(word).guessed.hasNoPhrase()) {
-        words.add(request.words().get(word));
-      }
-    }
-    return words;
   }
 
   QuerySynonyms synonyms() {

@@ -92,16 +92,6 @@ public final class Planner {
     return plans;
   }
 
-  /** The segments that may have a listing with some words and a query's keywords, in order. */
-  public static List<LiveSegment> shortlist(
-      IndexView view, List<Term> words, Query query, DocBatch batch, Runnable checkpoint) {
-    List<Term> terms = new ArrayList<>(words);
-    terms.addAll(requiredKeywords(query));
-    List<LiveSegment> segments = new ArrayList<>();
-    Shortlist.of(view, terms, words.size(), batch, checkpoint).forEach(lists -> segments.add(lists.live()));
-    return segments;
-  }
-
   /** The plan for a query's filters and a demand that takes the place of its words. */
   public static @Nullable Plan plan(
       IndexView view,
