@@ -1,0 +1,76 @@
+# One listing hid all those that spell a word otherwise
+
+`joined-words-lose-hits`. **Found by** a model that tried the product as a new user.
+
+**How it showed.** One listing titled "toybox" took `toybox` from 102 hits to none. On WANDS, `bunkbed` found 1 listing and `bunk bed` 201. A new synonym could do the same.
+
+**Cause.** Words were joined, split or given other endings only [when nothing matched](shoppers-spelling.md). The larger the catalogue, the likelier that something does.
+
+**Fix.** `Guesses` goes by the query alone, and its matches rank as typos do. Any threshold would only have moved the cliff. Without `typos`, `most` or another language's stop word,
+whether a listing matches now depends on no other listing, so partitions need not agree on a count for it.
+
+## Parts that lie far apart
+
+The index has no positions, only a bit for the headline. We counted what splitting adds on WANDS's 42,994 products, by a script with a rough tokenizer.
+
+| parts in the title | WANDS's 480 queries: neighbours | apart | ESCI's 5,000: neighbours | apart |
+| --- | --- | --- | --- | --- |
+| both | 38 | 1 | 32 | 40 |
+| one | 8 | 60 | 33 | 376 |
+| none | 12 | 285 | 24 | 1,329 |
+
+The exact matches were 26,609 and 42,372. Only the last option was built.
+
+| option | outcome |
+| --- | --- |
+| Only in the headline | Little junk, but it loses half of the true matches, and 39 of the 53 for `bathmat`. |
+| Both in the headline or both outside | Keeps most of the junk, and loses "Toy chest" described as "a toy box". |
+| Read each candidate's stored text | Exact, but unbounded. `cottonwood` has 112 candidates here and no true one: a million at 400M listings, whose text may be on the disk. |
+| Index pairs of neighbours, or their hashes | Exact, but it about doubles the postings and needs a re-index. |
+| **Anywhere, but in the headline if a part is in any prose** | Ships. `with` and `out` alone gave 973 of ESCI's 1,745 far matches, and `out` and `door` 241 of WANDS's 346. |
+
+So junk remains: `bedroom` finds a bed for any room, after all exact matches. Once phrases can be searched, a split should become one.
+Other endings count only in the headline, or every search would be stemmed. So `wood` no longer finds "wooden" in a description, as it did in a catalogue with no "wood".
+
+## Relevance
+
+nDCG@10 on 320 of WANDS's judged queries, labelled by Wayfair's annotators, through real clusters.
+
+| request | title and description: 0.3.0 | now | with more fields and stems: 0.3.0 | now |
+| --- | --- | --- | --- | --- |
+| Defaults | 0.414 | 0.421 | 0.461 | 0.462 |
+| `most` and `typos` | 0.705 | 0.705 | 0.677 | 0.677 |
+| and `relevance` | 0.746 | 0.750 | 0.751 | 0.752 |
+| and a window of 1,000, with tuned weights | 0.751 | 0.754 | 0.753 | 0.755 |
+
+## Cost
+
+Thread CPU time of parsing and searching, without HTTP or writes, at 1M listings in 15 segments. One JVM ran 0.3.0 and the new code in turns of 100 searches.
+The machine was crowded, so read only the ratios. The first two versions were not committed.
+
+| version | `market` | `reference` | real queries |
+| --- | --- | --- | --- |
+| Every guess is looked up in every segment | +53% | not run | not run |
+| The node's `Vocabulary` is asked, and the guess leads its plan | +12% | +100% | not run |
+| **Guesses are sieved by a hash before any string is made** (`1673cfa1`; run with a larger heap) | +7%, +8% | +74%, +77% | +55%, +57% |
+| The words that have no guesses first rule out segments (`TRIAL`, removed) | +5%, +6% | +68%, +74% | +55%, +56% |
+
+The real queries are WANDS's and ESCI's, with no filter or facet, over 500,000 draws of WANDS's products: 84 µs before and 131 after. 1.7% of their answers changed length. So this is not yet cheap.
+The profile has a third of the added time in looking up the lists of guesses and words, segment by segment, and about as much in intersecting them.
+
+We expected the look-ups of guesses to be the whole cost. That holds only while guesses are no words. `reference` spells numbers in base 75, so each word of eight letters is two
+commoner words, and those searches run a second search. 5.1% of its answers changed length, and 0.1% of `market`'s. That second search takes the general path, segment by segment.
+Running each guess as a literal search, and keeping the intersection of its parts, are the next things to try. A search with a guess that may match also keeps no exact counts of facets.
+Every node now learns its words, as only those asked for typos did. That cost, under writes, was not measured.
+
+**What failed.** The sieve first also ruled out a part before it was stemmed, so `gartenstühle` missed "Garten Stuhl" on a node that had learnt its words. The differential test caught it.
+
+## What followed
+
+- **The benchmark's check** assumed that only watched listings can have a watched word. It now also searches for the parts, and gives those listings to the oracle. Its limit on answers checked in part is unchanged.
+- **Cursors.** By its text alone nearly any `q` may differ from 0.3.0, and refusing them all would end every shopper's paging during an upgrade. So `PreviousMatching` asks the snapshot.
+  Until the formats rise, each page with a cursor pays about one more search for that. It errs towards refusing.
+
+**Tests.** `NoHitIsLostTest`, `SpellingCataloguesTest` and `CursorsTest`. The first also passed with `-Dtexts` on WANDS, ESCI's queries and Shopify's German and Japanese categories.
+
+**Left.** Typos, `most` and other languages' stop words still go by counts over the catalogue. A word is not split in three, nor while its second part is half typed.
