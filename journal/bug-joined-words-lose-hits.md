@@ -53,7 +53,7 @@ The machine was crowded, so read only the ratios. The first two versions were no
 | Every guess is looked up in every segment | +53% | not run | not run |
 | The node's `Vocabulary` is asked, and the guess leads its plan | +12% | +100% | not run |
 | **Guesses are sieved by a hash before any string is made** (`1673cfa1`; run with a larger heap) | +7%, +8% | +74%, +77% | +55%, +57% |
-| The words that have no guesses first rule out segments (`TRIAL`, removed) | +5%, +6% | +68%, +74% | +55%, +56% |
+| The words that have no guesses first rule out segments (`51ffe111`, removed) | +5%, +6% | +68%, +74% | +55%, +56% |
 
 The real queries are WANDS's and ESCI's, with no filter or facet, over 500,000 draws of WANDS's products: 84 µs before and 131 after. 1.7% of their answers changed length. So this is not yet cheap.
 The profile has a third of the added time in looking up the lists of guesses and words, segment by segment, and about as much in intersecting them.
