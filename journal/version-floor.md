@@ -53,6 +53,10 @@ Each delete had moved its values into a row. On paper it freed what it took, so 
 | such a delete is refused if | result |
 | --- | --- |
 | Its parts take over half of what it frees, plus 1 KiB | Values of 2 kB pass, at the pace of merges. Values of 1.2 kB still filled the disk for good. |
-| **Its rows, less 512 bytes, take over half of what it frees** | Six sizes from 120 bytes to 2 kB all end with an empty catalogue and a free disk. |
+| Its rows, less 512 bytes, take over half of what it frees | No disk stuck. But the simulator saw deletes refused that used to be taken, while half of the margin was left. |
+| **The same, once the whole margin has gone** | Six sizes from 120 bytes to 2 kB all end with an empty catalogue and a free disk. |
 
 That refusal is an ordinary `unavailable`, and ends when merges have caught up.
+
+The simulator and the store's tests then freed every full disk, and three real nodes with 32 MiB did not. Each standby held a log file of 14 MB that the primary had already deleted, and a merge's output that did not fit had cost it some ballast.
+A node whose ballast is spent takes no commit, and the removal of rows is one. So the floor rose, and the log stopped at the next record. A commit with no batch now needs no ballast. It may not spend any either, since there can be thousands.

@@ -3,11 +3,13 @@ package tessera.acceptance;
 import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import static tessera.acceptance.Launcher.tessera;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
@@ -19,20 +21,69 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.bench.cluster.Await;
 import tessera.bench.cluster.LocalCluster;
-import tessera.bench.cluster.LocalProcess;
 import tessera.client.NodeClient;
 import tessera.client.Reply;
 
 /** A deleted listing stays deleted on real nodes, through full disks and through an export. */
 @Timeout(300)
 class VersionFloorIT {
-  /** Moves a data directory onto a small disk that only the server sees, and runs the server. */
-  private static final String ON_OWN_DISK =
-      "set -e; cd \"$1\"; mount -t tmpfs -o \"size=$2\" tmpfs \"$1\";"
-          + " tar c --exclude 'ballast*' . | tar x -C \"$1\"; cd /; shift 2; exec \"$@\"";
+  /** A cluster whose nodes each have a small disk, which only that node sees. */
+  private static final class SmallDisks implements AutoCloseable {
+    private static final String MOUNT =
+        "mount -t tmpfs -o \"size=$1\" tmpfs \"$2\" && shift 2 && exec \"$@\"";
+
+    private final List<Process> servers = new ArrayList<>();
+    private final Path directory;
+
+    SmallDisks(Path directory) throws IOException {
+      this.directory = Files.createDirectories(directory);
+    }
+
+    NodeClient start(String size, int replicas) throws Exception {
+      List<String> at = FreePorts.inARow(9).stream().map(port -> "127.0.0.1:" + port).toList();
+      String ensemble = at.get(6);
+      run(
+          List.of(),
+          "coordinator",
+          "--id=1",
+          "--new",
+          "--ensemble=" + ensemble,
+          "--data=" + directory.resolve("c"));
+      tessera(0, "init", "--coordinators", ensemble, "--pin-lease=1s", "--timeout=90s");
+      for (int n = 0; n <= replicas; n++) {
+        Path data = Files.createDirectory(directory.resolve("n" + n));
+        run(
+            List.of("unshare", "-rm", "sh", "-c", MOUNT, "sh", size, data.toString()),
+            "node",
+            "--name=n" + n,
+            "--data=" + data,
+            "--coordinators=" + ensemble,
+            "--http=" + at.get(n),
+            "--peer=" + at.get(3 + n));
+      }
+      var node = new NodeClient(at.getFirst());
+      save(node, "{'delete':{'id':'none'}}");
+      return node;
+    }
+
+    private void run(List<String> wrapper, Object... arguments) throws IOException {
+      ProcessBuilder server = Launcher.command(arguments);
+      server.command(Stream.concat(wrapper.stream(), server.command().stream()).toList());
+      server.environment().put("TESSERA_JAVA_OPTS", "-Xmx700m");
+      servers.add(
+          server.redirectOutput(directory.resolve(servers.size() + ".log").toFile()).start());
+    }
+
+    @Override
+    public void close() {
+      servers.forEach(server -> server.destroyForcibly().onExit().join());
+    }
+  }
 
   private final Random random = new Random(1);
-  @TempDir Path directory;
+
+  @TempDir(cleanup = ON_SUCCESS)
+  Path directory;
 
   @Test
   void noOrderOfArrivalLetsAnOlderOperationWin() throws Exception {
@@ -97,8 +148,8 @@ class VersionFloorIT {
 
   @Test
   void disksThatAreFullOfRememberedDeletesAreFreedByHandAndByTheClock() throws Exception {
-    try (LocalCluster cluster = startOnDisksOf("32m", "own", 2);
-        NodeClient node = clientOf(cluster)) {
+    try (var disks = new SmallDisks(directory.resolve("own"));
+        NodeClient node = disks.start("32m", 2)) {
       String large = lines(7900, n -> "{'put':{'id':%d,'details':'%s'}}".formatted(n, noise(3000)));
       assertThat(write(node, large).code()).isEqualTo("unavailable");
       save(node, "{'delete':{'id':'gone'},'version':2}");
@@ -117,8 +168,8 @@ class VersionFloorIT {
   @Test
   void anExportOfHeldValuesImportsOnEqualDisks() throws Exception {
     Path file;
-    try (LocalCluster cluster = startOnDisksOf("60m", "from", 1);
-        NodeClient node = clientOf(cluster)) {
+    try (var disks = new SmallDisks(directory.resolve("from"));
+        NodeClient node = disks.start("60m", 1)) {
       for (int batch = 0; batch < 50; batch++) {
         int first = 100 * batch;
         save(
@@ -132,8 +183,8 @@ class VersionFloorIT {
       }
       file = export(node, "all.ndjson");
     }
-    try (LocalCluster cluster = startOnDisksOf("60m", "to", 1);
-        NodeClient node = clientOf(cluster)) {
+    try (var disks = new SmallDisks(directory.resolve("to"));
+        NodeClient node = disks.start("60m", 1)) {
       tessera(0, "import", file, "--to", node.address());
       List<String> rows =
           Files.readAllLines(export(node, "copy.ndjson")).stream().sorted().toList();
@@ -166,27 +217,11 @@ class VersionFloorIT {
     return LocalCluster.create(directory.resolve(name), replicas, Testbed.limits(1, 300, 0));
   }
 
-  private LocalCluster startOnDisksOf(String size, String name, int replicas) throws Exception {
-    LocalCluster cluster = start(name, replicas);
-    for (LocalProcess node : cluster.nodes()) {
-      node.kill();
-    }
-    for (LocalProcess node : cluster.nodes()) {
-      node.start(List.of("unshare", "-rm", "sh", "-c", ON_OWN_DISK, "sh", node.data() + "", size));
-    }
-    try (NodeClient node = clientOf(cluster)) {
-      save(node, "{'delete':{'id':'none'}}");
-    }
-    return cluster;
-  }
-
   private Path export(NodeClient node, String name, String... options) throws Exception {
     Path file = directory.resolve(name);
     tessera(
         0,
-        Stream.concat(
-                Stream.of("export", file + "", "--fresh", "--to", node.address()),
-                Stream.of(options))
+        Stream.concat(Stream.of("export", file + "", "--to", node.address()), Stream.of(options))
             .toArray());
     return file;
   }

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.store.Rig.put;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -166,6 +168,29 @@ class ExpiringDataTest {
 
     assertThat(rig.stock()).isEmpty();
     assertThat(rig.store.stats().diskBytes()).isLessThan(DISK_BYTES / 4);
+  }
+
+  @Test
+  void aStandbyThatHasSpentBallastTakesWhatTheFloorFrees(@TempDir Path other) throws IOException {
+    try (Rig standby = new Rig(other.resolve("standby"))) {
+      rig.save(json(lines(100, _ -> "{'delete':{'id':'%s'},'version':1}".formatted(noise(50)))));
+      rig.rest();
+      standby.copy(rig);
+      standby.follow(rig);
+      standby.quota.leaveFree(0);
+      standby.loop.pass(Duration.ofSeconds(2));
+      Path ballast = standby.path.resolve("ballast");
+      for (long whole = Files.size(ballast); Files.size(ballast) == whole; standby.follow(rig)) {
+        rig.raiseFloor(0);
+      }
+      assertThat(standby.store.stats().shortOfDisk()).isTrue();
+
+      rig.raiseFloor(2);
+      rig.loop.pass(Duration.ofSeconds(3));
+      standby.follow(rig);
+
+      assertThat(standby.store.stats().versionBytes()).isZero();
+    }
   }
 
   @Test

@@ -23,6 +23,7 @@ import tessera.index.Json;
 import tessera.index.search.Searcher;
 import tessera.index.search.request.SearchRequest;
 import tessera.store.read.Snapshot;
+import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 import tools.jackson.databind.JsonNode;
 
@@ -68,16 +69,8 @@ class ReleasedDataTest {
   @ParameterizedTest
   @MethodSource("fixtures")
   void aNodesDirectoryHoldsWhatItsReleaseExported(Path fixture) throws IOException {
-    try (FileSystem zip = FileSystems.newFileSystem(fixture)) {
-      copy(zip.getPath("node-1"), directory);
-    }
-    Path answers = Path.of(fixture.toString().replace(".zip", ".json"));
     List<JsonNode> exported =
-        Json.read(Files.readAllBytes(answers))
-            .at("/reads/0/answer")
-            .asString()
-            .lines()
-            .map(line -> Json.read(line.getBytes(UTF_8)))
+        unpack(fixture)
             .filter(line -> line.has("listing") && !line.path("versions").has("deleted"))
             .map(line -> line.get("listing"))
             .toList();
@@ -93,6 +86,61 @@ class ReleasedDataTest {
       assertThat(search(rig, "{'limit':1000}").path("hits")).containsExactlyElementsOf(exported);
       assertThat(rig.damage).isEmpty();
     }
+  }
+
+  /** The first release's export does not say which deletes it remembers. */
+  static Stream<Path> fixturesThatListDeletes() throws IOException {
+    return fixtures().stream().filter(fixture -> !fixture.getParent().endsWith("0.1.0"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("fixturesThatListDeletes")
+  void theDeletesThatAReleaseRememberedStayUntilTheFloorPassesThem(Path fixture)
+      throws IOException {
+    List<JsonNode> deletes =
+        unpack(fixture)
+            .filter(
+                line -> line.path("versions").has("deleted") && line.path("versions").has("whole"))
+            .toList();
+    String latePuts =
+        deletes.stream()
+            .map(
+                line ->
+                    "{\"put\":%s,\"version\":%s}\n"
+                        .formatted(line.get("listing"), line.at("/versions/whole")))
+            .collect(joining());
+    try (Rig rig = new Rig(directory).lead()) {
+      rig.writer.reconfigure(
+          new ConfigChange.RaiseFormats(Formats.Range.THIS_RELEASE.newest()), _ -> {});
+      rig.writer.reconfigure(
+          new ConfigChange.SetLimits(null, null, null, null, Limits.SHORTEST), _ -> {});
+      rig.rest();
+      rig.save(Rig.delete("none"));
+      assertThat(((WriteOutcome.Saved) rig.write(latePuts, null)).stale())
+          .hasSameSizeAs(deletes)
+          .isNotEmpty();
+
+      rig.raiseFloor(Long.MAX_VALUE);
+      rig.rest();
+
+      assertThat(rig.write(latePuts, null))
+          .asString()
+          .contains("line 1: ", "below the version floor");
+      assertThat(rig.damage).isEmpty();
+    }
+  }
+
+  /** Unpacks a node's directory, and gives the lines that its release exported. */
+  private Stream<JsonNode> unpack(Path fixture) throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(fixture)) {
+      copy(zip.getPath("node-1"), directory);
+    }
+    Path answers = Path.of(fixture.toString().replace(".zip", ".json"));
+    return Json.read(Files.readAllBytes(answers))
+        .at("/reads/0/answer")
+        .asString()
+        .lines()
+        .map(line -> Json.read(line.getBytes(UTF_8)));
   }
 
   /** Leaves a checkpoint, merged files, and a log with every kind of change after them. */

@@ -55,8 +55,7 @@ public final class Carried {
 
   /** The version floor, if this is its row. */
   static OptionalLong floorIn(ObjectNode row) {
-    if (!row.hasNonNull(VERSIONS)
-        || row.valueStream().filter(value -> !value.isNull()).count() > 1) {
+    if (!row.hasNonNull(VERSIONS) || row.size() > (row.has(VERBATIM) ? 2 : 1)) {
       return OptionalLong.empty();
     }
     JsonNode floor = Cells.readTyped(JsonValues.text(row.get(VERSIONS))).path("floor");

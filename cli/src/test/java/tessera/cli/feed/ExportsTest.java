@@ -190,6 +190,8 @@ class ExportsTest {
     assertThat(run.floor).isZero();
     run.of("a.ndjson", floor);
     assertThat(run.floor).isEqualTo(Long.MAX_VALUE);
+    run.of("a.csv", "\uFEFFid,\"tessera:versions\"\r\n,\"{\"\"floor\"\":10}\"\r\n");
+    assertThat(run.floor).isEqualTo(10);
     assertThat(run.operations).hasSize(1);
     assertThat(run.ledger.rejected()).isZero();
   }

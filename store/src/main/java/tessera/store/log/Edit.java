@@ -44,6 +44,11 @@ public sealed interface Edit {
       return Stream.concat(segments.stream(), keys.stream()).toList();
     }
 
+    /** Whether it has no batch, and just drops forgotten versions or old keys. */
+    public boolean onlyFrees() {
+      return lastSeq < firstSeq && keys.isEmpty();
+    }
+
     @Override
     public int logFormat() {
       return patchings.stream().anyMatch(each -> each.patches.hasOverlays())

@@ -102,7 +102,10 @@ public final class Ledger {
     }
     long patchBytes = record.edit() instanceof Edit.Commit commit ? patchBytesOf(commit) : 0;
     try {
-      if (record.carriesData()) {
+      if (record.edit() instanceof Edit.Commit commit && commit.onlyFrees()) {
+        // It may be the way to get spent ballast back. There can be many, so it spends none.
+        log.append(record);
+      } else if (record.carriesData()) {
         host.room().requireBallast("the log");
         host.room().holdForPatches(patchBytes, record.bytes().length);
         log.append(record);
