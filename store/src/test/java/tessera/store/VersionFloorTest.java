@@ -207,6 +207,23 @@ class VersionFloorTest {
     assertThat(save(op("put", "b", now + 2_000)).stale()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 40, 9_000})
+  void aDeleteForAllTimeDoesNotLetAWrongUnitKeepNewListingsOut(int deletes) {
+    long seconds = rig.loop.wallMillis() / 1_000 + deletes;
+    save(
+        IntStream.range(0, deletes)
+            .mapToObj(n -> op("delete", "k" + n, seconds - n))
+            .collect(joining("", op("delete", "banned", Long.MAX_VALUE), "")));
+
+    change(SetLimits.ofFloor(null, Unit.MS));
+    rig.loop.pass(ofSeconds(5));
+
+    assertThat(floor().value()).isEqualTo(seconds + 1);
+    assertThat(rows()).isOne();
+    assertThat(save(op("put", "new", seconds + 1)).stale()).isEmpty();
+  }
+
   @Test
   void beforeTheFormatsRiseThereIsNoFloorAndNoNewDeleteExpires() {
     rig.close();

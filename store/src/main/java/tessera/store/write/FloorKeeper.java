@@ -57,11 +57,21 @@ final class FloorKeeper {
     long distanceMillis = limits.keepDeletes().toMillis();
     long dueMillis = host.jobs().wallMillis() - distanceMillis;
     long overdue = floor.unit().versionAt(dueMillis - distanceMillis / STEPS_PER_DISTANCE);
-    VersionSweeper.Range remembered = sweeper.rememberedFrom(floor.value());
-    if (remembered.least() < overdue) {
-      long next = Math.min(floor.unit().versionAt(dueMillis) - 1, remembered.greatest()) + 1;
+    if (sweeper.rememberedFrom(floor.value()).anyMatch(sample -> sample.least() < overdue)) {
+      long due = floor.unit().versionAt(dueMillis);
+      long next = newestBelow(due, floor) + 1;
       raising = true;
       reconfigure.accept(ConfigChange.SetLimits.ofFloor(next, null), _ -> raising = false);
     }
+  }
+
+  /** Those that the samples miss are left to a later rise. */
+  private long newestBelow(long due, VersionFloor floor) {
+    return sweeper
+        .rememberedFrom(floor.value())
+        .flatMapToLong(VersionSample::versions)
+        .filter(version -> version < due)
+        .max()
+        .orElseThrow();
   }
 }

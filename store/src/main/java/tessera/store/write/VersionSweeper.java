@@ -6,11 +6,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.listing.FieldVersions;
 import tessera.index.segment.LiveSegment;
@@ -31,8 +32,8 @@ import tessera.store.part.StoredSegment;
  * finds them, and a commit with no batch removes them, which a full disk allows.
  *
  * <p>Rows lie in the order of their deletes, which is only roughly that of their versions. So it
- * notes the range of versions in each block of rows, and reads a block again when the floor enters
- * that range.
+ * notes a sample of the versions in each block of rows, and reads a block again when the floor
+ * passes the least.
  */
 final class VersionSweeper {
   private static final int BLOCK_ROWS = 4096;
@@ -40,15 +41,8 @@ final class VersionSweeper {
   /** A removal takes about a byte of the log, so this bounds a record. */
   private static final int MOST_ROWS_AT_ONCE = 16 * BLOCK_ROWS;
 
-  /** The least and the greatest of some absent listings' newest versions. */
-  record Range(long least, long greatest) {
-    static final Range EMPTY = new Range(Long.MAX_VALUE, Long.MIN_VALUE);
-    static final Range UNREAD = new Range(Long.MIN_VALUE, Long.MIN_VALUE);
-
-    Range and(Range other) {
-      return new Range(Math.min(least, other.least), Math.max(greatest, other.greatest));
-    }
-  }
+  /** It lies below every floor, so its block is due. */
+  private static final VersionSample UNREAD = VersionSample.of(LongStream.of(Long.MIN_VALUE));
 
   private record Block(StoredSegment part, int index) {
     int from() {
@@ -61,12 +55,13 @@ final class VersionSweeper {
   }
 
   /** Absent listings come first in a part, so the block that {@code isLast} ends them. */
-  private record Scan(PartId part, int block, int[] forgotten, Range remembered, boolean isLast) {}
+  private record Scan(
+      PartId part, int block, int[] forgotten, VersionSample remembered, boolean isLast) {}
 
   private final Host host;
   private final Tail tail;
   private final Runnable onReady;
-  private final Map<PartId, Range[]> ranges = new HashMap<>();
+  private final Map<PartId, VersionSample[]> samples = new HashMap<>();
   private List<Scan> unlogged = List.of();
   private boolean scanning;
 
@@ -89,7 +84,7 @@ final class VersionSweeper {
             && state.deletesKeptFromMillis() == 0)) {
       return;
     }
-    ranges.keySet().retainAll(state.versions().stream().map(StoredSegment::id).collect(toSet()));
+    samples.keySet().retainAll(state.versions().stream().map(StoredSegment::id).collect(toSet()));
     List<Block> due = dueBlocks(state);
     if (due.isEmpty()) {
       return;
@@ -126,10 +121,10 @@ final class VersionSweeper {
       return;
     }
     for (Scan scan : unlogged) {
-      Range[] known = Objects.requireNonNull(ranges.get(scan.part));
+      VersionSample[] known = Objects.requireNonNull(samples.get(scan.part));
       known[scan.block] = scan.remembered;
       if (scan.isLast) {
-        Arrays.fill(known, scan.block + 1, known.length, Range.EMPTY);
+        Arrays.fill(known, scan.block + 1, known.length, VersionSample.EMPTY);
       }
     }
     unlogged = List.of();
@@ -144,12 +139,11 @@ final class VersionSweeper {
         base.seq() + 1, base.seq(), servedMillis, List.of(), Optional.empty(), removals, List.of());
   }
 
-  /** That of the rows which it has read, and which this floor leaves. */
-  Range rememberedFrom(long floor) {
-    return ranges.values().stream()
+  /** Absent listings' newest versions, in the blocks that it has read and this floor leaves. */
+  Stream<VersionSample> rememberedFrom(long floor) {
+    return samples.values().stream()
         .flatMap(Arrays::stream)
-        .filter(range -> range.least >= floor)
-        .reduce(Range.EMPTY, Range::and);
+        .filter(sample -> sample.least() >= floor);
   }
 
   private List<Block> dueBlocks(Manifest state) {
@@ -157,9 +151,9 @@ final class VersionSweeper {
     List<Block> due = new ArrayList<>();
     int rows = 0;
     for (StoredSegment part : state.versions()) {
-      Range[] known = ranges.computeIfAbsent(part.id(), _ -> unread(part));
+      VersionSample[] known = samples.computeIfAbsent(part.id(), _ -> unread(part));
       for (int index = 0; index < known.length && rows < MOST_ROWS_AT_ONCE; index++) {
-        if (known[index].least < floor) {
+        if (known[index].least() < floor) {
           due.add(new Block(part, index));
           rows += due.getLast().to() - due.getLast().from();
         }
@@ -169,9 +163,10 @@ final class VersionSweeper {
     return due;
   }
 
-  private static Range[] unread(StoredSegment part) {
-    Range[] blocks = new Range[Math.ceilDiv(part.live().segment().size(), BLOCK_ROWS)];
-    Arrays.fill(blocks, Range.UNREAD);
+  private static VersionSample[] unread(StoredSegment part) {
+    VersionSample[] blocks =
+        new VersionSample[Math.ceilDiv(part.live().segment().size(), BLOCK_ROWS)];
+    Arrays.fill(blocks, UNREAD);
     return blocks;
   }
 
@@ -197,7 +192,7 @@ final class VersionSweeper {
   private static Scan scan(Block block, LiveSegment rows, Manifest state) {
     Retention retention = Retention.of(state);
     IntStream.Builder forgotten = IntStream.builder();
-    LongSummaryStatistics remembered = new LongSummaryStatistics();
+    LongStream.Builder remembered = LongStream.builder();
     BytesRefBuilder row = new BytesRefBuilder();
     int at = block.from();
     for (; at < block.to() && rows.segment().rank(at) != VersionTable.NOT_DELETED; at++) {
@@ -215,7 +210,7 @@ final class VersionSweeper {
         block.part.id(),
         block.index,
         forgotten.build().toArray(),
-        new Range(remembered.getMin(), remembered.getMax()),
+        VersionSample.of(remembered.build()),
         at < block.to());
   }
 }
