@@ -18,6 +18,16 @@ public final class OutcomeUnknownException extends TesseraException {
     this.repeat = repeat;
   }
 
+  /** For a key that is too old to settle or repeat. */
+  static OutcomeUnknownException forgotten(String key) {
+    return new OutcomeUnknownException(
+        key,
+        () -> {
+          throw forgotten(key);
+        },
+        new IllegalStateException("the cluster may have forgotten the key; read the listings"));
+  }
+
   public String idempotencyKey() {
     return idempotencyKey;
   }

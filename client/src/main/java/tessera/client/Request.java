@@ -45,11 +45,11 @@ record Request(String method, String target, Map<String, String> headers, byte[]
         parameters.entrySet().stream()
             .map(entry -> encode(entry.getKey()) + "=" + encode(String.valueOf(entry.getValue())))
             .collect(joining("&"));
-    // A proxy may tidy slashes and dots out of a path, and so name another listing.
-    if (id.contains("/") || id.equals(".") || id.equals("..")) {
+    // A proxy may decode a path or tidy its dots, and so name another listing.
+    if (!encode(id).equals(id) || id.equals(".") || id.equals("..")) {
       return get("/v1/listings/?id=" + encode(id) + (query.isEmpty() ? "" : "&" + query));
     }
-    return get("/v1/listings/" + encode(id) + (query.isEmpty() ? "" : "?" + query))
+    return get("/v1/listings/" + id + (query.isEmpty() ? "" : "?" + query))
         // Nodes of 0.3.0 want to be told so behind a proxy.
         .safeBehindProxies("paths, bodies");
   }

@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +124,7 @@ public sealed class Session permits Tessera {
 
   /** Applies the operations in order, exactly once. They become visible together. */
   public Written write(List<Operation> batch) {
-    return send(UUID.randomUUID().toString(), batch);
+    return send(IdempotencyKeys.create(System.currentTimeMillis()), batch);
   }
 
   /**
@@ -133,7 +132,7 @@ public sealed class Session permits Tessera {
    * minutes applies nothing. A failure says nothing about what those other calls did.
    */
   public Written write(String idempotencyKey, List<Operation> batch) {
-    requireSendable(idempotencyKey);
+    IdempotencyKeys.requireSendable(idempotencyKey);
     placeMark();
     return send(idempotencyKey, batch);
   }
@@ -141,9 +140,12 @@ public sealed class Session permits Tessera {
   /**
    * Ends the doubt about a write without sending it again: returns what was written under the key
    * within the last ten minutes, or else makes sure that nothing will be.
+   *
+   * @throws OutcomeUnknownException if a client made the key longer ago than that, and the cluster
+   *     has no write under it. It may have been applied and forgotten, but no try will be now.
    */
   public Optional<Written> settle(String idempotencyKey) {
-    requireSendable(idempotencyKey);
+    IdempotencyKeys.requireSendable(idempotencyKey);
     placeMark();
     Optional<Written> written;
     try {
@@ -154,6 +156,10 @@ public sealed class Session permits Tessera {
           "the key is not settled, so its write may or may not be applied", failure);
     }
     cluster.unsettled.remove(idempotencyKey);
+    if (written.isEmpty()
+        && IdempotencyKeys.isPastItsLife(idempotencyKey, System.currentTimeMillis())) {
+      throw OutcomeUnknownException.forgotten(idempotencyKey);
+    }
     written.ifPresent(done -> advance(done.seq(), done.token()));
     return written;
   }
@@ -165,12 +171,6 @@ public sealed class Session permits Tessera {
 
   public Writer writer(Writer.Options options) {
     return new Writer(this::write, options);
-  }
-
-  private static void requireSendable(String idempotencyKey) {
-    if (!idempotencyKey.matches("[!-~]([ -~]*[!-~])?")) {
-      throw new IllegalArgumentException("an idempotency key must be printable ASCII, unpadded");
-    }
   }
 
   /** A key gives its first answer, which may be older than a token from outside. */

@@ -28,6 +28,14 @@ class RequestsTest {
   }
 
   @Test
+  void aPathHoldsOnlyAnIdThatNoProxyCanDecodeOrTidy() {
+    assertThat(Request.listing("SKU-1_a.b", Map.of()).target()).isEqualTo("/v1/listings/SKU-1_a.b");
+    assertThat(Stream.of("a%41", "a b", "a?", "a#b", "a;b", "a\\b", "a+b", "é", "a/b", ".", ".."))
+        .map(id -> Request.listing(id, Map.of()).target())
+        .allMatch(target -> target.startsWith("/v1/listings/?id="));
+  }
+
+  @Test
   void aFieldIsRemovedOnlyByName() {
     String removal = "{\"patch\":{\"id\":\"a\",\"title\":null}}";
     assertThat(Operation.patch("a", Collections.singletonMap("title", null))).hasToString(removal);

@@ -95,6 +95,23 @@ class UnsettledWritesTest {
   }
 
   @Test
+  void aKeyThatMayHaveBeenForgottenIsNotCalledUnapplied() {
+    settleWith(SETTLED);
+    tessera.write(BATCH);
+    String recent = cluster.last().key();
+    assertThat(tessera.settle(recent)).isEmpty();
+
+    long now = System.currentTimeMillis();
+    long tooLong = Write.KEY_LIFE.toMillis() + 1;
+    assertThat(IdempotencyKeys.isPastItsLife(recent, now + tooLong)).isTrue();
+    String old = IdempotencyKeys.create(now - tooLong);
+    assertThatThrownBy(() -> tessera.settle(old)).isInstanceOf(OutcomeUnknownException.class);
+
+    settleWith(written(7));
+    assertThat(tessera.settle(old)).map(Written::seq).contains(7L);
+  }
+
+  @Test
   void duringAnUpgradeAnEmptyBatchTakesItsKey() {
     cluster.script =
         request -> {
