@@ -39,4 +39,5 @@ Every full page with `typos` now looks for near words of the rules, so a Levensh
 
 **Tests.** `NoHitIsLostTest` has the testers' cases and the properties. The oracle matches spellings by its own search (`Spelling`). `CursorsTest` has the later page.
 
-**Left.** A phrase that ends in a stop word applies only as written, or with one typo. Both characters of a run of two cannot be replaced at once. With no dictionary, a rule applies inside longer unspaced words too.
+**Left.** A rule does not apply to a part of a split word: under turnschuh/sneaker, `damensneaker` misses "Damen Turnschuhe".
+A phrase that ends in a stop word applies only as written, or with one typo. Both characters of a run of two cannot be replaced at once. With no dictionary, a rule applies inside longer unspaced words too.
