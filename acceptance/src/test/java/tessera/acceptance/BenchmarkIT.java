@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,27 +25,8 @@ class BenchmarkIT {
   void measuresARunningClusterAndChecksItsAnswers(
       Mix mix, int batchSize, String classRate, @TempDir(cleanup = ON_SUCCESS) Path directory)
       throws Exception {
-    var load =
-        new Load(
-            new Catalogue(mix, 5_000),
-            100,
-            batchSize,
-            0,
-            50,
-            "",
-            false,
-            new Load.Besides(1, 5_000, 1),
-            new Load.Features(Pattern.compile(".*"), Duration.ofMillis(40)),
-            Duration.ofSeconds(1),
-            Duration.ofSeconds(3),
-            0,
-            1);
-    Result result;
-    try (LocalCluster cluster = LocalCluster.create(directory, 1, Testbed.limits(3, 300, 0));
-        var http = new Http()) {
-      var engine = TesseraEngine.find(http, cluster.addresses().getFirst().http());
-      result = new Run(engine, load, 1, _ -> {}).run();
-    }
+    var everyFeature = new Load.Features(Pattern.compile(".*"), Duration.ofMillis(40));
+    Result result = run(mix, batchSize, everyFeature, directory);
 
     assertThat(result.faults()).isEmpty();
     assertThat(result.checked()).isGreaterThan(750);
@@ -59,6 +41,40 @@ class BenchmarkIT {
           "heavy/s"
         }) {
       assertThat(result.figures().get(name)).as(name).isPositive().isFinite();
+    }
+  }
+
+  @Test
+  void checksAShopsPagesInFull(@TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
+    Result result = run(Mix.SHOP, 0, Load.Features.NONE, directory);
+
+    assertThat(result.faults()).isEmpty();
+    assertThat(result.checked()).isGreaterThan(50);
+    assertThat(result.checkedInPart()).isZero();
+    assertThat(result.differByFixes()).isZero();
+  }
+
+  private static Result run(Mix mix, int batchSize, Load.Features features, Path directory)
+      throws Exception {
+    var load =
+        new Load(
+            new Catalogue(mix, 5_000),
+            100,
+            batchSize,
+            0,
+            50,
+            "",
+            false,
+            new Load.Besides(1, 5_000, 1),
+            features,
+            Duration.ofSeconds(1),
+            Duration.ofSeconds(3),
+            0,
+            1);
+    try (LocalCluster cluster = LocalCluster.create(directory, 1, Testbed.limits(3, 300, 0));
+        var http = new Http()) {
+      var engine = TesseraEngine.find(http, cluster.addresses().getFirst().http());
+      return new Run(engine, load, 1, _ -> {}).run();
     }
   }
 }

@@ -120,6 +120,15 @@ final class Table {
   }
 
   private static String verdict(Result run) {
-    return run.checked() == 0 ? "UNCHECKED" : run.faults().size() + "/" + run.checked();
+    if (run.checked() == 0) {
+      return "UNCHECKED";
+    }
+    return "%d/%d (%d in full, %d in part%s)"
+        .formatted(
+            run.faults().size(),
+            run.checked(),
+            run.checked() - run.checkedInPart(),
+            run.checkedInPart(),
+            run.differByFixes() == 0 ? "" : ", " + run.differByFixes() + " differ by later fixes");
   }
 }

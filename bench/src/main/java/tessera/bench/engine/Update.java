@@ -1,5 +1,9 @@
 package tessera.bench.engine;
 
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+
 /**
  * A line of the workload, such as {@code {"put":{"id":"a",...}}}. The id comes first and needs no
  * escapes, so the driver can take the line apart without parsing it.
@@ -11,6 +15,11 @@ public record Update(String line) {
 
   public static Update delete(String id) {
     return new Update("{\"delete\":{\"id\":\"" + id + "\"}}");
+  }
+
+  /** The body of a batch. */
+  public static String ndjson(List<Update> updates) {
+    return updates.stream().map(Update::line).collect(joining("\n"));
   }
 
   /** {@code put}, {@code patch} or {@code delete}. */

@@ -113,7 +113,7 @@ public final class Capacity {
     put("flat: searches/s/core", flat.figure("searches/s") / cores);
     copy(flat, "flat: ", "searches/s", "search missed %", "updates/s", "ack p99 ms");
     copy(flat, "flat: ", "searchable p99 ms", "segments", "dead %");
-    copy(flat, "flat: ", "primary cores", "replica cores", "driver cores");
+    copy(flat, "flat: ", "primary cores", "replica cores", "replica JIT cores", "driver cores");
     return flat;
   }
 
@@ -139,7 +139,7 @@ public final class Capacity {
     put("held: searches/s", low);
     if (best != null) {
       copy(best, "held: ", "search p99 ms", "ack p99 ms", "searchable p99 ms", "segments");
-      copy(best, "held: ", "replica cores", "driver late p99 ms");
+      copy(best, "held: ", "replica cores", "replica JIT cores", "driver late p99 ms");
     }
     return low;
   }

@@ -3,22 +3,24 @@ package tessera.bench.measure;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
+import tessera.bench.workload.Corpus;
 import tessera.bench.workload.Variant;
 import tessera.index.schema.Schema;
 
 /**
  * Which workload a run has, and how large.
  *
- * @param variants of the market; the other mixes have none
+ * @param variants of the market or the shop; the other mixes have none
+ * @param corpus the user's own text for the shop
  */
-public record Catalogue(Mix mix, Set<Variant> variants, long listings) {
+public record Catalogue(Mix mix, Set<Variant> variants, long listings, Corpus corpus) {
   public Catalogue(Mix mix, long listings) {
-    this(mix, Set.of(), listings);
+    this(mix, Set.of(), listings, Corpus.NONE);
   }
 
   public Scenario scenario(long seed) {
-    return mix == Mix.MARKET
-        ? new MarketScenario(seed, listings, variants)
+    return mix.isMarket()
+        ? new MarketScenario(seed, this)
         : new ReferenceScenario(mix, seed, listings);
   }
 

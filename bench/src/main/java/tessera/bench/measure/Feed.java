@@ -1,18 +1,13 @@
 package tessera.bench.measure;
 
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
 import tessera.bench.engine.Query;
-import tessera.bench.engine.Update;
 
 /**
  * One driver's place in a scenario. It lasts through all the spells of traffic in a run, so that
  * none replays another's requests, and drivers of other slices get other requests. Thread-safe.
  */
 final class Feed {
-  record Batch(List<Update> updates, String idempotencyKey) {}
-
   private final Scenario scenario;
   private final int slice;
   private final int slices;
@@ -37,9 +32,7 @@ final class Feed {
 
   Batch nextBatch(int size) {
     long from = updates.getAndAdd(size);
-    return new Batch(
-        LongStream.range(from, from + size).map(this::sliced).mapToObj(scenario::update).toList(),
-        "write-" + sliced(from));
+    return Batch.of(n -> scenario.update(sliced(n)), from, from + size, "write-" + sliced(from));
   }
 
   /** Takes a class of query, or an empty string for the mix. */

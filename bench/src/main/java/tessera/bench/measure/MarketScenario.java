@@ -1,7 +1,6 @@
 package tessera.bench.measure;
 
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Supplier;
@@ -9,9 +8,9 @@ import java.util.stream.Stream;
 import tessera.bench.engine.Query;
 import tessera.bench.engine.Update;
 import tessera.bench.workload.Market;
-import tessera.bench.workload.Variant;
+import tessera.bench.workload.Searches;
 
-/** The {@link Market}. Its mix has no gets, but they can be timed as a class. */
+/** The {@link Market}, with its own searches or a shop's. Gets can be timed as a class. */
 final class MarketScenario extends Scenario {
   private static final String GET = "get";
   private static final int COMMON_WORDS = 8;
@@ -19,11 +18,15 @@ final class MarketScenario extends Scenario {
   private final long seed;
   private final long listings;
   private final Market market;
+  private final boolean isShop;
+  private final Searches searches;
 
-  MarketScenario(long seed, long listings, Set<Variant> variants) {
+  MarketScenario(long seed, Catalogue catalogue) {
     this.seed = seed;
-    this.listings = listings;
-    market = new Market(seed, listings, variants);
+    listings = catalogue.listings();
+    market = new Market(seed, listings, catalogue.variants(), catalogue.corpus());
+    isShop = catalogue.mix() == Mix.SHOP;
+    searches = isShop ? market.shopSearches() : market;
   }
 
   @Override
@@ -38,19 +41,19 @@ final class MarketScenario extends Scenario {
 
   @Override
   public Query query(long n) {
-    return query(market.search(n));
+    return query(searches.search(n));
   }
 
   @Override
   public Query query(long n, String kind) {
     return kind.equals(GET)
         ? Query.get(market.id(random(n).nextLong(listings)))
-        : query(market.search(n, kind));
+        : query(searches.search(n, kind));
   }
 
   @Override
   public List<String> classes() {
-    return Stream.concat(Market.CLASSES.stream(), Stream.of(GET)).toList();
+    return Stream.concat(searches.classes().stream(), Stream.of(GET)).toList();
   }
 
   @Override
@@ -60,7 +63,8 @@ final class MarketScenario extends Scenario {
 
   @Override
   public boolean confines(String search) {
-    return market.watchlist().confines(search, new Update(search).text("q"));
+    // Which words a shop's search gives up depends on every listing.
+    return !isShop && market.watchlist().confines(search, new Update(search).text("q"));
   }
 
   @Override

@@ -1,9 +1,11 @@
 package tessera.bench.measure;
 
-/** The workloads. All but the first have the reference workload's listings and searches. */
+/** The workloads. All but the first two have the reference workload's listings and searches. */
 public enum Mix {
   /** {@link tessera.bench.workload.Market}, which has variants of its own. */
   MARKET,
+  /** The market's listings and updates, with a shop's full results pages. For Tessera only. */
+  SHOP,
   /** 70% price and stock patches, 20% edits, 5% new listings and 5% deletes. */
   REFERENCE,
   /** 45% new listings, 45% deletes of the oldest, and 10% of the reference mix. */
@@ -13,5 +15,10 @@ public enum Mix {
   /** The reference mix, with descriptions of about 1 KB and a tail to 20 KB. */
   LONG,
   /** The reference mix with a version on every operation, some of them late. For Tessera only. */
-  VERSIONED
+  VERSIONED;
+
+  /** Whether it has the market's listings and updates. */
+  public boolean isMarket() {
+    return this == MARKET || this == SHOP;
+  }
 }

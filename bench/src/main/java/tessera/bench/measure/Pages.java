@@ -8,6 +8,8 @@ import java.util.Queue;
 import tessera.bench.engine.Engine.Answer;
 import tessera.bench.engine.Query;
 import tessera.bench.workload.Market;
+import tessera.verify.oracle.Page;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Shoppers who read a first page for a while and then ask for the second. A second page takes the
@@ -43,6 +45,12 @@ final class Pages {
     return Optional.ofNullable(answer.body().get().get("next"))
         .map(
             cursor -> new Query(SECOND_PAGE, Market.nextPage(first.argument(), cursor.toString())));
+  }
+
+  /** The right answer. A cursor is taken to be that of the search's first page. */
+  static Page askedFor(JsonNode search, tessera.verify.oracle.Pages all) {
+    Page first = all.after(null);
+    return search.has("after") ? all.after(first.next()) : first;
   }
 
   private synchronized void add(Query next) {

@@ -9,6 +9,8 @@ import java.util.stream.Stream;
  *
  * @param figures by name, in the order to show them
  * @param checked how many answers were compared with the oracle's or another engine's
+ * @param checkedInPart of those, how many were compared without their facets and whole totals
+ * @param differByFixes how many are right for their earlier release, and would not be for this
  * @param faults how those that differ do
  * @param digests by search, a hash of its answer before any update
  */
@@ -17,6 +19,8 @@ public record Result(
     Map<String, Double> figures,
     List<Moment> timeline,
     int checked,
+    int checkedInPart,
+    int differByFixes,
     List<String> faults,
     Map<String, Long> digests) {
   /** This, with its answers compared to those of another engine that had the same catalogue. */
@@ -29,6 +33,14 @@ public record Result(
             .filter(digest -> !digest.getValue().equals(other.digests.get(digest.getKey())))
             .map(digest -> digest.getKey() + ": the engines' answers differ");
     List<String> all = Stream.concat(faults.stream(), differences).toList();
-    return new Result(seed, figures, timeline, checked + digests.size(), all, digests);
+    return new Result(
+        seed,
+        figures,
+        timeline,
+        checked + digests.size(),
+        checkedInPart,
+        differByFixes,
+        all,
+        digests);
   }
 }

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import tessera.bench.engine.Engine.Ack;
 import tessera.bench.engine.Engine.Answer;
 import tessera.bench.engine.Engine.Server;
 import tessera.bench.engine.Engine.Stats;
+import tessera.bench.engine.JitTime;
 import tessera.bench.engine.Proc;
 import tessera.bench.engine.Query;
 import tessera.bench.engine.Update;
@@ -55,6 +57,10 @@ public final class Run {
   private final Scenario scenario;
   private final Feed feed;
   private final Sample sample;
+
+  /** For searches that no few listings can answer. */
+  private final Optional<FullCheck> fullCheck;
+
   private final Tour tour;
   private Map<String, Long> digests = Map.of();
 
@@ -67,7 +73,15 @@ public final class Run {
     feed = new Feed(scenario, load.slice(), load.slices());
 
     Schema schema = engine.inForce(load.catalogue().schema());
-    sample = new Sample(engine, schema, scenario, scenario.alsoWatched());
+    boolean isShop = load.catalogue().mix() == Mix.SHOP;
+    fullCheck = isShop ? Optional.of(new FullCheck(schema)) : Optional.empty();
+    sample =
+        new Sample(
+            engine,
+            schema,
+            scenario,
+            scenario.alsoWatched(),
+            (batch, seq) -> fullCheck.ifPresent(check -> check.saved(batch, seq)));
     tour = new Tour(engine, load.features(), scenario, sample);
     if (!load.queryClass().isEmpty() && !scenario.classes().contains(load.queryClass())) {
       throw new IllegalArgumentException("the classes of search are " + scenario.classes());
@@ -93,10 +107,7 @@ public final class Run {
             load,
             figures -> {
               tour.time().forEach(figures::put);
-              encore
-                  .perform(
-                      update -> insist(List.of(update), "encore-" + update.id(), MAX_TRIES).join())
-                  .forEach(figures::put);
+              encore.perform(update -> save(update, "encore-" + update.id())).forEach(figures::put);
               figures.put("first load/s", loadedPerSecond);
               figures.addLoaded(loaded);
             });
@@ -117,9 +128,25 @@ public final class Run {
 
   /** Checks the answers of all the spells. */
   Result finish(Map<String, Double> figures, List<Moment> timeline) throws InterruptedException {
-    List<Optional<String>> checks = load.slice() == 0 ? check() : List.of();
+    List<Optional<String>> checks = new ArrayList<>();
+    int differByFixes = 0;
+    if (load.slice() == 0 && hearsOfEveryWrite()) {
+      checks.addAll(checkWatched());
+      for (var verdict : fullCheck.map(check -> check.verdicts(progress)).orElse(List.of())) {
+        checks.add(verdict.fault());
+        differByFixes += verdict.differsByFixes() ? 1 : 0;
+      }
+    }
     List<String> faults = checks.stream().flatMap(Optional::stream).toList();
-    return new Result(seed, figures, timeline, checks.size(), faults, digests);
+    return new Result(
+        seed,
+        figures,
+        timeline,
+        checks.size(),
+        (int) sample.checkedInPart(),
+        differByFixes,
+        faults,
+        digests);
   }
 
   /** Adds figures of its own after the searches have stopped, while the updates go on. */
@@ -130,8 +157,11 @@ public final class Run {
   private Spell spell(Load sent, Afterwards afterwards) throws InterruptedException {
     long startNanos = System.nanoTime() + sent.warmUp().toNanos();
     var window = new Timings.Window(startNanos, startNanos + sent.duration().toNanos());
-    try (var traffic = new Traffic(engine, sent, feed, sample, window)) {
-      List<Moment> timeline = watch(traffic, sent, startNanos);
+    try (var traffic = new Traffic(engine, sent, feed, sample, fullCheck, window)) {
+      var jit = new JitTime(engine.readers().getFirst());
+      var jitSeconds = new DoubleSummaryStatistics();
+      List<Moment> timeline =
+          watch(traffic, sent, startNanos, () -> jitSeconds.accept(jit.cpuSeconds()));
       List<Moment> measured = timeline.stream().filter(moment -> moment.seconds() >= 0).toList();
       traffic.finishReads();
       var later = new Figures(measured);
@@ -146,6 +176,9 @@ public final class Run {
       }
       figures.addBesides(sent.besides(), traffic);
       figures.addProcesses(traffic);
+      figures.put(
+          "replica JIT cores",
+          (jitSeconds.getMax() - jitSeconds.getMin()) / (double) sent.duration().toSeconds());
       later.byName().forEach(figures::put);
       figures.addIndex();
       return new Spell(figures.byName(), timeline);
@@ -167,7 +200,7 @@ public final class Run {
         "loaded %,d listings in %.1f s, the driver using %.1f cores"
             .formatted(load.catalogue().listings(), seconds, driverCores));
     engine.loaded();
-    insist(List.of(LOADED.put()), LOADED.word(), MAX_TRIES).join();
+    save(LOADED.put(), LOADED.word());
     return (double) load.catalogue().listings() / seconds;
   }
 
@@ -181,28 +214,32 @@ public final class Run {
     LongFunction<Flow.Ready> batch =
         n -> {
           long end = Math.min(count, (n + 1) * LOAD_BATCH_SIZE);
-          List<Update> updates =
-              LongStream.range(n * LOAD_BATCH_SIZE, end).mapToObj(update).toList();
-          return _ -> insist(updates, keyPrefix + n, MAX_TRIES);
+          Batch made = Batch.of(update, n * LOAD_BATCH_SIZE, end, keyPrefix + n);
+          return _ -> insist(made, MAX_TRIES);
         };
     try (var flow = new Flow(pace, batch)) {
       flow.join();
     }
   }
 
-  private CompletableFuture<Ack> insist(List<Update> updates, String key, int tries) {
+  private void save(Update update, String key) {
+    insist(Batch.of(List.of(update), key), MAX_TRIES).join();
+  }
+
+  private CompletableFuture<Ack> insist(Batch batch, int tries) {
     if (tries == 0) {
-      throw new IllegalStateException("the batch " + key + " failed " + MAX_TRIES + " times");
+      throw new IllegalStateException(
+          "the batch " + batch.idempotencyKey() + " failed " + MAX_TRIES + " times");
     }
     return sample
-        .write(updates, key)
+        .write(batch)
         .thenCompose(
             ack ->
                 ack.saved()
                     ? CompletableFuture.completedFuture(ack)
                     : CompletableFuture.completedFuture(ack)
                         .thenComposeAsync(
-                            _ -> insist(updates, key, tries - 1),
+                            _ -> insist(batch, tries - 1),
                             CompletableFuture.delayedExecutor(RETRY_MILLIS, MILLISECONDS)));
   }
 
@@ -226,7 +263,8 @@ public final class Run {
   }
 
   /** Takes the counters once a second, until the measured window ends. */
-  private List<Moment> watch(Traffic traffic, Load sent, long startNanos)
+  private List<Moment> watch(
+      Traffic traffic, Load sent, long startNanos, Runnable eachMeasuredSecond)
       throws InterruptedException {
     List<Moment> timeline = new ArrayList<>();
     for (long second = -sent.warmUp().toSeconds();
@@ -254,6 +292,9 @@ public final class Run {
                   .gather(Gatherers.mapConcurrent(ASKED_AT_ONCE, this::stats))
                   .toList());
       timeline.add(moment);
+      if (second >= 0) {
+        eachMeasuredSecond.run();
+      }
       if (second % MOMENTS_PER_PROGRESS_LINE == 0
           && (second != 0 || sent.warmUp().toSeconds() > MOMENTS_PER_PROGRESS_LINE)) {
         progress.accept(
@@ -274,26 +315,31 @@ public final class Run {
     return server.pid().isPresent() ? Proc.refine(own, server.pid().getAsLong()) : own;
   }
 
-  /** One entry for each answer checked: what was wrong with it, if anything. */
-  private List<Optional<String>> check() throws InterruptedException {
+  private boolean hearsOfEveryWrite() {
     if (!sample.sawEveryWrite()) {
       // A long restart outlasts the patience of the batches that were under way.
-      sample.batchesInDoubt().entrySet().stream()
-          .gather(
-              Gatherers.mapConcurrent(
-                  ASKED_AT_ONCE,
-                  batch -> insist(batch.getValue(), batch.getKey(), MAX_TRIES).join()))
+      sample.batchesInDoubt().values().stream()
+          .gather(Gatherers.mapConcurrent(ASKED_AT_ONCE, batch -> insist(batch, MAX_TRIES).join()))
           .forEach(_ -> {});
     }
     if (!sample.sawEveryWrite()) {
       progress.accept("cannot check answers: this driver did not hear of every write");
-      return List.of();
+      return false;
     }
+    return true;
+  }
+
+  /** One entry for each answer checked: what was wrong with it, if anything. */
+  private List<Optional<String>> checkWatched() throws InterruptedException {
     List<Update> settling = sample.applyWrites();
     writeAll("settle-", settling.size(), n -> settling.get((int) n));
-    insist(List.of(FINISHED.put()), FINISHED.word(), MAX_TRIES).join();
+    save(FINISHED.put(), FINISHED.word());
     awaitEverywhere(FINISHED);
 
+    List<Optional<String>> checks = new ArrayList<>(sample.checkKeptReads());
+    if (fullCheck.isPresent()) {
+      return checks;
+    }
     Stream<Query> searches =
         LongStream.iterate(FIRST_QUERY_AT_REST, n -> n + 1)
             .limit(READS_AT_REST * 1_000L)
@@ -301,7 +347,6 @@ public final class Run {
             .filter(sample::covers)
             .limit(READS_AT_REST);
     Stream<Query> gets = sample.recentIds(READS_AT_REST).stream().map(Query::get);
-    List<Optional<String>> checks = new ArrayList<>(sample.checkKeptReads());
     List<Query> atRest = Stream.concat(searches, gets).toList();
     IntStream.range(0, atRest.size())
         .boxed()

@@ -1,7 +1,6 @@
 package tessera.bench.measure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import tessera.bench.engine.Engine;
@@ -59,11 +59,12 @@ final class Sample {
   private final Engine engine;
   private final Set<String> watchedIds = ConcurrentHashMap.newKeySet();
   private final Watch watch;
+  private final ObjLongConsumer<Batch> onSaved;
   private final Oracle oracle;
   private final List<Written> written = new ArrayList<>();
   private final Reservoir<Read> reads = new Reservoir<>(MAX_READS);
   private final Reservoir<Export> exports = new Reservoir<>(MAX_EXPORTS);
-  private final Map<String, List<Update>> inDoubt = new ConcurrentHashMap<>();
+  private final Map<String, Batch> inDoubt = new ConcurrentHashMap<>();
   private final AtomicLong checkedInPart = new AtomicLong();
   private JsonNode synonyms = Json.object().arrayNode();
   private long synonymsSince;
@@ -72,6 +73,17 @@ final class Sample {
   private long lastSeq;
 
   Sample(Engine engine, Schema schema, Watch watch, List<String> alsoWatchedIds) {
+    this(engine, schema, watch, alsoWatchedIds, (_, _) -> {});
+  }
+
+  /** Tells {@code onSaved} of each batch that is saved, and its seq. */
+  Sample(
+      Engine engine,
+      Schema schema,
+      Watch watch,
+      List<String> alsoWatchedIds,
+      ObjLongConsumer<Batch> onSaved) {
+    this.onSaved = onSaved;
     this.engine = engine;
     this.watch = watch;
     oracle = new Oracle(schema);
@@ -83,19 +95,25 @@ final class Sample {
     return watch.holds(listing);
   }
 
-  /** Every write must go through here. */
   CompletableFuture<Ack> write(List<Update> updates, String idempotencyKey) {
-    List<Update> watched = updates.stream().filter(this::watch).toList();
+    return write(Batch.of(updates, idempotencyKey));
+  }
+
+  /** Every write must go through here. */
+  CompletableFuture<Ack> write(Batch batch) {
+    String idempotencyKey = batch.idempotencyKey();
+    List<Update> watched = batch.updates().stream().filter(this::watch).toList();
     long sentAt = tick();
     return engine
-        .write(updates, idempotencyKey)
+        .write(batch.updates(), idempotencyKey)
         .thenApply(
             ack -> {
               answered(watched, ack, sentAt);
               if (ack.outcome() == Outcome.UNKNOWN && engine.hasSnapshots()) {
-                inDoubt.put(idempotencyKey, updates);
+                inDoubt.put(idempotencyKey, batch);
               } else if (ack.saved()) {
                 inDoubt.remove(idempotencyKey);
+                onSaved.accept(batch, ack.seq());
               }
               return ack;
             });
@@ -137,7 +155,7 @@ final class Sample {
   }
 
   /** The batches that may or may not have been saved, by key. Sending one again settles it. */
-  Map<String, List<Update>> batchesInDoubt() {
+  Map<String, Batch> batchesInDoubt() {
     return Map.copyOf(inDoubt);
   }
 
@@ -173,7 +191,7 @@ final class Sample {
   private void apply(List<Written> batches) {
     List<Oracle.Prepared> prepared =
         batches.parallelStream()
-            .map(batch -> batch.updates.stream().map(Update::line).collect(joining("\n")))
+            .map(batch -> Update.ndjson(batch.updates))
             .map(lines -> oracle.prepare(lines.getBytes(UTF_8)))
             .toList();
     for (int i = 0; i < batches.size(); i++) {

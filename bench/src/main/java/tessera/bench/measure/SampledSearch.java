@@ -173,10 +173,8 @@ record SampledSearch(Oracle oracle, Watch watch, long snapshot, ObjectNode searc
     return watch.confines((search.has("prefix") ? alone.put("prefix", true) : alone).toString());
   }
 
-  /** A cursor is taken to be that of the search's first page, in the same snapshot. */
   private ObjectNode answer(Unheld others) {
-    Page first = oracle.search(snapshot, search, null, others);
-    return (search.has("after") ? oracle.search(snapshot, search, first.next(), others) : first)
+    return Pages.askedFor(search, oracle.pages(snapshot, search, others, Oracle.Guessing.ALWAYS))
         .answer();
   }
 

@@ -3,6 +3,7 @@ package tessera.bench.measure;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleUnaryOperator;
@@ -59,17 +60,25 @@ final class Traffic implements AutoCloseable {
   private final Feed feed;
   private final Scenario scenario;
   private final Sample sample;
+  private final Optional<FullCheck> fullCheck;
   private final Timings.Window window;
   private final List<Sender> writers;
   private final List<Sender> readers;
 
   /** Starts at once. */
-  Traffic(Engine engine, Load load, Feed feed, Sample sample, Timings.Window window) {
+  Traffic(
+      Engine engine,
+      Load load,
+      Feed feed,
+      Sample sample,
+      Optional<FullCheck> fullCheck,
+      Timings.Window window) {
     this.engine = engine;
     this.load = load;
     this.feed = feed;
     scenario = feed.scenario();
     this.sample = sample;
+    this.fullCheck = fullCheck;
     this.window = window;
     acks = new Timings(window);
     searches = new Breakdown(window);
@@ -154,13 +163,11 @@ final class Traffic implements AutoCloseable {
   }
 
   private Flow.Ready batch(long n) {
-    Feed.Batch batch = feed.nextBatch(batchSize(n));
+    Batch batch = feed.nextBatch(batchSize(n));
     int size = batch.updates().size();
     return dueNanos -> {
       lateness.record(dueNanos, true);
-      return sample
-          .write(batch.updates(), batch.idempotencyKey())
-          .thenCompose(ack -> answered(ack, size, dueNanos));
+      return sample.write(batch).thenCompose(ack -> answered(ack, size, dueNanos));
     };
   }
 
@@ -207,8 +214,13 @@ final class Traffic implements AutoCloseable {
                 searches.record(query.kind(), dueNanos, answer.served());
                 ofReplica.record(dueNanos, answer.served());
                 feed.pages().answered(query, answer);
-                if (kept && answer.served() && window.holds(dueNanos)) {
+                if (!answer.served() || !window.holds(dueNanos)) {
+                  return;
+                }
+                if (kept) {
                   sample.keep(query, answer);
+                } else if (!query.isGet()) {
+                  fullCheck.ifPresent(check -> check.keep(query, answer));
                 }
               });
     };

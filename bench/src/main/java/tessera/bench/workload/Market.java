@@ -15,7 +15,7 @@ import tessera.bench.workload.MarketListings.Product;
  * of real ones. Every line is a pure function of the seed and its number, so it holds nothing for a
  * listing, and any thread may use it.
  */
-public final class Market {
+public final class Market implements Searches {
   /** The class whose searches are followed to their second page. */
   public static final String PAGED = "paged";
 
@@ -47,6 +47,7 @@ public final class Market {
   private final MarketListings listings;
   private final MarketWrites writes;
   private final MarketSearches searches;
+  private final ShopSearches shopSearches;
 
   /** An ordinary day. */
   public Market(long seed, long size) {
@@ -54,6 +55,10 @@ public final class Market {
   }
 
   public Market(long seed, long size, Set<Variant> variants) {
+    this(seed, size, variants, Corpus.NONE);
+  }
+
+  public Market(long seed, long size, Set<Variant> variants, Corpus corpus) {
     if (size < MIN_LISTINGS) {
       throw new IllegalArgumentException("a market has at least " + MIN_LISTINGS + " listings");
     }
@@ -63,9 +68,13 @@ public final class Market {
     vocabulary = new Vocabulary(chance, traits);
     watchlist = new Watchlist(size);
     listings =
-        new MarketListings(chance, traits, vocabulary, watchlist, size, Set.copyOf(variants));
+        new MarketListings(
+            chance, traits, vocabulary, watchlist, size, Set.copyOf(variants), corpus.rows());
     writes = new MarketWrites(chance, traits, listings, Set.copyOf(variants));
     searches = new MarketSearches(chance, traits, vocabulary, listings, Set.copyOf(variants));
+    var queries = new ShopQueries(chance, listings, corpus.queries());
+    shopSearches =
+        new ShopSearches(chance, vocabulary, listings, queries, variants.contains(Variant.SPECS));
   }
 
   /** The n-th listing of the first load, as JSON. */
@@ -112,12 +121,22 @@ public final class Market {
     };
   }
 
-  /** The n-th search of the mix. */
+  /** A shop's full results pages, in place of this class's plain searches. */
+  public Searches shopSearches() {
+    return shopSearches;
+  }
+
+  @Override
+  public List<String> classes() {
+    return CLASSES;
+  }
+
+  @Override
   public Search search(long n) {
     return searches.search(n);
   }
 
-  /** A search of one of the {@link #CLASSES}, drawn as the mix's are. */
+  @Override
   public Search search(long n, String kind) {
     return searches.search(n, kind);
   }

@@ -6,7 +6,6 @@ import static tessera.bench.workload.Chance.zipf;
 import static tessera.bench.workload.Workload.money;
 
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -34,7 +33,6 @@ final class MarketListings {
   private static final double TINY_NO_BRAND = 0.75;
   private static final int TAGS = 2_000;
   private static final int ATTRIBUTES = 2_000;
-  private static final double WATCHED_WORDS_SHARE = 0.2;
 
   /**
    * What all the listings of a product have in common.
@@ -67,6 +65,7 @@ final class MarketListings {
   private final Set<Variant> variants;
   private final boolean tiny;
   private final boolean brief;
+  private final ListingText text;
 
   MarketListings(
       Chance chance,
@@ -74,7 +73,8 @@ final class MarketListings {
       Vocabulary vocabulary,
       Watchlist watchlist,
       long count,
-      Set<Variant> variants) {
+      Set<Variant> variants,
+      List<Corpus.Row> rows) {
     this.chance = chance;
     this.traits = traits;
     this.vocabulary = vocabulary;
@@ -83,12 +83,14 @@ final class MarketListings {
     this.variants = variants;
     tiny = variants.contains(Variant.TINY);
     brief = tiny || variants.contains(Variant.SHORT);
+    text =
+        rows.isEmpty() ? new InventedText(traits, vocabulary, tiny, brief) : new CorpusText(rows);
     hotCount = Math.max(1, (long) ((double) count * traits.hotListings));
   }
 
   Product product(long number) {
     SplittableRandom r = chance.of(10, number, 0);
-    int category = anyCategory(r);
+    int category = text.category(number, anyCategory(r));
     int second =
         happens(r, traits.twoCategories) ? (category + 1 + r.nextInt(20)) % CATEGORIES : -1;
     long seller = anySeller(r);
@@ -177,15 +179,11 @@ final class MarketListings {
   /** A revision changes one word and adds another. */
   List<String> title(Product product, long revision) {
     SplittableRandom r = chance.of(14, product.number, 0);
-    int length = tiny ? 2 + r.nextInt(4) / 3 : brief ? 4 + r.nextInt(4) : 6 + r.nextInt(10);
-    List<String> words = new ArrayList<>(length + 2);
-    while (words.size() < length) {
-      words.add(word(r, product, traits.topicalWords));
-    }
+    List<String> words = text.title(product, r);
     if (revision > 0) {
       SplittableRandom edit = chance.of(14, product.number, revision);
-      words.set(edit.nextInt(length), word(edit, product, traits.topicalWords));
-      words.add(word(edit, product, traits.topicalWords));
+      words.set(edit.nextInt(words.size()), text.titleWord(product, edit));
+      words.add(text.titleWord(product, edit));
     }
     if (!tiny && happens(r, 0.3)) {
       words.add("m" + Integer.toHexString(r.nextInt()) + "0");
@@ -250,20 +248,6 @@ final class MarketListings {
         variants.contains(Variant.LONG) ? traits.longDescriptionWords : traits.descriptionWords;
     // This log-normal has a mean of one.
     double length = mean * Math.min(10, Math.exp(0.6 * r.nextGaussian() - 0.18));
-    // All are drawn before any is read, so that their cache misses overlap.
-    String[] words = new String[(int) Math.ceil(length)];
-    for (int i = 0; i < words.length; i++) {
-      words[i] = word(r, product, i == 0 ? 0 : traits.topicalWords / 2);
-    }
-    json.append(String.join(" ", words));
-  }
-
-  private String word(SplittableRandom r, Product product, double topicalShare) {
-    if (product.watched && happens(r, WATCHED_WORDS_SHARE)) {
-      return vocabulary.anyWatched(r);
-    }
-    return happens(r, topicalShare)
-        ? vocabulary.topical(r, product.category)
-        : vocabulary.anyShared(r);
+    json.append(text.description(product, (int) Math.ceil(length), r));
   }
 }

@@ -182,7 +182,7 @@ final class MarketSearches {
     return words;
   }
 
-  private static int wordCount(SplittableRandom r) {
+  static int wordCount(SplittableRandom r) {
     int count = 0;
     for (int draw = r.nextInt(10_000); draw >= 0; count++) {
       draw -= QUERIES_BY_WORDS[count];

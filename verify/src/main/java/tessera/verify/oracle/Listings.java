@@ -6,12 +6,18 @@ import java.util.stream.Stream;
 
 /** The live listings of one snapshot. */
 interface Listings {
-  /** All that have any of some terms, and perhaps others. */
-  Stream<Item> holding(List<Term> terms);
+  /**
+   * All that have a term of each required list, and of all but so many of the wanted ones, and
+   * perhaps others.
+   */
+  Stream<Item> holding(List<List<Term>> required, List<List<Term>> wanted, int mayLack);
 
   /** A new term, which just the listing with this id is to have. */
   Optional<Term> termOfId(String id);
 
   /** What is supposed of further listings, if these are a sample. */
   Unheld unheld();
+
+  /** That of the release which serves them. */
+  Oracle.Guessing guessing();
 }

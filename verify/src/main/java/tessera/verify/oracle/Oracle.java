@@ -29,6 +29,13 @@ import tools.jackson.databind.node.ObjectNode;
  * choose a snapshot ({@code token}, {@code at}, {@code after} and the like) are ignored.
  */
 public final class Oracle {
+  /** When joined words, split words and other endings match. */
+  public enum Guessing {
+    ALWAYS,
+    /** Only if no listing matches exactly, as in 0.3.0, which benchmarks compare with. */
+    AS_LAST_RESORT
+  }
+
   /** A batch that has been parsed and analysed, which is most of the cost of applying it. */
   public static final class Prepared {
     private final List<Line> lines;
@@ -172,6 +179,11 @@ public final class Oracle {
     seq = Math.max(seq, laterSeq);
   }
 
+  /** Frees what only earlier snapshots have. None of them may be read afterwards. */
+  public void forgetEarlierSnapshots() {
+    byNumber.forEach(Versions::keepNewest);
+  }
+
   /** The seq of the last batch applied; 0 before the first. */
   public long seq() {
     return seq;
@@ -275,7 +287,7 @@ public final class Oracle {
       }
       isRefused |= line.isBelow(floor);
       JsonNode request = Json.object().set("filter", dependent.where().orElseThrow());
-      List<Match> selected = matches(seq, selection(seq, seq, request));
+      List<Match> selected = selection(seq, seq, request).matches();
       selected.forEach(match -> runPlain(resolve(dependent, match.item().id())));
       matched.add(selected.size());
     }
@@ -421,25 +433,28 @@ public final class Oracle {
   /** The same, of an oracle that holds a sample. */
   public Page search(long snapshot, JsonNode request, @Nullable Place after, Unheld others) {
     long began = after == null ? snapshot : after.began;
-    return pages(snapshot, began, request, others).after(after);
+    return pages(new Snapshot(snapshot, others, Guessing.ALWAYS), began, request).after(after);
   }
 
   /** Those of a search whose first page was in the snapshot {@code began}. */
   public Pages pages(long snapshot, long began, JsonNode request) {
-    return pages(snapshot, began, request, Unheld.NONE);
+    return pages(new Snapshot(snapshot), began, request);
   }
 
-  private Pages pages(long snapshot, long began, JsonNode request, Unheld others) {
-    Search search = prepareSearch(snapshot, began, request, others);
-    return search.pages(matches(snapshot, search.selection()));
+  /** Those of a search that began in this snapshot. */
+  public Pages pages(long snapshot, JsonNode request, Unheld others, Guessing guessing) {
+    return pages(new Snapshot(snapshot, others, guessing), snapshot, request);
+  }
+
+  private Pages pages(Snapshot listings, long began, JsonNode request) {
+    Search search = prepareSearch(listings, began, request);
+    return search.pages(search.selection().matches());
   }
 
   /** Every match in rank order. It ignores {@code part}: slices are checked by their union. */
   public Stream<ObjectNode> export(long snapshot, JsonNode request) {
-    Search search = prepareSearch(snapshot, snapshot, request, Unheld.NONE);
-    return matches(snapshot, search.selection()).stream()
-        .sorted(Match.RANK_ORDER)
-        .map(search::project);
+    Search search = prepareSearch(new Snapshot(snapshot), snapshot, request);
+    return search.selection().matches().stream().sorted(Match.RANK_ORDER).map(search::project);
   }
 
   /**
@@ -450,29 +465,28 @@ public final class Oracle {
     return selection(snapshot, snapshot, request).unknownWords();
   }
 
-  private Search prepareSearch(long snapshot, long began, JsonNode request, Unheld others) {
-    Schema schema = schemaAt(snapshot);
+  private Search prepareSearch(Snapshot listings, long began, JsonNode request) {
     return new Search(
         request,
         began,
-        schema,
-        selection(snapshot, began, request, others),
-        other -> matches(snapshot, selection(snapshot, began, other, others)));
+        schemaAt(listings.at),
+        selection(listings, began, request),
+        other -> selection(listings, began, other).matches());
   }
 
   private Selection selection(long snapshot, long began, JsonNode request) {
-    return selection(snapshot, began, request, Unheld.NONE);
+    return selection(new Snapshot(snapshot), began, request);
   }
 
-  private Selection selection(long snapshot, long began, JsonNode request, Unheld others) {
-    Schema schema = schemaAt(snapshot);
+  private Selection selection(Snapshot listings, long began, JsonNode request) {
+    Schema schema = schemaAt(listings.at);
     Map.Entry<Long, JsonNode> rules = synonymsBySeq.floorEntry(began);
     return new Selection(
         request,
         rules == null ? MissingNode.getInstance() : rules.getValue(),
         schema,
         vocabulary,
-        new Snapshot(snapshot, others),
+        listings,
         isFromFirstRelease && !schema.analysis().isExtended());
   }
 
@@ -529,24 +543,25 @@ public final class Oracle {
     return versions == null ? null : versions.at(snapshot);
   }
 
-  private List<Match> matches(long snapshot, Selection selection) {
-    Snapshot listings = new Snapshot(snapshot);
-    return selection.select(
-        selection.rarestTerms().map(listings::holding).orElseGet(listings::all));
-  }
-
   private final class Snapshot implements Listings {
     private final long at;
 
     private final Unheld unheld;
+    private final Guessing guessing;
 
     Snapshot(long at) {
-      this(at, Unheld.NONE);
+      this(at, Unheld.NONE, Guessing.ALWAYS);
     }
 
-    Snapshot(long at, Unheld unheld) {
+    Snapshot(long at, Unheld unheld, Guessing guessing) {
       this.at = at;
       this.unheld = unheld;
+      this.guessing = guessing;
+    }
+
+    @Override
+    public Guessing guessing() {
+      return guessing;
     }
 
     @Override
@@ -555,10 +570,23 @@ public final class Oracle {
     }
 
     @Override
-    public Stream<Item> holding(List<Term> terms) {
-      BitSet holders = new BitSet();
-      terms.forEach(term -> term.markHolders(holders));
-      return live(holders.stream());
+    public Stream<Item> holding(List<List<Term>> required, List<List<Term>> wanted, int mayLack) {
+      BitSet eligible = new BitSet();
+      eligible.set(0, byNumber.size());
+      required.forEach(terms -> eligible.and(Term.holdersOfAny(terms)));
+
+      // The n-th set has those that lack no more than n of the lists so far.
+      List<BitSet> lacking =
+          Stream.generate(() -> (BitSet) eligible.clone()).limit(mayLack + 1L).toList();
+      for (List<Term> terms : wanted) {
+        BitSet holders = Term.holdersOfAny(terms);
+        for (int n = mayLack; n > 0; n--) {
+          lacking.get(n).and(holders);
+          lacking.get(n).or(lacking.get(n - 1));
+        }
+        lacking.getFirst().and(holders);
+      }
+      return live(lacking.getLast().stream());
     }
 
     @Override
@@ -570,10 +598,6 @@ public final class Oracle {
                 term.addHolder(versions.listingNumber);
                 return term;
               });
-    }
-
-    Stream<Item> all() {
-      return live(IntStream.range(0, byNumber.size()));
     }
 
     private Stream<Item> live(IntStream numbers) {

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * What a request's {@code sort}, {@code pinned} and {@code distinct} make of its matches.
@@ -72,9 +73,11 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
     if (ids.isEmpty()) {
       return others;
     }
+    ObjectNode byIds = request.deepCopy().asObject().retain("exclude");
+    ObjectNode filter = byIds.putObject("filter").set("id", request.path("pinned"));
+    filter.putArray("$and").addAll(Json.values(request.path("filter")));
     Stream<Placed> pinned =
-        matcher.apply(request.deepCopy().asObject().retain("filter", "exclude")).stream()
-            .filter(match -> ids.contains(match.item().id()))
+        matcher.apply(byIds).stream()
             .map(match -> new Placed(match, ids.indexOf(match.item().id()), null));
     return Stream.concat(
             pinned, others.stream().filter(other -> !ids.contains(other.match().item().id())))

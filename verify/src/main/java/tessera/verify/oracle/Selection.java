@@ -1,11 +1,10 @@
 package tessera.verify.oracle;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
@@ -18,6 +17,7 @@ final class Selection {
   private static final int ENOUGH_MATCHES = 10;
 
   private final Vocabulary vocabulary;
+  private final Listings listings;
   private final List<Field> searchedFields;
   private final List<Field> headlineFields;
   private final Wording wording;
@@ -31,7 +31,7 @@ final class Selection {
 
   private final List<Predicate<Item>> conditions = new ArrayList<>();
 
-  /** Every listing that bears on the answer has at least one term of each of these lists. */
+  /** Every listing that meets the conditions has at least one term of each of these lists. */
   private final List<List<Term>> required = new ArrayList<>();
 
   Selection(
@@ -43,6 +43,7 @@ final class Selection {
       boolean countsWithinFilters) {
     this.countsWithinFilters = countsWithinFilters;
     this.vocabulary = vocabulary;
+    this.listings = listings;
     searchedFields = schema.fields().stream().filter(Field::searched).toList();
     headlineFields = searchedFields.stream().filter(Field::headline).toList();
 
@@ -57,20 +58,20 @@ final class Selection {
       conditions.add(_ -> false);
       required.add(List.of());
     }
-    if (most) {
-      required.add(words.stream().flatMap(word -> word.clues().stream()).toList());
-    } else {
-      words.forEach(word -> required.add(word.clues()));
-    }
 
     Filters filters = new Filters(schema);
     for (Map.Entry<String, JsonNode> entry : request.path("filter").properties()) {
       conditions.add(filters.entry(entry.getKey(), entry.getValue()));
       schema
           .field(entry.getKey())
-          .filter(
-              field -> field.type() == FieldType.KEYWORD && !most && !entry.getValue().isObject())
+          .filter(field -> field.type() == FieldType.KEYWORD && !entry.getValue().isObject())
           .ifPresent(field -> required.add(keywords(field, entry.getValue())));
+      if (entry.getKey().equals("id") && !entry.getValue().isObject()) {
+        required.add(
+            Json.values(entry.getValue()).stream()
+                .flatMap(id -> listings.termOfId(id.asString()).stream())
+                .toList());
+      }
     }
     for (Map.Entry<String, JsonNode> entry : request.path("exclude").properties()) {
       conditions.add(filters.entry(entry.getKey(), entry.getValue()).negate());
@@ -109,37 +110,33 @@ final class Selection {
     return terms;
   }
 
-  /** Takes every listing that might match. */
-  List<Match> select(Stream<Item> candidates) {
-    List<Item> items =
-        candidates.filter(item -> !countsWithinFilters || holdsForAll(item)).toList();
-    int mayLack = most ? wordsGivenUp(items) : 0;
-    return items.stream()
-        .filter(item -> holdsForAll(item) && (words.isEmpty() || lacked(item) <= mayLack))
+  /** In no set order. */
+  List<Match> matches() {
+    int mayLack = most ? wordsGivenUp() : 0;
+    return listings
+        .holding(required, Wanted.cluesOfEach(words), mayLack)
+        .filter(this::holdsForAll)
         .map(item -> new Match(item, nearness(item)))
+        .filter(match -> match.nearness().wordsLacked() <= mayLack)
         .toList();
   }
 
   /** Where the filters have no say in this, they can only take matches away. */
-  private int wordsGivenUp(List<Item> items) {
-    return givenUpFor(ENOUGH_MATCHES, items) == 0 ? 0 : givenUpFor(candidates, items);
+  private int wordsGivenUp() {
+    return haveEnough(ENOUGH_MATCHES, 0)
+        ? 0
+        : IntStream.range(1, words.size() - 1)
+            .filter(mayLack -> haveEnough(candidates, mayLack))
+            .findFirst()
+            .orElse(words.size() - 1);
   }
 
-  private int givenUpFor(int enough, List<Item> items) {
-    int allButOne = words.size() - 1;
-    return items.stream()
-        .mapToInt(this::lacked)
-        .filter(lacked -> lacked <= allButOne)
-        .sorted()
-        .skip(enough - 1)
-        .findFirst()
-        .orElse(allButOne);
-  }
-
-  /** Rare terms of which every match has one; empty if any listing might match. */
-  Optional<List<Term>> rarestTerms() {
-    return required.stream()
-        .min(Comparator.comparingLong(terms -> terms.stream().mapToLong(Term::holderCount).sum()));
+  private boolean haveEnough(int enough, int mayLack) {
+    Stream<Item> having =
+        listings
+            .holding(List.of(), Wanted.cluesOfEach(words), mayLack)
+            .filter(item -> (!countsWithinFilters || holdsForAll(item)) && lacked(item) <= mayLack);
+    return having.limit(enough).count() == enough;
   }
 
   private boolean holdsForAll(Item item) {

@@ -2,6 +2,7 @@ package tessera.verify.oracle;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * A word, or one value of a keyword field. There is one instance of each, so identity is equality.
@@ -20,13 +21,14 @@ final class Term {
     holders[holderCount++] = listingNumber;
   }
 
-  int holderCount() {
-    return holderCount;
-  }
-
-  void markHolders(BitSet listingNumbers) {
-    for (int i = 0; i < holderCount; i++) {
-      listingNumbers.set(holders[i]);
+  /** The numbers of the listings that ever had any of these. */
+  static BitSet holdersOfAny(List<Term> terms) {
+    BitSet listingNumbers = new BitSet();
+    for (Term term : terms) {
+      for (int i = 0; i < term.holderCount; i++) {
+        listingNumbers.set(term.holders[i]);
+      }
     }
+    return listingNumbers;
   }
 }

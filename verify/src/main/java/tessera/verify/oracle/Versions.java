@@ -25,6 +25,13 @@ final class Versions {
     oldestFirst.removeIf(version -> version.seq() >= seq);
   }
 
+  /** Forgets all but what it is now. */
+  void keepNewest() {
+    if (oldestFirst.size() > 1) {
+      oldestFirst.subList(0, oldestFirst.size() - 1).clear();
+    }
+  }
+
   @Nullable Item at(long seq) {
     int low = 0;
     int high = oldestFirst.size();

@@ -143,6 +143,10 @@ final class Wanted {
         || allSynonyms().flatMap(List::stream).anyMatch(other -> other.isPartlyIn(terms));
   }
 
+  static List<List<Term>> cluesOfEach(List<Wanted> words) {
+    return words.stream().map(Wanted::clues).toList();
+  }
+
   /** A listing that has this word has one of these. */
   List<Term> clues() {
     Stream<Term> firsts =

@@ -1,7 +1,6 @@
 package tessera.verify.oracle;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -77,7 +76,8 @@ final class Wording {
     distinct = List.copyOf(byWord.values());
     boolean extended = analysis.isExtended() && !distinct.isEmpty();
     boolean guesses = extended && inPlace.size() <= MAX_WORDS_GUESSED;
-    addSpellings(query, inPlace, guesses);
+    boolean alwaysGuesses = listings.guessing() == Oracle.Guessing.ALWAYS;
+    addSpellings(query, inPlace, guesses && alwaysGuesses);
     addStartsAndIds();
 
     // All that depends on other listings is settled before any synonym is added.
@@ -92,6 +92,9 @@ final class Wording {
       lacked.forEach(Wanted::allowTyposOfUnknown);
     }
     if (guesses && exact == 0) {
+      if (!alwaysGuesses) {
+        addLastResorts();
+      }
       for (int link : query.links()) {
         inPlace.get(link).giveUpFor(inPlace.get(query.firstTellingPlace()));
       }
@@ -147,6 +150,18 @@ final class Wording {
     for (Alternative guess :
         guesses ? Guesses.of(text, analysis, Guesses.Sieve.NONE) : List.<Alternative>of()) {
       words.subList(guess.from(), guess.to()).forEach(word -> word.addGuess(termsOf(guess)));
+    }
+  }
+
+  /** Any neighbours may be joined, but only an unknown word changes. Any field will do. */
+  private void addLastResorts() {
+    for (Alternative guess : Guesses.of(query, analysis, Guesses.Sieve.NONE)) {
+      List<Wanted> words = inPlace.subList(guess.from(), guess.to());
+      if (words.size() > 1
+          || query.fallbacks().contains(guess)
+          || words.stream().allMatch(word -> isRare(word, 1))) {
+        words.forEach(word -> word.addGuess(termsOf(guess.words())));
+      }
     }
   }
 
@@ -240,15 +255,8 @@ final class Wording {
   }
 
   private long countExact(List<Wanted> words) {
-    List<Term> rarest =
-        words.stream()
-            .map(Wanted::clues)
-            .min(
-                Comparator.comparingLong(
-                    terms -> terms.stream().mapToLong(Term::holderCount).sum()))
-            .orElseThrow();
     return listings
-        .holding(rarest)
+        .holding(List.of(), Wanted.cluesOfEach(words), 0)
         .map(item -> terms(item, searchedFields))
         .filter(terms -> words.stream().allMatch(word -> word.isExactlyIn(terms)))
         .limit(PLENTY)
