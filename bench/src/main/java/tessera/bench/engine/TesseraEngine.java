@@ -1,7 +1,6 @@
 package tessera.bench.engine;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -157,20 +156,22 @@ public record TesseraEngine(
         config.isOk() ? config.json().at("/schema/analysis").asInt(oldest) : oldest);
   }
 
-  /** A lone update goes to its listing's own address, as a seller's would. */
+  /**
+   * A lone put or patch goes to its listing's own address, as a seller's would. No such address
+   * takes a delete in both 0.3.0 and this release.
+   */
   @Override
   public CompletableFuture<Ack> write(List<Update> updates, String idempotencyKey) {
     Request request;
-    if (updates.size() == 1) {
+    if (updates.size() == 1 && !updates.getFirst().verb().equals("delete")) {
       Update update = updates.getFirst();
       String method = update.verb().toUpperCase(Locale.ROOT);
-      String body = method.equals("DELETE") ? "" : update.object();
-      String query =
-          "?id=" + update.id() + (update.version().isEmpty() ? "" : "&version=" + update.version());
-      request = new Request(method, "/v1/listings/" + update.id() + query, body, idempotencyKey);
+      String query = update.version().isEmpty() ? "" : "?version=" + update.version();
+      request =
+          new Request(
+              method, "/v1/listings/" + update.id() + query, update.object(), idempotencyKey);
     } else {
-      String body = updates.stream().map(Update::line).collect(joining("\n"));
-      request = new Request("POST", "/v1/writes", body, idempotencyKey);
+      request = new Request("POST", "/v1/writes", Update.ndjson(updates), idempotencyKey);
     }
     return http.send(primary.http(), request).thenApply(TesseraEngine::ack);
   }

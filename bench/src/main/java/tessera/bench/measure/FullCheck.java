@@ -28,7 +28,11 @@ import tools.jackson.databind.JsonNode;
  * through them and past each answer's snapshot. See journal/shop-workload.md. Thread-safe.
  */
 final class FullCheck {
+  // An answer costs the oracle in proportion to the catalogue.
+  private static final long READS_TIMES_LISTINGS = 2_000_000_000;
+  private static final int MIN_READS = 200;
   private static final int MAX_READS = 1_000;
+
   private static final int BATCHES_PER_TASK = 16;
 
   /** The oracle holds the versions that about so many updates have made, beside the catalogue. */
@@ -55,15 +59,16 @@ final class FullCheck {
   private final Schema schema;
   private final int updatesPerStep;
   private final NavigableMap<Long, Supplier<List<Update>>> batchesBySeq = new TreeMap<>();
-  private final Reservoir<Read> reads = new Reservoir<>(MAX_READS);
+  private final Reservoir<Read> reads;
 
-  FullCheck(Schema schema) {
-    this(schema, UPDATES_PER_STEP);
+  FullCheck(Schema schema, long listings) {
+    this(schema, listings, UPDATES_PER_STEP);
   }
 
-  FullCheck(Schema schema, int updatesPerStep) {
+  FullCheck(Schema schema, long listings, int updatesPerStep) {
     this.schema = schema;
     this.updatesPerStep = updatesPerStep;
+    reads = new Reservoir<>(Math.clamp(READS_TIMES_LISTINGS / listings, MIN_READS, MAX_READS));
   }
 
   /** Must be told of every batch that was saved, in any order. */

@@ -74,7 +74,8 @@ public final class Run {
 
     Schema schema = engine.inForce(load.catalogue().schema());
     boolean isShop = load.catalogue().mix() == Mix.SHOP;
-    fullCheck = isShop ? Optional.of(new FullCheck(schema)) : Optional.empty();
+    fullCheck =
+        isShop ? Optional.of(new FullCheck(schema, load.catalogue().listings())) : Optional.empty();
     sample =
         new Sample(
             engine,

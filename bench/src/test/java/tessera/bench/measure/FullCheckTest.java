@@ -82,7 +82,7 @@ class FullCheckTest {
 
   /** The batches are acknowledged out of order, and the oracle forgets after each. */
   private static List<Verdict> verdicts(Schema schema, String search, String... answers) {
-    var check = new FullCheck(schema, 1);
+    var check = new FullCheck(schema, 3, 1);
     check.saved(batch("{'delete':{'id':'b'}}"), 3);
     check.saved(batch("{'put':{'id':'b','title':'toybox','brand':'Acme','popularity':1}}"), 2);
     check.saved(batch("{'put':{'id':'c','title':'toy box'}}"), 4);

@@ -1,8 +1,11 @@
 package tessera.verify.oracle;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +25,11 @@ final class Selection {
   private final List<Field> headlineFields;
   private final Wording wording;
   private final List<Wanted> words;
+  private final Set<Term> telling = new HashSet<>();
+
+  /** By a listing's telling terms, searched and in the headline. Most matches share theirs. */
+  private final Map<List<List<Term>>, Nearness> nearnessByTerms = new HashMap<>();
+
   private final boolean most;
   private final boolean countsWithinFilters;
   private final Analysis analysis;
@@ -50,6 +58,8 @@ final class Selection {
     String query = request.path("q").asString("");
     wording = new Wording(request, synonyms, schema, vocabulary, listings);
     words = wording.words();
+    words.stream().flatMap(Wanted::terms).forEach(telling::add);
+    wording.wholeWords.stream().flatMap(List::stream).forEach(telling::addAll);
     most = request.path("match").asString("all").equals("most") && !words.isEmpty();
     analysis = schema.analysis();
     candidates =
@@ -160,11 +170,15 @@ final class Selection {
   private Nearness nearness(Item item) {
     return words.isEmpty()
         ? Nearness.PERFECT
-        : Nearness.of(
-            words,
-            wording.wholeWords,
-            wording.terms(item, searchedFields),
-            wording.terms(item, headlineFields));
+        : nearnessByTerms.computeIfAbsent(
+            List.of(tellingTerms(item, searchedFields), tellingTerms(item, headlineFields)),
+            terms -> Nearness.of(words, wording.wholeWords, terms.getFirst(), terms.getLast()));
+  }
+
+  private List<Term> tellingTerms(Item item, List<Field> fields) {
+    List<Term> terms = wording.terms(item, fields);
+    terms.retainAll(telling);
+    return terms;
   }
 
   private List<Term> keywords(Field field, JsonNode wanted) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.text.Analysis;
@@ -20,6 +21,10 @@ final class Vocabulary {
   private record Analysed(Field field, JsonNode value, Analysis analysis) {}
 
   private final Map<String, Term> words = new ConcurrentHashMap<>();
+
+  /** Words with a digit, which are most of a large catalogue's and are never typos. */
+  private final Map<String, Term> codes = new ConcurrentHashMap<>();
+
   private final Map<Keyword, Term> keywords = new ConcurrentHashMap<>();
 
   // Millions of listings share a few thousand categories and brands, so they share the cells too.
@@ -41,10 +46,17 @@ final class Vocabulary {
 
   /** Those of all the words ever seen that pass a test. */
   List<Term> words(Predicate<String> test) {
-    return words.entrySet().stream()
+    return Stream.concat(passing(words, test), passing(codes, test)).toList();
+  }
+
+  List<Term> wordsWithoutDigits(Predicate<String> test) {
+    return passing(words, test).toList();
+  }
+
+  private static Stream<Term> passing(Map<String, Term> terms, Predicate<String> test) {
+    return terms.entrySet().stream()
         .filter(word -> test.test(word.getKey()))
-        .map(Map.Entry::getValue)
-        .toList();
+        .map(Map.Entry::getValue);
   }
 
   Term keyword(Field field, JsonNode value) {
@@ -87,6 +99,10 @@ final class Vocabulary {
 
   Term word(String word) {
     Term known = words.get(word);
-    return known != null ? known : words.computeIfAbsent(word, _ -> new Term());
+    if (known != null) {
+      return known;
+    }
+    boolean hasDigit = word.chars().anyMatch(letter -> letter >= '0' && letter <= '9');
+    return (hasDigit ? codes : words).computeIfAbsent(word, _ -> new Term());
   }
 }

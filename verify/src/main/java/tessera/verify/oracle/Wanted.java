@@ -85,17 +85,17 @@ final class Wanted {
 
   void allowTypos() {
     if (word.typed().length() >= 5) {
-      slips.addAll(vocabulary.words(this::isSlipFor));
+      slips.addAll(vocabulary.wordsWithoutDigits(this::isSlipFor));
     }
   }
 
   /** Allows those of a word that no listing has. */
   void allowTyposOfUnknown() {
     if (word.typed().length() == 4) {
-      slips.addAll(vocabulary.words(this::isSlipFor));
+      slips.addAll(vocabulary.wordsWithoutDigits(this::isSlipFor));
     }
     if (mayStartWithTypo()) {
-      slips.addAll(vocabulary.words(this::hasNearStart));
+      slips.addAll(vocabulary.wordsWithoutDigits(this::hasNearStart));
     }
   }
 
@@ -118,7 +118,10 @@ final class Wanted {
         && mayBeNear(typed, other, edits)
         && isInAlphabet(other)
         && anySpelling(
-            other, spelling -> distance(typed.toCharArray(), spelling.toCharArray()) <= edits);
+            other,
+            spelling ->
+                Math.abs(typed.length() - spelling.length()) <= edits
+                    && distance(typed.toCharArray(), spelling.toCharArray()) <= edits);
   }
 
   /** Whether it is among a listing's terms with no typo. */
@@ -158,6 +161,14 @@ final class Wanted {
         .toList();
   }
 
+  /** No other term bears on whether a listing has this word. */
+  Stream<Term> terms() {
+    Stream<Term> inPhrases =
+        Stream.concat(alternatives.stream(), guesses.stream()).flatMap(List::stream);
+    Stream<Term> ofSynonyms = allSynonyms().flatMap(List::stream).flatMap(Wanted::terms);
+    return Stream.of(exact.stream(), slips.stream(), inPhrases, ofSynonyms).flatMap(terms -> terms);
+  }
+
   private Stream<List<Wanted>> allSynonyms() {
     return Stream.concat(synonyms.stream(), looseSynonyms.stream());
   }
@@ -176,7 +187,12 @@ final class Wanted {
   }
 
   private boolean isInAlphabet(String text) {
-    return text.chars().allMatch(letter -> alphabet.indexOf(letter) >= 0);
+    for (int at = 0; at < text.length(); at++) {
+      if (alphabet.indexOf(text.charAt(at)) < 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean completes(String word, String start, boolean inAnySpelling) {
@@ -189,9 +205,13 @@ final class Wanted {
 
   /**
    * Each letter that was not typed takes an edit, unless a plural lacks it: it is one of the last
-   * two, or a vowel of mouse, goose, foot or tooth.
+   * two, or a vowel of mouse, goose, foot or tooth. No plural is more than five letters longer or
+   * shorter.
    */
   private static boolean mayBeNear(String typed, String word, int edits) {
+    if (Math.abs(typed.length() - word.length()) > edits + 5) {
+      return false;
+    }
     int strangers = 0;
     for (int at = 0; at < word.length() - 2; at++) {
       char letter = word.charAt(at);
