@@ -81,11 +81,11 @@ final class BackupCommand {
                   describe(backup), Units.roughly(download.fetchedBytes()));
           Shelf.Contents contents = new Shelf(directory).contents();
           for (Shelf.Entry entry : contents.readable()) {
-            if (keep != Integer.MAX_VALUE && !backup.sharesHistoryWith(entry.backup())) {
+            if (keep != Integer.MAX_VALUE && !download.supersedes(backup, entry.backup())) {
               spec.commandLine()
                   .getOut()
                   .printf(
-                      "note: %s has writes that this cluster did not inherit, so it is kept until it is deleted.%n",
+                      "note: %s has writes that this cluster has given up or did not inherit, so it is kept until it is deleted.%n",
                       entry.name());
             }
           }

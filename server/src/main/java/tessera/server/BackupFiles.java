@@ -78,12 +78,22 @@ final class BackupFiles {
             .put("epoch", contents.image().at().epoch().value())
             .put("position", contents.image().at().position().value());
     ArrayNode ancestors = json.putArray("ancestors");
-    for (Ancestor ancestor : contents.ancestors()) {
+    for (Ancestor ancestor : contents.history().ancestors()) {
       ancestors
           .addObject()
           .put("cluster_id", Long.toString(ancestor.clusterId()))
           .put("last_seq", ancestor.lastSeq());
     }
+    ArrayNode givenUp = json.putArray("given_up");
+    contents
+        .history()
+        .givenUp()
+        .forEach(
+            seqs ->
+                givenUp
+                    .addObject()
+                    .put("first_seq", seqs.firstSeq())
+                    .put("last_seq", seqs.lastSeq()));
     ArrayNode files = json.putArray("files");
     for (Blob blob : contents.image().blobs()) {
       files

@@ -1,13 +1,13 @@
 package tessera.store;
 
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import tessera.store.blob.BlobStore;
 import tessera.store.file.Extent;
 import tessera.store.file.Lease;
+import tessera.store.manifest.History;
 import tessera.store.manifest.Manifest;
 
 /**
@@ -22,14 +22,14 @@ public final class Backup {
   private final Lease lease;
 
   /** What a backup holds. */
-  public record Contents(Token snapshot, List<Ancestor> ancestors, long listings, Image image) {}
+  public record Contents(Token snapshot, History history, long listings, Image image) {}
 
   Backup(BlobStore blobs, long clusterId, Manifest manifest, Image image) {
     this.blobs = blobs;
     this.contents =
         new Contents(
             manifest.token(clusterId, manifest.seq()),
-            manifest.history().ancestors(),
+            manifest.history(),
             manifest.listings(),
             image);
     manifest.parts().forEach(stored -> files.put(stored.id().name(), stored.extent()));

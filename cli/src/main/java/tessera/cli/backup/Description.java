@@ -93,7 +93,7 @@ public record Description(
   }
 
   /** Whether another backup is of this one's cluster, or of what that has inherited. */
-  public boolean sharesHistoryWith(Description other) {
+  boolean sharesHistoryWith(Description other) {
     return other.clusterId() == clusterId()
         || ancestors.stream()
             .anyMatch(

@@ -18,6 +18,7 @@ import java.util.Set;
 import tessera.client.Reply;
 import tessera.store.env.Disk;
 import tessera.store.env.FileDisk;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Adds a backup to a {@link Shelf}, fetching only the files that it lacks. */
@@ -37,6 +38,7 @@ public final class Download implements AutoCloseable {
   private final Node node;
   private final long bytesPerSecond;
   private long fetchedBytes;
+  private JsonNode givenUp = Shelf.JSON.missingNode();
 
   /** Holds the directory against other downloads until it is closed. */
   public Download(Path directory, Node node, long bytesPerSecond) {
@@ -56,6 +58,7 @@ public final class Download implements AutoCloseable {
       }
     }
     ObjectNode started = (ObjectNode) node.post("/v1/backup", "").json();
+    givenUp = started.path("given_up");
     Description backup;
     Map<Description.File, Long> resumedBytes = new LinkedHashMap<>();
     try (var held = new Held(node, started, RENEWAL, bytesPerSecond)) {
@@ -84,7 +87,18 @@ public final class Download implements AutoCloseable {
 
   /** Removes all but this backup and the newest others, and every file that those do not use. */
   public void keepNewest(Description taken, int count) throws IOException {
-    Pruning.keep(shelf, files, taken, count);
+    Pruning.keep(shelf, files, taken, count, other -> supersedes(taken, other));
+  }
+
+  /** Whether the backup that was just taken comes after all the writes of another. */
+  public boolean supersedes(Description taken, Description other) {
+    return taken.sharesHistoryWith(other)
+        && givenUp
+            .valueStream()
+            .noneMatch(
+                seqs ->
+                    seqs.path("first_seq").longValue() <= other.snapshot()
+                        && other.snapshot() <= seqs.path("last_seq").longValue());
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.store.env.FileDisk;
 
@@ -13,11 +14,13 @@ final class Pruning {
 
   /**
    * Keeps this backup and the newest others of its history, so many in all. It keeps all of any
-   * other history, since they may be the last copy of writes that a restore passed by. While a
-   * description is damaged, no file but a description goes, since nobody can tell which ones it
-   * needs.
+   * other history, since they may be the last copy of writes that a restore or a recovery gave up.
+   * While a description is damaged, no file but a description goes, since nobody can tell which
+   * ones it needs.
    */
-  static void keep(Shelf shelf, FileDisk files, Description taken, int count) throws IOException {
+  static void keep(
+      Shelf shelf, FileDisk files, Description taken, int count, Predicate<Description> superseded)
+      throws IOException {
     Shelf.Contents contents = shelf.contents();
     List<Shelf.Entry> newestFirst = contents.readable().reversed();
     List<Shelf.Entry> unwanted =
@@ -25,7 +28,7 @@ final class Pruning {
                 newestFirst.stream().filter(entry -> entry.backup().equals(taken)),
                 newestFirst.stream())
             .distinct()
-            .filter(entry -> taken.sharesHistoryWith(entry.backup()))
+            .filter(entry -> superseded.test(entry.backup()))
             .skip(count)
             .toList();
     // Descriptions first, so that a crash leaves none without its files.

@@ -39,6 +39,7 @@ class DownloadTest {
   private boolean hasRot;
   private long clusterId = 7;
   private List<Description.Inherited> ancestors = List.of();
+  private String givenUp = "[]";
   private long bytesPerSecond = Long.MAX_VALUE;
 
   @Test
@@ -78,6 +79,23 @@ class DownloadTest {
     assertAllSound();
     Files.writeString(directory.resolve("backup-g1-7.json"), "{");
     assertThatIOException().isThrownBy(() -> shelf().find(null)).withMessageContaining("damaged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBackupOfWritesThatARecoveryGaveUpIsKept(boolean underANewId) throws IOException {
+    take(1, 10, 5, "kettle", ALL);
+    Description lastCopy = take(2, 20, 6, "lamp", ALL);
+    givenUp = "[{\"first_seq\":6,\"last_seq\":2999}]";
+    take(3, 11, 3000, "sofa", ALL);
+    if (underANewId) {
+      becomeRestoreOf(3000, 8);
+    }
+
+    Description last = take(4, 13, 3002, "desk", 1);
+
+    assertThat(shelf().backups()).containsExactly(lastCopy, last);
+    assertAllSound();
   }
 
   @Test
@@ -341,6 +359,7 @@ class DownloadTest {
             .put("epoch", epoch)
             .put("position", position);
     started.set("ancestors", Shelf.JSON.valueToTree(ancestors));
+    started.set("given_up", Shelf.JSON.readTree(givenUp));
     if (givesDigests) {
       started.put("digests", true);
     }

@@ -33,6 +33,20 @@ public record History(List<Term> terms, List<Ancestor> ancestors) {
     }
   }
 
+  /** Seqs from the first to the last. */
+  public record SeqRange(long firstSeq, long lastSeq) {}
+
+  /** The seqs whose writes it lacks, wholly or in part, because a recovery gave them up. */
+  public List<SeqRange> givenUp() {
+    return terms.stream()
+        .filter(term -> term.jump != Jump.NONE)
+        .map(
+            term ->
+                new SeqRange(
+                    isSalvaged(term.seqBefore) ? 1 : term.seqBefore + 1, term.openingSeq() - 1))
+        .toList();
+  }
+
   History with(Term term) {
     return new History(Stream.concat(terms.stream(), Stream.of(term)).toList(), ancestors);
   }
