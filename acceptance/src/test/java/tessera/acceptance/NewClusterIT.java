@@ -30,6 +30,8 @@ import tools.jackson.databind.JsonNode;
 /** A restore, or a recovery that cannot fence, makes another cluster. No clock has a say in it. */
 @Timeout(value = 400, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class NewClusterIT {
+  private static final String SYNONYMS = "/v1/config/synonyms?";
+
   private final Iterator<Integer> ports = FreePorts.inARow(40).iterator();
 
   @TempDir(cleanup = ON_SUCCESS)
@@ -119,6 +121,41 @@ class NewClusterIT {
           assertClientsWork(later.http(node), shelf);
         }
       }
+    }
+  }
+
+  @Test
+  void anEditOfSynonymsThatSpansARestoreOverwritesNoOthersOfTheSameSeq() throws Exception {
+    Path shelf = directory.resolve("backups");
+    JsonNode stale;
+    try (var original = new Site("original")) {
+      tessera(0, "init", "--coordinators", original.ensemble);
+      original.serve("a1", "a2");
+      original.put("a1", "kept");
+      tessera(0, "backup", "take", "--to", original.http("a1"), "--dir", shelf);
+      original.put("a1", "lost");
+      original.setSynonym("a1", "couch", "if_since=0");
+      stale = original.get("a1", SYNONYMS + "fresh=true&wait_ms=5000").json();
+    }
+    try (var restored = new Site("restored")) {
+      restored.restore(shelf, "b1", List.of());
+      restored.serve("b1", "b2");
+      restored.setSynonym("b1", "settee", "if_since=0");
+      JsonNode own = restored.get("b1", SYNONYMS + "fresh=true&wait_ms=5000").json();
+      assertThat(own.path("since")).isEqualTo(stale.path("since"));
+      String bare = "if_since=" + stale.path("since");
+
+      assertThat(restored.setSynonym("b1", "divan", bare).code()).isEqualTo("invalid_request");
+      assertThat(
+              restored
+                  .setSynonym("b1", "divan", bare + "&token=" + stale.path("token").asString())
+                  .code())
+          .isEqualTo("write_lost");
+      assertThat(
+              restored
+                  .setSynonym("b1", "divan", bare + "&token=" + own.path("token").asString())
+                  .code())
+          .isEmpty();
     }
   }
 
@@ -230,6 +267,13 @@ class NewClusterIT {
         Reply reply = client.write("{\"put\":{\"id\":\"" + id + "\"}}");
         assertThat(reply.code()).as("the write of " + id).isEmpty();
         return reply.json();
+      }
+    }
+
+    Reply setSynonym(String node, String ofSofa, String condition) throws IOException {
+      try (var client = new NodeClient(http(node))) {
+        String rules = "{\"synonyms\":[{\"words\":[\"sofa\",\"" + ofSofa + "\"]}]}";
+        return client.send("PUT", SYNONYMS + condition, rules);
       }
     }
 

@@ -3,6 +3,7 @@ package tessera.server;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,10 @@ import tessera.index.text.Synonyms;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.server.http.Response;
+import tessera.server.read.Configs;
 import tessera.store.ConfigChange;
 import tessera.store.Limits;
+import tessera.store.Token;
 import tessera.store.VersionFloor;
 import tessera.store.write.WriteOutcome;
 import tools.jackson.databind.JsonNode;
@@ -54,6 +57,7 @@ final class Reconfigurations {
   void setSynonyms(Exchange exchange) {
     Arguments arguments = Arguments.of(exchange);
     OptionalLong ifSince = arguments.takeNumber("if_since", Long.MAX_VALUE);
+    Optional<Token> readAt = Optional.ofNullable(arguments.takeText("token")).map(Token::parse);
     JsonNode rules = arguments.rest().path("synonyms");
     arguments.rest().remove("synonyms");
     arguments.refuseRest();
@@ -65,10 +69,15 @@ final class Reconfigurations {
     if (ifSince.isEmpty()) {
       IdempotencyKeys.require(exchange, ", or give if_since the since that a GET returns");
     }
-    submit(
-        exchange,
+    var change =
         new ConfigChange.SetSynonyms(
-            rules.toString(), ifSince.isPresent() ? ifSince.getAsLong() : null));
+            rules.toString(), ifSince.isPresent() ? ifSince.getAsLong() : null);
+    if (ifSince.orElse(0) == 0) {
+      submit(exchange, change);
+    } else {
+      new Configs(service)
+          .ifOwnSeq(exchange, ifSince.getAsLong(), readAt, () -> submit(exchange, change));
+    }
   }
 
   void addFields(Exchange exchange) {

@@ -347,6 +347,9 @@ paths:
                   type: integer
                   format: int64
                   description: Refuse unless the rules in force were set by this seq.
+                token:
+                  type: string
+                  description: The token of the read that gave `if_since`. A restored or founded cluster needs it.
       responses:
         "200": {$ref: "#/components/responses/Reconfigured"}
         default: {$ref: "#/components/responses/Problem"}
@@ -1413,6 +1416,15 @@ components:
             required: [cluster_id, last_seq]
             properties:
               cluster_id: {type: string}
+              last_seq: {$ref: "#/components/schemas/Seq"}
+        given_up:
+          type: array
+          description: The seqs whose writes a recovery has given up, wholly or in part.
+          items:
+            type: object
+            required: [first_seq, last_seq]
+            properties:
+              first_seq: {$ref: "#/components/schemas/Seq"}
               last_seq: {$ref: "#/components/schemas/Seq"}
         epoch: {type: integer, format: int64}
         position: {type: integer, format: int64}

@@ -1,10 +1,14 @@
 package tessera.server.read;
 
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import tessera.cluster.ReadTerms;
 import tessera.cluster.Service;
 import tessera.index.Json;
+import tessera.index.Refusal;
 import tessera.index.segment.LiveSegment;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
@@ -37,6 +41,33 @@ public final class Configs {
         (read, json) -> {
           SynonymRules rules = read.config().synonyms();
           json.put("since", rules.since()).putRawValue("synonyms", new RawValue(rules.json()));
+        });
+  }
+
+  /**
+   * Runs the change if the {@code since} of its condition is a seq of this cluster's history, and
+   * otherwise answers why not.
+   *
+   * @param readAt the token of the read that gave that seq, if the client has sent it
+   */
+  public void ifOwnSeq(Exchange exchange, long since, Optional<Token> readAt, Runnable change) {
+    var terms =
+        new ReadTerms(
+            readAt.stream().toList(),
+            OptionalLong.empty(),
+            false,
+            Duration.ofMillis(Terms.DEFAULT_WAIT_MILLIS));
+    Read.start(
+        service,
+        exchange,
+        terms,
+        read -> {
+          if (read.hasAncestors() && since > readAt.map(Token::seq).orElse(0L)) {
+            throw Refusal.Code.INVALID_REQUEST.because(
+                "if_since: needs beside it the token that the same GET returned. This cluster was made from another, in which that seq may have set other rules");
+          }
+          read.release();
+          change.run();
         });
   }
 

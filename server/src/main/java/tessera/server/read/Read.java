@@ -132,6 +132,10 @@ final class Read {
     return token;
   }
 
+  boolean hasAncestors() {
+    return snapshot.hasAncestors();
+  }
+
   IndexView index() {
     return snapshot.index();
   }

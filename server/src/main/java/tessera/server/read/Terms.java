@@ -15,7 +15,7 @@ import tessera.store.Token;
 
 /** Reads the members that choose a snapshot, and refuses those that contradict each other. */
 final class Terms {
-  private static final long DEFAULT_WAIT_MILLIS = 250;
+  static final long DEFAULT_WAIT_MILLIS = 250;
   private static final long MAX_WAIT_MILLIS = 60_000;
 
   private final List<Token> tokens = new ArrayList<>(0);

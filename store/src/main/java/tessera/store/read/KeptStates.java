@@ -439,6 +439,11 @@ public final class KeptStates implements Snapshots {
     }
 
     @Override
+    public boolean hasAncestors() {
+      return !state.manifest().history().ancestors().isEmpty();
+    }
+
+    @Override
     public IndexView index() {
       return state.index();
     }

@@ -13,6 +13,11 @@ public interface Snapshot extends AutoCloseable {
   /** Its name: the token's seq is the snapshot's number. */
   Token token();
 
+  /** Whether its cluster was made from another, in which a seq may name another state. */
+  default boolean hasAncestors() {
+    return false;
+  }
+
   IndexView index();
 
   /**
