@@ -30,6 +30,7 @@ import tessera.cluster.primary.Claimant;
 import tessera.cluster.replica.Mender;
 import tessera.index.Refusal.Code;
 import tessera.store.Blob;
+import tessera.store.file.Identity;
 import tessera.store.log.Epoch;
 import tessera.store.log.LogId;
 import tessera.store.part.PartId;
@@ -282,6 +283,9 @@ final class Forcing {
   }
 
   private static String describe(Blob lost) {
+    if (lost.name().equals(Identity.NAME)) {
+      return Identity.NAME + " (which says whose log this is, and holds no listing)";
+    }
     return PartId.parse(lost.name())
         .map(
             part ->

@@ -163,9 +163,13 @@ final class Founding {
     Epoch known = Collections.max(List.of(self.epoch(), old.roster().epoch()));
     Map.Entry<Member, Opinion> best = best(named);
     // The old cluster may itself be so new that no log names its ancestors yet.
+    Stream<Long> earlier =
+        Stream.concat(
+            old.ancestors().stream(),
+            named.values().stream().flatMap(each -> Stream.ofNullable(each.unloggedAncestor())));
     var origin =
         new Origin(
-            Stream.concat(old.ancestors().stream(), Stream.of(old.clusterId())).toList(),
+            Stream.concat(earlier, Stream.of(old.clusterId())).distinct().toList(),
             named.keySet().stream().map(Origin.Founder::of).toList(),
             endOf(best.getValue()));
     Member holder = best.getKey();

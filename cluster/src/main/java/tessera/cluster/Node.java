@@ -367,7 +367,8 @@ public final class Node implements Network.Listener, AutoCloseable {
         self.reads(),
         fitness.health(post.hardship().orElse(null)),
         end.beforeOpening(),
-        store.isUnderQuota() ? true : null);
+        store.isUnderQuota() ? true : null,
+        store.unloggedAncestor().orElse(null));
   }
 
   /** Why a takeover cannot count on this node, if it cannot. */

@@ -32,6 +32,7 @@ import tessera.store.log.Epoch;
 import tessera.store.log.Log;
 import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
+import tessera.store.log.LogRecovery;
 import tessera.store.log.Position;
 import tessera.store.log.RecordReader;
 import tessera.store.log.SoundEnd;
@@ -108,7 +109,7 @@ public final class Store implements AutoCloseable {
     recovery = new Recovery(host, identity, blobs, kept, random);
     recovery.switchToFallback();
     if (identity.diskId() == 0) {
-      recovery.switchToEmpty();
+      LogRecovery.findDiskId(host).ifPresentOrElse(identity::adoptOrphan, recovery::switchToEmpty);
     }
     repairs = new Repairs(host, disk, blobs, () -> wreck != null ? wreck : upkeep());
     upkeep = recover();
@@ -164,7 +165,15 @@ public final class Store implements AutoCloseable {
   /** Durably passes the disk, with its log, to a new cluster, and promises that one's epoch. */
   public void moveTo(long clusterId, Epoch epoch) {
     requireNoWriter();
+    identity.noteAncestor(unloggedAncestor().orElse(clusterId()));
     identity.moveTo(clusterId, epoch);
+  }
+
+  /** The cluster that the log was brought from, until a committed record is known to name it. */
+  public Optional<Long> unloggedAncestor() {
+    return Optional.of(identity.ancestorId())
+        .filter(id -> id != 0 && id != clusterId())
+        .filter(id -> !ledger().committed().history().ancestorIds().contains(id));
   }
 
   /** A random id that lasts until the store knowingly loses records. */
@@ -344,6 +353,7 @@ public final class Store implements AutoCloseable {
    */
   public void openRestored(Config config, OptionalLong parent) {
     requireNoWriter();
+    parent.ifPresent(identity::noteAncestor);
     List<Long> ancestors = parent.stream().boxed().toList();
     Tail tail =
         Tail.open(host, ledger(), promised(), config, ancestors, /* forced= */ false, () -> {});
@@ -536,7 +546,10 @@ public final class Store implements AutoCloseable {
       switched = true;
     } catch (CorruptDataException damage) {
       wreck = recovery.wreck();
-      if (repairs.examineNow(damage)) {
+      if (damage.source().equals(LogRecovery.HOLE)) {
+        repairs.lackOwnFile(damage);
+      }
+      if (!repairs.wanted().isEmpty() || repairs.examineNow(damage)) {
         upkeep = recovery.placeholder();
         return false;
       }
@@ -655,8 +668,10 @@ public final class Store implements AutoCloseable {
             damage.source() + " is sound, but of a format that this release does not read");
       }
       LOG.error("This log cannot be recovered: {}", damage.getMessage());
-      wreck = wreck.withoutLog();
-      repairs.lackCheckpoint();
+      repairs.lackOwnFile(damage);
+      if (repairs.wanted().contains(Repairs.CHECKPOINT)) {
+        wreck = wreck.withoutLog();
+      }
       return recovery.placeholder();
     }
   }

@@ -283,6 +283,63 @@ class RecoveryTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLossOfAMiddleLogFileCostsTheLaterOnesOnlyIfTheyAreGivenUp(boolean onlyEmptied)
+      throws IOException {
+    rig.save(put("a", 1));
+    LogId kept = rig.store.last();
+    rig.restart();
+    rig.lead().save(put("b", 1));
+    Path middle = rig.path.resolve(rig.files("log").getLast());
+    rig.restart();
+    rig.lead().save(put("c", 1));
+    rig.store.close();
+    byte[] copy = Files.readAllBytes(middle);
+    Files.delete(middle);
+    if (onlyEmptied) {
+      Files.createFile(middle);
+    }
+
+    rig.open();
+    assertThat(rig.store.repairs().wanted()).extracting(Blob::name).containsExactly("log");
+    assertThat(rig.store.soundEnd().last()).isEqualTo(kept);
+
+    rig.store.promise(new Epoch(10_000));
+    assertThat(rig.store.salvage(Set.of("log"))).isTrue();
+    assertThat(rig.stock()).containsOnlyKeys("a");
+
+    rig.store.close();
+    Files.write(middle, copy);
+    rig.open();
+    assertThat(rig.store.diskId()).isEqualTo(diskId);
+    assertThat(rig.lead().stock()).containsOnlyKeys("a", "b", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLossOfTheIdentityCostsNoListing(boolean hasCheckpoint) throws IOException {
+    if (hasCheckpoint) {
+      load();
+    }
+    rig.save(put("a", 1));
+    Map<String, Long> stock = rig.stock();
+    rig.store.close();
+    flip("identity", 10);
+    flip("identity", 4106);
+    rig.open();
+    rig.restart();
+
+    assertThat(rig.store.repairs().wanted()).extracting(Blob::name).containsExactly("identity");
+    assertThat(rig.store.diskId()).as("that of a witness").isNotEqualTo(diskId);
+    rig.store.promise(new Epoch(10_000));
+    assertThat(rig.store.salvage(Set.of("identity"))).isTrue();
+    assertThat(rig.stock()).isEqualTo(stock);
+
+    rig.restart();
+    assertThat(rig.store.isWrecked()).as("whether the salvage is undone").isTrue();
+  }
+
+  @ParameterizedTest
   @CsvSource({"8, 1", "6, 1", "3, 1", "8, 8"})
   void aDamagedFrameIsMendedFromItsRecord(int before, int bytes) throws IOException {
     rig.save(put("a", 1));

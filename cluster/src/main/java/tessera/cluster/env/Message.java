@@ -263,6 +263,7 @@ public sealed interface Message {
    * @param reads the formats that it reads
    * @param beforeOpening where its log ends, less any records that only open a forced epoch.
    * @param underQuota whether it has met a quota
+   * @param unloggedAncestor the cluster that it has come from, unless its log names that
    */
   record Opinion(
       long id,
@@ -279,7 +280,8 @@ public sealed interface Message {
       Formats.Range reads,
       Health health,
       LogId beforeOpening,
-      @Nullable Boolean underQuota)
+      @Nullable Boolean underQuota,
+      @Nullable Long unloggedAncestor)
       implements Message {
     /** Those of the nodes that can be counted on to answer a fence. */
     public static List<Member> witnesses(Map<Member, Opinion> opinions) {

@@ -172,7 +172,7 @@ public final class Mender implements Aside {
                     .thenComparing(node -> self.primary().equals(Optional.of(node))))
             .toList();
     next.pieces.stream()
-        .filter(piece -> !piece.equals(Repairs.CHECKPOINT))
+        .filter(piece -> !Repairs.OWN_FILES.contains(piece))
         .forEach(piece -> peers.forEach(peer -> next.attempts.add(new Attempt(peer, piece))));
     round = next;
     examinations.postpone(BETWEEN_EXAMINATIONS);
@@ -258,6 +258,10 @@ public final class Mender implements Aside {
    * Whether there would be evidence even if every node in trouble or with damage came back empty.
    */
   private boolean isDispensable(Map<Member, Opinion> opinions, Set<Member> damaged) {
+    // A log that cannot be opened names no group, and the coordinators' may have gone back.
+    if (self.roster().members().isEmpty() || self.epoch().isAfter(self.roster().epoch())) {
+      return false;
+    }
     List<Member> after = new ArrayList<>();
     opinions.forEach(
         (node, opinion) ->

@@ -116,7 +116,8 @@ public final class SimulatedCoordinator {
   /** Starts anew, as a new ensemble does after {@code init --cluster-id}. */
   public void loseAll() {
     world.note(() -> "the coordinator loses its record");
-    current = new Versioned(current.record().with(Roster.LOST), 0);
+    ClusterRecord lost = current.record();
+    current = new Versioned(new ClusterRecord(lost.clusterId(), lost.config(), Roster.LOST), 0);
     registry.clear();
   }
 

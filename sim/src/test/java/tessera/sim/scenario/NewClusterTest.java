@@ -219,6 +219,20 @@ class NewClusterTest extends Scenario {
   }
 
   @Test
+  void theFirstClustersTokensWorkThoughTheRecordIsLostBeforeAnyLogNamesIt() {
+    Machine other = leaveTheBestLogOnS2();
+    assertRefused(foundAndKill(s2, r, other), "goes on once " + s2.name());
+    r.kill();
+    other.wipe();
+    cluster.coordinator().loseAll();
+    boot(r, other);
+
+    found(other, r);
+
+    assertVerdicts(r);
+  }
+
+  @Test
   void aFoundingWhoseNodesAllLosePowerGoesOnWhenTheyStart() {
     cutOffTheGroup(4);
     var unanswered = impose(Fate.UNANSWERED, Kind.COMPARE_AND_SET, r);

@@ -332,6 +332,48 @@ class RepairTest extends Scenario {
     assertRecoversWith("batch1-0");
   }
 
+  @Test
+  void nodesThatAllLoseTheirIdentityKeepTheirLogsForAnOperator() {
+    startWithoutTheFirstRecords();
+    cluster.leaveFaultModel();
+    cluster.machines().forEach(RepairTest::damageIdentity);
+    String checkpoint = fileOf(s1, "checkpoint-");
+    boot(p, s1, s2);
+    cluster.runFor(A_WHILE);
+    s1.restart();
+    cluster.runFor(A_WHILE);
+    assertThat(s1.disk().list()).as("the files").contains(checkpoint);
+
+    Set<String> all = Set.of(p.name(), s1.name(), s2.name());
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> cluster.await(s1.call(service -> service.foundCluster(all, Set.of()))))
+        .withMessageContaining("--give-up identity");
+    var answer = s1.call(service -> service.foundCluster(all, Set.of("identity")));
+    cluster.runFor(ofSeconds(40));
+    cluster.await(answer);
+    assertRecoversWith("batch1-0");
+  }
+
+  @Test
+  void oneNodeThatLosesItsIdentityCopiesTheOthers() {
+    startWithoutTheFirstRecords();
+    damageIdentity(s1);
+    assertRecoversWith("batch1-0");
+  }
+
+  @Test
+  void aRecordThatHasGoneBackIsNoReasonToGiveUpADamagedLog() {
+    startWithoutTheFirstRecords();
+    List<Long> diskIds = diskIds();
+    cluster.leaveFaultModel();
+    cluster.machines().forEach(RepairTest::flipCheckpointAtRest);
+    cluster.coordinator().loseAllToAnEarlierInit();
+    boot(p, s1, s2);
+    cluster.runFor(A_WHILE);
+
+    assertThat(diskIds()).as("the disk ids").isEqualTo(diskIds);
+  }
+
   private List<Long> startWithEveryCheckpointDamaged() {
     startWithoutTheFirstRecords();
     List<Long> diskIds = diskIds();
@@ -346,6 +388,12 @@ class RepairTest extends Scenario {
     start(3);
     writeFor(A_WHILE);
     cluster.runFor(limits().maxPinAge());
+  }
+
+  private static void damageIdentity(Machine machine) {
+    machine.kill();
+    machine.flipByte("identity", 10);
+    machine.flipByte("identity", 4106);
   }
 
   private static void flipCheckpointAtRest(Machine machine) {

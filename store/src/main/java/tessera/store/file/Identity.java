@@ -13,9 +13,11 @@ import tessera.store.log.Epoch;
  * damage to one slot.
  */
 public final class Identity {
-  private static final String NAME = "identity";
+  public static final String NAME = "identity";
   private static final Stamp SLOT = new Stamp(0x44495354, 1, 3); // "TSID"
+  private static final Stamp ANCESTOR = new Stamp(0x4e415354, 1, 1); // "TSAN"
   private static final int SPARE_BYTE = 192;
+  private static final int ANCESTOR_OFFSET = 320;
   private static final int SECOND_SLOT = 4096;
 
   private final Disk.File file;
@@ -24,6 +26,7 @@ public final class Identity {
   private final FallbackNote fallback;
   private volatile long clusterId;
   private long diskId;
+  private long ancestorId;
   private Epoch promised = Epoch.NONE;
 
   /** Reads the file. If it is absent or beyond repair, all three values are zero. */
@@ -38,6 +41,7 @@ public final class Identity {
       } else {
         SLOT.decodeAt(file, SECOND_SLOT).ifPresent(values -> write(0, values));
       }
+      ancestorId = ANCESTOR.decodeAt(file, ANCESTOR_OFFSET).map(values -> values[0]).orElse(0L);
       logNote = new LogNote(file, syncs, diskId);
       fallback = new FallbackNote(file, syncs);
     } catch (RuntimeException failure) {
@@ -70,6 +74,17 @@ public final class Identity {
     store(cluster, diskId, promised.value());
   }
 
+  /** The cluster from which the log was brought to a new one, or 0. */
+  public long ancestorId() {
+    return ancestorId;
+  }
+
+  public void noteAncestor(long cluster) {
+    Sectors.overwrite(file, ANCESTOR_OFFSET, ANCESTOR.encode(cluster));
+    syncs.run();
+    ancestorId = cluster;
+  }
+
   /** Changes both in one step. */
   public void moveTo(long cluster, Epoch epoch) {
     if (!epoch.isAfter(promised)) {
@@ -91,6 +106,12 @@ public final class Identity {
   public void renew(long newDiskId) {
     store(clusterId, newDiskId, promised.value());
     logNote.switchTo(newDiskId);
+  }
+
+  /** Switches to a log that was found without an identity, and notes it as such first. */
+  public void adoptOrphan(long foundDiskId) {
+    logNote.switchToOrphan(foundDiskId);
+    store(clusterId, foundDiskId, promised.value());
   }
 
   /** The disk id to which {@link #fallBack} would switch, if there is one. */

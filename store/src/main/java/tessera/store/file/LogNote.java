@@ -14,6 +14,9 @@ public final class LogNote {
   /** In the block of the identity's first slot, so that writing them needs no room. */
   private static final List<Integer> OFFSETS = List.of(64, 128);
 
+  /** Stands for the losses of a log whose identity was lost, and with it their number. */
+  private static final long UNKNOWN_LOSSES = 1L << 32;
+
   private final Disk.File file;
   private final Syncs syncs;
   private volatile long diskId;
@@ -61,6 +64,16 @@ public final class LogNote {
   /** Durably counts a loss, and forgets the newest file, which may be what was lost. */
   public synchronized void noteLoss() {
     restore(losses + 1, 0);
+  }
+
+  /** Whether nothing says which cluster the log is of, or what its node had promised. */
+  public boolean isOrphaned() {
+    return losses >= UNKNOWN_LOSSES;
+  }
+
+  synchronized void switchToOrphan(long foundDiskId) {
+    switchTo(foundDiskId);
+    restore(UNKNOWN_LOSSES, 0);
   }
 
   /** Writes both slots, so that damage to one cannot take it back. */

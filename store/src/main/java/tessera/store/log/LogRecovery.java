@@ -24,6 +24,9 @@ import tessera.store.part.Piece;
 public final class LogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
 
+  /** What is damaged when records have gone from before a file that is still there. */
+  public static final String HOLE = "log";
+
   private final Host host;
   private final long diskId;
   private final Map<String, DataFile> filesByName = new LinkedHashMap<>();
@@ -37,6 +40,7 @@ public final class LogRecovery {
   private Position knownCommitted = Position.START;
   private long knownSynced;
   private boolean hasLostRecords;
+  private boolean hasHole;
   private @Nullable Gap gap;
 
   public LogRecovery(Host host, long diskId, LogNote note) {
@@ -62,6 +66,16 @@ public final class LogRecovery {
             || (newest > 0 && newest == note.newestFile() && chain.getLast().framed().isEmpty());
   }
 
+  /** The disk id of the log in the directory that goes furthest, unless all are new and empty. */
+  public static Optional<Long> findDiskId(Host host) {
+    return host.directory().names().stream()
+        .flatMap(name -> LogFile.Name.parse(name).stream())
+        .filter(
+            name -> name.first() > 1 || !LogFile.open(host.directory(), name).framed().isEmpty())
+        .max(Comparator.comparingLong(LogFile.Name::first))
+        .map(LogFile.Name::diskId);
+  }
+
   /** A log file in which the checkpoint says that a part lies. */
   public DataFile file(String name) {
     DataFile file = filesByName.get(name);
@@ -75,7 +89,7 @@ public final class LogRecovery {
    * Reads and syncs the records after a checkpoint. A torn tail is left behind. If a synced record
    * is damaged, so that a peer's copy can mend it, this throws {@link CorruptDataException}. If
    * synced records have gone with their file, or with their frames and all after them, it notes the
-   * loss and keeps those before.
+   * loss and keeps those before, unless a later file would be lost by that.
    *
    * @param passedOver where a later checkpoint that is not sound was made. Records before that may
    *     have been deleted on purpose, and all later ones are then still of use with it.
@@ -85,6 +99,7 @@ public final class LogRecovery {
     if (hasLostRecords && passedOver.isAfter(log.last().position())) {
       throw new CorruptDataException("the checkpoint at " + passedOver, "wrong checksum");
     }
+    requireNoHole(log);
     if (hasLostRecords) {
       LOG.error(
           "The log has lost synced records after {}, so this node is no witness to what it had{}",
@@ -153,8 +168,16 @@ public final class LogRecovery {
       throw new CorruptDataException(LogFile.recordName(reached), "it was synced and is lost");
     }
     knownSynced = synced;
+    hasHole = reached <= synced && lastScanned < chain.size() - 1;
     hasLostRecords = reached <= synced || lacksNewestFile;
     return log;
+  }
+
+  /** Throws if a later file follows the records that {@link #read} has found to be lost. */
+  public void requireNoHole(Log read) {
+    if (hasHole) {
+      throw new CorruptDataException(HOLE, "the records after " + read.last() + " are missing");
+    }
   }
 
   /** Throws if a file goes on after a gap, unless that may be given up. Gives whether it does. */

@@ -116,6 +116,10 @@ public final class Recovery {
     long diskId = identity.diskId();
     LogRecovery found = begin();
     Checkpoint checkpoint = newestCheckpoint(diskId, found, Losses.NONE);
+    if (identity.logNote().isOrphaned()) {
+      throw new CorruptDataException(
+          Identity.NAME, "it was lost, so this log may be any cluster's");
+    }
     Log log = found.recover(checkpoint.manifest().id(), lastCheckpointBegun(diskId));
     log.needs().forEach(this::recover);
     Ledger ledger = new Ledger(host, log, blobs, checkpoint.manifest(), kept::publish);
@@ -143,6 +147,9 @@ public final class Recovery {
       LogRecovery found = begin();
       Manifest checkpoint = newestCheckpoint(identity.diskId(), found, losses).manifest();
       Log log = found.read(checkpoint.id(), mayGiveUp);
+      if (!mayGiveUp.contains(LogRecovery.HOLE)) {
+        found.requireNoHole(log);
+      }
       Manifest left = new Salvage(log, this::recover, losses).from(checkpoint, epoch);
       if (left.isReadable()) {
         switchTo(left);

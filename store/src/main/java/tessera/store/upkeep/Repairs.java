@@ -24,8 +24,10 @@ import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
 import tessera.store.file.Host;
+import tessera.store.file.Identity;
 import tessera.store.file.Lease;
 import tessera.store.log.Gap;
+import tessera.store.log.LogRecovery;
 import tessera.store.part.Piece;
 
 /**
@@ -43,8 +45,12 @@ public final class Repairs implements Blobs {
   /** A disk that fails one read in five passes so many less than once in a million tries. */
   private static final int TRIAL_READS = 64;
 
-  /** What a log lacks that has nothing to start from. It is this node's own, so no peer has it. */
+  /** What a log lacks that has nothing to start from. */
   public static final Blob CHECKPOINT = new Blob("checkpoint", 0, 0);
+
+  /** The pieces that are this node's own, so that no peer has them. */
+  public static final List<Blob> OWN_FILES =
+      List.of(CHECKPOINT, new Blob(LogRecovery.HOLE, 0, 0), new Blob(Identity.NAME, 0, 0));
 
   private final Host host;
   private final Disk disk;
@@ -56,7 +62,7 @@ public final class Repairs implements Blobs {
   private @Nullable Gap gap;
   private final Set<String> unreadable = new HashSet<>();
   private @Nullable Copy copy;
-  private boolean lacksCheckpoint;
+  private @Nullable Blob lostOwnFile;
   private long damagedCopies;
   private boolean writing;
   private boolean examiningAgain;
@@ -113,8 +119,12 @@ public final class Repairs implements Blobs {
   }
 
   /** Notes that the log cannot be recovered, though no piece that a peer could send is damaged. */
-  public void lackCheckpoint() {
-    lacksCheckpoint = true;
+  public void lackOwnFile(CorruptDataException report) {
+    lostOwnFile =
+        OWN_FILES.stream()
+            .filter(file -> file.name().equals(report.source()))
+            .findAny()
+            .orElse(CHECKPOINT);
   }
 
   /** How many of the copies that peers have sent were damaged too. */
@@ -195,8 +205,8 @@ public final class Repairs implements Blobs {
 
   /** The damaged pieces that the store still has a use for. */
   public List<Blob> wanted() {
-    if (lacksCheckpoint) {
-      return List.of(CHECKPOINT);
+    if (lostOwnFile != null) {
+      return List.of(lostOwnFile);
     }
     if (!damaged.isEmpty()) {
       damaged.retainAll(new HashSet<>(holdings.get().pieces()));
@@ -250,7 +260,7 @@ public final class Repairs implements Blobs {
   /** Forgets all damage, because the store has given up what it was in. */
   public void forget() {
     damaged.clear();
-    lacksCheckpoint = false;
+    lostOwnFile = null;
     gap = null;
     dropCopy();
   }
