@@ -45,10 +45,10 @@ final class StandbyChoice {
   }
 
   /**
-   * Up to two healthy children, those with room and then near ones first, in as many zones as can
-   * be had, changing as few as possible. One healthy listed standby always stays, or nothing could
-   * commit until the coordinator had answered. One that is leaving is chosen only for want of any
-   * other.
+   * Up to two healthy children, those with room and then near ones first, outside the primary's
+   * zone and in as many zones as can be had, changing as few as possible. One healthy listed
+   * standby always stays, or nothing could commit until the coordinator had answered. One that is
+   * leaving is chosen only for want of any other.
    */
   List<Member> choose(List<Member> listed, List<Member> proposed) {
     rooms.review();
@@ -83,6 +83,7 @@ final class StandbyChoice {
               from,
               Comparator.comparing(lacksRoom::test)
                   .thenComparing(self::isFar)
+                  .thenComparing(this::isInPrimarysZone)
                   .thenComparing(node -> !addsZone(node, chosen)));
       chosen.add(next);
       pool.removeIf(node -> node.name().equals(next.name()));
@@ -121,7 +122,15 @@ final class StandbyChoice {
         && (chosen.size() < WANTED
             || (chosen.stream().anyMatch(rooms::staysShort) && !rooms.isShort(node))
             || (!self.isFar(node)
-                && (addsZone(node, chosen) || chosen.stream().anyMatch(self::isFar))));
+                && (addsZone(node, chosen)
+                    || chosen.stream().anyMatch(self::isFar)
+                    || (!isInPrimarysZone(node)
+                        && chosen.stream().anyMatch(this::isInPrimarysZone)))));
+  }
+
+  /** The cluster survives the loss of both standbys, but not that of the primary with one. */
+  private boolean isInPrimarysZone(Member node) {
+    return node.zone().equals(self.member().zone());
   }
 
   private boolean addsZone(Member node, List<Member> chosen) {

@@ -21,8 +21,9 @@ import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.log.Position;
+import tessera.store.write.WriteOutcome.Saved;
 
-/** One zone of three is 70 ms away. It held a standby until the distance showed. */
+/** Where the standbys stand, and how the log travels, among near and far zones. */
 class ZonesTest extends Scenario {
   private List<String> far;
   private SimulatedNetwork.Rule distance;
@@ -144,6 +145,53 @@ class ZonesTest extends Scenario {
         .hasSize(1);
   }
 
+  @Test
+  void ofTwoNearZonesThePrimarysCanBeLost() {
+    loseThePrimarysZone(4);
+  }
+
+  @Test
+  void itCanInALargeClusterToo() {
+    loseThePrimarysZone(13);
+  }
+
+  /** For a time the other zone had only one node, so a standby stood beside the primary. */
+  private void loseThePrimarysZone(int nodes) {
+    startInZones(nodes, 2);
+    List<Machine> away =
+        cluster.machines().stream()
+            .filter(each -> !zoneOf(each).equals(zoneOf(p)))
+            .skip(1)
+            .toList();
+    away.forEach(Machine::kill);
+    cluster.runFor(A_WHILE);
+    assertThat(cluster.standbys()).anyMatch(each -> zoneOf(each).equals(zoneOf(p)));
+
+    away.forEach(Machine::start);
+    cluster.runFor(A_WHILE);
+
+    assertWritesGoOnWithout(zoneOf(p));
+  }
+
+  @Test
+  void soCanThatOfBothStandbys() {
+    startInZones(4, 2);
+    assertThat(zoneOf(s1)).isEqualTo(zoneOf(s2));
+
+    assertWritesGoOnWithout(zoneOf(s1));
+  }
+
+  private void assertWritesGoOnWithout(String zone) {
+    cluster.save(W);
+    cluster.running().stream().filter(each -> zoneOf(each).equals(zone)).forEach(Machine::cutPower);
+    cluster.runFor(A_WHILE);
+
+    assertThat(cluster.await(cluster.put(cluster.running().getFirst(), "after")))
+        .as("a write after the loss of a zone")
+        .isInstanceOf(Saved.class);
+    assertRecoversWith(W);
+  }
+
   private void separate() {
     distance =
         cluster
@@ -151,11 +199,16 @@ class ZonesTest extends Scenario {
             .slow(packet -> far.contains(packet.from()) != far.contains(packet.to()), ofMillis(35));
   }
 
-  private void startWithAFarZone(int nodes) {
+  private void startInZones(int nodes, int zones) {
     Layout usual = Layout.of(nodes);
-    start(new Layout(nodes, 3, usual.limits(), usual.tuning(), usual.schema()));
+    start(new Layout(nodes, zones, usual.limits(), usual.tuning(), usual.schema()));
     cluster.runFor(ofSeconds(6));
     cast();
+  }
+
+  /** One zone of three is 70 ms away. It held a standby until the distance showed. */
+  private void startWithAFarZone(int nodes) {
+    startInZones(nodes, 3);
     far =
         cluster.machines().stream()
             .filter(each -> zoneOf(each).equals(zoneOf(s1)))
