@@ -8,4 +8,4 @@
 
 **Test.** `OperatorTest.aNodeThatServesIsNotRemovedThoughTheCoordinatorsHaveLostIt` failed before. The script holds.
 
-**Cost and what is left.** `remove` takes up to 0.4 s longer. `/v1/cluster` still calls such a node `missing`: asking there too would slow every answer while a dead node is listed. A node that is cut off from everything cannot be told from a stopped one.
+**Cost and what is left.** `remove` takes up to 0.4 s longer. `/v1/cluster` still calls such a node `missing`: asking there too would slow every answer while a dead node is listed. (That was [mended later](bug-serving-node-called-missing.md).) A node that is cut off from everything cannot be told from a stopped one.

@@ -43,10 +43,17 @@ final class Census {
     this.own = own;
   }
 
-  /** Counts these nodes, and all that take the log from them or from this one. */
-  void take(List<Member> tops, Consumer<List<Entry>> done) {
+  /**
+   * Counts these nodes, and all that take the log from them or from this one.
+   *
+   * @param silent nodes for which nobody is to wait
+   */
+  void take(List<Member> tops, List<Member> silent, Consumer<List<Entry>> done) {
     List<String> asked =
-        Stream.concat(tops.stream(), Stream.of(self.member())).map(Member::name).toList();
+        Stream.of(tops, silent, List.of(self.member()))
+            .flatMap(List::stream)
+            .map(Member::name)
+            .toList();
     ask(Stream.concat(tops.stream(), childrenOtherThan(asked)).toList(), asked, PATIENCE, done);
   }
 

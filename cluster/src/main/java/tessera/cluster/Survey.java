@@ -63,12 +63,13 @@ final class Survey {
                       (node, opinion) -> answered.put(node.name(), entry(node, opinion)));
                   var _ =
                       lookForOthersThan(answered.keySet())
+                          .thenCompose(_ -> countUnregistered(answered))
                           .thenAcceptBoth(
                               servers,
-                              (_, found) -> done.accept(summarize(answered, opinions, found)));
+                              (all, found) -> done.accept(summarize(all, opinions, found)));
                 });
-    if (self.others().count() > MOST_POLLED) {
-      census.take(top(), finish);
+    if (isTooLargeToPoll()) {
+      census.take(top(), List.of(), finish);
     } else {
       finish.accept(List.of());
     }
@@ -92,6 +93,36 @@ final class Survey {
 
   private List<Member> top() {
     return self.others().limit(MOST_POLLED).toList();
+  }
+
+  private boolean isTooLargeToPoll() {
+    return self.others().count() > MOST_POLLED;
+  }
+
+  /**
+   * Adds the nodes that the coordinators have lost, but that still take the log. They are sought
+   * through the relay tree, so a dead one delays nothing.
+   */
+  private CompletableFuture<Map<String, Entry>> countUnregistered(Map<String, Entry> answered) {
+    List<String> polled = top().stream().map(Member::name).toList();
+    boolean allWereAsked =
+        isTooLargeToPoll()
+            || sightings.stream()
+                .map(sighting -> sighting.member().name())
+                .allMatch(name -> polled.contains(name) || answered.containsKey(name));
+    if (allWereAsked) {
+      return CompletableFuture.completedFuture(answered);
+    }
+    var all = new CompletableFuture<Map<String, Entry>>();
+    census.take(
+        top().stream().filter(node -> answered.containsKey(node.name())).toList(),
+        top().stream().filter(node -> !answered.containsKey(node.name())).toList(),
+        counted -> {
+          Map<String, Entry> entries = new TreeMap<>(answered);
+          counted.forEach(entry -> entries.putIfAbsent(entry.name(), entry));
+          all.complete(entries);
+        });
+    return all;
   }
 
   /** Completes on the loop, with whether the sightings have been brought up to date. */

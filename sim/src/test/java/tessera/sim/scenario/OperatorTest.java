@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.ClusterStatus;
 import tessera.cluster.ClusterStatus.Missing;
 import tessera.cluster.Service;
@@ -81,6 +83,25 @@ class OperatorTest extends Scenario {
 
     r.kill();
     assertThat(remove(r.name())).isEqualTo(r.name());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 13})
+  void norIsItCalledMissing(int nodes) {
+    start(nodes);
+    Machine unregistered = nodes > 5 ? leaf() : r;
+    cutFromCoordinator(unregistered);
+    cluster.runFor(ofSeconds(40));
+
+    for (Machine asked : List.of(p, s1)) {
+      assertThat(statusAt(asked).missing()).as("the missing nodes").isEmpty();
+      assertThat(statusAt(asked).nodes()).hasSize(nodes).allMatch(ClusterStatus.Entry::serving);
+    }
+
+    unregistered.kill();
+    assertThat(statusAt(s1).missing())
+        .extracting(Missing::name)
+        .containsExactly(unregistered.name());
   }
 
   @Test
