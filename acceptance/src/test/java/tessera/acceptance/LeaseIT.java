@@ -73,16 +73,18 @@ class LeaseIT {
   @Test
   void aPausedPrimaryIsNotPassedThoughItsAcceptQueueIsFull() throws Exception {
     start(NEAR);
-    sites.kill(3);
+    // Or the primary might drop that standby, and the recovery be refused for want of a member.
+    sites.kill(COORDINATOR, 3);
     sites.save(1, "last");
     sites.server(1).pause();
     sites.kill(2);
+    sites.startCoordinator();
     sites.start(NEAR, 3, 4);
     fillAcceptQueue(sites.peerPort(1));
     // Until its registration has ended.
     Thread.sleep(ofSeconds(25));
 
-    assertThat(sites.recover(1, 3)).containsPattern("n1 must answer|Start one of n1");
+    assertThat(sites.recover(1, 3)).contains("n1 must answer");
 
     sites.server(1).resume();
     assertThat(sites.ids(3)).containsExactlyInAnyOrder("before", "last");
@@ -101,10 +103,11 @@ class LeaseIT {
       sites.handOver(2);
       sites.awaitHealth(1, 2, 3);
       sites.kill(COORDINATOR);
+      Thread.sleep(ofSeconds(8));
 
       for (Duration lead : List.of(ofSeconds(4), ofHours(1))) {
         clocks.set(primary, lead);
-        for (int i = 0; i < 30; i++) {
+        for (int i = 0; i < 140; i++) {
           long startNanos = System.nanoTime();
           sites.save(2, "kettle");
           assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(ofSeconds(6));

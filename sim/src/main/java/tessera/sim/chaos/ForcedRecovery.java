@@ -34,13 +34,8 @@ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
   private static final Pattern SILENT = Pattern.compile("^(.+) must answer ");
 
   void force(Clients clients) {
-    long clusterId =
-        cluster
-            .coordinator()
-            .current()
-            .record()
-            .clusterId(); // A batch that is repeated later gets a token of the old epoch from the
-    // new primary.
+    long clusterId = cluster.coordinator().current().record().clusterId();
+    // A batch that is repeated later gets a token of the old epoch from the new primary.
     var ofTheOldGroup = new CompletableFuture<List<Token>>();
     cluster
         .coordinator()
@@ -171,6 +166,10 @@ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
     Set<String> names = reachable().stream().map(Machine::name).collect(Collectors.toSet());
     Set<String> consent = consent(Set.of());
     cluster.await(through.call(service -> service.foundCluster(names, consent)));
+    // The later checks pass over a node that is left behind.
+    cluster.await(
+        "every named node joins the new cluster",
+        () -> reachable().stream().noneMatch(cluster::isLeftBehind));
   }
 
   private List<Machine> reachable() {

@@ -153,6 +153,10 @@ public final class Machine {
     next.runNow(() -> startNode(environment));
   }
 
+  boolean runsAnEarlierRelease() {
+    return runsAnEarlierRelease;
+  }
+
   private boolean isOlderThan(String address) {
     return runsAnEarlierRelease
         && cluster.machines().stream()

@@ -22,6 +22,7 @@ import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedDisk.Backup;
+import tessera.store.Formats;
 import tessera.store.Token;
 import tessera.store.log.Epoch;
 import tessera.store.write.WriteOutcome.Saved;
@@ -69,6 +70,27 @@ class ForcedRecoveryTest extends Scenario {
 
     assertThat(issued.stream().map(Token::seq).toList()).isSorted().doesNotHaveDuplicates();
     assertThat(issued.getLast().seq()).as("a seq that JSON holds exactly").isLessThan(1L << 53);
+  }
+
+  @Test
+  void aNodeThatCouldNotReplayANewClustersLogMustBeUpgradedFirst() {
+    startOnThePreviousRelease(3);
+    cluster.machines().forEach(Machine::kill);
+    cluster.coordinator().loseAll();
+    List.of(p, s1).forEach(each -> each.install(Formats.Range.THIS_RELEASE));
+    boot(p, s1, s2);
+    cluster.runFor(A_WHILE);
+
+    assertThatExceptionOfType(Refusal.class)
+        .as("the refusal for a node of the previous release")
+        .isThrownBy(() -> goOnAsANewCluster(p))
+        .withMessageContaining("upgrade " + s2.name());
+
+    s2.install(Formats.Range.THIS_RELEASE);
+    s2.restart();
+    cluster.runFor(A_WHILE);
+    goOnAsANewCluster(p);
+    assertRecoversWith("first");
   }
 
   @Test

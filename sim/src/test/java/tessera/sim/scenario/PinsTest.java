@@ -78,7 +78,19 @@ class PinsTest extends Scenario {
   @Test
   void aPageReadAsTheLeaseEndsEitherRenewsItOrIsToldThatItHasExpired() {
     start(6, FOR_EVER, 0);
+    readPagesAsTheirLeasesEnd(leaf());
+  }
+
+  /** Its reports take longer than a step, so some read falls in the gap whatever the seed. */
+  @Test
+  void soIsOneOnANodeWhoseReportsAreSlow() {
+    start(6, FOR_EVER, 0);
     Machine leaf = leaf();
+    cluster.network().slow(packet -> packet.from().equals(leaf.name()), ofMillis(120));
+    readPagesAsTheirLeasesEnd(leaf);
+  }
+
+  private void readPagesAsTheirLeasesEnd(Machine leaf) {
     Set<Optional<Code>> outcomes = new HashSet<>();
     for (int lateMillis = -100; lateMillis < 1800; lateMillis += 50) {
       Token cursor = cluster.save("paged" + lateMillis).token();
