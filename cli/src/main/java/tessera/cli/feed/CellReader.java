@@ -87,7 +87,7 @@ final class CellReader {
       members.putNull(name);
     } else {
       String plain =
-          backslashes == Backslashes.UNESCAPE
+          backslashes != null && backslashes != Backslashes.KEEP
               ? unescaped(Cells.withoutTextFormula(cell), name).strip()
               : text;
       if (nulls == null && field != null && plain.equals(text)) {
@@ -113,8 +113,8 @@ final class CellReader {
 
   /** Text that is to be split keeps its escapes until then, since a separator may be one. */
   private String unescaped(String text, String name) {
-    return backslashes == Backslashes.UNESCAPE && !split.contains(name)
-        ? Escapes.unescape(text)
+    return backslashes != null && backslashes != Backslashes.KEEP && !split.contains(name)
+        ? Escapes.unescape(text, backslashes)
         : text;
   }
 

@@ -72,12 +72,18 @@ final class Cells {
   private static final Pattern TEXT_FORMULA =
       Pattern.compile("=(?:T\\((?=.*\\)$))?\"([^\"]*+(?:\"\"[^\"]*+)*+)\"\\)?");
 
+  /** As Excel writes them in English, German, French and Spanish. */
+  private static final String SHORT_MONTH =
+      "Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec|Mrz|Mär|Mai|Okt|Dez"
+          + "|janv|févr|mars|avr|mai|juin|juil|août|sept|oct|nov|déc"
+          + "|ene|feb|mar|abr|may|jun|jul|ago|sep|dic";
+
   /** What a spreadsheet makes of a code: a rounded, float or grouped number, a date, a formula. */
   private static final Pattern DAMAGED_CODE =
       Pattern.compile(
           ("\\d([.,]\\d+)?[Ee]\\+\\d+|\\d[.,]\\d+[Ee]\\d\\d|\\d{6,}[.,]00?|\\d{1,3}(,\\d{3}){3,9}"
-                  + "|\\d\\d?-(_)|(_)-\\d\\d|=[A-Z]*[(\"].*")
-              .replace("_", "Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec"));
+                  + "|\\d\\d?-(_)|\\d\\d\\. (_)|(_)-\\d\\d|=[A-Z]*[(\"].*")
+              .replace("_", SHORT_MONTH));
 
   static final String DAMAGED = "looks like a code that a spreadsheet has rounded or reformatted";
 
@@ -192,6 +198,7 @@ final class Cells {
             && readTyped(unguarded).isContainer())
         || NULLS.contains(unguarded)
         || DOUBTFUL_NULLS.contains(unguarded)
+        || isDamagedCode(unguarded)
         || isError(unguarded);
   }
 }

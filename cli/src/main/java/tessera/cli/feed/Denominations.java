@@ -1,8 +1,10 @@
 package tessera.cli.feed;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
@@ -25,9 +27,16 @@ final class Denominations {
 
   private static final Pattern CURRENCY =
       Pattern.compile(
-          "(.*(?<!con)currency|cur|curr|ccy|währung|waehrung|devise|divisa|moneda|moeda|[vw]aluta)"
-              + "\\.?(code|iso|isocode|id|symbol|name)?");
+          "(?:(.*)(?<!con)currency|cur|curr|ccy|währung|waehrung|devise|divisa|moneda|moeda"
+              + "|[vw]aluta|валюта|通貨|货币|币种|통화)"
+              + "\\.?(code|iso|isocode|id|symbol|name)?(\\(.*\\))?");
   private static final Pattern UNIT = Pattern.compile("(.+?)\\.?(units?|uom|unitofmeasure)");
+
+  /**
+   * @param subject the loose name before that of a currency, as in cost_currency
+   * @param amounts the fields whose numbers it may be for
+   */
+  record Column(Kind kind, String subject, List<String> amounts) {}
 
   private record Sighting(long line, String value) {}
 
@@ -40,38 +49,70 @@ final class Denominations {
   }
 
   /** What a column holds, by its name. */
-  static Kind kindOf(String column, Names names) {
-    if (names.isIndexed(column)) {
-      return Kind.NONE;
+  static Column columnOf(String column, Names names) {
+    if (!names.isIndexed(column)) {
+      Matcher unit = UNIT.matcher(Names.loose(column));
+      Optional<String> measured = unit.matches() ? names.amountIn(unit.group(1)) : Optional.empty();
+      if (measured.isPresent()) {
+        return new Column(Kind.UNIT, "", List.of(measured.get()));
+      }
+      Matcher currency = CURRENCY.matcher(Names.loose(column));
+      if (currency.matches()) {
+        return new Column(Kind.CURRENCY, Objects.toString(currency.group(1), ""), names.amounts());
+      }
     }
-    Matcher unit = UNIT.matcher(Names.loose(column));
-    if (unit.matches() && names.isAmount(unit.group(1))) {
-      return Kind.UNIT;
-    }
-    return CURRENCY.matcher(Names.loose(column)).matches() ? Kind.CURRENCY : Kind.NONE;
+    return new Column(Kind.NONE, "", List.of());
   }
 
   /** Gives each column of a kind that a row fills, with its value. */
   static void forEach(Kind kind, ObjectNode row, Names names, BiConsumer<String, String> action) {
     row.forEachEntry(
         (column, value) -> {
-          if (names.denominationIn(column) == kind
+          if (names.denominationIn(column).kind == kind
               && !value.isNull()
-              && !JsonValues.text(value).isBlank()) {
+              && !JsonValues.text(value).isBlank()
+              && !hasUnindexedNumber(names.denominationIn(column).subject, row, names)) {
             action.accept(column, JsonValues.text(value).strip());
           }
         });
   }
 
-  /** A currency's code agrees with its sign. */
+  private static boolean hasUnindexedNumber(String subject, ObjectNode row, Names names) {
+    return !subject.isEmpty()
+        && row.propertyStream()
+            .anyMatch(
+                member ->
+                    !names.isIndexed(member.getKey())
+                        && Names.loose(member.getKey()).equals(subject)
+                        && Numeral.parse(JsonValues.text(member.getValue())).isPresent());
+  }
+
+  /** A currency's code agrees with its sign, and a unit with its plural. */
   static boolean agree(String one, String other) {
     return one.equalsIgnoreCase(other)
-        || CurrencySigns.isSignOf(one.toUpperCase(Locale.ROOT), other)
-        || CurrencySigns.isSignOf(other.toUpperCase(Locale.ROOT), one);
+        || singular(one).equalsIgnoreCase(singular(other))
+        || isCodeOf(one, other)
+        || isCodeOf(other, one);
+  }
+
+  private static String singular(String unit) {
+    return unit.replaceFirst("(?i)(?<=..)s?\\.?$", "");
+  }
+
+  private static boolean isCodeOf(String sign, String code) {
+    return CurrencySigns.isSignOf(code.toUpperCase(Locale.ROOT), sign);
   }
 
   void see(Kind kind, long line, ObjectNode row) {
-    forEach(kind, row, names, (column, value) -> see(column, new Sighting(line, value)));
+    forEach(
+        kind,
+        row,
+        names,
+        (column, value) -> {
+          if (names.denominationIn(column).amounts.stream().anyMatch(row::hasNonNull)) {
+            see(column, new Sighting(line, value));
+          }
+        });
   }
 
   void add(Denominations later) {
@@ -88,7 +129,9 @@ final class Denominations {
       firstByColumn.putIfAbsent(column, next);
     }
     Sighting first = firstByColumn.getOrDefault(column, next);
-    if (complaint == null && !agree(first.value, next.value)) {
+    if (!first.value.equalsIgnoreCase(next.value) && isCodeOf(first.value, next.value)) {
+      firstByColumn.put(column, next); // $ agrees with both USD and CAD.
+    } else if (complaint == null && !agree(first.value, next.value)) {
       complaint =
           ("line %d has the %s %s and line %d has %s, so their numbers cannot be compared: convert"
                   + " them, %sor to keep both, index the column or rename it with --map '%s=NAME'")
@@ -98,7 +141,7 @@ final class Denominations {
                   Json.excerpt(next.value),
                   first.line,
                   Json.excerpt(first.value),
-                  names.denominationIn(column) == Kind.CURRENCY
+                  names.denominationIn(column).kind == Kind.CURRENCY
                       ? "choose one with --currency, "
                       : "",
                   column);

@@ -21,6 +21,7 @@ public final class Dialect {
 
   enum Backslashes {
     UNESCAPE,
+    WOOCOMMERCE,
     KEEP
   }
 
@@ -64,8 +65,8 @@ public final class Dialect {
 
   @Option(
       names = "--backslashes",
-      paramLabel = "unescape|keep",
-      description = "Whether \\n, \\t and \\, are escapes, in a table or in text that is split.")
+      paramLabel = "unescape|woocommerce|keep",
+      description = "Whether \\n and \\, are escapes, as a database or WooCommerce writes them.")
   @Nullable Backslashes backslashes;
 
   @Option(
@@ -105,7 +106,8 @@ public final class Dialect {
 
   @Option(
       names = "--trust-quotes",
-      description = "A quoted cell of several lines is one cell, even if its lines look like rows.")
+      description =
+          "Quotation marks enclose a cell, even in a dump or if its lines look like rows.")
   boolean trustsQuotes;
 
   @Option(

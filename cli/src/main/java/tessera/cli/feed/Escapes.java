@@ -5,20 +5,25 @@ import java.io.Reader;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import tessera.cli.feed.Dialect.Backslashes;
 
 /** The backslash escapes that PostgreSQL, MySQL and WooCommerce write in tables. */
 final class Escapes {
-  static final String ADVICE = "give --backslashes unescape or keep";
+  static final String ADVICE =
+      "give --backslashes unescape (for a database's dump), woocommerce or keep";
 
   /** Any other backslash is text, as in AC\DC, since some programs do not escape their own. */
   private static final Pattern ESCAPE =
       Pattern.compile("\\\\([bfnrtv\\\\,;|\"'\t\r\n]|u\\p{XDigit}{4})");
 
+  /** WooCommerce escapes a line's end, the text \n, and a comma in a list. It doubles quotes. */
+  private static final Pattern WOOCOMMERCE_ESCAPE = Pattern.compile("\\\\(\\\\n|[n,])");
+
   /** What may end a cell. While it is parsed, an escaped one is a noncharacter from here on. */
   private static final String SYNTAX = ",;|\t\"\r\n";
 
   private static final char FIRST_MASK = '\uFDD0';
-  private static final Pattern MASKED = Pattern.compile("[\uFDD0-\uFDD6]");
+  private static final Pattern MASKED = Pattern.compile("(\\\\?)([\uFDD0-\uFDD6])");
 
   private Escapes() {}
 
@@ -30,8 +35,18 @@ final class Escapes {
     return BadRow.value(text, "has a backslash that may escape what follows it: " + ADVICE);
   }
 
-  static String unescape(String text) {
-    return ESCAPE.matcher(text).replaceAll(escape -> Matcher.quoteReplacement(meaning(escape)));
+  static String unescape(String text, Backslashes style) {
+    boolean isWooCommerce = style == Backslashes.WOOCOMMERCE;
+    if (text.indexOf('\\') < 0 || (isWooCommerce && Cells.readTyped(text).isContainer())) {
+      return text; // It writes a plug-in's JSON as it is.
+    }
+    return (isWooCommerce ? WOOCOMMERCE_ESCAPE : ESCAPE)
+        .matcher(text)
+        .replaceAll(escape -> Matcher.quoteReplacement(meaning(escape)));
+  }
+
+  static String unescapeInList(String value, Backslashes style) {
+    return style == Backslashes.WOOCOMMERCE ? value.replace("\\,", ",") : unescape(value, style);
   }
 
   private static String meaning(MatchResult escape) {
@@ -70,12 +85,22 @@ final class Escapes {
     };
   }
 
-  /** A cell as it was before {@link #masking}. */
-  static String unmask(String cell) {
-    return cell.indexOf('\\') < 0
-        ? cell
-        : MASKED
-            .matcher(cell)
-            .replaceAll(mask -> String.valueOf(SYNTAX.charAt(mask.group().charAt(0) - FIRST_MASK)));
+  /**
+   * Undoes {@link #masking}. A character that only the table needed escaped loses its backslash, so
+   * that it can still separate the values of a list.
+   */
+  static String unmask(String cell, boolean isQuoted, char separator) {
+    if (cell.indexOf('\\') < 0) {
+      return cell;
+    }
+    return MASKED
+        .matcher(cell)
+        .replaceAll(
+            mask -> {
+              char meant = SYNTAX.charAt(mask.group(2).charAt(0) - FIRST_MASK);
+              boolean endsCell =
+                  meant == '\r' || meant == '\n' || (meant == separator && !isQuoted);
+              return (endsCell ? "" : "$1") + meant;
+            });
   }
 }

@@ -267,6 +267,9 @@ public final class Importer implements AutoCloseable {
       long earlierLine = row.given == null ? 0 : continuations.see(row.line, row.given);
       if (draft != null && row.operation != null) {
         if (earlierLine > 0 && !mode.patch) {
+          if (!dialect.trustsCodes && Cells.isDamagedCode(draft.id())) {
+            throw Cells.damagedCode(Names.ID, draft.id()); // Rounding gives many listings one id.
+          }
           ledger.repeat(row.line, earlierLine, draft.id());
         }
         CompletableFuture<Written> outcome =

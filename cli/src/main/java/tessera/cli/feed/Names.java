@@ -47,7 +47,7 @@ final class Names {
   private final Map<String, String> renamesByLooseName = new HashMap<>();
   private final Map<String, String> unmetByLooseName = new ConcurrentHashMap<>();
   private final Map<String, Splitter> separators = new LinkedHashMap<>();
-  private final Map<String, Denominations.Kind> denominations = new ConcurrentHashMap<>();
+  private final Map<String, Denominations.Column> denominations = new ConcurrentHashMap<>();
   private final Map<String, DecimalMark> decimalMarks;
   private final Map<String, DateStyle> dateStyles;
   private final boolean trustsCodes;
@@ -125,19 +125,27 @@ final class Names {
     return !trustsCodes && field.type() != FieldType.TEXT && !field.type().isNumeric();
   }
 
-  boolean isAmount(String column) {
-    return schema.field(resolve(column)).filter(own -> AMOUNTS.contains(own.type())).isPresent();
+  /** The field of numbers that a column is for. */
+  Optional<String> amountIn(String column) {
+    return Optional.of(resolve(column)).filter(amounts()::contains);
   }
 
-  Denominations.Kind denominationIn(String column) {
-    Denominations.Kind kind = denominations.get(column);
-    if (kind == null) {
-      kind = Denominations.kindOf(column, this);
+  List<String> amounts() {
+    return schema.fields().stream()
+        .filter(own -> AMOUNTS.contains(own.type()))
+        .map(Field::name)
+        .toList();
+  }
+
+  Denominations.Column denominationIn(String column) {
+    Denominations.Column known = denominations.get(column);
+    if (known == null) {
+      known = Denominations.columnOf(column, this);
       if (denominations.size() < MAX_REMEMBERED) {
-        denominations.put(column, kind);
+        denominations.put(column, known);
       }
     }
-    return kind;
+    return known;
   }
 
   /** The field that says what a listing is: the first text field, or else the id. */

@@ -49,7 +49,8 @@ final class Splitter {
       throw unsplittable(text);
     }
     if (text.startsWith("{") && text.endsWith("}")) {
-      return elements(backslashes == Backslashes.UNESCAPE ? Escapes.unescape(text) : text);
+      return elements(
+          backslashes == Backslashes.UNESCAPE ? Escapes.unescape(text, backslashes) : text);
     }
     boolean isBracketed = BRACKETED.matcher(text).matches();
     List<String> values =
@@ -84,14 +85,14 @@ final class Splitter {
       boolean separates =
           next.group(1) != null
               || (next.group(2) == null
-                  && separator.matcher(Escapes.unescape(next.group())).matches());
+                  && separator.matcher(Escapes.unescape(next.group(), backslashes)).matches());
       next.appendReplacement(values.getLast(), separates ? "" : kept);
       if (separates) {
         values.add(new StringBuilder());
       }
     }
     next.appendTail(values.getLast());
-    return values.stream().map(value -> Escapes.unescape(value.toString()));
+    return values.stream().map(value -> Escapes.unescapeInList(value.toString(), backslashes));
   }
 
   private List<String> elements(String text) {

@@ -23,7 +23,7 @@ final class TableRows implements Rows {
   private static final Pattern FURNITURE = Pattern.compile("(?i)(grand |sub)?total:?|[-=]{3,}");
   private static final String QUOTE_ADVICE =
       "double each quotation mark inside a quoted cell, or if no cell is quoted, give --no-quotes;"
-          + " for \\\" give --backslashes unescape";
+          + " for \\\" give --backslashes unescape, but for \\\"\" woocommerce or keep";
 
   private final Text text;
   private final Names names;
@@ -130,12 +130,21 @@ final class TableRows implements Rows {
     @Override
     public String modify(long line, int column, boolean quoted, String cell) {
       quotedCells.set(column, quoted);
-      return unescapes() ? Escapes.unmask(cell) : cell;
+      return unescapes() ? Escapes.unmask(cell, quoted, header.separator()) : cell;
     }
   }
 
   private boolean unescapes() {
     return dialect.backslashes == Dialect.Backslashes.UNESCAPE;
+  }
+
+  /** Unless they are told otherwise, PostgreSQL and MySQL write tabs and quote nothing. */
+  private boolean mayBeUnquotedDump() {
+    return unescapes()
+        && header.separator() == '\t'
+        && !dialect.trustsQuotes
+        && !isExport
+        && header.look() != Header.Look.QUOTED;
   }
 
   /** The lines between may be rows or a cell's text, so none of them can be trusted. */
@@ -194,6 +203,12 @@ final class TableRows implements Rows {
         text.requireDecoded(cell);
         if (field.equals(Names.ID)) {
           requireNoFurniture(cell.strip());
+        }
+        if (quoted.get(i) && mayBeUnquotedDump()) {
+          throw BadRow.value(
+              field,
+              cell,
+              "is in quotation marks, which are text in a database's dump: give --no-quotes, or to drop them, --trust-quotes");
         }
         cellReader.read(cell, quoted.get(i), field, members);
       }

@@ -53,6 +53,12 @@ class FaithfulValuesTest {
           csv § id;specs¶a;{"k":"x\\\\ny"} § --backslashes unescape § "specs":{"k":"x\\ny"}
           csv § id;specs;more¶a;{"k":"x\\ny"};["5\\""] § § "specs":{"k":"x\\ny"},"more":["5\\""]
           csv § id,title¶a,C:\\new § --backslashes keep § "title":"C:\\\\new"
+          csv § id,tags¶a,gift\\,C:\\\\\\,sale § --split tags=, --backslashes unescape § "tags":["gift","C:\\\\","sale"]
+          csv § id,tags¶a,"gift\\¶sale" § --split tags=\\n --backslashes unescape § "tags":["gift","sale"]
+          csv § id,title,tags¶a,"1\\n2 C:\\\\new","A\\, B, C" § --split tags=, --backslashes woocommerce § "title":"1\\n2 C:\\\\new","tags":["A, B","C"]
+          csv § id,title,tags¶a,black\\tan\\,red\\navy § --split tags=, --backslashes woocommerce § "title":"black\\\\tan\\\\","tags":["red\\\\navy"]
+          csv § id,specs¶a,"{""k"":""5\\"" pot\\nred""}" § --backslashes woocommerce § "specs":{"k":"5\\" pot\\nred"}
+          csv § id,tags,specs.k¶a,12-set,Jan 12 § § "tags":"12-set","specs":{"k":"Jan 12"}
           csv § id,title¶a,AC\\DC § § "title":"AC\\\\DC"
           csv § ="id",tags,specs.k,price,title¶"=""a""\",="007",=T("08"),="1.5",="" § § "tags":"007","specs":{"k":"08"},"price":1.5
           csv § id,tags,specs.k¶a,4.1E+12,1-Mar § --trust-codes § "tags":"4.1E+12","specs":{"k":"1-Mar"}
@@ -100,6 +106,9 @@ class FaithfulValuesTest {
           csv § id,tags¶a,4006381333931.0 § § --trust-codes
           csv § id,tags¶a,"4,006,381,333,931" § § --trust-codes
           csv § id,specs.size¶a,12-Oct § § --trust-codes
+          csv § id;tags¶a;01. Mrz § § --trust-codes
+          csv § id;title¶10-déc;Mug § § --trust-codes
+          csv § id;specs.size¶a;ene-32 § § --trust-codes
           csv § id,title¶1-Mar,Mug § § --trust-codes
           csv § id,title¶=TEXT(A1;0),Mug § § --trust-codes
           xml § <tags>x</tags><tags>4.00638E+12</tags> § § --trust-codes
@@ -142,6 +151,18 @@ class FaithfulValuesTest {
   }
 
   @Test
+  void aDumpsOwnQuotationMarksAreNotDroppedUnasked() throws IOException {
+    String dump = "id\ttitle¶a\t\"Heroes\"";
+    read("tsv", dump, "--backslashes unescape");
+    assertThat(run.said()).containsPattern("line 2: .*--no-quotes");
+    read("tsv", dump, "--backslashes unescape --no-quotes");
+    read("tsv", dump, "--backslashes unescape --trust-quotes");
+    assertThat(run.listings())
+        .map(put -> put.get("title").asString())
+        .containsExactly("\"Heroes\"", "Heroes");
+  }
+
+  @Test
   void jsonKeepsItsTextsAndNumbersWithANote() throws IOException {
     run.of(
         "a.ndjson",
@@ -156,12 +177,52 @@ class FaithfulValuesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"currency", "Currency Code", "price_currency", "Währung", "Price Unit"})
+  @ValueSource(
+      strings = {
+        "currency",
+        "Currency Code",
+        "price_currency",
+        "Währung",
+        "Price Unit",
+        "Currency (ISO)",
+        "通貨"
+      })
   void numbersOfSeveralDenominationsRefuseTheFile(String column) {
     String table = "id,price," + column + "\n" + "a,20,USD\n".repeat(1500) + "b,2500,JPY\n";
     assertThatThrownBy(() -> run.of("a.csv", table))
         .hasMessageContainingAll("line 1502", "JPY", "USD", column, "--map");
     assertThat(run.operations).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,weight,weight_unit¶a,5,kg¶b,,lb",
+        "id,weight,weight_unit¶a,1,lb¶b,2,Lbs.",
+        "id,price,currency¶a,1,USD¶b,NULL,-",
+        "id,price,Cost,Cost Currency¶a,2,1,USD¶b,2,7,CNY"
+      })
+  void denominationsThatSpoilNoFieldRefuseNothing(String table) throws IOException {
+    read("csv", table, null);
+    assertThat(run.operations).hasSize(2);
+  }
+
+  @Test
+  void aSignDoesNotMakeTwoCurrenciesAgree() {
+    assertThatThrownBy(() -> read("csv", "id,price,currency¶a,1,$¶b,2,USD¶c,3,CAD", null))
+        .hasMessageContainingAll("USD", "CAD");
+  }
+
+  @Test
+  void aRoundedIdReplacesNoOtherListingOfItsFile() throws IOException {
+    run.of(
+        "a.ndjson",
+        """
+        {"id": "4.00638E+12", "title": "Mug"}
+        {"id": "4.00638E+12", "title": "Jug"}
+        """);
+    assertThat(run.operations).hasSize(1);
+    assertThat(run.said()).containsPattern("line 2: .*--trust-codes");
   }
 
   @Test

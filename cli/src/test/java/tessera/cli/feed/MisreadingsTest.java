@@ -333,6 +333,6 @@ class MisreadingsTest {
         .extracting(Operation::toString)
         .containsExactly(
             "{\"put\":{\"id\":\"a\",\"price\":6}}",
-            "{\"put\":{\"id\":\"a\",\"price\":5},\"version\":3}");
+            "{\"restore\":{\"id\":\"a\",\"price\":5},\"versions\":{\"whole\":3}}");
   }
 }
