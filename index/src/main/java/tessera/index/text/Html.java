@@ -146,6 +146,7 @@ final class Html {
     final Passage.Builder shown = html.rewrite();
     private @Nullable Element superscript;
     private int raisedChars;
+    private int lastRaised;
 
     @Override
     public FilterResult head(Node node, int depth) {
@@ -163,6 +164,7 @@ final class Html {
         if (superscript == null && raises && (element.nameIs("sup") || hasRaisingStyle(element))) {
           superscript = element;
           raisedChars = 0;
+          lastRaised = 0;
         }
       }
       return FilterResult.CONTINUE;
@@ -234,7 +236,16 @@ final class Html {
       if (superscript == null || raisedChars > MAX_RAISED_CHARS) {
         shown.add(spaced, from, to);
       } else {
-        spaced.codePoints().forEach(c -> shown.add(RaisedMarks.raised(c), from, to));
+        spaced.codePoints().forEach(c -> addRaised(c, from, to));
+      }
+    }
+
+    /** The footnotes "1, 2" are one mark. After a space the second would stand as a number. */
+    private void addRaised(int c, int from, int to) {
+      String raised = RaisedMarks.raised(c);
+      if (lastRaised != ',' || !raised.isBlank()) {
+        shown.add(raised, from, to);
+        lastRaised = c;
       }
     }
   }

@@ -25,7 +25,7 @@ final class RaisedMarks {
 
   private static final UnicodeSet SIGNS = new UnicodeSet("[™℠®©℗\\U0001F16A-\\U0001F16C]").freeze();
   private static final UnicodeSet RAISED =
-      new UnicodeSet("[[[:dt=super:]-[ªº]]①-⑳Ⓐ-⓪]").addAll(SIGNS).add(RAISER).freeze();
+      new UnicodeSet("[[[:dt=super:]-[ªº]]①-⑳Ⓐ-⓿❶-➓㉑-㉟㊱-㊿]").addAll(SIGNS).add(RAISER).freeze();
   private static final UnicodeSet ATTACHED = new UnicodeSet("[[:M:][:DI:]]").freeze();
   private static final UnicodeSet LETTERS =
       new UnicodeSet("[[:L:][:M:]]").removeAll(RAISED).freeze();
@@ -42,6 +42,9 @@ final class RaisedMarks {
   private static final Pattern ENDING =
       Pattern.compile("st|nd|rd|th|e|er|e?re|eme|[oa]s?|\\+|[.,]\\d+");
 
+  private static final Pattern FRACTION = Pattern.compile("\\d\\d?/\\d\\d?");
+  private static final Pattern ENDS_IN_DECIMALS = Pattern.compile("[.,]\\d\\d?\\p{Punct}?\\z");
+  private static final UnicodeSet CURRENCIES = new UnicodeSet("[:Sc:]").freeze();
   private static final Pattern WORD = Pattern.compile("(?:[^\\p{Punct}\\d]){3}");
 
   private RaisedMarks() {}
@@ -114,12 +117,25 @@ final class RaisedMarks {
       return joined;
     }
     if (followsNumber && Ascii.hasDigit(mark)) {
+      if (FRACTION.matcher(mark).matches()) {
+        return " " + joined;
+      } else if (areCents(mark, before, last, next)) {
+        return (Ascii.isDigit(last) ? "." : "") + joined;
+      }
       return without;
     }
     if (reading == Reading.JOINED || belongs(mark, before, last, next)) {
       return joined;
     }
     return WORD.matcher(mark).find() ? " " + lowered + " " : without;
+  }
+
+  /** As in $19⁹⁹, 19⁹⁹€ and 19,⁹⁹. Without a sign or a comma they may be a footnote. */
+  private static boolean areCents(String mark, String before, int last, int next) {
+    return mark.matches("\\d\\d")
+        && (last == ',' || CURRENCIES.containsSome(before) || CURRENCIES.contains(next))
+        && (Ascii.isDigit(last) || last == '.' || last == ',')
+        && !ENDS_IN_DECIMALS.matcher(before).find();
   }
 
   /** It stands alone, or is as in m², S⁺, Nᵒ or MᶜCoy. */
@@ -149,11 +165,15 @@ final class RaisedMarks {
     mark.codePoints()
         .filter(c -> c != RAISER && !SIGNS.contains(c))
         .forEach(
-            c ->
-                lowered.append(
-                    (c == ',' || c == '，') && !lowered.isEmpty()
-                        ? BREAK
-                        : NFKC.normalize(Character.toString(c))));
+            c -> lowered.append((c == ',' || c == '，') && !lowered.isEmpty() ? BREAK : lowered(c)));
     return lowered.toString();
+  }
+
+  /** NFKC leaves a number such as ❶ as it is. */
+  private static String lowered(int c) {
+    String plain = NFKC.normalize(Character.toString(c));
+    return RAISED.contains(plain)
+        ? Integer.toString((int) UCharacter.getUnicodeNumericValue(c))
+        : plain;
   }
 }

@@ -28,7 +28,7 @@ class AnalysisVersionTest {
           3,
           1_666_412_415_652_923L,
           4,
-          1_666_336_063_378_836L);
+          1_666_344_228_793_386L);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})

@@ -31,6 +31,8 @@ class RaisedMarksTest {
           "®¹",
           "Ⓡ",
           "①",
+          "❶",
+          "<sup>1, 2</sup>",
           "🅪",
           "<sup>2</sup>",
           "<sup>TM</sup>",
@@ -68,6 +70,15 @@ class RaisedMarksTest {
           S24⁺ | s24+ |
           Pipe 1<sup>1</sup>/<sub>2</sub>" | 1 1/2 | 11;2
           $19<sup>.99</sup> | 19.99 | 1999
+          $19.<sup>99</sup> | 19.99;19 | 1999
+          $1,299⁹⁹ | 1299.99;1299 | 129999
+          19⁹⁹€ | 19,99;19 | 1999
+          19,<sup>99</sup> € | 19,99 | 1999
+          $19.99¹² | 19.99 | 12;19.9912
+          Pipe 3<sup>1/2</sup> in | 3 1/2 | 31
+          Pipe 3<sup>½</sup> in | 3 1/2 | 31
+          16<sup>1, 2</sup> GB | 16gb | 2gb
+          Waterproof❶ case㉑ | waterproof case |
           """)
   void aListingIsFoundByItsWordsAndByNoNewNumber(String text, String finding, String missing) {
     Set<String> words = wordsOf(text);
