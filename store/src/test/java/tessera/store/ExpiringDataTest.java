@@ -67,6 +67,24 @@ class ExpiringDataTest {
   }
 
   @Test
+  void settledKeysThatNoMergeHasRoomForKeepNoDeleteOut() {
+    IntFunction<String> put = n -> "{'put':{'id':'k%d','details':'%s'}}".formatted(n, noise(1000));
+    // With no rest, old snapshots hold the room that merges would get back.
+    for (int n = 0; write(put.apply(n), null) instanceof Saved; n++) {
+      rig.logMerges();
+    }
+    assertThat(write("{'delete':{'id':'k0'}}", null)).isInstanceOf(Saved.class);
+
+    for (int n = 0; n < 100; n++) {
+      rig.writer.settle("key" + n, _ -> {});
+      rig.loop.pass(Duration.ofMillis(10));
+      rig.logMerges();
+    }
+
+    assertThat(write("{'delete':{'id':'k1'}}", null)).isInstanceOf(Saved.class);
+  }
+
+  @Test
   void aFloorThatForgetsHalfOfEveryPartFreesAFullDiskToo() {
     fill(
         _ ->

@@ -105,7 +105,7 @@ public final class Merges {
         List.of(
             new Arrears.Family(ofSegments, plan(ofListings, committed.segments(), idle)),
             new Arrears.Family(ofSegments, plan(inForce, committed.versions(), idle)),
-            new Arrears.Family(ofKeys, plan(ofKeys, youngKeys, idle))),
+            new Arrears.Family(ofKeys, planKeys(ofKeys, youngKeys, idle))),
         bulk);
     planEditions(inForce, committed);
     if (host.room().takesOnlyDeletes() && host.jobs().nanos() - resumeNanos >= 0) {
@@ -313,6 +313,18 @@ public final class Merges {
             .flatMap(merge -> merge.inputs().stream())
             .collect(toSet());
     return candidates.stream().filter(part -> !waiting.contains(part.id())).toList();
+  }
+
+  /**
+   * As {@link #plan}. Keys are settled even on a short disk, and if no merge of them can start
+   * there, they must not keep out the deletes that would make room for one.
+   */
+  private List<Candidate> planKeys(MergePolicy policy, List<KeyRun> runs, boolean idle) {
+    List<Candidate> candidates = plan(policy, runs, idle);
+    boolean isStuck =
+        host.room().takesOnlyDeletes()
+            && inputs().stream().noneMatch(id -> id.kind() == PartId.Kind.KEYS);
+    return isStuck ? List.of() : candidates;
   }
 
   /**
