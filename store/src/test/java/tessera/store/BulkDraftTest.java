@@ -46,6 +46,10 @@ class BulkDraftTest {
           {'patch_where':{'stock':{'lte':5}},'add':{'stock':2}}
           {'put':{'id':'k4','title':'named','stock':7}}
           {'delete_where':{'stock':7}}""",
+          IntStream.range(0, 200)
+              .mapToObj(n -> "\n{'patch':{'id':'k%d','price':4}}".formatted(5 * n))
+              .collect(
+                  Collectors.joining("", "{'patch_where':" + MOST + ",'add':{'stock':1}}", "")),
           "{'delete_where':{'$or':[{'title':{'exists':false}},{'stock':8}]}}");
 
   @TempDir Path home;
@@ -109,6 +113,42 @@ class BulkDraftTest {
       replica.follow(rig);
       assertThat(contents(replica)).isEqualTo(contents(serial));
       assertThat(rig.loop.heap().takenBytes()).isZero();
+    }
+  }
+
+  @Test
+  void fewListingsThatMeetManyLaterFiltersHoldUpNoOtherWrite() {
+    assertIsDraftedOnce(
+        "{'patch_where':"
+            + MOST
+            + ",'add':{'stock':1}}"
+            + "\n{'delete_where':{'stock':77}}".repeat(20));
+  }
+
+  @Test
+  void theLastFlushDoesNotScanAgainTheListingsThatTheBatchNames() {
+    String scans = "{'delete_where':{'title':{'exists':false}}}\n".repeat(32);
+    assertIsDraftedOnce(
+        IntStream.range(0, 100)
+            .mapToObj(n -> "{'patch':{'id':'k%d','stock':1}}".formatted(n))
+            .collect(Collectors.joining("\n", scans, "")));
+  }
+
+  private void assertIsDraftedOnce(String batch) {
+    try (Rig rig = new Rig(home)) {
+      rig.lead().loop.holdUp(Lane.DRAFT);
+      rig.save(puts(0, 100, 0));
+
+      CompletableFuture<WriteOutcome> outcome = rig.submit(json(batch), null);
+      rig.loop.settle();
+      rig.save(puts(100, 1, 0));
+      assertThat(outcome).as("a batch whose draft is held up").isNotDone();
+
+      // One job selects, and the next drafts.
+      rig.loop.runHeld(Lane.DRAFT);
+      rig.loop.runHeld(Lane.DRAFT);
+      rig.loop.pass(Duration.ofMillis(250));
+      assertThat(outcome.getNow(null)).as("the outcome after one draft").isInstanceOf(Saved.class);
     }
   }
 

@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.listing.Operation;
 import tessera.index.memory.HeapBudget;
 import tessera.index.memory.HeapLedger;
 import tessera.index.search.plan.Demand;
@@ -40,6 +42,7 @@ final class Selection {
   private static final Demand NO_WORDS = new Demand(List.of(), List.of());
   private static final int IDS_PER_LOOK_UP = 32_768;
   private static final int USUAL_LISTING_BYTES = 4096;
+  private static final int USUAL_CONDITIONS = 32;
 
   // What is kept of each until its record is logged, unless it is indexed again.
   private static final long LISTING_BYTES = 64;
@@ -74,22 +77,31 @@ final class Selection {
     return new Selection(base, batch, caches, heap).fill(checkpoint, Finder::scan);
   }
 
-  /** What the filters select in a later state, of the listings with these ids alone. */
-  Selection among(List<Id> ids, Manifest later, Runnable checkpoint) {
-    long[] candidates = placesOf(ids, later.segments());
-    return new Selection(later, batch, caches, heap)
-        .fill(checkpoint, (finder, line) -> finder.test(line, candidates));
+  /** What the filters select in a later state, of the changed listings and the named alone. */
+  Selection among(List<Id> changed, List<Id> named, Manifest later, Runnable checkpoint) {
+    long[] ofNamed = placesOf(named, base.segments());
+    return carry(
+        line -> LongStream.of(ofNamed).filter(place -> selects(line, place)),
+        later,
+        changed,
+        checkpoint);
   }
 
-  /** All that they select in a later state. Only the listings that have changed are tested. */
+  /** All that they select in a later state. */
   Selection carriedTo(Manifest later, List<Id> changed, Runnable checkpoint) {
+    return carry(this::of, later, changed, checkpoint);
+  }
+
+  /** Tests only the listings that have changed, and keeps the rest of each line's known places. */
+  private Selection carry(
+      IntFunction<LongStream> known, Manifest later, List<Id> changed, Runnable checkpoint) {
     long[] outdated = placesOf(changed, base.segments());
     long[] candidates = placesOf(changed, later.segments());
     return new Selection(later, batch, caches, heap)
         .fill(
             checkpoint,
             (finder, line) -> {
-              long[] kept = of(line).filter(place -> !contains(outdated, place)).toArray();
+              long[] kept = known.apply(line).filter(place -> !contains(outdated, place)).toArray();
               finder.count(line, kept.length);
               return LongStream.concat(move(kept, later), finder.test(line, candidates)).sorted();
             });
@@ -107,14 +119,29 @@ final class Selection {
     long weight = 0;
     for (int i = 0; i < base.segments().size(); i++) {
       Segment segment = base.segments().get(i).live().segment();
-      for (long[] ofLine : places) {
-        long count = (long) countBefore(ofLine, i + 1) - countBefore(ofLine, i);
+      for (int line = 0; line < places.length; line++) {
+        long count = (long) countBefore(places[line], i + 1) - countBefore(places[line], i);
         if (count > 0) {
-          weight += count * Math.max(1, segment.sizeBytes() / segment.size() / USUAL_LISTING_BYTES);
+          long size = Math.max(1, segment.sizeBytes() / segment.size() / USUAL_LISTING_BYTES);
+          weight += count * size * weightOf(line);
         }
       }
     }
     return weight > listings;
+  }
+
+  /**
+   * The index cannot answer for a listing that a line has patched, so each later filter reads it.
+   */
+  private int weightOf(int line) {
+    Rule rule = Objects.requireNonNull(lines.get(line).rule());
+    int weight = 1 + rule.conditionCount() / USUAL_CONDITIONS;
+    if (lines.get(line).operation() instanceof Operation.Patch) {
+      for (Batch.Line later : lines.subList(line + 1, lines.size())) {
+        weight += 1 + Objects.requireNonNull(later.where()).conditionCount() / USUAL_CONDITIONS;
+      }
+    }
+    return weight;
   }
 
   boolean selects(int line, long place) {

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Operation;
 import tessera.index.segment.IdFinder;
@@ -72,12 +71,15 @@ final class Targets {
     matches = new int[size()];
   }
 
-  /** The batch's targets in a later state, but of the unnamed only those that have these ids. */
+  /** The batch's targets in a later state, but of the unnamed only these, which have changed. */
   Targets among(List<Id> ids, Manifest later, Runnable checkpoint) {
-    Stream<Id> ofLines =
-        batch().lines.stream().filter(line -> line.where() == null).map(Batch.Line::id);
-    List<Id> tested = Stream.concat(ids.stream(), ofLines).distinct().toList();
-    Targets some = new Targets(selection.among(tested, later, checkpoint));
+    List<Id> ofLines =
+        batch().lines.stream()
+            .filter(line -> line.where() == null)
+            .map(Batch.Line::id)
+            .distinct()
+            .toList();
+    Targets some = new Targets(selection.among(ids, ofLines, later, checkpoint));
     some.drafted = this;
     return some;
   }

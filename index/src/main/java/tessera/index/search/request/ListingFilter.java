@@ -1,5 +1,7 @@
 package tessera.index.search.request;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,10 +27,15 @@ public final class ListingFilter {
   private final boolean asksNothing;
   private final int conditionCount;
 
+  /** The values of all its conditions on keywords. */
+  private final Set<BytesRef> keywordValues = new HashSet<>();
+
   private ListingFilter(Query query, boolean asksNothing) {
     this.query = query;
     this.asksNothing = asksNothing;
     conditionCount = count(query.filter(), _ -> 1) + count(query.exclude(), _ -> 1);
+    gatherKeywordValues(query.filter());
+    gatherKeywordValues(query.exclude());
   }
 
   /** Reads what a search's {@code filter} may hold, or throws a {@link tessera.index.Refusal}. */
@@ -64,6 +71,15 @@ public final class ListingFilter {
     return trial.every(query.filter(), true) && trial.every(query.exclude(), false);
   }
 
+  private void gatherKeywordValues(List<Condition> conditions) {
+    for (Condition each : conditions) {
+      if (each instanceof Condition.Keywords wanted) {
+        keywordValues.addAll(wanted.values());
+      }
+      gatherKeywordValues(each.parts());
+    }
+  }
+
   private static int count(List<Condition> conditions, ToIntFunction<Condition> ofLeaf) {
     int count = 0;
     for (Condition each : conditions) {
@@ -76,9 +92,10 @@ public final class ListingFilter {
   }
 
   /** Puts conditions to one listing, and decodes each of its fields once. */
-  private static final class Trial {
+  private final class Trial {
     private final @Nullable Listing listing;
     private final Map<Integer, Set<BytesRef>> keywords = new HashMap<>();
+    private final Map<Integer, Boolean> present = new HashMap<>();
     private final Map<Integer, OptionalLong> numbers = new HashMap<>();
 
     Trial(@Nullable Listing listing) {
@@ -103,8 +120,7 @@ public final class ListingFilter {
         case Condition.Keywords wanted -> meet(wanted.values(), keywordsOf(wanted.field()));
         case Condition.Ranges ranges ->
             numberOf(ranges.field()).stream().anyMatch(ranges::contains);
-        case Condition.Exists(Field field) ->
-            listing != null && (field.type() == FieldType.ID || !keywordsOf(field).isEmpty());
+        case Condition.Exists(Field field) -> has(field);
       };
     }
 
@@ -114,10 +130,26 @@ public final class ListingFilter {
           : some.stream().anyMatch(others::contains);
     }
 
+    private boolean has(Field field) {
+      return present.computeIfAbsent(
+          field.ordinal(),
+          _ ->
+              listing != null
+                  && (field.type() == FieldType.ID || !listing.keywords(field).isEmpty()));
+    }
+
+    /**
+     * Only those that some condition names, so that each condition need not go through the rest.
+     */
     private Set<BytesRef> keywordsOf(Field field) {
       return keywords.computeIfAbsent(
           field.ordinal(),
-          _ -> listing == null ? Set.of() : new HashSet<>(listing.keywords(field)));
+          _ ->
+              listing == null
+                  ? Set.of()
+                  : listing.keywords(field).stream()
+                      .filter(keywordValues::contains)
+                      .collect(toSet()));
     }
 
     private OptionalLong numberOf(Field field) {
