@@ -1,0 +1,67 @@
+# Review of the tests that changed since 0.3.0
+
+A fault test may be replaced only by one as strict, checked by someone who did not write the change. A model that wrote none of these changes read every changed or deleted test,
+invariant, checker rule and weakening from `b0245f45` to `1aca79af`, and every script that left `known-issues/`. A verdict comes from reading, unless it names a run.
+Nobody else has checked that model's own changes, in the first table.
+
+## Made strict again
+
+| test | how it had been eased | now |
+| --- | --- | --- |
+| `OneHistory.checkFormat` | It excused every `ANCESTORS` record, since `Founding` refuses old nodes. No test tried that refusal, and its counterpart for plain recoveries had been deleted. | The record is excused only if no running node of its cluster has an earlier release. `LEAD` is no longer excused. A new scenario fails with this invariant under `NEW_CLUSTER_WITH_AN_EARLIER_RELEASE`. |
+| `FORCED_WITHOUT_THE_SLOW` | Its symptom took any "given up", which several refusals contain. The run ended in a safe refusal, since `Probation` now sees the better log while it waits out the lease. | It takes out both guards and must lose the write, as before. `FORCED_AHEAD_OF_THE_SLOW` takes out the first alone, and must get that one refusal. |
+| `BELIEVE_A_LEAP` | Its symptom took either of the scenario's two assertions. | It must end with the record marked as lost, which is the harm that a believed leap now does. |
+| `READS_A_CLOSING_SNAPSHOT` | Nobody had edited it, but its scenario no longer caught it: the one such miss in a run of all weakenings. The scenario looks for a gap in steps of 50 ms, and the gap's length seems to depend on the seed. | A second scenario delays the reader's reports by 120 ms, and catches it. The first stays. |
+| `ForcedRecovery` | After a new cluster, the checks of health and of tokens passed over any node with the old id, even a named one that never joined. | Every named node must join. 300 seeds passed, with 21 new clusters. |
+| `LeaseIT`, the paused primary | It also took a refusal for want of a member, which says nothing of the accept queue. | The group cannot change, and the refusal must be that the primary has to answer. |
+| `LeaseIT`, the clock's step | The script waited 8 s without a coordinator and wrote for 14 s. The port did not wait, and wrote for 3 s. | It has the script's times. |
+
+Each of these was run after its change, and passes.
+
+## Changed with the behaviour, and accepted
+
+| tests | why |
+| --- | --- |
+| `ForcedRecovery.requireReasonToWait`, `ForcedRecoveryTest`, `RepairTest`, `StrangersTest`, `SalvageTest`, `RecoveryIT` | `recover` needs a member, and `--give-up` for every machine that is off. So any such machine may be called silent, and every such member must be, which is stricter. A cut-off pair writes at 20 s and not at 40 s, since its lease ends. |
+| `LostRecordTest`, `UnseenGroupTest`, two cases of `TakeoverTest`, seven weakenings | Plain `recover` is refused after a lost record, which the cases that used it assert. The weakenings' code is gone. |
+| `CommittedIsDurable`, `ServesWithinLag`, the checker's `Freshness` | Stricter: they hold under a lost record, or to the lag limit in force. |
+| `BackupIT`, `ShelfTest`, `JumpTest` | A restore is a new cluster, and takes no epoch from the clock. A lost seq is still refused, and its token gets `write_lost`. |
+| `VersionsTest`, `ExpiringDataTest`, `WaitingForRoomTest`, `DependentWritesTest`, `BulkDraftTest`, `VersionsOnSmallDisksTest` | Only the floor forgets, absent listings have no share of the disk, and `add` takes no version. The last test allows fewer refusals than before. |
+| `EvidenceTest`, `RecoveryTest`, `LostLogTest`, both `ConfigTest`s | A damaged log is kept, and a lower lag limit takes a seq. |
+| Tests beside nodes of 0.1.0 and 0.2.0 | Such peers are refused, and `UpgradeIT` tests that. `Shop` has lost its excuses. |
+| Requests that gained a key or an id | Their assertions are the same. |
+| Tests of spelling, highlights and imports | They follow the new rules. `SpellingCataloguesTest` draws other inputs, from more seeds. The checksum of analysis 4 changed before any release had it. |
+
+## Accepted, though they check less
+
+- **`proxy-rewrites-id`.** The script also failed if a bare `GET` of `a/../1` read the listing `1` through an nginx that tidies paths. That still happens, and the port does not assert it.
+  A node [cannot tell](bug-proxy-rewrites-id.md) it from a `GET` of `1`. The manual forbids the form, and it is refused without a proxy.
+- **`mixed-releases-differ`.** Its scripts need 0.2.0, which is refused. But 0.3.0 and this release also answer some searches differently during an upgrade. That is [a limit](oldest-supported-release.md), and `CursorsTest` covers their cursors.
+- **`ProxiedTest`.** `X-Forwarded-For` alone no longer refuses an export or a chunked batch. The manual names the marks that do.
+- **`late-through-haproxy`.** The port settles the key. A client that does not is as exposed as before.
+- **The benchmark's check.** It asks the engine under test for matches outside its sample, so it cannot see one that the engine misses both times. A page that is checked in part may count too many.
+  `FullCheck` takes 0.3.0's rules from any cluster below analysis 4, whatever its release, and counts those answers apart.
+
+## Where each bug is tested
+
+Each name also has an entry in this journal.
+
+| bugs | tests |
+| --- | --- |
+| `abandoned-write-undoes-filter-write`, `schema-change-reorders-writes`, `filter-scan-holds-writes` | `WriteOrderIT`. It fails unless two rounds race. It watches a scan for 32 s where the script watched for 60 s, but also requires the scan to end. |
+| `many-sockets-outlive-pause`, `write-after-interrupt` | `LateWritesIT`. It has one round of 6,000 sockets where the script had three rounds. `WaitingClientTest` has the case without a race. |
+| `rolled-back-record`, `old-node-rewrites-lost-record`, `old-init-begins-empty-history` | `LostRecordIT` |
+| `recover-passes-paused-primary`, `cut-off-group-looks-stopped`, `clock-step-stops-cluster` | `LeaseIT` |
+| `unnamed-group-is-passed`, `restore-below-forced-epoch` | `NewClusterIT`. The cut that heals is in `NewClusterTest`. |
+| `early-patch-dropped`, `full-disk-stops-expiry`, `export-past-held-share` | `VersionFloorIT` |
+| `shared-damage-empties-nodes` | `SharedDamageIT`, which tries once where the script tried four times. `RepairTest` has the case without a race. |
+| `lowered-lag-limit` | `LagIT` |
+| `proxy-repeats-write`, `proxy-rewrites-id` | `ProxyIT` |
+| `mixed-releases-differ` | `UpgradeIT`, `RolloutTest` |
+| `joined-words-lose-hits`, `synonyms-lose-spellings`, `synonyms-in-unspaced-text` | `NoHitIsLostTest` |
+| `cursor-loses-typo-synonym` | `CursorsTest` |
+| `raised-marks-hide-words` | `RaisedMarksTest` |
+| `marks-out-of-context`, `highlights-time-out` | `RelevanceTest` |
+| `reimport-restores-nothing`, `backslash-escapes`, `spreadsheet-codes`, `xml-repeats-dropped`, `options-skip-nested`, `import-guesses-across-columns` | `FaithfulValuesTest` |
+
+The last five rows run in one process, where their scripts started a cluster. None of them needs a fault.
