@@ -50,6 +50,8 @@ The last flush takes named listings from the draft's selection unless they chang
 **Settling shut deletes out of a short disk.** Each refusal is a part, and with no room for a merge they piled up until every delete got "merges are behind". It showed in two runs of three, after 1,200 and 4,000 keys.
 Refusing to settle would also stop a client's deletes. So keys count as no debt while the disk is short and no merge of them can start. `ExpiringDataTest`.
 
+After these fixes the first trial ran again, with 2 kills, 6 pauses, 7 handovers and a stopped proxy. Nothing disagreed among 6,425 keys.
+
 ## What is left
 
 - Over HTTP, and for a caller's own keys, a forgotten key still gets `settled`. So does the key of a handover, which ignores keys. The manual says both.
