@@ -84,6 +84,7 @@ class ClientIT {
     assertThat(session.search(sorted.distinct("seller").countDistinct()).distinctTotal())
         .isEqualTo(new Page.Total(2, true));
     assertThat(ids(session.getAll(List.of("j3", "none", "j1")))).containsExactly("j3", "j1");
+    assertThat(ids(session.search(Query.of("oak jug zebra").shopper()).hits())).startsWith("j3");
     Query scored = Query.of("jug").byRelevance().window(10).weight("rank", 0).withScores();
     Page page =
         session.search(

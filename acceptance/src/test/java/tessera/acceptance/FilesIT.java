@@ -89,6 +89,9 @@ class FilesIT {
     assertThat(found.output)
         .containsSubsequence("k2", "1049.00", "k1", "Red kettle", "Acme (2)", "2 of 2 matches")
         .doesNotContain("\033");
+    assertThat(run("search", "ketles").output).contains("Red kettle");
+    assertThat(run("search", "ketles", "--preset=none").output).contains("0 of 0 matches");
+    assertThat(run("search", "ketles", "--json").output).contains("\"hits\":[]");
   }
 
   @ParameterizedTest

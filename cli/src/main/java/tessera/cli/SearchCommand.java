@@ -35,7 +35,16 @@ final class SearchCommand implements Callable<Integer> {
   @Mixin Target target;
   @Mixin Selection selection;
 
-  @Option(names = "--sort", paramLabel = "FIELD:asc|desc", description = "Default: best_match.")
+  @Option(
+      names = "--preset",
+      paramLabel = "shopper|none",
+      description = "shopper: most of the words, typos and relevance. The default, but for --json.")
+  @Nullable String preset;
+
+  @Option(
+      names = "--sort",
+      paramLabel = "FIELD:asc|desc",
+      description = "Or relevance or best_match.")
   @Nullable String sort;
 
   @Option(names = "--limit", paramLabel = "N", description = "Hits on the page. Default: 20.")
@@ -66,6 +75,7 @@ final class SearchCommand implements Callable<Integer> {
       Query query =
           selection
               .query(String.join(" ", words), cluster.schema())
+              .with("preset", presetToSend())
               .with("sort", sort)
               .with("limit", limit)
               .with("facets", facets.isEmpty() ? null : facets)
@@ -78,6 +88,14 @@ final class SearchCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /** Programs read the JSON and follow its cursors, and rely on the API's defaults. */
+  private @Nullable String presetToSend() {
+    if (preset == null) {
+      return json || after != null ? null : "shopper";
+    }
+    return preset.equals("none") ? null : preset;
   }
 
   /** By default: the id, the headline, the decimals and what the page is sorted by. */

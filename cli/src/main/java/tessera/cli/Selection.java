@@ -35,7 +35,7 @@ final class Selection {
   boolean prefix;
 
   @Option(names = "--typos", description = "Words may be slightly misspelt.")
-  boolean typos;
+  @Nullable Boolean typos;
 
   @Option(names = "--match", paramLabel = "all|most", description = "Of the words. Default: all.")
   @Nullable String match;

@@ -62,6 +62,13 @@ public final class Query {
     return withEntry("exclude", field, anyOf);
   }
 
+  /**
+   * For a shop's search box: {@link #matchMost}, {@link #typos}, and relevance unless it is sorted.
+   */
+  public Query shopper() {
+    return with("preset", "shopper");
+  }
+
   /** Lets the last word be the start of a word, as it is while a shopper types. */
   public Query prefix() {
     return with("prefix", true);

@@ -46,6 +46,28 @@ class ResultsPageTest extends ServerFixture {
   }
 
   @Test
+  void thePresetStandsForThreeMembersAndEachOverridesIt() throws IOException {
+    service.commit(
+        """
+        {"put":{"id":"long","title":"Large red steel kettle","price":1,"popularity":9}}
+        {"put":{"id":"short","title":"Red kettle","price":2,"popularity":9}}
+        """);
+    String shopper = "q=red+ketle+zebra&preset=shopper";
+    String speltOut = "q=red+ketle+zebra&match=most&typos=true&sort=relevance";
+    assertThat(hits(shopper)).containsExactly("short", "long");
+    assertThat(hits(shopper + "&sort=&match=&scores=true")).containsExactly("short", "long");
+    assertThat(hits(shopper + "&sort=price:asc")).containsExactly("long", "short");
+    assertThat(hits(shopper + "&match=all")).isEmpty();
+    assertThat(hits("q=ketle&preset=shopper")).hasSize(2);
+    assertThat(hits("q=ketle&preset=shopper&typos=false")).isEmpty();
+    assertThat(hits("q=ketle&preset=")).isEmpty();
+
+    String next = ok(search(shopper + "&limit=1")).get("next").stringValue();
+    assertThat(hits(speltOut + "&after=" + next)).containsExactly("long");
+    assertInvalid(search("preset=buyer"), "preset: must be \"shopper\"");
+  }
+
+  @Test
   void refusalsNameTheMember() throws IOException {
     assertInvalid(search("offset=10001"), "offset: must be an integer from 0 to 10000");
     assertInvalid(search("distinct=title"), "distinct: field \"title\"");

@@ -88,8 +88,8 @@ public final class Shop implements AutoCloseable {
         """
         Try these in another terminal. Any node takes any request.
 
-        # Search.
-        curl -s 'http://%2$s/v1/search?q=red+steel+kettle&limit=3'
+        # Search as a shopper would, with a typo.
+        curl -s 'http://%2$s/v1/search?q=red+steel+ketle&preset=shopper&limit=3'
 
         # Filter, sort and count by brand.
         curl -s http://%3$s/v1/search -H 'Content-Type: application/json' -d '{"q": "desk lamp", "filter": {"price": {"lt": 50}, "stock": {"gt": 0}}, "sort": "price:asc", "facets": ["brand"], "fields": ["title", "price"], "limit": 3}'

@@ -109,7 +109,7 @@ public final class Arguments {
     JsonNodeFactory nodes = JsonNodeFactory.instance;
     // A value that does not fit its type stays text, and is refused as such a member would be.
     return switch (name) {
-      case "token", "after", "match", "distinct" ->
+      case "token", "after", "preset", "match", "distinct" ->
           text.isEmpty() ? nodes.nullNode() : nodes.stringNode(text);
       case "facets", "sort", "pinned", "explain" -> {
         if (text.startsWith("[")) {

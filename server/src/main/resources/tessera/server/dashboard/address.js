@@ -1,6 +1,6 @@
 // What the search shows, kept in the page's address so that it can be reloaded, shared and gone back to.
 
-const DEFAULTS = { q: "", sort: "best_match", distinct: "", page: "1" };
+const DEFAULTS = { q: "", sort: "relevance", distinct: "", page: "1" };
 const TICK = "f.";
 
 /** `ticks` has, for each field, the labels of its ticked values. */

@@ -38,9 +38,8 @@ function request(at) {
     field === price() ? RANGES.filter((range) => ticksOf(field).has(label(range))) : [...ticksOf(field)];
   return {
     q: state.q,
+    preset: "shopper",
     prefix: true,
-    typos: true,
-    match: "most",
     filter: Object.fromEntries(faceted().map((field) => [field, valuesOf(field)]).filter(([, values]) => values.length)),
     sort: state.sort,
     distinct: state.distinct || undefined,
@@ -160,7 +159,7 @@ function follow(wanted) {
 function offerChoices() {
   const sorts = namesOf((field) => ["decimal", "integer", "number", "time"].includes(field.type))
     .flatMap((name) => [`${name}:asc`, `${name}:desc`]);
-  byId("sort").replaceChildren(...["best_match", "relevance", ...sorts].map((sort) => html("option", {}, sort)));
+  byId("sort").replaceChildren(...["relevance", "best_match", ...sorts].map((sort) => html("option", {}, sort)));
   byId("distinct").replaceChildren(html("option", { value: "" }, "every listing"),
     ...keywords().map((value) => html("option", { value }, `one for each ${value}`)));
 }

@@ -465,7 +465,8 @@ public final class Oracle {
     return selection(snapshot, snapshot, request).unknownWords();
   }
 
-  private Search prepareSearch(Snapshot listings, long began, JsonNode request) {
+  private Search prepareSearch(Snapshot listings, long began, JsonNode given) {
+    JsonNode request = Search.speltOut(given);
     return new Search(
         request,
         began,

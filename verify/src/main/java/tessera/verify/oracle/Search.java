@@ -33,6 +33,16 @@ record Search(
   private static final int MAX_DISTINCT_TOTAL = 10_000;
   private static final int DEFAULT_FACET_LIMIT = 10;
 
+  /** A request with the members that its {@code preset} stands for. */
+  static JsonNode speltOut(JsonNode request) {
+    if (!request.has("preset")) {
+      return request;
+    }
+    ObjectNode shopper =
+        Json.object().put("match", "most").put("typos", true).put("sort", "relevance");
+    return shopper.setAll(request.asObject());
+  }
+
   Pages pages(List<Match> matches) {
     ObjectNode counts = counts(matches);
     Ordering ordering = new Ordering(request, schema, matcher);

@@ -142,6 +142,9 @@ class SpellingCataloguesTest {
 
   private ObjectNode search() {
     ObjectNode request = query().put("limit", 1 + random.nextInt(12));
+    if (request.path("limit").intValue() % 6 == 0) {
+      request.put("preset", "shopper");
+    }
     if (random.nextInt(4) == 0) {
       request.put("sort", "stock:asc");
     }

@@ -33,6 +33,10 @@ final class RequestBody {
     this.object = object;
   }
 
+  private RequestBody(ObjectNode object) {
+    this.object = object;
+  }
+
   /** Reads a member, putting its name before any refusal. */
   <T> Optional<T> read(String name, Function<JsonNode, T> reader) {
     JsonNode value = object.get(name);
@@ -49,7 +53,14 @@ final class RequestBody {
   /** The same request with just some of its members. */
   RequestBody only(String... names) {
     ObjectNode some = Json.MAPPER.createObjectNode().setAll((ObjectNode) object);
-    return new RequestBody(some.retain(names), List.of(names));
+    return new RequestBody(some.retain(names));
+  }
+
+  /** The same request with these members too, where it has none of the name. */
+  RequestBody withDefaults(ObjectNode defaults) {
+    ObjectNode all = Json.MAPPER.createObjectNode().setAll((ObjectNode) object);
+    defaults.forEachEntry((name, usual) -> all.set(name, read(name, own -> own).orElse(usual)));
+    return new RequestBody(all);
   }
 
   Projection fields(Schema schema) {

@@ -20,6 +20,7 @@ public final class SearchRequest {
   private static final List<String> MEMBERS =
       List.of(
           "q",
+          "preset",
           "prefix",
           "typos",
           "match",
@@ -126,7 +127,7 @@ public final class SearchRequest {
    * @throws Refusal naming the member and the cause
    */
   public static SearchRequest parse(JsonNode body, Schema schema) {
-    return new SearchRequest(new RequestBody(body, MEMBERS), schema);
+    return new SearchRequest(Preset.spellOut(new RequestBody(body, MEMBERS)), schema);
   }
 
   /**
