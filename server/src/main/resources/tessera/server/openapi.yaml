@@ -36,6 +36,7 @@ paths:
       summary: Search, with the members as parameters
       parameters:
         - {name: q, in: query, schema: {type: string}}
+        - {name: preset, in: query, schema: {type: string, enum: [shopper]}}
         - {name: prefix, in: query, schema: {type: boolean}}
         - {name: typos, in: query, schema: {type: boolean}}
         - {name: match, in: query, schema: {type: string, enum: [all, most]}}
@@ -963,6 +964,12 @@ components:
         - $ref: "#/components/schemas/Selection"
         - type: object
           properties:
+            preset:
+              type: string
+              enum: [shopper]
+              description: >-
+                Stands for `"match": "most", "typos": true, "sort": "relevance"`. A member that is given
+                overrides it.
             sort:
               description: >-
                 `best_match`, which is the default, `relevance`, `FIELD:asc` or `FIELD:desc`. In a list, each
