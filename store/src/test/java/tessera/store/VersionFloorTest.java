@@ -209,19 +209,49 @@ class VersionFloorTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 40, 9_000})
-  void aDeleteForAllTimeDoesNotLetAWrongUnitKeepNewListingsOut(int deletes) {
+  void aDeleteForAllTimeDoesNotLetAWrongClockKeepNewListingsOut(int deletes) {
     long seconds = rig.loop.wallMillis() / 1_000 + deletes;
     save(
         IntStream.range(0, deletes)
             .mapToObj(n -> op("delete", "k" + n, seconds - n))
             .collect(joining("", op("delete", "banned", Long.MAX_VALUE), "")));
 
-    change(SetLimits.ofFloor(null, Unit.MS));
+    change(SetLimits.ofFloor(null, Unit.S));
+    rig.loop.wallAhead = ofDays(3650);
     rig.loop.pass(ofSeconds(5));
 
     assertThat(floor().value()).isEqualTo(seconds + 1);
     assertThat(rows()).isOne();
     assertThat(save(op("put", "new", seconds + 1)).stale()).isEmpty();
+  }
+
+  @Test
+  void aWrongUnitForgetsNeitherCountersNorTimes() {
+    long seconds = rig.loop.wallMillis() / 1_000;
+    save(
+        op("delete", "counted", 7),
+        op("delete", "timed", seconds),
+        op("delete", "banned", Long.MAX_VALUE));
+
+    change(SetLimits.ofFloor(null, Unit.MS));
+    rig.loop.pass(ofSeconds(5));
+
+    assertThat(floor().value()).isZero();
+    assertThat(save(op("put", "new", 1), op("put", "timed", seconds - 1)).stale())
+        .containsExactly("timed");
+  }
+
+  @Test
+  void aFloorOfTimesCannotBeSetAheadOfTheClock() {
+    long seconds = rig.loop.wallMillis() / 1_000;
+
+    assertThat(change(SetLimits.ofFloor(10 * seconds, Unit.S))).isInstanceOf(Refused.class);
+    change(SetLimits.ofFloor(seconds, Unit.S));
+    assertThat(change(SetLimits.ofFloor(seconds + 3_600, null))).isInstanceOf(Refused.class);
+
+    assertThat(floor().value()).isEqualTo(seconds);
+    rig.loop.wallAhead = ofDays(-1);
+    assertThat(change(keepDeletes(ofMinutes(1)))).isInstanceOf(Saved.class);
   }
 
   @Test

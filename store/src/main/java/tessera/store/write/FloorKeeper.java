@@ -1,5 +1,8 @@
 package tessera.store.write;
 
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+
+import java.time.Instant;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -22,6 +25,9 @@ final class FloorKeeper {
   /** Each rise is a record of the whole configuration, so there are only so many in a distance. */
   private static final int STEPS_PER_DISTANCE = 16;
 
+  /** A version that reads as an earlier time is a counter, or is in another unit. */
+  private static final Instant EARLIEST_TIME = Instant.parse("2000-01-01T00:00:00Z");
+
   private final Host host;
   private final VersionSweeper sweeper;
   private final BiConsumer<ConfigChange, Consumer<WriteOutcome>> reconfigure;
@@ -35,6 +41,16 @@ final class FloorKeeper {
     this.host = host;
     this.sweeper = sweeper;
     this.reconfigure = reconfigure;
+  }
+
+  /** Refuses a rise into the future, which would keep every new listing out until then. */
+  static void requireNotAhead(VersionFloor old, VersionFloor next, long wallMillis) {
+    long now = next.unit().versionAt(wallMillis);
+    if (next.unit() != VersionFloor.Unit.NONE && next.value() > Math.max(old.value(), now)) {
+      throw INVALID_REQUEST.because(
+          "version_floor: is ahead of the clock, which reads %d in the version_unit %s, so it would refuse new listings"
+              .formatted(now, next.unit().label()));
+    }
   }
 
   void review(Manifest staged) {
@@ -60,8 +76,10 @@ final class FloorKeeper {
     if (sweeper.rememberedFrom(floor.value()).anyMatch(sample -> sample.least() < overdue)) {
       long due = floor.unit().versionAt(dueMillis);
       long next = newestBelow(due, floor) + 1;
-      raising = true;
-      reconfigure.accept(ConfigChange.SetLimits.ofFloor(next, null), _ -> raising = false);
+      if (next > floor.unit().versionAt(EARLIEST_TIME.toEpochMilli())) {
+        raising = true;
+        reconfigure.accept(ConfigChange.SetLimits.ofFloor(next, null), _ -> raising = false);
+      }
     }
   }
 

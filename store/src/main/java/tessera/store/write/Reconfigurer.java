@@ -212,6 +212,8 @@ final class Reconfigurer {
       if (changed.nextSchema() != null && !changed.nextSchema().equals(config.nextSchema())) {
         ReindexRoom.require(tail.staged(), host.room());
       }
+      FloorKeeper.requireNotAhead(
+          config.limits().floor(), changed.limits().floor(), host.jobs().wallMillis());
       config = changed;
     } catch (Refusal why) {
       refusal = why;
