@@ -34,6 +34,7 @@ import tessera.store.file.Identity;
 import tessera.store.log.Epoch;
 import tessera.store.log.LogId;
 import tessera.store.part.PartId;
+import tessera.store.upkeep.Repairs;
 
 /**
  * One request to take over without evidence. It gives up only what absent nodes hold, and lost
@@ -272,9 +273,12 @@ final class Forcing {
       return Optional.empty();
     }
     return Optional.of(
-        "no node that runs has a sound copy of %s. Put a backup's file of that name in this node's directory; or, to go on without it and keep the rest, add %s"
+        "no node that runs has a sound copy of %s. %s; or, to go on without it and keep the rest, add %s"
             .formatted(
                 lost.stream().map(Forcing::describe).collect(Collectors.joining(", ")),
+                Repairs.OWN_FILES.containsAll(lost)
+                    ? "No backup or other node has that file. Put this node's own back and restart it"
+                    : "Put a backup's file of that name in this node's directory",
                 option(Stream.concat(mayGiveUp.stream(), lost.stream().map(Blob::name)))));
   }
 
@@ -285,6 +289,9 @@ final class Forcing {
   private static String describe(Blob lost) {
     if (lost.name().equals(Identity.NAME)) {
       return Identity.NAME + " (which says whose log this is, and holds no listing)";
+    }
+    if (lost.equals(Repairs.CHECKPOINT)) {
+      return lost.name() + " (without which this node's whole log goes too)";
     }
     return PartId.parse(lost.name())
         .map(

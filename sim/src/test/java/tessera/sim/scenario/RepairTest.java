@@ -347,7 +347,7 @@ class RepairTest extends Scenario {
     Set<String> all = Set.of(p.name(), s1.name(), s2.name());
     assertThatExceptionOfType(Refusal.class)
         .isThrownBy(() -> cluster.await(s1.call(service -> service.foundCluster(all, Set.of()))))
-        .withMessageContaining("--give-up identity");
+        .withMessageContainingAll("--give-up identity", "No backup or other node has");
     var answer = s1.call(service -> service.foundCluster(all, Set.of("identity")));
     cluster.runFor(ofSeconds(40));
     cluster.await(answer);
