@@ -74,3 +74,5 @@ Every node now learns its words, as only those asked for typos did. That cost, u
 **Tests.** `NoHitIsLostTest`, `SpellingCataloguesTest` and `CursorsTest`. The first also passed with `-Dtexts` on WANDS, ESCI's queries and Shopify's German and Japanese categories.
 
 **Left.** Typos, `most` and other languages' stop words still go by counts over the catalogue. A word is not split in three, nor while its second part is half typed.
+That, and a rule for a split word's part, are the open case `joined-words-half-typed`. A guess would have to end in a start, which `Forms` cannot yet intersect with a word, nor `HeldWords` sieve.
+A part's synonyms would have to be kept in cursors. Neither was built.

@@ -28,7 +28,15 @@ If that leaves a single character, the listing needs it, or `手机壳` would fi
 ## A rule takes nothing away
 
 Synonyms counted towards the ten matches that rule out typos, and made a word known. Now they do neither. The price: in a shop with only couches, `sofa` with `typos` ends with "soft", as it does without the rule.
-They still count for `most`. Otherwise `grey sofa` would match all that is grey, however many grey couches there were.
+
+At first they still counted for `most`. So with twelve grey couches, settee/couch took "Red settee" from `grey settee`. The property failed in all six languages once it was tried with `most`.
+
+| option | outcome |
+| --- | --- |
+| Count with synonyms | The fewest poor matches, but a rule takes hits away. Removed. |
+| **Give up as many words as the same search does with no rules** | Ships. `grey sofa` still matches all that is grey, as it did before the rule, and a sort by value mixes those in. A search with `most` and a synonym also counts its matches without the synonym. That was not timed. |
+
+The first try asked whether the query had synonyms before its typos were looked at, so a rule that applied only despite a typo still counted. The property and 8 of the differential test's 40 seeds caught that.
 
 A synonym's word gets typos if fewer than ten listings have that word. With no such test `sofa` would find "touch". Counting all the query's matches would let a second rule take hits away.
 

@@ -228,8 +228,10 @@ class CursorsTest extends ServerFixture {
           'q':'crisper' | true
           'q':'1 litre' | true
           'q':'coupe','typos':true | true
+          'q':'coupe litre zebra','match':'most' | true
           'q':'' | false
           'q':'tv stand' | false
+          'q':'coupe','match':'most' | false
           'q':'toybox wood','filter':{'id':['x','y']} | true
           'q':'toybox coupe' | false
           'q':'coupe' | false

@@ -27,6 +27,9 @@ class NoHitIsLostTest {
   static final List<String> LANGUAGES = List.of("", "en", "de", "fr", "nl", "ru");
 
   private static final int ROUNDS = Integer.getInteger("rounds", 3);
+  private static final String[][] FLAGS = {
+    {}, {"prefix"}, {"typos"}, {"prefix", "typos"}, {"most"}, {"prefix", "typos", "most"}
+  };
   private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{M}\\d]+(?:[-'.][\\p{L}\\d]+)?");
   private static final Pattern NEIGHBOURS =
       Pattern.compile("(?<![^ |])(L{3,14}) (L{3,14})(?![^ |])".replace("L", "[a-zA-Zäöüéа-я]"));
@@ -110,6 +113,22 @@ class NoHitIsLostTest {
     assertThat(shop.loaded().find(q, asked)).hasSize(isFound ? 1 : 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "grey settee, typos, Grey setter",
+    "grey settee, most, Red settee",
+    "grey setee, most typos, Grey mat"
+  })
+  void plentyOfMatchesByASynonymHideNoOther(String q, String flags, String other) {
+    String[] asked = flags.split(" ", -1);
+    List<String> texts = new ArrayList<>(Collections.nCopies(12, "Grey couch"));
+    texts.add(other);
+    Shelves shop = Shelves.of("", texts);
+
+    assertThat(shop.find(q, asked)).contains(other);
+    assertThat(shop.under(List.of(List.of("settee", "couch"))).find(q, asked)).isEqualTo(texts);
+  }
+
   @Test
   void twoRulesApplyWithinOneRun() {
     var rules = List.of(List.of("スマホ", "携帯"), List.of("ケース", "カバー"));
@@ -182,7 +201,7 @@ class NoHitIsLostTest {
               .containsAll(before.under(List.of()).find(synonym));
         }
         for (String q : List.of(word, synonym, respelt(word), word + " " + phraseOf(texts))) {
-          for (String[] flags : new String[][] {{}, {"prefix"}, {"typos"}, {"prefix", "typos"}}) {
+          for (String[] flags : FLAGS) {
             assertThat(after.find(q, flags))
                 .as("%s %s under %s", q, List.of(flags), rules.getLast())
                 .containsAll(before.find(q, flags));

@@ -51,7 +51,9 @@ record Shelves(IndexView view, List<String> texts, Searcher searcher) {
   List<String> find(String q, String... flags) {
     ObjectNode body = Json.MAPPER.createObjectNode().put("q", q).put("limit", 1_000);
     body.putArray("fields").add("id");
-    List.of(flags).forEach(flag -> body.put(flag, true));
+    for (String flag : flags) {
+      var _ = flag.equals("most") ? body.put("match", flag) : body.put(flag, true);
+    }
     BytesRefBuilder json = new BytesRefBuilder();
     var _ = searcher.search(view, SearchRequest.parse(body, view.schema()), null, () -> {}, json);
     JsonNode hits = Json.MAPPER.readTree("{" + json.get().utf8ToString() + "}").path("hits");

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.index.schema.Field;
@@ -14,6 +15,7 @@ import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tessera.index.text.Analysis;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** Which listings a request's {@code q}, {@code filter} and {@code exclude} select. */
 final class Selection {
@@ -29,6 +31,9 @@ final class Selection {
 
   /** By a listing's telling terms, searched and in the headline. Most matches share theirs. */
   private final Map<List<List<Term>>, Nearness> nearnessByTerms = new HashMap<>();
+
+  /** The same request with no rules, which decides how many words are given up. */
+  private final Supplier<Selection> asTyped;
 
   private final boolean most;
   private final boolean countsWithinFilters;
@@ -61,6 +66,17 @@ final class Selection {
     words.stream().flatMap(Wanted::terms).forEach(telling::add);
     wording.wholeWords.stream().flatMap(List::stream).forEach(telling::addAll);
     most = request.path("match").asString("all").equals("most") && !words.isEmpty();
+    asTyped =
+        () ->
+            synonyms.isEmpty() || listings.guessing() == Oracle.Guessing.AS_LAST_RESORT
+                ? this
+                : new Selection(
+                    request,
+                    MissingNode.getInstance(),
+                    schema,
+                    vocabulary,
+                    listings,
+                    countsWithinFilters);
     analysis = schema.analysis();
     candidates =
         Math.max(ENOUGH_MATCHES, Scoring.isAskedFor(request) ? Scoring.window(request, true) : 0);
@@ -122,7 +138,7 @@ final class Selection {
 
   /** In no set order. */
   List<Match> matches() {
-    int mayLack = most ? wordsGivenUp() : 0;
+    int mayLack = most ? asTyped.get().wordsGivenUp() : 0;
     return listings
         .holding(required, Wanted.cluesOfEach(words), mayLack)
         .filter(this::holdsForAll)

@@ -22,7 +22,7 @@ import tessera.index.segment.IndexView;
  *
  * <p>Whether typos count, and how many words a match may lack, is decided by the words alone, among
  * all the listings. Were it decided among those that pass the filters, a further filter could bring
- * in new matches. Synonyms have no say in typos, or a new rule could take hits away.
+ * in new matches. Synonyms have no say in either, or a new rule could take hits away.
  */
 public final class MatchTiers {
   /**
@@ -55,7 +55,7 @@ public final class MatchTiers {
   /** The matches of the same words with no filter, once they have been needed. */
   private @Nullable MatchTiers unfiltered;
 
-  /** The same with no synonyms either, if the words have any. */
+  /** The matches that decide on typos and on words given up, if the words have synonyms. */
   private @Nullable MatchTiers asTyped;
 
   /** The matches of which these are a {@linkplain #part part}, or else these. */
@@ -104,6 +104,7 @@ public final class MatchTiers {
   public MatchTiers under(Query other) {
     MatchTiers under = new MatchTiers(view, other, wording, batch, checkpoint);
     under.unfiltered = unfiltered;
+    under.asTyped = view.countsWithinFilters() ? null : asTyped;
     return under;
   }
 
@@ -162,7 +163,8 @@ public final class MatchTiers {
 
   /** Whether some match lacks a word. */
   public boolean fellBack() {
-    return !hasExact(ENOUGH) && !near().isEmpty() && fellBack;
+    boolean mayHave = wording.hasSynonyms() ? givenUpAsTyped() > 0 : !hasExact(ENOUGH);
+    return mayHave && !near().isEmpty() && fellBack;
   }
 
   /** Those that count on this page, or may on a later one. */
@@ -184,7 +186,11 @@ public final class MatchTiers {
     boolean extended = view.schema().analysis().isExtended();
     isLoose = wording.widen(this::areMatchedAsTyped);
     List<Near> found = isLoose ? lacking(0) : new ArrayList<>(0);
-    if (leniency.most() && !(extended && hasExactWithoutFilters(ENOUGH))) {
+    if (wording.hasSynonyms()) {
+      for (int missing = 1, last = givenUpAsTyped(); missing <= last; missing++) {
+        var _ = addLacking(missing, 0, found);
+      }
+    } else if (leniency.most() && !(extended && hasExactWithoutFilters(ENOUGH))) {
       long count = count(exact, ENOUGH - 1) + count(matchesOf(found), ENOUGH - 1);
       int enough = ENOUGH;
       for (int missing = 1;
@@ -192,15 +198,32 @@ public final class MatchTiers {
           missing++) {
         enough = Math.max(ENOUGH, leniency.candidates());
         givenUp = missing;
-        List<Near> level = lacking(missing);
-        long more = count(matchesOf(level), enough - 1);
-        level.removeIf(part -> part.matches().isKnownEmpty());
-        found.addAll(level);
-        fellBack |= more > 0;
-        count += more;
+        count += addLacking(missing, enough - 1, found);
       }
     }
     return found;
+  }
+
+  /** Adds the matches that lack just so many words, and counts them as {@link #count} does. */
+  private long addLacking(int missing, long budget, List<Near> found) {
+    List<Near> level = lacking(missing);
+    long count = count(matchesOf(level), budget);
+    level.removeIf(part -> part.matches().isKnownEmpty());
+    found.addAll(level);
+    fellBack |= count > 0;
+    return count;
+  }
+
+  /** How many words the same search would give up if there were no rules. */
+  private int givenUpAsTyped() {
+    if (!query.leniency().most() || wording.wordCount() < 2) {
+      return 0;
+    }
+    MatchTiers plain = asTyped();
+    if (!plain.hasExact(ENOUGH)) {
+      var _ = plain.near();
+    }
+    return plain.givenUp;
   }
 
   /**
@@ -217,16 +240,20 @@ public final class MatchTiers {
         || (!all.hasExact(ENOUGH) && !all.near().isEmpty() && missing <= all.givenUp);
   }
 
-  /** Whether so many listings have every word exactly, with no filter and no synonym. */
+  /** Whether so many of the listings that decide have every word exactly, with no synonym. */
   boolean areMatchedAsTyped(int atLeast) {
-    Wording plain = wording.withoutSynonyms();
-    if (plain.equals(wording)) {
-      return hasExactWithoutFilters(atLeast);
+    return wording.hasSynonyms() ? asTyped().hasExact(atLeast) : hasExactWithoutFilters(atLeast);
+  }
+
+  private MatchTiers asTyped() {
+    if (!requested.equals(this)) {
+      return requested.asTyped();
     }
     if (asTyped == null) {
-      asTyped = new MatchTiers(view, query.unfiltered(), plain, batch, checkpoint);
+      Query deciding = view.countsWithinFilters() ? query : query.unfiltered();
+      asTyped = new MatchTiers(view, deciding, wording.withoutSynonyms(), batch, checkpoint);
     }
-    return asTyped.hasExact(atLeast);
+    return asTyped;
   }
 
   private boolean hasExactWithoutFilters(int atLeast) {

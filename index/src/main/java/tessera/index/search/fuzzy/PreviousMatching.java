@@ -18,7 +18,7 @@ import tessera.index.text.Synonym;
  * cursor may pass between its nodes and this release's. When in doubt it says no.
  *
  * <p>That release guesses only when nothing matches, takes rules only as they are written, and lets
- * synonyms rule out typos.
+ * synonyms rule out typos and the giving up of words.
  */
 public record PreviousMatching(IndexView view, DocBatch batch, Runnable checkpoint) {
   /**
@@ -31,11 +31,12 @@ public record PreviousMatching(IndexView view, DocBatch batch, Runnable checkpoi
     MatchTiers matches = MatchTiers.of(view, query.unfiltered(), ofCursor, batch, checkpoint);
     Wording wording = matches.wording();
     List<ParsedQuery> texts = new ArrayList<>(List.of(query.parsed()));
-    if (!wording.withoutSynonyms().equals(wording)) {
+    if (wording.hasSynonyms()) {
       int needed =
           leniency.typos() ? MatchTiers.ENOUGH : Math.min(1, query.parsed().links().size());
       if (query.parsed().words().size() > Leniency.MAX_NEAR_WORDS
           || (wording.mayGuess() && needed > 0 && !matches.areMatchedAsTyped(needed))
+          || (leniency.most() && matches.under(query).fellBack())
           || !addSynonyms(wording.synonyms(), texts)) {
         return false;
       }

@@ -106,11 +106,18 @@ final class Wording {
     return synonyms.forCursor(leniency.typos() && mayGuess());
   }
 
+  /** Those that apply despite typos count once this has been {@linkplain #widen widened}. */
+  boolean hasSynonyms() {
+    return hasSynonyms || hasSynonymsDespiteTypos;
+  }
+
   /** This itself, if no rule applies. */
   Wording withoutSynonyms() {
+    if (!hasSynonyms()) {
+      return this;
+    }
     if (withoutSynonyms == null) {
-      withoutSynonyms =
-          hasSynonyms ? new Wording(view, request, Synonyms.NONE, null, batch, checkpoint) : this;
+      withoutSynonyms = new Wording(view, request, Synonyms.NONE, null, batch, checkpoint);
     }
     return withoutSynonyms;
   }
