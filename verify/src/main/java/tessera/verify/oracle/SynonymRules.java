@@ -1,8 +1,10 @@
 package tessera.verify.oracle;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -18,7 +20,7 @@ import tessera.index.text.TypedWord;
 import tools.jackson.databind.JsonNode;
 
 /** The rules for synonyms, as the API takes them. Each question goes through them all. */
-record SynonymRules(JsonNode rules, Analysis analysis) {
+final class SynonymRules {
   private static final int MAX_WORDS = 8;
 
   /** Words run together, and the offsets at which they were apart, or in a rule may be. */
@@ -27,6 +29,15 @@ record SynonymRules(JsonNode rules, Analysis analysis) {
       return gaps.stream()
           .allMatch(gap -> gap == phrase.text.length() || phrase.gaps.contains(gap));
     }
+  }
+
+  private final JsonNode rules;
+  private final Analysis analysis;
+  private final Map<String, ParsedQuery> parsedPhrases = new HashMap<>();
+
+  SynonymRules(JsonNode rules, Analysis analysis) {
+    this.rules = rules;
+    this.analysis = analysis;
   }
 
   /** The synonyms of each part of a query that is a rule's phrase, in any spelling. */
@@ -76,7 +87,7 @@ record SynonymRules(JsonNode rules, Analysis analysis) {
     List<Synonym> found = new ArrayList<>();
     for (JsonNode rule : rules) {
       for (String phrase : phrases(rule, "from")) {
-        var spelling = new Spelling(analysis.parse(phrase, false), _ -> List.of());
+        var spelling = new Spelling(parse(phrase), _ -> List.of());
         found.addAll(query.replace(spelling, ofStarts, phrases(rule, "to")));
       }
     }
@@ -146,7 +157,7 @@ record SynonymRules(JsonNode rules, Analysis analysis) {
     return rules
         .valueStream()
         .flatMap(rule -> phrases(rule, "from").stream())
-        .flatMap(phrase -> new Spelling(analysis.parse(phrase, false), _ -> List.of()).words());
+        .flatMap(phrase -> new Spelling(parse(phrase), _ -> List.of()).words());
   }
 
   private List<Synonym> where(
@@ -162,7 +173,7 @@ record SynonymRules(JsonNode rules, Analysis analysis) {
     List<Synonym> found = new ArrayList<>();
     for (JsonNode rule : rules) {
       for (String text : phrases(rule, "from")) {
-        List<TypedWord> phrase = analysis.parse(text, false).typed();
+        List<TypedWord> phrase = parse(text).typed();
         for (List<TypedWord> range : ranges) {
           if (applies.test(range, phrase)) {
             int from = range.getFirst().place();
@@ -175,10 +186,14 @@ record SynonymRules(JsonNode rules, Analysis analysis) {
     return found;
   }
 
+  private ParsedQuery parse(String phrase) {
+    return parsedPhrases.computeIfAbsent(phrase, _ -> analysis.parse(phrase, false));
+  }
+
   private List<String> phrases(JsonNode rule, String side) {
     return Json.values(rule.path(rule.has("words") ? "words" : side)).stream()
         .map(JsonNode::stringValue)
-        .filter(phrase -> !analysis.parse(phrase, false).words().isEmpty())
+        .filter(phrase -> !parse(phrase).words().isEmpty())
         .toList();
   }
 
