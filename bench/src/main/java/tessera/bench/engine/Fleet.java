@@ -16,6 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import tessera.bench.http.Http;
 import tessera.bench.http.Request;
 import tessera.client.Reply;
+import tessera.index.schema.Schema;
 
 /**
  * A running cluster whose nodes may die, used as its clients would use it.
@@ -67,6 +68,11 @@ public final class Fleet implements Engine, AutoCloseable {
   @Override
   public List<Server> replicas() {
     return found.replicas();
+  }
+
+  @Override
+  public Schema inForce(Schema asked) {
+    return found.inForce(asked);
   }
 
   @Override
