@@ -4,7 +4,7 @@
 
   <groupId>tessera</groupId>
   <artifactId>tessera</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A replicated search index for marketplaces</description>
 

@@ -48,6 +48,9 @@ class ReleaseIT {
   void theArchiveRunsTheDemo() throws Exception {
     String command = unpack();
     assertThat(run(command, "--version")).contains(RELEASE.replaceFirst("-", " "));
+    assertThat(HOME.resolve("CHANGELOG.md"))
+        .content()
+        .contains(System.getProperty("tessera.version"));
     assertRunsTheDemo(command);
   }
 
