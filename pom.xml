@@ -31,7 +31,7 @@
     <lucene.version>10.6.0</lucene.version>
     <prometheus.version>1.10.0</prometheus.version>
     <slf4j.version>2.0.20</slf4j.version>
-    <test.jvm>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --add-exports=java.base/sun.nio.ch=ALL-UNNAMED -Xmx3g -XX:CompileCommand=quiet -XX:CompileCommand=dontinline,tessera.index.io.Loads::fetch</test.jvm>
+    <test.jvm>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --add-exports=java.base/sun.nio.ch=ALL-UNNAMED -Xmx3g -XX:CompileCommand=quiet -XX:CompileCommand=dontinline,tessera.index.io.PrefetchBatch::fetch</test.jvm>
     <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF</errorprone>
   </properties>
 

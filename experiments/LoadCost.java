@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import tessera.bench.workload.Market;
 import tessera.bench.workload.Variant;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
 import tessera.index.updates.Deletes;
 import tessera.index.write.Document;
@@ -71,7 +71,7 @@ final class LoadCost {
     try (Arena arena = Arena.ofShared()) {
       List<LiveSegment> segments = new ArrayList<>();
       for (byte[] batch : batches) {
-        List<Operation> puts = Operations.parse(batch, SCHEMA);
+        List<Operation> puts = OperationReader.parse(batch, SCHEMA);
         end("parse");
         List<Document> documents =
             puts.stream().map(put -> Document.of(((Operation.Put) put).listing(), SCHEMA)).toList();

@@ -13,33 +13,33 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import tessera.cluster.Backups;
-import tessera.cluster.Caller;
-import tessera.cluster.ClusterStatus;
-import tessera.cluster.IoTotals;
-import tessera.cluster.NodeStatus;
-import tessera.cluster.ReadTerms;
-import tessera.cluster.Role;
-import tessera.cluster.Service;
-import tessera.cluster.env.Front;
+import tessera.cluster.api.BackupService;
+import tessera.cluster.api.Caller;
+import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.api.IoTotals;
+import tessera.cluster.api.NodeStatus;
+import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.api.Role;
+import tessera.cluster.api.Service;
+import tessera.cluster.api.ServerHealth;
 import tessera.index.io.CorruptDataException;
 import tessera.index.schema.Schema;
-import tessera.server.Entrance;
+import tessera.server.ListenerSettings;
 import tessera.server.HttpServer;
-import tessera.store.Config;
-import tessera.store.ConfigChange;
-import tessera.store.Limits;
+import tessera.store.config.Config;
+import tessera.store.config.ConfigChange;
+import tessera.store.config.Limits;
 import tessera.store.Store;
-import tessera.store.Tuning;
+import tessera.store.config.Tuning;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
-import tessera.store.log.Epoch;
-import tessera.store.log.Position;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogPosition;
 import tessera.store.read.Snapshot;
 import tessera.store.read.Snapshots;
 import tessera.store.write.Batch;
 import tessera.store.write.WriteOutcome;
-import tessera.store.write.Writer;
+import tessera.store.write.StoreWriter;
 
 /**
  * One store behind the real HTTP server, with no standby: a record is committed once it is synced.
@@ -56,14 +56,14 @@ public final class LoneStore implements Service {
       Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
 
   /** The oldest state that was used in each tick of the last lease. */
-  private final Deque<Position> used = new ArrayDeque<>();
+  private final Deque<LogPosition> used = new ArrayDeque<>();
 
   private final String http;
   private final ThreadLoop loop;
   private final Store store;
-  private final Writer writer;
+  private final StoreWriter writer;
   private volatile boolean serving;
-  private volatile Front front = Front.NONE;
+  private volatile ServerHealth front = ServerHealth.NONE;
 
   private LoneStore(String http, FileDisk disk, ThreadLoop loop) {
     this.http = http;
@@ -87,7 +87,7 @@ public final class LoneStore implements Service {
     LoneStore lone =
         CompletableFuture.supplyAsync(() -> new LoneStore(http, disk, loop), loop::execute).join();
     String[] parts = http.split(":");
-    var entrance = Entrance.open(new InetSocketAddress(parts[0], Integer.parseInt(parts[1])));
+    var entrance = ListenerSettings.open(new InetSocketAddress(parts[0], Integer.parseInt(parts[1])));
     HttpServer.start(entrance, lone, () -> new IoTotals(disk.writtenBytes(), 0));
     Thread.currentThread().join();
   }
@@ -111,12 +111,12 @@ public final class LoneStore implements Service {
     if (used.size() > Limits.DEFAULT.pinLease().dividedBy(TICK)) {
       used.remove();
     }
-    writer.reclaim(used.stream().reduce(Position::min).orElseThrow());
+    writer.reclaim(used.stream().reduce(LogPosition::min).orElseThrow());
     loop.schedule(TICK, this::tend);
   }
 
   @Override
-  public CompletableFuture<Snapshot> read(ReadTerms terms) {
+  public CompletableFuture<Snapshot> read(ReadConsistency terms) {
     Snapshots snapshots = store.snapshots();
     return completedFuture(
         terms.at().isPresent() ? snapshots.at(terms.at().getAsLong()) : snapshots.newest());
@@ -188,7 +188,7 @@ public final class LoneStore implements Service {
   }
 
   @Override
-  public void watch(Front front) {
+  public void watch(ServerHealth front) {
     this.front = front;
   }
 
@@ -198,7 +198,7 @@ public final class LoneStore implements Service {
   }
 
   @Override
-  public Backups backups() {
+  public BackupService backups() {
     return null;
   }
 

@@ -13,7 +13,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 import tessera.bench.workload.Market;
 import tessera.index.Json;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
 import tessera.index.search.Searcher;
 import tessera.index.search.request.SearchRequest;
@@ -107,7 +107,7 @@ public final class SegmentTax {
   private static Document document(int n) {
     byte[] line = ("{\"put\":" + MARKET.listing(n) + "}").getBytes(UTF_8);
     return Document.of(
-        ((Operation.Put) Operations.parse(line, SCHEMA).getFirst()).listing(), SCHEMA);
+        ((Operation.Put) OperationReader.parse(line, SCHEMA).getFirst()).listing(), SCHEMA);
   }
 
   private static double median(double[] values) {

@@ -33,7 +33,7 @@ import tessera.client.Export;
 import tessera.client.NodeClient;
 import tessera.client.Reply;
 import tessera.index.Json;
-import tessera.store.Token;
+import tessera.store.id.Token;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -24,9 +24,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.bench.cluster.Await;
 import tessera.bench.faults.Clocks;
 import tessera.bench.workload.Workload;
-import tessera.cli.backup.Description;
-import tessera.cli.backup.Download;
-import tessera.cli.backup.Shelf;
+import tessera.cli.backup.BackupDescription;
+import tessera.cli.backup.BackupDownload;
+import tessera.cli.backup.BackupRepository;
 import tessera.client.NodeClient;
 import tessera.client.Reply;
 import tessera.index.schema.Schema;
@@ -53,7 +53,7 @@ class BackupIT {
   void aBackupThatOutlastsItsPinUnderLoadRestoresExactly() throws Exception {
     Path shelf = directory.resolve("backups");
     Answer later;
-    Description backup;
+    BackupDescription backup;
     try (Testbed bed =
         new Testbed(directory.resolve("old"), 2, Testbed.limits(1, MAX_PIN_AGE_SECONDS, 0))) {
       String node = bed.replicas().getFirst();
@@ -78,12 +78,12 @@ class BackupIT {
       assertThat(slow.exitValue())
           .as(new String(slow.getInputStream().readAllBytes(), UTF_8))
           .isZero();
-      backup = new Shelf(shelf).find(null);
+      backup = new BackupRepository(shelf).find(null);
       assertThat(oldestMeanwhile).isGreaterThan(backup.snapshot());
 
       later = change(bed);
       tessera(0, "backup", "take", "--to", address, "--dir", shelf);
-      assertThat(new Shelf(shelf).find(null).snapshot()).isEqualTo(later.seq());
+      assertThat(new BackupRepository(shelf).find(null).snapshot()).isEqualTo(later.seq());
       Await.until(
           "a backup of the idle cluster that copies next to nothing",
           PATIENCE,
@@ -118,7 +118,7 @@ class BackupIT {
       tessera(0, "cluster", "down", "--dir", restored);
     }
 
-    Path damaged = shelf.resolve(backup.files().getFirst().nameOnShelf());
+    Path damaged = shelf.resolve(backup.files().getFirst().nameInRepository());
     byte[] bytes = Files.readAllBytes(damaged);
     bytes[bytes.length / 2] ^= 1;
     Files.write(damaged, bytes);
@@ -181,7 +181,7 @@ class BackupIT {
         var one = new NodeClient(bed.cluster.nodes().getFirst().address().http());
         var other = new NodeClient(bed.cluster.nodes().getLast().address().http())) {
       bed.commit("{\"put\":{\"id\":\"x\"}}");
-      Download.Node balancer =
+      BackupDownload.Node balancer =
           (path, json) -> {
             Reply reply = (path.equals("/v1/backup") ? one : other).send("POST", path, json);
             assertThat(reply.code()).as(path).isEmpty();
@@ -189,7 +189,7 @@ class BackupIT {
           };
       // More than a node gives at a time, so each must have been ended. The later ones compare.
       for (int i = 0; i < 3; i++) {
-        try (var download = new Download(shelf, balancer, Long.MAX_VALUE)) {
+        try (var download = new BackupDownload(shelf, balancer, Long.MAX_VALUE)) {
           assertThat(download.take().listings()).isEqualTo(1);
         }
       }

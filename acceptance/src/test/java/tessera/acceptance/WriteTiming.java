@@ -19,19 +19,19 @@ import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 import tessera.bench.workload.Workload;
 import tessera.index.schema.Schema;
-import tessera.store.Blob;
-import tessera.store.Config;
-import tessera.store.Limits;
 import tessera.store.Store;
-import tessera.store.Tuning;
+import tessera.store.config.Config;
+import tessera.store.config.Limits;
+import tessera.store.config.Tuning;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogPosition;
 import tessera.store.log.LogRecord;
-import tessera.store.log.Position;
+import tessera.store.part.Blob;
 import tessera.store.write.Batch;
+import tessera.store.write.StoreWriter;
 import tessera.store.write.WriteOutcome;
-import tessera.store.write.Writer;
 
 /**
  * Drives one store with the reference writes, committing each record as soon as it is synced. The
@@ -45,10 +45,10 @@ public final class WriteTiming {
 
   private final ThreadLoop loop;
   private final Store store;
-  private final Writer writer;
+  private final StoreWriter writer;
 
   // These belong to the loop.
-  private Position counted = Position.START;
+  private LogPosition counted = LogPosition.START;
   private Figures figures = new Figures();
 
   private static final class Figures {

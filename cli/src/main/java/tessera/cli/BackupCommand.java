@@ -13,9 +13,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import tessera.cli.backup.Description;
-import tessera.cli.backup.Download;
-import tessera.cli.backup.Shelf;
+import tessera.cli.backup.BackupDescription;
+import tessera.cli.backup.BackupDownload;
+import tessera.cli.backup.BackupRepository;
 import tessera.client.NodeClient;
 
 @Command(
@@ -24,7 +24,7 @@ import tessera.client.NodeClient;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {BackupCommand.Take.class, BackupCommand.Verify.class})
 final class BackupCommand {
-  static String describe(Description backup) {
+  static String describe(BackupDescription backup) {
     return "snapshot %d of %s, %,d listings in %s"
         .formatted(
             backup.snapshot(), backup.taken(), backup.listings(), Units.roughly(backup.bytes()));
@@ -35,7 +35,7 @@ final class BackupCommand {
       sortOptions = false,
       description = "Copy the newest snapshot, less the files that DIR already has.")
   static final class Take implements Callable<Integer> {
-    @Mixin Target target;
+    @Mixin TargetNode target;
 
     @Option(
         names = "--dir",
@@ -65,22 +65,22 @@ final class BackupCommand {
     @Override
     public Integer call() throws IOException {
       if (keep < 1) {
-        throw new Failure("--keep must be at least 1");
+        throw new CommandFailure("--keep must be at least 1");
       }
       try (NodeClient client = target.connect()) {
-        Download.Node node =
+        BackupDownload.Node node =
             (path, json) -> target.require(client, _ -> client.send("POST", path, json));
         long bytesPerSecond = maxRate == null ? Long.MAX_VALUE : maxRate.bytes();
-        try (var download = new Download(directory, node, bytesPerSecond)) {
-          Description backup = download.take();
+        try (var download = new BackupDownload(directory, node, bytesPerSecond)) {
+          BackupDescription backup = download.take();
           download.keepNewest(backup, keep);
           spec.commandLine()
               .getOut()
               .printf(
                   "Backed up %s, of which %s had to be copied.%n",
                   describe(backup), Units.roughly(download.fetchedBytes()));
-          Shelf.Contents contents = new Shelf(directory).contents();
-          for (Shelf.Entry entry : contents.readable()) {
+          BackupRepository.Contents contents = new BackupRepository(directory).contents();
+          for (BackupRepository.Entry entry : contents.readable()) {
             if (keep != Integer.MAX_VALUE && !download.supersedes(backup, entry.backup())) {
               spec.commandLine()
                   .getOut()
@@ -116,26 +116,26 @@ final class BackupCommand {
     @Override
     public Integer call() throws IOException {
       PrintWriter out = spec.commandLine().getOut();
-      var shelf = new Shelf(directory);
-      Shelf.Contents contents = shelf.contents();
+      var repository = new BackupRepository(directory);
+      BackupRepository.Contents contents = repository.contents();
       if (contents.damaged().isEmpty() && contents.readable().isEmpty()) {
-        throw new Failure(directory + " holds no backup");
+        throw new CommandFailure(directory + " holds no backup");
       }
       boolean shared =
           contents.readable().stream().map(entry -> entry.backup().clusterId()).distinct().count()
               > 1;
-      Map<Description.File, Boolean> sound = new HashMap<>();
-      for (Shelf.Entry entry : contents.readable()) {
-        Description backup = entry.backup();
-        for (Description.File file : backup.files()) {
+      Map<BackupDescription.File, Boolean> sound = new HashMap<>();
+      for (BackupRepository.Entry entry : contents.readable()) {
+        BackupDescription backup = entry.backup();
+        for (BackupDescription.File file : backup.files()) {
           if (!sound.containsKey(file)) {
-            sound.put(file, shelf.isSound(file));
+            sound.put(file, repository.isSound(file));
           }
         }
         List<String> damaged =
             backup.files().stream()
                 .filter(file -> !sound.getOrDefault(file, false))
-                .map(Description.File::nameOnShelf)
+                .map(BackupDescription.File::nameInRepository)
                 .toList();
         out.println(
             (shared ? "cluster " + backup.clusterId() + ", " : "")
@@ -144,7 +144,7 @@ final class BackupCommand {
       }
       contents.damaged().forEach(name -> out.println(name + ": damaged, or describes no backup"));
       if (sound.containsValue(false) || !contents.damaged().isEmpty()) {
-        throw new Failure("not every backup in " + directory + " can be restored");
+        throw new CommandFailure("not every backup in " + directory + " can be restored");
       }
       return 0;
     }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tessera.cluster.net.Address;
 import tessera.cluster.secrets.SecretsFile;
-import tessera.server.Rotation;
+import tessera.server.SecretsReloader;
 import tessera.server.ServerCertificate;
 
 /** The options that choose the certificate which a node shows its clients. */
@@ -34,22 +34,22 @@ final class ClientTls {
   List<String> names = new ArrayList<>();
 
   /** Null without secrets. The node listens at one address, and is advertised at the others. */
-  @Nullable Rotation start(@Nullable Path secrets, Address listening, List<Address> advertised)
-      throws IOException {
+  @Nullable SecretsReloader start(
+      @Nullable Path secrets, Address listening, List<Address> advertised) throws IOException {
     if (secrets == null) {
       if (chain != null || key != null || !names.isEmpty()) {
-        throw new Failure("--tls-cert, --tls-key and --tls-name need --secrets");
+        throw new CommandFailure("--tls-cert, --tls-key and --tls-name need --secrets");
       }
       return null;
     }
     if (chain != null && key != null) {
-      return new Rotation(secrets, new ServerCertificate.Given(chain, key));
+      return new SecretsReloader(secrets, new ServerCertificate.Given(chain, key));
     }
     if (chain != null || key != null) {
-      throw new Failure("give both --tls-cert and --tls-key");
+      throw new CommandFailure("give both --tls-cert and --tls-key");
     }
     var authority = SecretsFile.read(secrets).authority();
-    return new Rotation(
+    return new SecretsReloader(
         secrets, new ServerCertificate.Own(authority, hosts(listening, advertised)));
   }
 

@@ -84,7 +84,7 @@ final class ClusterCommand {
         }
         options.requireAgreement(
             asked.config(), cluster.startCoordinators(first, timeout).config());
-        Overview.printCluster(cluster.startNodes(timeout), out);
+        StatusReport.printCluster(cluster.startNodes(timeout), out);
         cluster.leaveRunning();
         out.println("Stop it with: tessera cluster down --dir " + directory);
         return 0;

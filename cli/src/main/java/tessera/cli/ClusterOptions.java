@@ -14,7 +14,7 @@ import tessera.cluster.group.Roster;
 import tessera.index.Refusal;
 import tessera.index.schema.Schema;
 import tessera.index.text.Analysis;
-import tessera.store.Config;
+import tessera.store.config.Config;
 
 /** What a cluster is created with. An option that is left out has no say about an existing one. */
 final class ClusterOptions {
@@ -62,7 +62,7 @@ final class ClusterOptions {
     }
     differences.addAll(limits.differencesFrom(actual.limits()));
     if (!differences.isEmpty()) {
-      throw new Failure(
+      throw new CommandFailure(
           "the cluster already exists with "
               + String.join(" and ", differences)
               + "; nothing was changed");

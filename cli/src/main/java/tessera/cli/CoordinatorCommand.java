@@ -41,17 +41,17 @@ final class CoordinatorCommand implements Callable<Integer> {
   @Option(names = "--new", description = "Only on the first start of a new ensemble.")
   boolean isNew;
 
-  @Mixin Exposure exposure;
+  @Mixin InsecureOption insecureOption;
 
   @Override
   public Integer call() throws IOException {
-    exposure.permit(ensemble);
+    insecureOption.permit(ensemble);
     var options =
         new CoordinatorServer.Options(
-            id, ensemble, data, isNew, CoordinatorTls.own(exposure.secrets));
+            id, ensemble, data, isNew, CoordinatorTls.own(insecureOption.secrets));
     try (var server = CoordinatorServer.start(options)) {
       server.awaitStop();
-      throw new Failure("the coordinator stopped by itself; the lines above say why");
+      throw new CommandFailure("the coordinator stopped by itself; the lines above say why");
     } catch (InterruptedException signal) {
       return 0;
     }

@@ -39,7 +39,7 @@ final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (listings < 1) {
-      throw new Failure("--listings must be at least 1");
+      throw new CommandFailure("--listings must be at least 1");
     }
     PrintWriter out = spec.commandLine().getOut();
     Path directory = Files.createTempDirectory("tessera-demo-");
@@ -48,7 +48,7 @@ final class DemoCommand implements Callable<Integer> {
 
       cluster.startCoordinators(
           new ClusterOptions().newCluster(REPLICAS + 1), LocalCluster.DEFAULT_TIMEOUT);
-      Overview.printCluster(cluster.startNodes(LocalCluster.DEFAULT_TIMEOUT), out);
+      StatusReport.printCluster(cluster.startNodes(LocalCluster.DEFAULT_TIMEOUT), out);
       try (var shop = new Shop(cluster.httpAddresses(), listings, out)) {
         shop.run();
       }

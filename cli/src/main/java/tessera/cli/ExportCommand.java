@@ -14,12 +14,12 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tessera.cli.feed.Carried;
+import tessera.cli.feed.ExportLayout;
+import tessera.cli.feed.ExportOutput;
 import tessera.cli.feed.Exporter;
-import tessera.cli.feed.Format;
-import tessera.cli.feed.Layout;
-import tessera.cli.feed.Lines;
-import tessera.cli.feed.Output;
+import tessera.cli.feed.FileFormat;
+import tessera.cli.feed.JsonLines;
+import tessera.cli.feed.MetadataMembers;
 import tessera.cli.feed.Progress;
 import tessera.client.Listing;
 import tessera.client.Page;
@@ -43,7 +43,7 @@ final class ExportCommand implements Callable<Integer> {
       description = "Gzipped if it ends in .gz. Default: -, for standard output.")
   Path file = Path.of("-");
 
-  @Mixin Target target;
+  @Mixin TargetNode target;
   @Mixin FormatOption format;
 
   @Option(
@@ -52,7 +52,7 @@ final class ExportCommand implements Callable<Integer> {
       description = "Only the listings with these words.")
   String words = "";
 
-  @Mixin Selection selection;
+  @Mixin QueryOptions selection;
 
   @Option(
       names = "--parts",
@@ -77,7 +77,7 @@ final class ExportCommand implements Callable<Integer> {
   /** The output is opened first, so that any failure spoils a pipe. */
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (var output = new Output(file)) {
+    try (var output = new ExportOutput(file)) {
       export(output);
     }
     return 0;
@@ -85,25 +85,26 @@ final class ExportCommand implements Callable<Integer> {
 
   /** Whoever reads its pipe must not take a mistyped command for an empty catalogue. */
   void onMisuse() {
-    if (Output.isStandardOutput(file)
+    if (ExportOutput.isStandardOutput(file)
         && Stream.ofNullable(System.console()).noneMatch(Console::isTerminal)) {
-      spec.commandLine().getOut().append(Output.SPOILER).flush();
+      spec.commandLine().getOut().append(ExportOutput.SPOILER).flush();
     }
   }
 
-  private void export(Output output) throws IOException, InterruptedException {
+  private void export(ExportOutput output) throws IOException, InterruptedException {
     if (misfits != null) {
       selection.fields.add(misfits);
       if (selection.fields.stream().distinct().count() > 1) {
-        throw new Failure("--misfits gives only its own field, so it cannot go with --fields");
+        throw new CommandFailure(
+            "--misfits gives only its own field, so it cannot go with --fields");
       }
     }
     if (parts != null && (parts < 1 || parts > MAX_PARTS)) {
-      throw new Failure("--parts must be from 1 to " + MAX_PARTS);
+      throw new CommandFailure("--parts must be from 1 to " + MAX_PARTS);
     }
-    Format layout = format.of(file);
+    FileFormat layout = format.of(file);
     var progress = new Progress(spec.commandLine().getErr());
-    try (var cluster = Connection.to(target)) {
+    try (var cluster = ClusterConnection.to(target)) {
       Tessera tessera = cluster.tessera();
       Page chosen = tessera.search(selection.onTerms(Query.all().limit(0).countUpTo(0)));
       long snapshot = chosen.snapshot();
@@ -115,20 +116,22 @@ final class ExportCommand implements Callable<Integer> {
       if (!noVersions && selection.fields.isEmpty()) {
         JsonNode config = tessera.config(chosen);
         if (hasVersions(config, progress)) {
-          columns.addAll(Carried.COLUMNS);
+          columns.addAll(MetadataMembers.COLUMNS);
           query = withVersions(query, progress);
           floor = isOfEveryListing() ? config.at("/limits/version_floor").asLong(0) : 0;
         }
       }
       if (misfits != null) {
-        columns.add(Carried.WAS);
+        columns.add(MetadataMembers.WAS);
         query = query.misfitsOf(misfits);
       }
       int count =
           parts != null ? parts : Math.clamp(tessera.replicas().size(), 1, MAX_DEFAULT_PARTS);
       var exporter =
           new Exporter(
-              tessera, Layout.of(layout, new Lines(cluster.schema(), misfits), columns), progress);
+              tessera,
+              ExportLayout.of(layout, new JsonLines(cluster.schema(), misfits), columns),
+              progress);
       long listings = exporter.run(query, floor, count, output);
       progress.say(
           "Exported %s from snapshot %d%s."
@@ -163,10 +166,10 @@ final class ExportCommand implements Callable<Integer> {
   }
 
   /** A table's header comes first, so its fields outside the schema are those of the first hits. */
-  private List<String> columns(Connection cluster, Query query) {
+  private List<String> columns(ClusterConnection cluster, Query query) {
     if (!selection.fields.isEmpty()) {
       return Stream.concat(Stream.of("id"), selection.fields.stream())
-          .map(Carried::escape)
+          .map(MetadataMembers::escape)
           .distinct()
           .toList();
     }
@@ -174,7 +177,7 @@ final class ExportCommand implements Callable<Integer> {
       Stream<String> stored =
           all.limit(COLUMN_SAMPLE).flatMap(listing -> listing.json().propertyNames().stream());
       return Stream.concat(cluster.schema().fields().stream().map(Field::name), stored)
-          .map(Carried::escape)
+          .map(MetadataMembers::escape)
           .distinct()
           .toList();
     }

@@ -14,7 +14,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     description = "Pass the primary's role to a standby.")
 final class HandoverCommand implements Callable<Integer> {
-  @Mixin Target target;
+  @Mixin TargetNode target;
 
   @Option(
       names = "--successor",

@@ -16,12 +16,12 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tessera.cli.feed.Catalogue;
 import tessera.cli.feed.Dialect;
-import tessera.cli.feed.Format;
+import tessera.cli.feed.ExistingListings;
+import tessera.cli.feed.FileFormat;
+import tessera.cli.feed.ImportMode;
+import tessera.cli.feed.ImportReport;
 import tessera.cli.feed.Importer;
-import tessera.cli.feed.Ledger;
-import tessera.cli.feed.Mode;
 import tessera.cli.feed.Progress;
 import tessera.client.NodeClient;
 import tessera.client.Operation;
@@ -43,9 +43,9 @@ final class ImportCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "Or - for standard input.")
   Path file;
 
-  @Mixin Target target;
+  @Mixin TargetNode target;
   @Mixin FormatOption format;
-  @Mixin Mode mode;
+  @Mixin ImportMode mode;
   @Mixin Dialect dialect;
 
   @Option(names = "--dry-run", description = "Report the bad rows, and write nothing.")
@@ -61,13 +61,13 @@ final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    if (!Format.isStandardStream(file) && !Files.exists(file)) {
-      throw new Failure(file + " does not exist");
+    if (!FileFormat.isStandardStream(file) && !Files.exists(file)) {
+      throw new CommandFailure(file + " does not exist");
     }
-    Format layout = format.of(file);
+    FileFormat layout = format.of(file);
     var progress = new Progress(spec.commandLine().getErr());
-    var ledger = new Ledger(progress, fromLine);
-    var work = new FutureTask<>(() -> importAll(layout, progress, ledger));
+    var report = new ImportReport(progress, fromLine);
+    var work = new FutureTask<>(() -> importAll(layout, progress, report));
     Thread worker = Thread.ofPlatform().name("import").daemon().start(work);
     long floor;
     try {
@@ -75,23 +75,23 @@ final class ImportCommand implements Callable<Integer> {
     } catch (InterruptedException stopped) {
       worker.interrupt();
       worker.join(STOP_PATIENCE);
-      sayWhereToGoOn(ledger, progress);
+      sayWhereToGoOn(report, progress);
       throw stopped;
     } catch (ExecutionException failed) {
-      sayWhereToGoOn(ledger, progress);
+      sayWhereToGoOn(report, progress);
       throw failed.getCause() instanceof Exception cause ? cause : failed;
     } finally {
       progress.clear();
     }
-    spec.commandLine().getOut().println(summary(ledger, progress));
+    spec.commandLine().getOut().println(summary(report, progress));
     if (floor > 0 && !dryRun) {
-      raiseFloor(floor, ledger, progress);
+      raiseFloor(floor, report, progress);
     }
-    return ledger.rejected() == 0 ? 0 : 1;
+    return report.rejected() == 0 ? 0 : 1;
   }
 
   /** It comes after the last row, since a row below it could then not be imported. */
-  private void raiseFloor(long floor, Ledger ledger, Progress progress) {
+  private void raiseFloor(long floor, ImportReport report, Progress progress) {
     String advice =
         "late updates can bring deleted listings back until you run `tessera set --version-floor %d`"
             .formatted(floor);
@@ -99,7 +99,7 @@ final class ImportCommand implements Callable<Integer> {
       if (target.ask(NodeClient::freshConfig).at("/limits/version_floor").asLong(0) >= floor) {
         return;
       }
-      if (ledger.rejected() > 0) {
+      if (report.rejected() > 0) {
         progress.say(
             "The file's version floor is not set, so that the rejected rows can still be imported; "
                 + advice
@@ -108,32 +108,33 @@ final class ImportCommand implements Callable<Integer> {
       }
       target.ask(client -> client.raiseVersionFloor(floor));
       progress.say("The version floor is now " + floor + ".");
-    } catch (IOException | Failure failure) {
-      throw new Failure(
+    } catch (IOException | CommandFailure failure) {
+      throw new CommandFailure(
           "the file's version floor could not be set: "
-              + Failure.describe(failure)
+              + CommandFailure.describe(failure)
               + "; "
               + advice);
     }
   }
 
   /** No interrupt ends a read of a pipe or a writer's last wait, so this has its own thread. */
-  private long importAll(Format layout, Progress progress, Ledger ledger) throws IOException {
-    try (var cluster = Connection.to(target);
+  private long importAll(FileFormat layout, Progress progress, ImportReport report)
+      throws IOException {
+    try (var cluster = ClusterConnection.to(target);
         var importer = new Importer(file, layout, dialect, mode, cluster.schema(), progress);
         Writer writer = cluster.tessera().writer(WRITING)) {
-      Catalogue catalogue = Catalogue.of(cluster.tessera());
+      ExistingListings existing = ExistingListings.of(cluster.tessera());
       return importer.run(
-          fromLine, catalogue, dryRun ? ImportCommand::pretend : writer::submit, ledger);
+          fromLine, existing, dryRun ? ImportCommand::pretend : writer::submit, report);
     }
   }
 
-  private void sayWhereToGoOn(Ledger ledger, Progress progress) {
-    long line = ledger.resumeLine();
+  private void sayWhereToGoOn(ImportReport report, Progress progress) {
+    long line = report.resumeLine();
     if (!dryRun && line > fromLine) {
       progress.say(
           "Stopped after %s. Run it again, with --from-line %d to skip what is done."
-              .formatted(progress.tally(ledger.imported()), line));
+              .formatted(progress.tally(report.imported()), line));
     }
   }
 
@@ -141,13 +142,13 @@ final class ImportCommand implements Callable<Integer> {
     return CompletableFuture.completedFuture(new Written(0, "", List.of(), List.of()));
   }
 
-  private String summary(Ledger ledger, Progress progress) {
+  private String summary(ImportReport report, Progress progress) {
     return (dryRun ? "Would import " : "Imported ")
-        + progress.tally(ledger.imported())
-        + count(ledger.repeats(), "replaced an earlier row with the same id")
+        + progress.tally(report.imported())
+        + count(report.repeats(), "replaced an earlier row with the same id")
         + count(
-            ledger.stale(), "applied in part or not at all, as the cluster had a version as new")
-        + count(ledger.rejected(), "rejected")
+            report.stale(), "applied in part or not at all, as the cluster had a version as new")
+        + count(report.rejected(), "rejected")
         + ".";
   }
 

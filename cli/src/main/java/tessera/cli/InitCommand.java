@@ -10,14 +10,14 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tessera.cluster.group.ClusterRecord;
-import tessera.cluster.zookeeper.RecordKeeper;
+import tessera.cluster.zookeeper.ClusterRecordStore;
 
 @Command(
     name = "init",
     sortOptions = false,
     description = "Create a cluster on running coordinators. Safe to repeat.")
 final class InitCommand implements Callable<Integer> {
-  @Mixin Coordinators coordinators;
+  @Mixin CoordinatorOptions coordinators;
 
   @Mixin ClusterOptions options;
 
@@ -33,18 +33,19 @@ final class InitCommand implements Callable<Integer> {
       description = "How long to wait for the coordinators. Default: 30s.")
   Duration timeout = Duration.ofSeconds(30);
 
-  @Mixin Exposure exposure;
+  @Mixin InsecureOption insecureOption;
   @Spec CommandSpec spec;
 
   @Override
   public Integer call() throws IOException {
-    exposure.permit(coordinators.addresses);
+    insecureOption.permit(coordinators.addresses);
     ClusterRecord asked =
         clusterId == null ? options.newCluster(1) : options.inPlaceOfLost(clusterId);
-    var keeper = new RecordKeeper(coordinators.addresses, coordinators.tls(exposure.secrets));
-    ClusterRecord actual = Coordinators.await(() -> keeper.createIfAbsent(asked), timeout);
+    var keeper =
+        new ClusterRecordStore(coordinators.addresses, coordinators.tls(insecureOption.secrets));
+    ClusterRecord actual = CoordinatorOptions.await(() -> keeper.createIfAbsent(asked), timeout);
     if (clusterId != null && clusterId != actual.clusterId()) {
-      throw new Failure(
+      throw new CommandFailure(
           "the coordinators already hold cluster " + actual.clusterId() + "; nothing was changed");
     }
     options.requireAgreement(asked.config(), actual.config());

@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
-import tessera.store.Limits;
+import tessera.store.config.Limits;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -63,7 +63,7 @@ final class LimitOptions {
     requireInRange("--max-pin-age", maxPinAge);
     requireInRange("--keep-deletes", keepDeletes);
     if (maxPinnedBytes != null && maxPinnedBytes > 0 && maxPinnedBytes < Limits.MIN_PINNED_BYTES) {
-      throw new Failure(
+      throw new CommandFailure(
           "--max-pinned-bytes must be at least " + formatPinnedBytes(Limits.MIN_PINNED_BYTES));
     }
     Limits usual = Limits.DEFAULT;
@@ -107,7 +107,7 @@ final class LimitOptions {
   private static void requireInRange(String option, @Nullable Duration given) {
     if (given != null
         && (given.compareTo(Limits.SHORTEST) < 0 || given.compareTo(Limits.LONGEST) > 0)) {
-      throw new Failure(
+      throw new CommandFailure(
           "%s must be from %s to %s"
               .formatted(option, Units.format(Limits.SHORTEST), Units.format(Limits.LONGEST)));
     }

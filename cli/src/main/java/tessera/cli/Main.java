@@ -18,7 +18,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
-import tessera.cli.local.Owner;
+import tessera.cli.local.ParentWatchdog;
 import tessera.cluster.net.Address;
 
 /** The {@code tessera} command. */
@@ -90,7 +90,7 @@ public final class Main {
         };
 
     Runtime.getRuntime().addShutdownHook(new Thread(onSignal, "stop"));
-    Owner.whenGone(command::interrupt);
+    ParentWatchdog.whenGone(command::interrupt);
     try {
       status.complete(commandLine().execute(arguments));
     } finally {
@@ -175,12 +175,12 @@ public final class Main {
   }
 
   private static int failed(Exception failure, CommandLine command, ParseResult parsed) {
-    if (Failure.isInterruption(failure)) {
+    if (CommandFailure.isInterruption(failure)) {
       command.getErr().println("tessera: interrupted");
       return INTERRUPTED;
     }
     LoggerFactory.getLogger(Main.class).debug("The command failed", failure);
-    command.getErr().println("tessera: " + Failure.describe(failure));
+    command.getErr().println("tessera: " + CommandFailure.describe(failure));
     return FAILED;
   }
 }

@@ -15,14 +15,14 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tessera.cluster.NodeSettings;
+import tessera.cluster.env.NodeSettings;
 import tessera.cluster.net.Address;
 import tessera.cluster.runtime.RunningNode;
 import tessera.cluster.zookeeper.CoordinatorTls;
 import tessera.index.text.Analysis;
-import tessera.server.Entrance;
 import tessera.server.HttpServer;
-import tessera.server.Rotation;
+import tessera.server.ListenerSettings;
+import tessera.server.SecretsReloader;
 import tessera.store.env.ThreadLoop;
 
 @Command(
@@ -46,7 +46,7 @@ final class NodeCommand implements Callable<Integer> {
       description = "Where it keeps its index.")
   Path data;
 
-  @Mixin Coordinators coordinators;
+  @Mixin CoordinatorOptions coordinators;
 
   @Option(
       names = "--http",
@@ -93,33 +93,34 @@ final class NodeCommand implements Callable<Integer> {
           "How long it goes on taking requests after SIGTERM has made it unready. Default: 1s.")
   Duration drainDelay = Duration.ofSeconds(1);
 
-  @Mixin Exposure exposure;
+  @Mixin InsecureOption insecureOption;
   @Mixin ClientTls clientTls;
 
   @Override
   public Integer call() throws IOException {
     Analysis.requireItsUnicode();
-    exposure.permit(List.of(http, peer));
-    exposure.permit(coordinators.addresses);
-    CoordinatorTls tls = coordinators.tls(exposure.secrets);
+    insecureOption.permit(List.of(http, peer));
+    insecureOption.permit(coordinators.addresses);
+    CoordinatorTls tls = coordinators.tls(insecureOption.secrets);
     var options =
         new RunningNode.Options(
             settings(),
             data,
             indexMemory.bytes(),
             peer,
-            exposure.peerTls(),
+            insecureOption.peerTls(),
             coordinators.addresses,
             tls);
     // The HTTP server starts last, and a node that cannot have it must not join first.
     http.requireFree();
-    try (Rotation rotation =
-            clientTls.start(exposure.secrets, http, List.of(advertised(http), advertisedHttp()));
+    try (SecretsReloader reloader =
+            clientTls.start(
+                insecureOption.secrets, http, List.of(advertised(http), advertisedHttp()));
         var node = RunningNode.start(options);
-        var server = HttpServer.start(entrance(rotation), node.service(), node::io)) {
+        var server = HttpServer.start(listenerSettings(reloader), node.service(), node::io)) {
       LoggerFactory.getLogger(NodeCommand.class)
           .info("{} listens for clients on {} and for nodes on {}", name, http, peer);
-      coordinators.secureOwnership(tls, exposure.secrets, data);
+      coordinators.secureOwnership(tls, insecureOption.secrets, data);
       awaitSignal();
       server.drain(drainDelay);
     } catch (InterruptedException signal) { // While it was starting, or again.
@@ -136,24 +137,28 @@ final class NodeCommand implements Callable<Integer> {
     }
   }
 
-  private Entrance entrance(@Nullable Rotation rotation) throws UnknownHostException {
-    return rotation == null ? Entrance.open(http.resolve()) : rotation.entrance(http.resolve());
+  private ListenerSettings listenerSettings(@Nullable SecretsReloader reloader)
+      throws UnknownHostException {
+    return reloader == null
+        ? ListenerSettings.open(http.resolve())
+        : reloader.listenerSettings(http.resolve());
   }
 
   static void requireName(String name) {
     if (!NAME.matcher(name).matches()) {
-      throw new Failure("a node's name is 1 to 64 letters, digits, dots, hyphens and underscores");
+      throw new CommandFailure(
+          "a node's name is 1 to 64 letters, digits, dots, hyphens and underscores");
     }
   }
 
   NodeSettings settings() throws UnknownHostException {
     requireName(name);
     if (drainDelay.compareTo(HttpServer.LONGEST_DRAIN_DELAY) > 0) {
-      throw new Failure(
+      throw new CommandFailure(
           "--drain-delay may be up to " + Units.format(HttpServer.LONGEST_DRAIN_DELAY));
     }
     if (http.equals(peer)) {
-      throw new Failure("--http and --peer must differ");
+      throw new CommandFailure("--http and --peer must differ");
     }
     return new NodeSettings(
         name,
@@ -171,7 +176,7 @@ final class NodeCommand implements Callable<Integer> {
     }
     InetAddress ip = named.resolve().getAddress();
     if (ip.isLoopbackAddress() && !http.resolve().getAddress().isLoopbackAddress()) {
-      throw new Failure(
+      throw new CommandFailure(
           named.host()
               + " cannot be the host of a URL, and here it stands for loopback; --advertise an IP address or another name");
     }
@@ -180,7 +185,7 @@ final class NodeCommand implements Callable<Integer> {
 
   private Address advertised(Address bound) throws UnknownHostException {
     if (advertisedHost == null && bound.resolve().getAddress().isAnyLocalAddress()) {
-      throw new Failure("others cannot connect to " + bound + "; add --advertise HOST");
+      throw new CommandFailure("others cannot connect to " + bound + "; add --advertise HOST");
     }
     return new Address(requireNonNullElse(advertisedHost, bound.host()), bound.port());
   }

@@ -25,7 +25,7 @@ final class RecoverCommand implements Callable<Integer> {
   /** The answer comes only once a standby has copied the log. */
   private static final Duration PATIENCE = Duration.ofHours(12);
 
-  @Mixin Target target;
+  @Mixin TargetNode target;
 
   @Option(
       names = "--accept-data-loss",
@@ -56,7 +56,7 @@ final class RecoverCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (!acceptDataLoss) {
-      throw new Failure(
+      throw new CommandFailure(
           "recovery gives up any acknowledged write that only absent nodes hold;"
               + " if they cannot be brought back, add --accept-data-loss");
     }

@@ -44,14 +44,14 @@ final class ReindexCommand implements Callable<Integer> {
   @Option(names = "--no-wait", description = "Return at once.")
   boolean noWait;
 
-  @Mixin Target target;
+  @Mixin TargetNode target;
   @Spec CommandSpec spec;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     ObjectNode request = request();
     PrintWriter out = spec.commandLine().getOut();
-    try (var cluster = Connection.to(target)) {
+    try (var cluster = ClusterConnection.to(target)) {
       target.ask(client -> client.reindex(request.toString()));
       if (noWait) {
         out.println("The re-index has begun; 'tessera schema show' says how far it is.");
@@ -62,7 +62,7 @@ final class ReindexCommand implements Callable<Integer> {
       Schema after = changed(cluster.schema(), request);
       for (Field field : after.fields()) {
         if (cluster.schema().field(field.name()).filter(field::takesValuesAs).isEmpty()) {
-          Misfits.report(cluster.tessera(), after, field.name(), out);
+          MisfitReport.report(cluster.tessera(), after, field.name(), out);
         }
       }
     }

@@ -13,7 +13,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     description = "Stop listing a node that has gone for good.")
 final class RemoveCommand implements Callable<Integer> {
-  @Mixin Target target;
+  @Mixin TargetNode target;
 
   @Parameters(paramLabel = "NAME", description = "The node, which must have been stopped.")
   String name;

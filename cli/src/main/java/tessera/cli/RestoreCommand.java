@@ -11,7 +11,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tessera.cluster.group.ClusterRecord;
-import tessera.cluster.zookeeper.RecordKeeper;
+import tessera.cluster.zookeeper.ClusterRecordStore;
 
 @Command(
     name = "restore",
@@ -36,22 +36,23 @@ final class RestoreCommand implements Callable<Integer> {
       description = "That node's directory, which must be empty.")
   Path data;
 
-  @Mixin Coordinators coordinators;
-  @Mixin Exposure exposure;
+  @Mixin CoordinatorOptions coordinators;
+  @Mixin InsecureOption insecureOption;
   @Spec CommandSpec spec;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeCommand.requireName(name);
-    exposure.permit(coordinators.addresses);
-    var keeper = new RecordKeeper(coordinators.addresses, coordinators.tls(exposure.secrets));
-    if (Coordinators.await(keeper::read, PATIENCE).isPresent()) {
-      throw new Failure("the coordinators already hold a cluster; a restore needs new ones");
+    insecureOption.permit(coordinators.addresses);
+    var keeper =
+        new ClusterRecordStore(coordinators.addresses, coordinators.tls(insecureOption.secrets));
+    if (CoordinatorOptions.await(keeper::read, PATIENCE).isPresent()) {
+      throw new CommandFailure("the coordinators already hold a cluster; a restore needs new ones");
     }
     PrintWriter out = spec.commandLine().getOut();
     ClusterRecord first = options.restore(name, data, /* nodesPerDisk= */ 1, out);
-    if (!Coordinators.await(() -> keeper.createIfAbsent(first), PATIENCE).equals(first)) {
-      throw new Failure("another cluster was created on these coordinators meanwhile");
+    if (!CoordinatorOptions.await(() -> keeper.createIfAbsent(first), PATIENCE).equals(first)) {
+      throw new CommandFailure("another cluster was created on these coordinators meanwhile");
     }
     out.printf("This is cluster %d, so applications must connect anew.%n", first.clusterId());
     out.printf("Now start %s on %s, and the other nodes on empty directories.%n", name, data);

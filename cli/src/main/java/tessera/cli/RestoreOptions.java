@@ -10,10 +10,10 @@ import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import tessera.cli.backup.Description;
-import tessera.cli.backup.Shelf;
+import tessera.cli.backup.BackupDescription;
+import tessera.cli.backup.BackupRepository;
 import tessera.cluster.group.ClusterRecord;
-import tessera.cluster.runtime.Restoration;
+import tessera.cluster.recovery.BackupRestore;
 import tessera.store.env.FileDisk;
 
 /** Which backup a new cluster starts from. */
@@ -46,17 +46,17 @@ final class RestoreOptions {
   /** Fills an empty directory for the first node, and gives the cluster's first record. */
   ClusterRecord restore(String nodeName, Path data, int nodesPerDisk, PrintWriter out)
       throws IOException, InterruptedException {
-    var shelf = new Shelf(from);
-    Description backup = shelf.find(snapshot, ofCluster);
+    var repository = new BackupRepository(from);
+    BackupDescription backup = repository.find(snapshot, ofCluster);
     FileDisk.createDurably(data.toAbsolutePath());
     if (!entriesOf(data).isEmpty()) {
-      throw new Failure(data + " is not empty; a backup is restored only into a new node");
+      throw new CommandFailure(data + " is not empty; a backup is restored only into a new node");
     }
     out.println("Restoring " + BackupCommand.describe(backup));
     try {
-      shelf.copyTo(data, backup);
+      repository.copyTo(data, backup);
       OptionalLong parent = clone ? OptionalLong.empty() : OptionalLong.of(backup.clusterId());
-      return Restoration.install(data, backup.image(), parent, nodeName, nodesPerDisk);
+      return BackupRestore.install(data, backup.image(), parent, nodeName, nodesPerDisk);
     } catch (IOException | InterruptedException | RuntimeException e) {
       for (Path made : entriesOf(data)) {
         PathUtils.delete(made);

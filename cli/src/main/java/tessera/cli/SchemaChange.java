@@ -23,7 +23,7 @@ final class SchemaChange {
    *
    * @param isMade whether a schema has the change
    */
-  static long await(Target target, Predicate<JsonNode> isMade, PrintWriter out)
+  static long await(TargetNode target, Predicate<JsonNode> isMade, PrintWriter out)
       throws InterruptedException {
     long shownNanos = System.nanoTime() - REPORT.toNanos();
     String silence = "";
@@ -38,8 +38,8 @@ final class SchemaChange {
           // A node that lags may show an earlier schema, which can be like the one asked for.
           config = target.ask(NodeClient::freshConfig);
         }
-      } catch (IOException | Failure failure) {
-        silence = Failure.describe(failure) + "; the cluster goes on changing its schema";
+      } catch (IOException | CommandFailure failure) {
+        silence = CommandFailure.describe(failure) + "; the cluster goes on changing its schema";
         continue;
       }
       if (isMade.test(config.path("schema"))) {
@@ -58,7 +58,7 @@ final class SchemaChange {
         break;
       }
     }
-    throw new Failure(silence);
+    throw new CommandFailure(silence);
   }
 
   private static boolean isPending(JsonNode config, Predicate<JsonNode> isMade) {

@@ -27,7 +27,7 @@ final class SchemaCommand {
 
   @Command(name = "show", description = "Print the schema in force, as a schema file.")
   static final class Show implements Callable<Integer> {
-    @Mixin Target target;
+    @Mixin TargetNode target;
     @Spec CommandSpec spec;
 
     @Override
@@ -88,7 +88,7 @@ final class SchemaCommand {
         description = "Return at once. Fields that are added meanwhile come together.")
     boolean noWait;
 
-    @Mixin Target target;
+    @Mixin TargetNode target;
     @Spec CommandSpec spec;
 
     @Override
@@ -101,9 +101,9 @@ final class SchemaCommand {
         long since = SchemaChange.await(target, schema -> schema.path("fields").has(name), out);
         out.println(name + " can be queried from snapshot " + since + " on.");
       }
-      try (var cluster = Connection.to(target)) {
+      try (var cluster = ClusterConnection.to(target)) {
         Schema wider = cluster.schema().with(request().path("fields").toString());
-        Misfits.report(cluster.tessera(), wider, name, out);
+        MisfitReport.report(cluster.tessera(), wider, name, out);
       }
       return 0;
     }
@@ -131,7 +131,7 @@ final class SchemaCommand {
       name = "cancel",
       description = "Give up a re-index, and the fields that are still being added.")
   static final class Cancel implements Callable<Integer> {
-    @Mixin Target target;
+    @Mixin TargetNode target;
     @Spec CommandSpec spec;
 
     @Override

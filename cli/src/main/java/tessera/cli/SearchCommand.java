@@ -32,8 +32,8 @@ final class SearchCommand implements Callable<Integer> {
   @Parameters(paramLabel = "WORD", description = "Default: all listings.")
   List<String> words = new ArrayList<>();
 
-  @Mixin Target target;
-  @Mixin Selection selection;
+  @Mixin TargetNode target;
+  @Mixin QueryOptions selection;
 
   @Option(
       names = "--preset",
@@ -71,7 +71,7 @@ final class SearchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     PrintWriter out = spec.commandLine().getOut();
-    try (var cluster = Connection.to(target)) {
+    try (var cluster = ClusterConnection.to(target)) {
       Query query =
           selection
               .query(String.join(" ", words), cluster.schema())
@@ -119,7 +119,7 @@ final class SearchCommand implements Callable<Integer> {
       rows.add(columns.stream().map(column -> cell(column, hit.json().path(column))).toList());
     }
     if (rows.size() > 1) {
-      Columns.align(rows).forEach(out::println);
+      TextTable.align(rows).forEach(out::println);
       out.println();
     }
     for (String facet : facets) {

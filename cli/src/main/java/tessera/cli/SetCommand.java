@@ -11,7 +11,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tessera.client.NodeClient;
-import tessera.store.VersionFloor;
+import tessera.store.config.VersionFloor;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -23,7 +23,7 @@ final class SetCommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofMillis(250);
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
-  @Mixin Target target;
+  @Mixin TargetNode target;
 
   @Mixin LimitOptions limits;
   @Spec CommandSpec spec;
@@ -84,7 +84,7 @@ final class SetCommand implements Callable<Integer> {
       config = freshConfig();
     }
     if (!has(config.path("limits"), wanted)) {
-      throw new Failure("someone else has changed --max-lag meanwhile");
+      throw new CommandFailure("someone else has changed --max-lag meanwhile");
     }
     print(wanted, "%s is now %s.%n");
   }
@@ -98,10 +98,10 @@ final class SetCommand implements Callable<Integer> {
     for (long startNanos = System.nanoTime(); ; Thread.sleep(POLL)) {
       try {
         return target.ask(NodeClient::freshConfig);
-      } catch (IOException | Failure failure) {
+      } catch (IOException | CommandFailure failure) {
         if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
-          throw new Failure(
-              Failure.describe(failure)
+          throw new CommandFailure(
+              CommandFailure.describe(failure)
                   + "; the limits were set, and `tessera set` shows if they are in force");
         }
       }

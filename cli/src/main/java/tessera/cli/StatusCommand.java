@@ -21,7 +21,7 @@ import tools.jackson.databind.node.JsonNodeFactory;
 final class StatusCommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofMillis(250);
 
-  @Mixin Target target;
+  @Mixin TargetNode target;
 
   @Option(
       names = "--json",
@@ -48,9 +48,9 @@ final class StatusCommand implements Callable<Integer> {
     if (json) {
       out.println(JsonNodeFactory.instance.objectNode().set("node", node).set("cluster", cluster));
     } else {
-      Overview.printNode(node, out);
+      StatusReport.printNode(node, out);
       out.println();
-      Overview.printCluster(cluster, out);
+      StatusReport.printCluster(cluster, out);
     }
     return 0;
   }
@@ -79,10 +79,10 @@ final class StatusCommand implements Callable<Integer> {
           }
         }
       } catch (IOException silence) {
-        complaint = Failure.describe(silence);
+        complaint = CommandFailure.describe(silence);
       }
       if (System.nanoTime() - deadlineNanos >= 0) {
-        throw new Failure("after " + Units.format(patience) + ", " + complaint);
+        throw new CommandFailure("after " + Units.format(patience) + ", " + complaint);
       }
       Thread.sleep(POLL);
     }

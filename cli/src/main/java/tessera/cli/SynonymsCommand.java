@@ -23,7 +23,7 @@ final class SynonymsCommand {
 
   @Command(name = "show", description = "Print the rules in force, as 'set' takes them.")
   static final class Show implements Callable<Integer> {
-    @Mixin Target target;
+    @Mixin TargetNode target;
     @Spec CommandSpec spec;
 
     @Override
@@ -42,7 +42,7 @@ final class SynonymsCommand {
             "JSON, such as [{\"words\": [\"sofa\", \"couch\"]}, {\"from\": \"tv\", \"to\": \"television\"}].")
     Path file;
 
-    @Mixin Target target;
+    @Mixin TargetNode target;
     @Spec CommandSpec spec;
 
     @Override

@@ -1,7 +1,7 @@
 package tessera.cli;
 
 import java.util.Properties;
-import tessera.store.Tuning;
+import tessera.store.config.Tuning;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -19,7 +19,7 @@ final class TuningProperties {
         String component = key.substring(PREFIX.length());
         String value = properties.getProperty(key);
         if (!tuning.has(component)) {
-          throw new Failure(key + " is not one of " + tuning.propertyNames());
+          throw new CommandFailure(key + " is not one of " + tuning.propertyNames());
         }
         // Only a duration is written as a string.
         tuning.put(

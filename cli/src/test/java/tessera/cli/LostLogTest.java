@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.store.Store;
-import tessera.store.Tuning;
+import tessera.store.config.Tuning;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
 

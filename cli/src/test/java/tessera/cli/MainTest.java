@@ -18,9 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
-import tessera.cluster.NodeSettings;
+import tessera.cluster.env.NodeSettings;
 import tessera.cluster.net.Address;
-import tessera.store.Tuning;
+import tessera.store.config.Tuning;
 
 class MainTest {
   private static final String NODE = "node --name a --data DIR/a --coordinators 127.0.0.1:1 ";

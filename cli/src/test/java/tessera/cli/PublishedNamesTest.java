@@ -8,17 +8,17 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import tessera.cli.backup.Description;
-import tessera.cluster.Role;
-import tessera.cluster.env.Coordinator;
+import tessera.cli.backup.BackupDescription;
+import tessera.cluster.api.Role;
+import tessera.cluster.group.Coordinator;
 import tessera.cluster.secrets.Access;
 import tessera.index.Refusal;
 import tessera.index.schema.FieldType;
 import tessera.index.search.request.Signal;
-import tessera.store.Formats;
-import tessera.store.Inventory;
-import tessera.store.Tuning;
+import tessera.store.config.Formats;
+import tessera.store.config.Tuning;
 import tessera.store.part.PartId;
+import tessera.store.read.StorageReport;
 
 /**
  * The Java names from which names in files, requests, answers and properties are made. They may be
@@ -31,8 +31,9 @@ class PublishedNamesTest {
             Tuning.class,
             "flushInterval logFileBytes inlineMergeBytes mergeWidth checkpointBytes"
                 + " snapshotHeapBytes bulkStepListings lateChangesBytes"),
-        arguments(Description.class, "format taken snapshot token listings epoch position files"),
-        arguments(Description.File.class, "name bytes crc32c"),
+        arguments(
+            BackupDescription.class, "format taken snapshot token listings epoch position files"),
+        arguments(BackupDescription.File.class, "name bytes crc32c"),
         arguments(PartId.Kind.class, "SEGMENT KEYS VERSIONS CHANGES IMAGE"),
         arguments(Access.class, "PUBLIC SEARCH EXPORT WRITE ADMIN"),
         arguments(
@@ -47,7 +48,7 @@ class PublishedNamesTest {
         arguments(Coordinator.Server.class, "address up"),
         arguments(Formats.class, "wire log segment analysis"),
         arguments(Formats.Range.class, "oldest newest"),
-        arguments(Inventory.Segment.class, "name listings deleted bytes loaded merging"));
+        arguments(StorageReport.Segment.class, "name listings deleted bytes loaded merging"));
   }
 
   @ParameterizedTest

@@ -10,8 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tessera.store.Token;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
+import tessera.store.id.Token;
 
 class RestoreOptionsTest {
   @Test

@@ -40,7 +40,7 @@ class SchemaChangeTest {
         });
     node.start();
     try {
-      var target = new Target();
+      var target = new TargetNode();
       new CommandLine(target)
           .registerConverter(Address.class, Address::parse)
           .parseArgs("--to=127.0.0.1:" + node.getAddress().getPort());

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A try that hangs is not given up, since it may be a heavy one: another is started beside it.
  * That is done soon if its node answers nothing at all, and late if the node is merely busy. A read
  * that is much slower than usual is also sent to a second node once, if the budget of {@link
- * Hedges} allows. Tries share the client's link, so one whose answer is arriving runs alone.
+ * HedgePolicy} allows. Tries share the client's link, so one whose answer is arriving runs alone.
  */
 final class Call {
   private static final Duration WRITE_PATIENCE = Duration.ofSeconds(2);
@@ -50,7 +50,7 @@ final class Call {
   }
 
   private record Try(
-      Node node, long startNanos, AtomicLong lastBytesNanos, CompletableFuture<Reply> reply) {}
+      NodeState node, long startNanos, AtomicLong lastBytesNanos, CompletableFuture<Reply> reply) {}
 
   private final Cluster cluster;
   private final Request request;
@@ -60,7 +60,7 @@ final class Call {
   private final long patienceNanos;
   private final List<Try> open = new ArrayList<>();
   private final BlockingQueue<Try> ended = new LinkedBlockingQueue<>();
-  private final Set<Node> tried = new HashSet<>();
+  private final Set<NodeState> tried = new HashSet<>();
   private final Backoff backoff = new Backoff();
   private int failures;
   private boolean shed;
@@ -230,28 +230,28 @@ final class Call {
     if (Thread.interrupted()) {
       throw new InterruptedException();
     }
-    Set<Node> busy = busy();
+    Set<NodeState> busy = busy();
     if (cluster.nodes.isRoundOver(tried, busy)) {
       tried.retainAll(busy);
     }
     choose(tried).ifPresent(this::send);
   }
 
-  private Set<Node> busy() {
+  private Set<NodeState> busy() {
     return open.stream().map(Try::node).filter(this::isFull).collect(toSet());
   }
 
   /** An address that the cluster does not list may be a balancer's. */
-  private boolean isFull(Node node) {
+  private boolean isFull(NodeState node) {
     return node.listed
         || open.stream().filter(each -> each.node.equals(node)).count() >= TRIES_PER_BALANCER;
   }
 
-  private Optional<Node> choose(Set<Node> except) {
+  private Optional<NodeState> choose(Set<NodeState> except) {
     return kind == Kind.WRITE ? cluster.nodes.forWrite(except) : cluster.nodes.forRead(except);
   }
 
-  private void send(Node node) {
+  private void send(NodeState node) {
     long nowNanos = System.nanoTime();
     var lastBytesNanos = new AtomicLong(NO_BYTES);
     CompletableFuture<Reply> answer =
@@ -270,7 +270,7 @@ final class Call {
   /** The try's answer if it succeeded, or null if another try might. */
   private @Nullable Reply settle(Try done) {
     open.remove(done);
-    Node node = done.node;
+    NodeState node = done.node;
     node.requests.decrementAndGet();
     Reply reply;
     try {
@@ -304,7 +304,7 @@ final class Call {
     return null;
   }
 
-  private void steer(Node node, RefusedException refusal) {
+  private void steer(NodeState node, RefusedException refusal) {
     if (refusal.code().equals("lagging")) {
       cluster.suspect(node);
     } else if (kind == Kind.READ) {

@@ -15,7 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
-import tessera.client.Identity.Origin;
+import tessera.client.ClusterIdentity.Origin;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -29,10 +29,10 @@ final class Cluster implements AutoCloseable {
   private static final int TICKS_PER_REFRESH = 20;
   private static final Request TOKEN = Request.search(Query.NOTHING.toString());
 
-  final Nodes nodes;
+  final NodeSelector nodes;
   final Transport transport;
   final Timeouts timeouts;
-  final Hedges hedges = new Hedges();
+  final HedgePolicy hedges = new HedgePolicy();
   final UnsettledWrites unsettled = new UnsettledWrites();
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(1, daemons("tessera-client"));
@@ -45,7 +45,7 @@ final class Cluster implements AutoCloseable {
   record Timeouts(Duration read, Duration write, Duration hedge) {}
 
   Cluster(Collection<String> seeds, Credentials credentials, Timeouts timeouts) {
-    this.nodes = new Nodes(seeds);
+    this.nodes = new NodeSelector(seeds);
     this.transport = new Transport(credentials, CONNECT_TIMEOUT);
     this.timeouts = timeouts;
     timer.setRemoveOnCancelPolicy(true);
@@ -78,7 +78,7 @@ final class Cluster implements AutoCloseable {
   }
 
   /** Whether the answer may be this cluster's. If not, its node is kept away from. */
-  boolean admits(Node node, Reply reply) {
+  boolean admits(NodeState node, Reply reply) {
     Origin origin = transport.identity.of(reply);
     if (origin == Origin.OWN) {
       node.proven = true;
@@ -93,7 +93,7 @@ final class Cluster implements AutoCloseable {
    * Whether the refusal settles its request. It names no cluster, and a listed address may lead to
    * any program. So one that has not shown whose it is must do that now, or is kept away from.
    */
-  boolean takesAsFinal(Node node, RefusedException refusal) {
+  boolean takesAsFinal(NodeState node, RefusedException refusal) {
     if (!refusal.isFinal()) {
       return false;
     }
@@ -108,7 +108,7 @@ final class Cluster implements AutoCloseable {
     return false;
   }
 
-  private boolean showsItIsOwn(Node node, Request request) {
+  private boolean showsItIsOwn(NodeState node, Request request) {
     Reply reply = ask(node, request).exceptionally(silence -> null).join();
     return reply != null && admits(node, reply) && transport.identity.of(reply) == Origin.OWN;
   }
@@ -124,7 +124,7 @@ final class Cluster implements AutoCloseable {
 
   /** Otherwise the cluster would be that of whichever seed answered first. */
   private void requireOneCluster() {
-    Map<Node, CompletableFuture<Reply>> answers = new HashMap<>();
+    Map<NodeState, CompletableFuture<Reply>> answers = new HashMap<>();
     nodes.all().stream()
         .filter(seed -> !seed.proven && !seed.suspect)
         .forEach(seed -> answers.put(seed, ask(seed, TOKEN)));
@@ -142,7 +142,7 @@ final class Cluster implements AutoCloseable {
   }
 
   /** Keeps requests from the node until it passes a health check. */
-  void suspect(Node node) {
+  void suspect(NodeState node) {
     if (!node.reached && !node.suspect) {
       // A firewall may hide them all, and no request has time to find that out one by one.
       nodes.all().stream().filter(other -> !other.reached).forEach(other -> other.faltered = true);
@@ -153,7 +153,7 @@ final class Cluster implements AutoCloseable {
   }
 
   /** If the answer is slow to come, finds out whether its node is alive. */
-  void soundUnlessDone(Node node, Future<Reply> answer) {
+  void soundUnlessDone(NodeState node, Future<Reply> answer) {
     Runnable sound =
         () -> {
           if (!answer.isDone()) {
@@ -163,7 +163,7 @@ final class Cluster implements AutoCloseable {
     Future<?> unused = timer.schedule(sound, TICK.toMillis(), MILLISECONDS);
   }
 
-  private static void noteAlive(Node node, Reply ready) {
+  private static void noteAlive(NodeState node, Reply ready) {
     if (ready.isOk()) {
       node.answered();
     }
@@ -195,7 +195,7 @@ final class Cluster implements AutoCloseable {
   }
 
   /** Sends a request that nobody waits for, and passes on its answer if one comes in time. */
-  private void check(Node node, Request request, Consumer<Reply> onReply) {
+  private void check(NodeState node, Request request, Consumer<Reply> onReply) {
     Future<?> unused =
         ask(node, request)
             .whenComplete(
@@ -209,7 +209,7 @@ final class Cluster implements AutoCloseable {
                 });
   }
 
-  private CompletableFuture<Reply> ask(Node node, Request request) {
+  private CompletableFuture<Reply> ask(NodeState node, Request request) {
     CompletableFuture<Reply> reply =
         transport.start(node.address, request, () -> CHECK_TIMEOUT, () -> {});
     Future<?> unused =
@@ -230,7 +230,7 @@ final class Cluster implements AutoCloseable {
   }
 
   private void tick() {
-    for (Node node : nodes.all()) {
+    for (NodeState node : nodes.all()) {
       if (node.suspect) {
         check(node, Request.READY, reply -> reinstate(node, reply));
       } else if (node.faltered) {
@@ -246,24 +246,24 @@ final class Cluster implements AutoCloseable {
     nodes.unprovenPrimary().ifPresent(this::refreshFrom);
   }
 
-  private void suspectIfUnready(Node node, Reply ready) {
+  private void suspectIfUnready(NodeState node, Reply ready) {
     if (ready.status() == HTTP_UNAVAILABLE) {
       node.suspect = true;
     }
   }
 
-  private void reinstate(Node node, Reply ready) {
+  private void reinstate(NodeState node, Reply ready) {
     if (ready.isOk()) {
       node.suspect = false;
       doubt();
     }
   }
 
-  private void refreshFrom(Node node) {
+  private void refreshFrom(NodeState node) {
     check(node, Request.CLUSTER, reply -> refresh(node, reply));
   }
 
-  private void refresh(Node source, Reply cluster) {
+  private void refresh(NodeState source, Reply cluster) {
     if (cluster.isOk() && !source.proven) {
       check(source, TOKEN, reply -> {});
     } else if (cluster.isOk()) {

@@ -23,7 +23,7 @@ final class ExportLeg implements AutoCloseable {
 
   record Done() implements Line {}
 
-  final Node node;
+  final NodeState node;
   final long snapshot;
   final String token;
   private final Export response;
@@ -31,7 +31,7 @@ final class ExportLeg implements AutoCloseable {
   private boolean closed;
 
   /** Takes over the response, and the node's count of exports. */
-  private ExportLeg(Node node, Export response) throws IOException {
+  private ExportLeg(NodeState node, Export response) throws IOException {
     this.node = node;
     this.response = response;
     JsonNode opening = parse(readLine());
@@ -39,21 +39,22 @@ final class ExportLeg implements AutoCloseable {
     this.token = opening.required("token").asString();
   }
 
-  static ExportLeg open(Transport transport, Node node, Query query, Duration silence)
+  static ExportLeg open(Transport transport, NodeState node, Query query, Duration silence)
       throws IOException {
     // It is taken as whole only at its done line.
     Request request = Request.export(query.toString()).safeBehindProxies("exports");
     Export response = transport.stream(node.address, request, silence);
     try {
       Optional<Reply> refusal = response.refusal();
-      if (refusal.isPresent() && transport.identity.of(refusal.get()) == Identity.Origin.FOREIGN) {
+      if (refusal.isPresent()
+          && transport.identity.of(refusal.get()) == ClusterIdentity.Origin.FOREIGN) {
         throw new IOException(transport.identity.describeStranger(node.address));
       }
       if (refusal.isPresent()) {
         throw new RefusedException(node.address, refusal.get());
       }
       var leg = new ExportLeg(node, response);
-      if (transport.identity.ofToken(leg.token) == Identity.Origin.FOREIGN) {
+      if (transport.identity.ofToken(leg.token) == ClusterIdentity.Origin.FOREIGN) {
         throw new IOException(transport.identity.describeStranger(node.address));
       }
       return leg;

@@ -15,7 +15,7 @@ final class ExportRoute {
   private static final Duration FIRST_SILENCE = Duration.ofSeconds(2);
 
   private final Cluster cluster;
-  private final Set<Node> tried = new HashSet<>();
+  private final Set<NodeState> tried = new HashSet<>();
   private final Backoff backoff = new Backoff();
   private Duration silence = FIRST_SILENCE;
   private boolean stalled = true;
@@ -31,7 +31,7 @@ final class ExportRoute {
     boolean timedOut = false;
     while (true) {
       cluster.requireOpen();
-      Optional<Node> chosen =
+      Optional<NodeState> chosen =
           cluster.nodes.isRoundOver(tried, Set.of())
               ? Optional.empty()
               : cluster.nodes.takeForExport(tried);
@@ -42,7 +42,7 @@ final class ExportRoute {
         awaitNextRound();
         continue;
       }
-      Node node = chosen.get();
+      NodeState node = chosen.get();
       try {
         return ExportLeg.open(cluster.transport, node, query, patience);
       } catch (IOException | RefusedException failure) {
@@ -75,7 +75,7 @@ final class ExportRoute {
   }
 
   /** Returns if another try is worth making. */
-  private void survive(Node node, Exception failure) {
+  private void survive(NodeState node, Exception failure) {
     if (failure instanceof RefusedException refusal && cluster.takesAsFinal(node, refusal)) {
       throw refusal;
     }

@@ -69,7 +69,7 @@ public final class Listing {
   public JsonNode json() {
     JsonNode parsed = json;
     if (parsed == null) {
-      parsed = Trees.read(Objects.requireNonNull(text));
+      parsed = JsonTrees.read(Objects.requireNonNull(text));
       json = parsed;
     }
     return parsed;
@@ -77,7 +77,7 @@ public final class Listing {
 
   /** What is to be written back. An export's numbers keep their digits. */
   JsonNode asWritten() {
-    return text != null ? Trees.asWritten(text) : json();
+    return text != null ? JsonTrees.asWritten(text) : json();
   }
 
   @Override

@@ -48,7 +48,7 @@ public final class NodeClient implements AutoCloseable {
    * another cluster than the one with this {@code cluster_id}. Null changes nothing.
    */
   public void keepTo(@Nullable String clusterId) {
-    if (transport.identity.ofCluster(clusterId) == Identity.Origin.FOREIGN) {
+    if (transport.identity.ofCluster(clusterId) == ClusterIdentity.Origin.FOREIGN) {
       throw new IllegalStateException("the client already keeps to another cluster");
     }
   }

@@ -37,7 +37,7 @@ public record Reply(int status, byte[] body) {
 
   /** The body, parsed afresh at each call. */
   public JsonNode json() {
-    return Trees.read(body);
+    return JsonTrees.read(body);
   }
 
   /** The problem's code, such as {@code too_stale}; empty if the request succeeded. */

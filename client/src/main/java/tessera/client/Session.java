@@ -50,8 +50,8 @@ public sealed class Session permits Tessera {
    *     another query's later page cannot
    */
   public List<Page> search(List<Query> queries) {
-    Query joined = Searches.joined(queries);
-    return Searches.pagesOf(read(joined, terms -> fetch(Request.searches(terms.toString()))));
+    Query joined = MultiSearch.joined(queries);
+    return MultiSearch.pagesOf(read(joined, terms -> fetch(Request.searches(terms.toString()))));
   }
 
   public Optional<Listing> get(String id) {

@@ -25,7 +25,7 @@ final class Transport implements AutoCloseable {
   static final String UNUSABLE =
       " is not HOST:PORT as Java takes it; for a host whose name has an underscore, give its IP address";
 
-  final Identity identity = new Identity();
+  final ClusterIdentity identity = new ClusterIdentity();
   private final Credentials credentials;
   private final Clocks clocks = new Clocks();
   private final HttpClient http;
@@ -55,7 +55,7 @@ final class Transport implements AutoCloseable {
     Function<Request, CompletableFuture<HttpResponse<byte[]>>> sender =
         next -> http.sendAsync(toHttp(address, next), head -> new WatchedBody(onBytes));
     return request.isChange()
-        ? new Change(clocks, address, request, left, sender).start()
+        ? new ChangeSender(clocks, address, request, left, sender).start()
         : sender.apply(request).thenApply(Reply::of);
   }
 
@@ -113,7 +113,7 @@ final class Transport implements AutoCloseable {
     request.headers().forEach(builder::header);
     String cluster = identity.id();
     if (cluster != null) {
-      builder.header(Identity.HEADER, cluster);
+      builder.header(ClusterIdentity.HEADER, cluster);
     }
     byte[] body = request.body();
     return builder

@@ -19,7 +19,7 @@ public final class Versions {
   public static Versions parse(String text) {
     JsonNode json;
     try {
-      json = Trees.read(text);
+      json = JsonTrees.read(text);
     } catch (JacksonException e) {
       throw new IllegalArgumentException("the versions are not JSON", e);
     }
@@ -33,7 +33,7 @@ public final class Versions {
       throw new IllegalArgumentException("the versions are not as an export writes them");
     }
     if (json.has("held")) {
-      ((ObjectNode) json).set("held", Trees.asWritten(text).get("held"));
+      ((ObjectNode) json).set("held", JsonTrees.asWritten(text).get("held"));
     }
     return new Versions(json);
   }

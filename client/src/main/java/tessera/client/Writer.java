@@ -10,7 +10,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import tessera.client.Backlog.Entry;
+import tessera.client.OperationQueue.Entry;
 
 /**
  * Gathers operations from any number of threads into batches, and applies each once, in order.
@@ -59,7 +59,7 @@ public final class Writer implements AutoCloseable {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition work = lock.newCondition();
   private final Condition progress = lock.newCondition();
-  private final Backlog backlog;
+  private final OperationQueue backlog;
   private volatile @Nullable RuntimeException stoppedBy;
   private boolean stopWasThrown;
   private final Rejections rejections = new Rejections();
@@ -67,7 +67,7 @@ public final class Writer implements AutoCloseable {
 
   Writer(Function<List<Operation>, Written> cluster, Options options) {
     this.cluster = cluster;
-    this.backlog = new Backlog(options.batchesInFlight);
+    this.backlog = new OperationQueue(options.batchesInFlight);
     this.onInvalid = options.onInvalid;
     ThreadFactory threads = Cluster.daemons("tessera-writer");
     for (int i = 0; i < options.batchesInFlight; i++) {

@@ -79,7 +79,8 @@ class BalancerTest {
         many.withArrayProperty("nodes").addObject().put("http", unbound).put("serving", true);
       }
       tessera.cluster.nodes.update(many);
-      List<Node> listed = tessera.cluster.nodes.all().stream().filter(node -> node.listed).toList();
+      List<NodeState> listed =
+          tessera.cluster.nodes.all().stream().filter(node -> node.listed).toList();
       tessera.cluster.suspect(listed.get(0));
       for (int i = 0; i < 300 && !listed.stream().allMatch(node -> node.suspect); i++) {
         Thread.sleep(100);
@@ -146,9 +147,9 @@ class BalancerTest {
 
   @Test
   void aSuspectThatHasAnsweredIsRepeatedOnlyAheadOfOneThatNeverHas() {
-    var nodes = new Nodes(List.of("a:1", "b:1"));
+    var nodes = new NodeSelector(List.of("a:1", "b:1"));
     nodes.all().forEach(node -> node.suspect = true);
-    Set<Node> tried = Set.of(nodes.all().get(0));
+    Set<NodeState> tried = Set.of(nodes.all().get(0));
     nodes.all().get(0).reached = true;
     assertThat(nodes.isRoundOver(tried, Set.of())).isTrue();
     nodes.all().get(1).reached = true;

@@ -94,7 +94,7 @@ class RequestsTest {
 
   @Test
   void aBatchIsBoundedByItsLines() {
-    var backlog = new Backlog(1);
+    var backlog = new OperationQueue(1);
     Versions versions = Versions.parse("{\"whole\":1,\"fields\":{\"a\":2,\"b\":3}}");
     for (int n = 0; n < 15_000; n++) {
       var unused = backlog.add(Operation.restore(Collections.singletonMap("id", n), versions));

@@ -7,23 +7,29 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.cluster.env.Congestion;
-import tessera.cluster.env.Coordination;
-import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.admin.AdminRequests;
+import tessera.cluster.api.Role;
+import tessera.cluster.api.Service;
+import tessera.cluster.backup.BackupRouter;
+import tessera.cluster.backup.BackupSessions;
+import tessera.cluster.election.Candidate;
+import tessera.cluster.env.CoordinatorClient;
+import tessera.cluster.env.Environment;
+import tessera.cluster.env.LinkCongestion;
+import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Append;
-import tessera.cluster.env.Message.Ask;
 import tessera.cluster.env.Message.AskChunk;
+import tessera.cluster.env.Message.AskFileList;
 import tessera.cluster.env.Message.AskImage;
 import tessera.cluster.env.Message.AskLatest;
-import tessera.cluster.env.Message.AskListing;
+import tessera.cluster.env.Message.AskNodeReport;
+import tessera.cluster.env.Message.AskStatus;
 import tessera.cluster.env.Message.Bounced;
 import tessera.cluster.env.Message.Chunk;
 import tessera.cluster.env.Message.Confirm;
 import tessera.cluster.env.Message.Confirmed;
-import tessera.cluster.env.Message.Count;
-import tessera.cluster.env.Message.Counted;
 import tessera.cluster.env.Message.Decline;
 import tessera.cluster.env.Message.Fence;
 import tessera.cluster.env.Message.Fenced;
@@ -31,53 +37,63 @@ import tessera.cluster.env.Message.Follow;
 import tessera.cluster.env.Message.Forward;
 import tessera.cluster.env.Message.Forwarded;
 import tessera.cluster.env.Message.HandOver;
-import tessera.cluster.env.Message.Imaged;
+import tessera.cluster.env.Message.ImageReply;
 import tessera.cluster.env.Message.Invite;
 import tessera.cluster.env.Message.Latest;
 import tessera.cluster.env.Message.Leave;
 import tessera.cluster.env.Message.Leaving;
 import tessera.cluster.env.Message.LogEnd;
-import tessera.cluster.env.Message.Opinion;
+import tessera.cluster.env.Message.NodeReport;
 import tessera.cluster.env.Message.Outdated;
 import tessera.cluster.env.Message.Probe;
-import tessera.cluster.env.Message.Pulse;
+import tessera.cluster.env.Message.ProbeReply;
 import tessera.cluster.env.Message.Reconfigure;
-import tessera.cluster.env.Message.Succeed;
+import tessera.cluster.env.Message.StatusReply;
+import tessera.cluster.env.Message.TakeOver;
 import tessera.cluster.env.Network;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.env.NodePoller;
+import tessera.cluster.env.NodeSettings;
 import tessera.cluster.env.PeerGate;
-import tessera.cluster.env.Polls;
-import tessera.cluster.env.Self;
 import tessera.cluster.fresh.Freshness;
-import tessera.cluster.fresh.LatestQueries;
+import tessera.cluster.fresh.LatestTokenQueries;
 import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Member;
-import tessera.cluster.post.Aside;
-import tessera.cluster.post.Fallback;
-import tessera.cluster.post.Host;
-import tessera.cluster.post.Mandate;
-import tessera.cluster.post.Parts;
-import tessera.cluster.post.Post;
-import tessera.cluster.primary.Claimant;
 import tessera.cluster.primary.Primary;
-import tessera.cluster.replica.Bystander;
-import tessera.cluster.replica.Fitness;
-import tessera.cluster.replica.Mender;
+import tessera.cluster.read.SnapshotSelector;
+import tessera.cluster.recovery.ClusterSwitch;
+import tessera.cluster.replica.Incompatible;
+import tessera.cluster.replica.Readiness;
+import tessera.cluster.replica.Repairing;
 import tessera.cluster.replica.Replica;
-import tessera.cluster.ship.Assembly;
-import tessera.cluster.ship.Children;
-import tessera.cluster.ship.Fetcher;
-import tessera.cluster.ship.FileService;
+import tessera.cluster.replication.BlobFetcher;
+import tessera.cluster.replication.Children;
+import tessera.cluster.replication.FileService;
+import tessera.cluster.replication.RecordAssembler;
+import tessera.cluster.role.ElectionReason;
+import tessera.cluster.role.Inactive;
+import tessera.cluster.role.LogFallback;
+import tessera.cluster.role.NodeContext;
+import tessera.cluster.role.RoleState;
+import tessera.cluster.role.RoleTransitions;
+import tessera.cluster.status.ClusterSurvey;
+import tessera.cluster.status.StatusCollector;
+import tessera.cluster.write.PrimaryRoute;
+import tessera.cluster.write.WriteAdmission;
+import tessera.cluster.write.WriteForwarder;
+import tessera.cluster.write.WriteRelay;
 import tessera.index.io.CorruptDataException;
-import tessera.store.Image;
 import tessera.store.Store;
+import tessera.store.checkpoint.Image;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop;
-import tessera.store.log.Position;
-import tessera.store.log.SoundEnd;
+import tessera.store.id.LogPosition;
+import tessera.store.log.ValidLogEnd;
 
 /**
- * One member of a cluster: it routes messages and time to its parts, and holds one {@link Post}.
+ * One member of a cluster: it routes messages and time to its parts, and holds one {@link
+ * RoleState}.
  */
 public final class Node implements Network.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
@@ -85,20 +101,20 @@ public final class Node implements Network.Listener, AutoCloseable {
 
   private final Loop loop;
   private final Store store;
-  private final Self self;
-  private final Parts parts;
+  private final LocalNode self;
+  private final NodeContext context;
   private final FileService files;
-  private final Reads reads;
-  private final RelayedBackups backups;
-  private final Intake intake;
+  private final SnapshotSelector reads;
+  private final BackupRouter backups;
+  private final WriteAdmission admission;
   private final PrimaryRoute route;
-  private final Writes writes;
+  private final WriteForwarder writes;
   private final WriteRelay relay;
-  private final Census census;
-  private final Fitness fitness;
+  private final StatusCollector statusCollector;
+  private final Readiness readiness;
   private final Service service;
   private final PeerGate gate;
-  private Post post;
+  private RoleState roleState;
   private boolean closed;
 
   private Node(NodeSettings settings, Environment environment) {
@@ -106,48 +122,50 @@ public final class Node implements Network.Listener, AutoCloseable {
     store =
         Store.open(
             environment.disk(), loop, environment.random(), settings.tuning(), this::onDamage);
-    self = new Self(settings, environment, store, new News());
+    self = new LocalNode(settings, environment, store, new News());
     gate = new PeerGate(self, this::admitted);
     Freshness freshness = new Freshness(self);
-    LatestQueries latest = new LatestQueries(self, id -> post().askLatest(id));
-    Polls polls = new Polls(self, this::opinion);
-    var congestion = new Congestion(self);
-    fitness = new Fitness(self, freshness, polls, congestion, TICK);
-    Host host = new Transitions();
-    var coordination = new Coordination(self, environment.coordinator(), polls);
-    parts =
-        new Parts(
-            host,
+    LatestTokenQueries latest = new LatestTokenQueries(self, id -> roleState().askLatest(id));
+    NodePoller poller = new NodePoller(self, this::nodeReport);
+    var congestion = new LinkCongestion(self);
+    readiness = new Readiness(self, freshness, poller, congestion, TICK);
+    RoleTransitions transitions = new Transitions();
+    var coordination = new CoordinatorClient(self, environment.coordinator(), poller);
+    context =
+        new NodeContext(
+            transitions,
             self,
             coordination,
-            new Fallback(self, coordination, host),
-            polls,
+            new LogFallback(self, coordination, transitions),
+            poller,
             congestion,
             freshness,
             latest,
-            new Children(self, freshness, this::post, fitness::condition, this::onDamage),
-            new Assembly(self),
-            new Fetcher(self, store.blobs(), this::post));
+            new Children(self, freshness, this::roleState, readiness::condition, this::onDamage),
+            new RecordAssembler(self),
+            new BlobFetcher(self, store.blobs(), this::roleState));
     files = new FileService(self);
-    reads = new Reads(self, freshness, latest);
-    backups = new RelayedBackups(self, new HeldBackups(self, reads));
-    intake =
-        new Intake(
+    reads = new SnapshotSelector(self, freshness, latest);
+    backups = new BackupRouter(self, new BackupSessions(self, reads));
+    admission =
+        new WriteAdmission(
             self,
-            () -> post() instanceof Primary primary ? Optional.of(primary) : Optional.empty());
-    route = new PrimaryRoute(self, () -> post().parent());
-    writes = new Writes(self, freshness, intake, route);
+            () -> roleState() instanceof Primary primary ? Optional.of(primary) : Optional.empty());
+    route = new PrimaryRoute(self, () -> roleState().parent());
+    writes = new WriteForwarder(self, freshness, admission, route);
     relay = new WriteRelay(self, writes);
-    census = new Census(self, parts.children(), () -> Survey.entry(member(), opinion(0)));
-    Operator operator = new Operator(parts, census, this::post);
+    statusCollector =
+        new StatusCollector(
+            self, context.children(), () -> ClusterSurvey.entry(member(), nodeReport(0)));
+    AdminRequests admin = new AdminRequests(context, statusCollector, this::roleState);
     service =
         new NodeService(
-            parts, this::post, reads, writes, fitness, operator, backups, this::onDamage);
-    post = firstPost();
+            context, this::roleState, reads, writes, readiness, admin, backups, this::onDamage);
+    roleState = firstRoleState();
   }
 
-  private Post firstPost() {
-    return store.isWrecked() ? new Mender(parts) : new Replica(parts);
+  private RoleState firstRoleState() {
+    return store.isDamaged() ? new Repairing(context) : new Replica(context);
   }
 
   /** Recovers the store and joins the cluster, always as a replica. Call it on the loop. */
@@ -173,13 +191,13 @@ public final class Node implements Network.Listener, AutoCloseable {
 
   /** Whether it is out of the protocol, for checkers, on the loop. */
   public boolean standsAside() {
-    return post instanceof Aside;
+    return roleState instanceof Inactive;
   }
 
   /** How long ago it last vouched, if it is a primary, for checkers, on the loop. */
   public OptionalLong lagNanosAsPrimary() {
-    return post.role() == Role.PRIMARY
-        ? OptionalLong.of(parts.freshness().lagNanos())
+    return roleState.role() == Role.PRIMARY
+        ? OptionalLong.of(context.freshness().lagNanos())
         : OptionalLong.empty();
   }
 
@@ -197,53 +215,54 @@ public final class Node implements Network.Listener, AutoCloseable {
 
   private void admitted(Envelope envelope) {
     if (!closed && envelope.clusterId() != store.clusterId()) {
-      parts.coordination().doubt();
+      context.coordination().doubt();
     }
     if (closed
         || store.clusterId() == 0
         || envelope.clusterId() != store.clusterId()
-        || !parts.coordination().believes(envelope.epoch())) {
+        || !context.coordination().believes(envelope.epoch())) {
       return;
     }
     Member from = envelope.from();
     self.heardFrom(from);
     route.heardFrom(from);
     self.promise(envelope.epoch());
-    if (post instanceof Aside && Aside.ignores(envelope.message())) {
+    if (roleState instanceof Inactive && Inactive.ignores(envelope.message())) {
       return;
     }
     switch (envelope.message()) {
       case Probe probe -> {
-        parts.children().onProbe(from, probe);
-        post.onReport();
+        context.children().onProbe(from, probe);
+        roleState.onReport();
       }
-      case Ask ask -> parts.polls().onAsk(from, ask);
-      case Opinion opinion -> parts.polls().onOpinion(from, opinion);
-      case Count count -> census.onCount(from, count);
-      case Counted counted -> census.onCounted(from, counted);
+      case AskNodeReport ask -> context.poller().onAsk(from, ask);
+      case NodeReport nodeReport -> context.poller().onNodeReport(from, nodeReport);
+      case AskStatus askStatus -> statusCollector.onAskStatus(from, askStatus);
+      case StatusReply statusReply -> statusCollector.onStatusReply(from, statusReply);
       case AskLatest ask ->
-          parts
+          context
               .latest()
               .find(
                   found -> self.send(from, new Latest(ask.id(), found.token(), found.committed())));
-      case Forward write -> intake.take(from.name(), write, reply -> self.send(from, reply));
-      case Message.Settle request -> intake.take(request, reply -> self.send(from, reply));
-      case Reconfigure request -> intake.take(request, reply -> self.send(from, reply));
+      case Forward write -> admission.take(from.name(), write, reply -> self.send(from, reply));
+      case Message.Settle request -> admission.take(request, reply -> self.send(from, reply));
+      case Reconfigure request -> admission.take(request, reply -> self.send(from, reply));
       case Message.Relay request -> relay.take(request, reply -> self.send(from, reply));
       case Message.Wanted answer -> {
-        intake.onWanted(answer);
+        admission.onWanted(answer);
         relay.onWanted(answer);
       }
       case Forwarded _, Bounced _, Message.Working _, Message.AskWanted _ ->
           writes.onReply(from, envelope.message());
       case AskChunk ask -> files.onAskChunk(from, ask);
-      case AskListing ask -> files.onAskListing(from, ask);
+      case AskFileList ask -> files.onAskFileList(from, ask);
       case AskImage ask -> files.onAskImage(from, ask);
       case Message.AskBackup ask -> backups.onAsk(from, ask);
       case Message.BackupBytes answer -> backups.onBytes(answer);
       case Message.EndBackup end -> backups.onEnd(end);
-      case Chunk chunk when post instanceof Mender mender -> mender.onChunk(from, chunk);
-      case Chunk chunk -> parts.fetcher().onChunk(from, chunk);
+      case Chunk chunk when roleState instanceof Repairing repairing ->
+          repairing.onChunk(from, chunk);
+      case Chunk chunk -> context.fetcher().onChunk(from, chunk);
       case Leaving _ -> self.noteLeaving(from);
       case Outdated _ -> {}
       case Follow _,
@@ -251,17 +270,17 @@ public final class Node implements Network.Listener, AutoCloseable {
           Append _,
           Ack _,
           Decline _,
-          Pulse _,
+          ProbeReply _,
           Confirm _,
           Confirmed _,
           Latest _,
-          Message.Listing _,
-          Imaged _,
+          Message.FileList _,
+          ImageReply _,
           Fence _,
           Fenced _,
           Invite _,
           HandOver _,
-          Succeed _ -> {
+          TakeOver _ -> {
         if (envelope.epoch().equals(self.epoch())) {
           receivedInEpoch(from, envelope.message());
         } else {
@@ -274,11 +293,11 @@ public final class Node implements Network.Listener, AutoCloseable {
   /** These messages mean something only between two nodes of one epoch. */
   private void receivedInEpoch(Member from, Message message) {
     switch (message) {
-      case Follow follow when post.admits(from) -> parts.children().onFollow(from, follow);
-      case Leave leave -> parts.children().onLeave(from, leave);
+      case Follow follow when roleState.admits(from) -> context.children().onFollow(from, follow);
+      case Leave leave -> context.children().onLeave(from, leave);
       case Ack ack -> {
-        parts.children().onAck(from, ack);
-        post.onMessage(from, ack);
+        context.children().onAck(from, ack);
+        roleState.onMessage(from, ack);
       }
       case Fence fence -> {
         if (fence.claim().isAfter(self.roster())) {
@@ -289,19 +308,19 @@ public final class Node implements Network.Listener, AutoCloseable {
               store.last());
         }
         self.learn(fence.claim());
-        if (!parts.fallback().isKept()) {
-          self.send(from, new Fenced(Claimant.fencedLog(store, fence.claim())));
+        if (!context.fallback().isKept()) {
+          self.send(from, new Fenced(Candidate.fencedLog(store, fence.claim())));
         }
       }
       case Invite _ -> {
-        parts.fallback().onInvite(from);
-        post.onMessage(from, message);
+        context.fallback().onInvite(from);
+        roleState.onMessage(from, message);
       }
-      case Succeed _ -> {
+      case TakeOver _ -> {
         writes.onHandover();
-        post.onMessage(from, message);
+        roleState.onMessage(from, message);
       }
-      default -> post.onMessage(from, message);
+      default -> roleState.onMessage(from, message);
     }
   }
 
@@ -314,12 +333,12 @@ public final class Node implements Network.Listener, AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    parts.freshness().forget();
+    context.freshness().forget();
     store.close();
   }
 
-  private Post post() {
-    return post;
+  private RoleState roleState() {
+    return roleState;
   }
 
   private void tick() {
@@ -327,45 +346,47 @@ public final class Node implements Network.Listener, AutoCloseable {
       return;
     }
     loop.schedule(TICK, this::tick);
-    parts.coordination().tick(!parts.freshness().isServing());
+    context.coordination().tick(!context.freshness().isServing());
     if (store.clusterId() != 0) {
       store.config().ifPresent(config -> self.canRead(config.formats()));
-      parts.freshness().update();
-      fitness.tick(post.leads() || post instanceof Aside ? 0 : post.path().size() - 1);
-      parts.children().tick();
-      parts.assembly().tick();
-      parts.latest().tick();
-      parts.fallback().tick();
-      post.tick();
+      context.freshness().update();
+      readiness.tick(
+          roleState.leads() || roleState instanceof Inactive ? 0 : roleState.path().size() - 1);
+      context.children().tick();
+      context.assembler().tick();
+      context.latest().tick();
+      context.fallback().tick();
+      roleState.tick();
     }
     writes.tick();
   }
 
-  private Opinion opinion(long id) {
+  private NodeReport nodeReport(long id) {
     // A node that stands aside hears no primary, and would take old news for a sign of life.
-    long heardNanos = post instanceof Aside ? Long.MAX_VALUE : parts.freshness().silentNanos();
-    long silentNanos = post.isMakingHeadway() ? 0 : heardNanos;
+    long heardNanos =
+        roleState instanceof Inactive ? Long.MAX_VALUE : context.freshness().silentNanos();
+    long silentNanos = roleState.isMakingHeadway() ? 0 : heardNanos;
     String trouble = trouble();
-    SoundEnd end = store.soundEnd();
-    return new Opinion(
+    ValidLogEnd end = store.validEnd();
+    return new NodeReport(
         id,
         self.roster(),
         new LogEnd(
             end.last(),
-            trouble == null && !store.hasFallback() ? store.retainedAfter() : Position.START),
+            trouble == null && !store.hasFallback() ? store.retainedAfter() : LogPosition.START),
         silentNanos,
         trouble == null
-            && parts.coordination().isInTouch()
-            && post.hearsTheGroup()
-            && post.hardship().isEmpty(),
+            && context.coordination().isInTouch()
+            && roleState.hearsTheGroup()
+            && roleState.hardship().isEmpty(),
         store.isShortOfDisk(),
-        post.role(),
-        trouble == null && parts.freshness().isServing(),
-        parts.freshness().lagNanos(),
-        post.parent().map(Member::name).orElse(null),
+        roleState.role(),
+        trouble == null && context.freshness().isServing(),
+        context.freshness().lagNanos(),
+        roleState.parent().map(Member::name).orElse(null),
         trouble,
         self.reads(),
-        fitness.health(post.hardship().orElse(null)),
+        readiness.health(roleState.hardship().orElse(null)),
         end.beforeOpening(),
         store.isUnderQuota() ? true : null,
         store.unloggedAncestor().orElse(null));
@@ -373,10 +394,10 @@ public final class Node implements Network.Listener, AutoCloseable {
 
   /** Why a takeover cannot count on this node, if it cannot. */
   private @Nullable String trouble() {
-    if (post instanceof Aside aside) {
-      return aside.trouble();
+    if (roleState instanceof Inactive inactive) {
+      return inactive.trouble();
     }
-    if (parts.fallback().isKeptForAnother()) {
+    if (context.fallback().isKeptForAnother()) {
       return "is copying the log of a forced recovery";
     }
     if (store.isDiskHung()) {
@@ -390,41 +411,41 @@ public final class Node implements Network.Listener, AutoCloseable {
     loop.execute(
         () -> {
           if (!closed) {
-            mend(damage);
+            repair(damage);
           }
         });
   }
 
-  private void mend(CorruptDataException damage) {
+  private void repair(CorruptDataException damage) {
     store.repairs().examine(damage);
-    if (!(post instanceof Mender)) {
+    if (!(roleState instanceof Repairing)) {
       LOG.error("Standing aside for a repair: {}", damage.getMessage());
-      if (post instanceof Primary primary) {
+      if (roleState instanceof Primary primary) {
         primary.abdicate();
       }
-      parts.freshness().forget();
-      moveTo(new Mender(parts));
+      context.freshness().forget();
+      moveTo(new Repairing(context));
     }
   }
 
-  private void moveTo(Post next) {
-    post.close();
-    parts.children().dropAll();
-    post = next;
+  private void moveTo(RoleState next) {
+    roleState.close();
+    context.children().dropAll();
+    roleState = next;
   }
 
-  private final class News implements Self.Listener {
+  private final class News implements LocalNode.Listener {
     @Override
     public void newEpoch() {
-      parts.children().dropAll();
-      parts.freshness().restartSilence();
-      post.onNewEpoch();
+      context.children().dropAll();
+      context.freshness().restartSilence();
+      roleState.onNewEpoch();
     }
 
     @Override
     public void newRoster() {
-      parts.fallback().onRoster();
-      parts.freshness().restartSilence();
+      context.fallback().onRoster();
+      context.freshness().restartSilence();
     }
 
     @Override
@@ -433,18 +454,18 @@ public final class Node implements Network.Listener, AutoCloseable {
     }
 
     private void standAside(String why) {
-      if (!closed && !(post instanceof Aside)) {
-        parts.freshness().forget();
-        moveTo(new Bystander(why));
+      if (!closed && !(roleState instanceof Inactive)) {
+        context.freshness().forget();
+        moveTo(new Incompatible(why));
       }
     }
 
     @Override
     public void otherCluster(ClusterRecord record) {
-      var change = new ClusterSwitch(parts, reads);
+      var change = new ClusterSwitch(context, reads);
       if (!closed && change.isCalledFor(record)) {
-        if (!(post instanceof Aside)) {
-          moveTo(new Replica(parts));
+        if (!(roleState instanceof Inactive)) {
+          moveTo(new Replica(context));
         }
         change.moveTo(record);
       } else if (record.ancestors().contains(store.clusterId())) {
@@ -456,22 +477,22 @@ public final class Node implements Network.Listener, AutoCloseable {
     }
   }
 
-  private final class Transitions implements Host {
+  private final class Transitions implements RoleTransitions {
     @Override
-    public void claim(Versioned record, Mandate mandate) {
-      if ((self.isLeaving(member()) || parts.fallback().isKept()) && !mandate.forced()) {
+    public void claim(Versioned record, ElectionReason electionReason) {
+      if ((self.isLeaving(member()) || context.fallback().isKept()) && !electionReason.forced()) {
         return;
       }
-      post.close();
-      post = new Claimant(parts, record, mandate);
+      roleState.close();
+      roleState = new Candidate(context, record, electionReason);
     }
 
     @Override
     public void lead(Versioned claim, List<Member> recruits) {
       try {
-        Primary primary = new Primary(parts, claim, recruits);
-        post.close();
-        post = primary;
+        Primary primary = new Primary(context, claim, recruits);
+        roleState.close();
+        roleState = primary;
         primary.tick();
       } catch (DiskFullException | CorruptDataException failure) {
         stepDown("the epoch could not be opened: " + failure.getMessage());
@@ -486,8 +507,8 @@ public final class Node implements Network.Listener, AutoCloseable {
 
     @Override
     public void committed() {
-      parts.children().feedAll();
-      parts.freshness().update();
+      context.children().feedAll();
+      context.freshness().update();
       reads.wake();
     }
 
@@ -498,21 +519,21 @@ public final class Node implements Network.Listener, AutoCloseable {
       if (store.committed().equals(image.at())) {
         LOG.info("Installed a copy at record {}", image.at());
       } else {
-        parts.freshness().forget();
+        context.freshness().forget();
       }
       renew();
       committed();
     }
 
     @Override
-    public void mended() {
-      if (store.isWrecked()) {
+    public void repaired() {
+      if (store.isDamaged()) {
         store.reopen();
       }
       if (store.diskId() != self.member().diskId()) {
         renew();
       }
-      if (!store.isWrecked()) {
+      if (!store.isDamaged()) {
         LOG.info("Nothing is damaged any more; the log ends at {}", store.last());
         follow();
       }
@@ -522,7 +543,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     public void startOver(String reason) {
       LOG.error("Giving up this node's log, to copy it again: {}", reason);
       reads.rememberFloor();
-      parts.freshness().forget();
+      context.freshness().forget();
       follow();
       store.reset();
       renew();
@@ -530,15 +551,15 @@ public final class Node implements Network.Listener, AutoCloseable {
 
     @Override
     public void fallBack() {
-      parts.freshness().forget();
+      context.freshness().forget();
       follow();
       store.fallBack();
       renew();
-      moveTo(firstPost());
+      moveTo(firstRoleState());
     }
 
     private void follow() {
-      moveTo(new Replica(parts));
+      moveTo(new Replica(context));
     }
 
     /**
@@ -546,8 +567,8 @@ public final class Node implements Network.Listener, AutoCloseable {
      */
     private void renew() {
       self.renew();
-      parts.children().dropAll();
-      parts.coordination().register();
+      context.children().dropAll();
+      context.coordination().register();
     }
   }
 }

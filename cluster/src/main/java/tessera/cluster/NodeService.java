@@ -6,28 +6,38 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tessera.cluster.env.Front;
-import tessera.cluster.post.Parts;
-import tessera.cluster.post.Post;
-import tessera.cluster.replica.Fitness;
+import tessera.cluster.admin.AdminRequests;
+import tessera.cluster.admin.GracefulShutdown;
+import tessera.cluster.api.BackupService;
+import tessera.cluster.api.Caller;
+import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.api.NodeStatus;
+import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.api.ServerHealth;
+import tessera.cluster.api.Service;
+import tessera.cluster.read.SnapshotSelector;
+import tessera.cluster.replica.Readiness;
+import tessera.cluster.role.NodeContext;
+import tessera.cluster.role.RoleState;
+import tessera.cluster.write.WriteForwarder;
 import tessera.index.io.CorruptDataException;
-import tessera.store.ConfigChange;
+import tessera.store.config.ConfigChange;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 
 /** Carries clients' calls from their threads to the parts of a node. */
 record NodeService(
-    Parts parts,
-    Supplier<Post> post,
-    Reads reads,
-    Writes writes,
-    Fitness fitness,
-    Operator operator,
-    Backups backups,
+    NodeContext context,
+    Supplier<RoleState> roleState,
+    SnapshotSelector reads,
+    WriteForwarder writes,
+    Readiness readiness,
+    AdminRequests admin,
+    BackupService backups,
     Consumer<CorruptDataException> onDamage)
     implements Service {
   @Override
-  public CompletableFuture<Snapshot> read(ReadTerms terms) {
+  public CompletableFuture<Snapshot> read(ReadConsistency terms) {
     return reads.read(terms);
   }
 
@@ -55,63 +65,63 @@ record NodeService(
 
   @Override
   public long clusterId() {
-    return parts.self().store().clusterId();
+    return context.self().store().clusterId();
   }
 
   @Override
   public boolean isServing() {
-    return parts.freshness().isServing();
+    return context.freshness().isServing();
   }
 
   @Override
-  public void watch(Front front) {
-    fitness.watch(front);
+  public void watch(ServerHealth serverHealth) {
+    readiness.watch(serverHealth);
   }
 
   @Override
   public Optional<String> unready() {
-    return fitness.unready();
+    return readiness.unready();
   }
 
   @Override
   public boolean isLoading() {
-    return parts.self().store().isLoading();
+    return context.self().store().isLoading();
   }
 
   @Override
   public CompletableFuture<NodeStatus> status() {
-    return onLoop(result -> result.complete(operator.status()));
+    return onLoop(result -> result.complete(admin.status()));
   }
 
   @Override
   public CompletableFuture<ClusterStatus> cluster() {
-    return onLoop(operator::cluster);
+    return onLoop(admin::cluster);
   }
 
   @Override
   public CompletableFuture<String> handOver(@Nullable String successor, Caller caller) {
-    return onLoop(result -> operator.handOver(successor, caller, result));
+    return onLoop(result -> admin.handOver(successor, caller, result));
   }
 
   @Override
   public CompletableFuture<String> remove(String name) {
-    return onLoop(result -> operator.remove(name, result));
+    return onLoop(result -> admin.remove(name, result));
   }
 
   @Override
   public CompletableFuture<String> forceRecovery(Set<String> mayGiveUp, Caller caller) {
-    return onLoop(result -> operator.forceRecovery(mayGiveUp, caller, result));
+    return onLoop(result -> admin.forceRecovery(mayGiveUp, caller, result));
   }
 
   @Override
   public CompletableFuture<String> foundCluster(
       Set<String> nodes, Set<String> mayGiveUp, Caller caller) {
-    return onLoop(result -> operator.foundCluster(nodes, mayGiveUp, caller, result));
+    return onLoop(result -> admin.foundCluster(nodes, mayGiveUp, caller, result));
   }
 
   @Override
   public CompletableFuture<Boolean> leave() {
-    return onLoop(result -> new Departure(parts, post, result).step());
+    return onLoop(result -> new GracefulShutdown(context, roleState, result).step());
   }
 
   @Override
@@ -121,7 +131,7 @@ record NodeService(
 
   private <T> CompletableFuture<T> onLoop(Consumer<CompletableFuture<T>> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    parts.self().loop().execute(() -> task.accept(result));
+    context.self().loop().execute(() -> task.accept(result));
     return result;
   }
 }

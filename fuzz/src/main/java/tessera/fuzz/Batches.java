@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.listing.Projection;
 import tessera.index.search.Searcher;
 import tessera.index.search.request.ListingFilter;
@@ -42,7 +42,7 @@ final class Batches implements Target {
   public boolean run(byte[] input) {
     Map<String, Listing> listings = new LinkedHashMap<>();
     try {
-      for (Operation operation : Operations.parse(input, Shop.SCHEMA)) {
+      for (Operation operation : OperationReader.parse(input, Shop.SCHEMA)) {
         String id = new String(operation.id(), UTF_8);
         switch (operation) {
           case Operation.Put put -> listings.put(id, put.listing());

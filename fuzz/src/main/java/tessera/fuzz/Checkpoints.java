@@ -14,24 +14,24 @@ import java.util.stream.IntStream;
 import tessera.index.io.CorruptDataException;
 import tessera.index.text.Synonyms;
 import tessera.index.updates.PatchSet;
-import tessera.store.Ancestor;
-import tessera.store.Config;
-import tessera.store.Limits;
+import tessera.store.checkpoint.CheckpointCodec;
+import tessera.store.config.AncestorCluster;
+import tessera.store.config.Config;
+import tessera.store.config.Limits;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
-import tessera.store.log.Epoch;
-import tessera.store.log.Jump;
-import tessera.store.log.LogId;
-import tessera.store.log.Position;
-import tessera.store.manifest.CheckpointCodec;
-import tessera.store.manifest.History;
-import tessera.store.manifest.Losses;
+import tessera.store.log.SeqJump;
+import tessera.store.manifest.EpochHistory;
+import tessera.store.manifest.LostParts;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
-import tessera.store.part.StoredSegment;
+import tessera.store.segment.StoredSegment;
 
 /**
  * A checkpoint, with its deletes and patches, is read or throws, which stops the node from
@@ -60,7 +60,7 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
       Extent keysFile = open(KeyRunFiles.ID);
       var segment =
           StoredSegment.open(Part.filling(SEGMENT, segmentFile), segmentFile, null, Shop.SCHEMA);
-      var id = new LogId(new Epoch(1), new Position(9));
+      var id = new LogId(new Epoch(1), new LogPosition(9));
       var manifest =
           new Manifest(
               id,
@@ -68,14 +68,16 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
               100,
               10,
               3,
-              new Edit.Reclaim(new Position(2), 1),
-              new History(List.of(new History.Term(id, 0, Jump.NONE)), List.of(new Ancestor(7, 0))),
+              new Edit.Reclaim(new LogPosition(2), 1),
+              new EpochHistory(
+                  List.of(new EpochHistory.Term(id, 0, SeqJump.NONE)),
+                  List.of(new AncestorCluster(7, 0))),
               new Manifest.Settings(
                   new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT),
                   Shop.SCHEMA,
                   null,
                   Synonyms.NONE,
-                  Position.START),
+                  LogPosition.START),
               Optional.of(new Edit.Group(new byte[] {1})),
               List.of(segment.delete(new int[] {1, 7}).patch(PatchSets.sound())),
               List.of(),
@@ -91,7 +93,7 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
   @Override
   public boolean run(byte[] input) {
     try (scratch) {
-      return CheckpointCodec.read(MemorySegment.ofArray(input), this, Losses.NONE).isReadable();
+      return CheckpointCodec.read(MemorySegment.ofArray(input), this, LostParts.NONE).isReadable();
     } catch (RuntimeException malformed) {
       return false;
     } finally {

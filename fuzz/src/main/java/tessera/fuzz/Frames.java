@@ -12,12 +12,12 @@ import java.util.Map;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Network.Envelope;
 import tessera.cluster.group.Member;
-import tessera.cluster.net.Codec;
-import tessera.store.log.Epoch;
+import tessera.cluster.net.FrameCodec;
+import tessera.store.id.Epoch;
 
 /** A peer's frame closes its connection, or holds a message that can be passed on unchanged. */
 final class Frames implements Target {
-  private static final Codec<Envelope> CODEC = new Codec<>(Envelope.class);
+  private static final FrameCodec<Envelope> CODEC = new FrameCodec<>(Envelope.class);
   private static final int HEADER_BYTES = 16;
   private static final int LENGTH_OFFSET = 4;
   private static final Map<Type, Object> PLAIN =

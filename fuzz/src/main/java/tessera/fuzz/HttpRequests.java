@@ -17,16 +17,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import tessera.cluster.IoTotals;
-import tessera.cluster.Service;
+import tessera.cluster.api.IoTotals;
+import tessera.cluster.api.Service;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
-import tessera.server.Entrance;
 import tessera.server.HttpServer;
-import tessera.store.Config;
-import tessera.store.Limits;
-import tessera.store.Token;
-import tessera.store.log.Epoch;
+import tessera.server.ListenerSettings;
+import tessera.store.config.Config;
+import tessera.store.config.Limits;
+import tessera.store.id.Epoch;
+import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 
 /**
@@ -83,7 +83,7 @@ final class HttpRequests implements Target {
     Class<?>[] types = {Service.class};
     var service = (Service) Proxy.newProxyInstance(Service.class.getClassLoader(), types, node);
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = HttpServer.start(Entrance.open(anyPort), service, () -> new IoTotals(0, 0));
+    server = HttpServer.start(ListenerSettings.open(anyPort), service, () -> new IoTotals(0, 0));
   }
 
   @Override

@@ -5,11 +5,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeMap;
 import tessera.store.file.Extent;
+import tessera.store.id.Epoch;
+import tessera.store.keys.IdempotencyKey;
 import tessera.store.keys.KeyRun;
-import tessera.store.keys.KeyRuns;
+import tessera.store.keys.KeyRunWriter;
 import tessera.store.keys.Receipt;
-import tessera.store.keys.RequestKey;
-import tessera.store.log.Epoch;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 
@@ -17,7 +17,8 @@ import tessera.store.part.PartId;
 final class KeyRunFiles implements Target {
   static final PartId ID = new PartId(PartId.Kind.KEYS, new Epoch(1), 2);
 
-  private static final List<RequestKey> KEYS = List.of(RequestKey.of("a"), RequestKey.of("b"));
+  private static final List<IdempotencyKey> KEYS =
+      List.of(IdempotencyKey.of("a"), IdempotencyKey.of("b"));
 
   private final Scratch scratch;
 
@@ -26,10 +27,10 @@ final class KeyRunFiles implements Target {
   }
 
   static byte[] sound() throws IOException {
-    var receipts = new TreeMap<RequestKey, Receipt>();
+    var receipts = new TreeMap<IdempotencyKey, Receipt>();
     receipts.put(KEYS.getFirst(), new Receipt(1, 2, List.of(), null));
     receipts.put(KEYS.getLast(), new Receipt(3, 4, List.of("k1", "a longer id"), List.of("late")));
-    return KeyRuns.build(receipts, 10);
+    return KeyRunWriter.build(receipts, 10);
   }
 
   @Override

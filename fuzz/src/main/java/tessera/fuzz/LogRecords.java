@@ -4,15 +4,15 @@ import java.util.List;
 import java.util.Optional;
 import tessera.index.io.CorruptDataException;
 import tessera.index.updates.PatchSet;
-import tessera.store.Config;
-import tessera.store.Limits;
+import tessera.store.config.Config;
+import tessera.store.config.Limits;
 import tessera.store.file.UnknownFormatException;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
-import tessera.store.log.Epoch;
-import tessera.store.log.Jump;
-import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
-import tessera.store.log.Position;
+import tessera.store.log.SeqJump;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 
@@ -43,16 +43,16 @@ final class LogRecords implements Target {
                 Optional.of(merged),
                 new int[] {4},
                 new PatchSet(new byte[] {9, 0, -1}))),
-        record(new Edit.Reclaim(new Position(8), 3)),
+        record(new Edit.Reclaim(new LogPosition(8), 3)),
         record(new Edit.Configure(new Config("{\"é\": 1}", Limits.DEFAULT))),
-        record(new Edit.Lead(Jump.BY_EPOCH)),
+        record(new Edit.Lead(SeqJump.BY_EPOCH)),
         record(new Edit.Ancestors(List.of(7L))),
         record(new Edit.Group(inline)));
   }
 
   private static byte[] record(Edit edit, byte[]... parts) {
-    var previous = new LogId(EPOCH, new Position(300));
-    return LogRecord.of(previous, EPOCH, new Position(299), edit, List.of(parts)).bytes();
+    var previous = new LogId(EPOCH, new LogPosition(300));
+    return LogRecord.of(previous, EPOCH, new LogPosition(299), edit, List.of(parts)).bytes();
   }
 
   @Override

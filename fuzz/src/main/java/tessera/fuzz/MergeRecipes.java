@@ -4,11 +4,11 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.io.CorruptDataException;
-import tessera.store.Blob;
-import tessera.store.Recipe;
-import tessera.store.blob.RecipeSteps;
+import tessera.store.blob.DeltaSteps;
+import tessera.store.blob.MergeDelta;
+import tessera.store.part.Blob;
 
-/** The steps of a peer's recipe make a chunk, or are called damaged. Anything else ends a node. */
+/** The steps of a peer's delta make a chunk, or are called damaged. Anything else ends a node. */
 final class MergeRecipes implements Target {
   private static final int SOURCE_BYTES = 400;
   private static final int LITERAL_BYTES = 10;
@@ -21,9 +21,9 @@ final class MergeRecipes implements Target {
   @Override
   public List<byte[]> seeds() {
     var steps = new BytesRefBuilder();
-    RecipeSteps.append(steps, 4, 0, 130, 200);
-    RecipeSteps.append(steps, 0, 1, 0, 50);
-    RecipeSteps.append(steps, 1, 0, 7, 40);
+    DeltaSteps.append(steps, 4, 0, 130, 200);
+    DeltaSteps.append(steps, 0, 1, 0, 50);
+    DeltaSteps.append(steps, 1, 0, 7, 40);
     return List.of(steps.toBytesRef().bytes);
   }
 
@@ -31,8 +31,8 @@ final class MergeRecipes implements Target {
   public boolean run(byte[] input) {
     try {
       var _ =
-          RecipeSteps.assemble(
-              new Recipe(SOURCES, input),
+          DeltaSteps.assemble(
+              new MergeDelta(SOURCES, input),
               List.of(source, source),
               new byte[LITERAL_BYTES],
               CHUNK_BYTES);

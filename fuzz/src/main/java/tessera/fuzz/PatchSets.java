@@ -9,14 +9,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.listing.Overlay;
 import tessera.index.updates.PatchSet;
 import tessera.store.file.Extent;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
-import tessera.store.part.StoredSegment;
+import tessera.store.segment.StoredSegment;
 
 /**
  * Malformed patches throw, or end, as {@link Segments} do. Each set is read from a segment's
@@ -71,7 +71,7 @@ final class PatchSets implements Target {
 
   private static Overlay overlay(String members) {
     byte[] line = ("{\"patch\": {\"id\": \"k\", " + members + "}}").getBytes(UTF_8);
-    Operation patch = Operations.parse(line, Shop.SCHEMA).getFirst();
+    Operation patch = OperationReader.parse(line, Shop.SCHEMA).getFirst();
     return Objects.requireNonNull(Overlay.of((Operation.Patch) patch, Shop.SCHEMA));
   }
 }

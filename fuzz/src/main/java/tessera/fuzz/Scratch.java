@@ -4,8 +4,8 @@ import java.nio.file.Path;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
 import tessera.store.file.Checksums;
+import tessera.store.file.DataDirectory;
 import tessera.store.file.DataFile;
-import tessera.store.file.Directory;
 import tessera.store.file.Extent;
 import tessera.store.file.Jobs;
 
@@ -13,11 +13,11 @@ import tessera.store.file.Jobs;
 final class Scratch implements AutoCloseable {
   private final FileDisk disk;
   private final Jobs jobs = new Jobs(new ThreadLoop("fuzz"));
-  private Directory directory;
+  private DataDirectory directory;
 
   Scratch(Path path) {
     disk = FileDisk.open(path);
-    directory = new Directory(disk, jobs);
+    directory = new DataDirectory(disk, jobs);
   }
 
   DataFile create(String name) {
@@ -35,6 +35,6 @@ final class Scratch implements AutoCloseable {
   public void close() {
     directory.close();
     disk.list().forEach(disk::delete);
-    directory = new Directory(disk, jobs);
+    directory = new DataDirectory(disk, jobs);
   }
 }

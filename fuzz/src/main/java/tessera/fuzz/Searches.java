@@ -9,7 +9,7 @@ import java.util.List;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.Json;
 import tessera.index.Refusal;
-import tessera.index.search.Export;
+import tessera.index.search.ExportScan;
 import tessera.index.search.request.ExportRequest;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
@@ -67,9 +67,9 @@ final class Searches implements Target {
   private void export(JsonNode body, byte[] place) {
     ExportRequest request = ExportRequest.parse(body, Shop.SCHEMA);
     var export =
-        new Export(view, request, place.length == 0 ? null : request.place(place), () -> {});
+        new ExportScan(view, request, place.length == 0 ? null : request.place(place), () -> {});
     for (int steps = 0; steps < 20; steps++) {
-      if (export.advance() == Export.Step.LISTING) {
+      if (export.advance() == ExportScan.Step.LISTING) {
         var json = new BytesRefBuilder();
         export.write(json);
         Shop.requireJson(json);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
 import tessera.index.search.Searcher;
 import tessera.index.search.request.SearchAfter;
@@ -73,7 +73,7 @@ final class Shop {
   static byte[] segment(int first, int count) {
     List<Listing> listings = new ArrayList<>();
     for (int n = first; n < first + count; n++) {
-      Operation put = Operations.parse(put(n).getBytes(UTF_8), SCHEMA).getFirst();
+      Operation put = OperationReader.parse(put(n).getBytes(UTF_8), SCHEMA).getFirst();
       listings.add(((Operation.Put) put).listing());
     }
     return segment(listings);

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.List;
 import tessera.index.Refusal;
-import tessera.store.Token;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
+import tessera.store.id.Token;
 
 /** A token is refused, or is the one spelling of its value. */
 final class Tokens implements Target {

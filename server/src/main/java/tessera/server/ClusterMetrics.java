@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import tessera.cluster.ClusterStatus;
-import tessera.cluster.NodeStatus;
-import tessera.cluster.Role;
-import tessera.cluster.Service;
+import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.api.NodeStatus;
+import tessera.cluster.api.Role;
+import tessera.cluster.api.Service;
 
 /**
  * What the primary tells Prometheus about the whole cluster, since a dead node cannot report its

@@ -11,17 +11,17 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.cluster.IoTotals;
-import tessera.cluster.Service;
+import tessera.cluster.api.IoTotals;
+import tessera.cluster.api.Service;
 import tessera.index.memory.HeapBudget;
 import tessera.server.http.HttpLimits;
-import tessera.server.http.Listener;
-import tessera.server.read.Exports;
-import tessera.server.read.HeavyShare;
+import tessera.server.http.HttpListener;
+import tessera.server.read.ExportHandler;
+import tessera.server.read.HeavyWorkLimiter;
 import tessera.server.read.ReadLimits;
+import tessera.server.read.SearchHandler;
 import tessera.server.read.SearchMemory;
-import tessera.server.read.Searches;
-import tessera.server.read.Warming;
+import tessera.server.read.Warmup;
 
 /** One node's HTTP interface. */
 public final class HttpServer implements AutoCloseable {
@@ -33,53 +33,55 @@ public final class HttpServer implements AutoCloseable {
 
   private final Service service;
   final Routes routes;
-  private final Searches searches;
-  private final Exports exports;
-  private final HeavyShare share;
+  private final SearchHandler searches;
+  private final ExportHandler exports;
+  private final HeavyWorkLimiter share;
   private final SearchMemory memory;
-  private final Warming warming;
-  private final Listener listener;
+  private final Warmup warmup;
+  private final HttpListener listener;
 
   HttpServer(
-      Entrance entrance,
+      ListenerSettings listenerSettings,
       Service service,
       Supplier<IoTotals> io,
       HttpLimits http,
       ReadLimits reads,
-      HeavyShare share,
+      HeavyWorkLimiter share,
       SearchMemory memory)
       throws IOException {
     this.memory = memory;
     this.share = share;
-    this.searches = new Searches(service, reads, share, memory);
-    this.exports = new Exports(service, reads, share, memory);
+    this.searches = new SearchHandler(service, reads, share, memory);
+    this.exports = new ExportHandler(service, reads, share, memory);
     this.service = service;
-    this.warming = new Warming(service);
+    this.warmup = new Warmup(service);
     this.routes =
         new Routes(
             service,
             searches,
             exports,
-            warming,
-            new Metrics(io, entrance.certificateExpiry()),
-            entrance.gate());
-    this.listener = new Listener(entrance.address(), entrance.encryption(), routes, http);
+            warmup,
+            new Metrics(io, listenerSettings.certificateExpiry()),
+            listenerSettings.accessPolicy());
+    this.listener =
+        new HttpListener(listenerSettings.address(), listenerSettings.encryption(), routes, http);
   }
 
   /** Listens at once. Port 0 takes any free port. */
-  public static HttpServer start(Entrance entrance, Service service, Supplier<IoTotals> io)
+  public static HttpServer start(
+      ListenerSettings listenerSettings, Service service, Supplier<IoTotals> io)
       throws IOException {
-    var share = new HeavyShare(Runtime.getRuntime().availableProcessors(), System.nanoTime());
+    var share = new HeavyWorkLimiter(Runtime.getRuntime().availableProcessors(), System.nanoTime());
     var memory = new SearchMemory(HeapBudget.OF_THIS_JVM);
     var server =
         new HttpServer(
-            entrance, service, io, HttpLimits.DEFAULT, ReadLimits.DEFAULT, share, memory);
-    server.warm(Warming.Limits.DEFAULT);
+            listenerSettings, service, io, HttpLimits.DEFAULT, ReadLimits.DEFAULT, share, memory);
+    server.warm(Warmup.Limits.DEFAULT);
     return server;
   }
 
-  void warm(Warming.Limits limits) {
-    warming.start(limits, () -> new LoopbackClient(routes));
+  void warm(Warmup.Limits limits) {
+    warmup.start(limits, () -> new LoopbackClient(routes));
   }
 
   /** How much requests hold now, of each thing that is bounded. An idle server holds none. */
@@ -122,7 +124,7 @@ public final class HttpServer implements AutoCloseable {
   public void close() {
     // In this order: reads stop on finding their clients gone, and need the loops to end on.
     listener.disconnect();
-    warming.close();
+    warmup.close();
     searches.close();
     exports.close();
     listener.close();

@@ -3,7 +3,7 @@ package tessera.server;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import org.jspecify.annotations.Nullable;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 
@@ -40,7 +40,7 @@ final class ListingIds {
   /** If this is the path's, the body has an id too, and the caller must see that they agree. */
   static String toWrite(Exchange exchange, Arguments arguments) {
     String id = inQuery(exchange, arguments);
-    if (id == null && !Operations.hasId(exchange.body())) {
+    if (id == null && !OperationReader.hasId(exchange.body())) {
       throw INVALID_REQUEST.because(
           "id: a proxy may rewrite a path, so a write must name its id in the body too, or use "
               + BY_QUERY

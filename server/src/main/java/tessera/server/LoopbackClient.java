@@ -22,7 +22,7 @@ import tessera.server.http.Application;
 import tessera.server.http.Endpoint;
 import tessera.server.http.Guard;
 import tessera.server.http.HttpLimits;
-import tessera.server.http.Listener;
+import tessera.server.http.HttpListener;
 import tessera.server.read.SelfClient;
 import tools.jackson.databind.JsonNode;
 
@@ -47,13 +47,14 @@ final class LoopbackClient implements SelfClient {
   }
 
   private final ApiKey key = ApiKey.generate("rehearsal", Access.SEARCH);
-  private final Listener listener;
+  private final HttpListener listener;
   private final URI root;
 
   LoopbackClient(Application routes) throws IOException {
     InetAddress loopback = InetAddress.getLoopbackAddress();
-    var guarded = new Unmetered(routes, new Keys(List.of(key)).guard(Access.SEARCH));
-    listener = new Listener(new InetSocketAddress(loopback, 0), Encryption.NONE, guarded, LIMITS);
+    var guarded = new Unmetered(routes, new ApiKeyPolicy(List.of(key)).guard(Access.SEARCH));
+    listener =
+        new HttpListener(new InetSocketAddress(loopback, 0), Encryption.NONE, guarded, LIMITS);
     try {
       root = new URI("http", null, loopback.getHostAddress(), address().getPort(), "/", null, null);
     } catch (URISyntaxException impossible) {

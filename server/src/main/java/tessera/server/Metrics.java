@@ -29,12 +29,12 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import tessera.cluster.IoTotals;
-import tessera.cluster.NodeStatus;
-import tessera.cluster.Role;
+import tessera.cluster.api.IoTotals;
+import tessera.cluster.api.NodeStatus;
+import tessera.cluster.api.Role;
 import tessera.server.http.Response;
-import tessera.store.Inventory;
 import tessera.store.StoreStats;
+import tessera.store.read.StorageReport;
 
 /** What a node tells Prometheus. Thread-safe. */
 final class Metrics {
@@ -87,7 +87,7 @@ final class Metrics {
 
   Response scrape(NodeStatus node, List<MetricSnapshot> ofCluster) {
     StoreStats store = node.store();
-    Inventory inventory = node.inventory();
+    StorageReport storage = node.inventory();
     IoTotals moved = io.get();
     double lagSeconds =
         node.lagMillis().isPresent()
@@ -109,7 +109,7 @@ final class Metrics {
         gauge(
             "segment_bytes",
             "The size of those segments",
-            inventory.segments().stream().mapToLong(Inventory.Segment::bytes).sum()),
+            storage.segments().stream().mapToLong(StorageReport.Segment::bytes).sum()),
         gauge("disk_bytes", "Segments and log on disk", store.diskBytes()),
         gauge("pinned_bytes", "What only older snapshots need", store.pinnedBytes()),
         gauge("version_bytes", "What versions and remembered deletes take", store.versionBytes()),
@@ -122,13 +122,13 @@ final class Metrics {
         gauge(
             "index_memory_bytes",
             "The process's own memory for the index, outside the heap",
-            inventory.indexMemoryBytes()),
-        gauge("index_memory_limit_bytes", "What --index-memory allows", inventory.memory().limit()),
-        gauges("index_memory_use_bytes", "What takes that", "use", inventory.memory().byName()),
+            storage.indexMemoryBytes()),
+        gauge("index_memory_limit_bytes", "What --index-memory allows", storage.memory().limit()),
+        gauges("index_memory_use_bytes", "What takes that", "use", storage.memory().byName()),
         gauge(
             "unloaded_segments",
             "Segments that are not held whole in memory",
-            inventory.segments().stream().filter(segment -> !segment.loaded()).count()),
+            storage.segments().stream().filter(segment -> !segment.loaded()).count()),
         counter("merges", "Merges installed since the process started", store.merges()),
         counter("written_bytes", "Bytes written to the node's files", moved.writtenBytes()),
         counter("peer_received_bytes", "Bytes received from other nodes", moved.receivedBytes()),
@@ -174,7 +174,7 @@ final class Metrics {
         "role",
         "1 for the node's role",
         "role",
-        Stream.of(Role.values()).collect(toMap(Administration::nameOf, role -> role == held)));
+        Stream.of(Role.values()).collect(toMap(AdminHandler::nameOf, role -> role == held)));
   }
 
   /** A gauge of 0 or 1 for each value of a label. */

@@ -7,8 +7,8 @@ import static tessera.cluster.secrets.Access.SEARCH;
 import static tessera.cluster.secrets.Access.WRITE;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.NOT_FOUND;
-import static tessera.index.listing.Operations.MAX_BATCH_BYTES;
-import static tessera.index.listing.Operations.MAX_LISTING_BYTES;
+import static tessera.index.listing.OperationReader.MAX_BATCH_BYTES;
+import static tessera.index.listing.OperationReader.MAX_LISTING_BYTES;
 
 import java.util.HashMap;
 import java.util.List;
@@ -16,17 +16,17 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import tessera.cluster.Service;
+import tessera.cluster.api.Service;
 import tessera.cluster.secrets.Access;
 import tessera.server.http.Application;
 import tessera.server.http.Endpoint;
 import tessera.server.http.Exchange;
 import tessera.server.http.Problem;
 import tessera.server.http.Response;
-import tessera.server.read.Configs;
-import tessera.server.read.Exports;
-import tessera.server.read.Searches;
-import tessera.server.read.Warming;
+import tessera.server.read.ConfigHandler;
+import tessera.server.read.ExportHandler;
+import tessera.server.read.SearchHandler;
+import tessera.server.read.Warmup;
 
 /** The table of the API's paths and methods, and of the role that each needs. */
 final class Routes implements Application {
@@ -34,23 +34,23 @@ final class Routes implements Application {
 
   private final Map<String, Map<String, Endpoint>> byPathAndMethod = new HashMap<>();
   private final Metrics metrics;
-  private final Administration admin;
-  private final Gate gate;
-  private final ServerFront front;
+  private final AdminHandler admin;
+  private final AccessPolicy accessPolicy;
+  private final HttpServerHealth front;
 
   Routes(
       Service service,
-      Searches searches,
-      Exports exports,
-      Warming warming,
+      SearchHandler searches,
+      ExportHandler exports,
+      Warmup warmup,
       Metrics metrics,
-      Gate gate) {
+      AccessPolicy accessPolicy) {
     this.metrics = metrics;
-    this.gate = new ClusterGate(service::clusterId, gate);
-    this.front = new ServerFront(warming, searches);
+    this.accessPolicy = new ClusterIdGuard(service::clusterId, accessPolicy);
+    this.front = new HttpServerHealth(warmup, searches);
     service.watch(front);
     var gets = searches.newGets();
-    var writes = new Writes(service);
+    var writes = new WriteHandler(service);
     // The prefix stands for every path that goes on from it with an id.
     for (String path : List.of(ListingIds.PREFIX, ListingIds.PATH)) {
       add(SEARCH, "GET", path, "get", queued(exchange -> gets.get(exchange, ListingIds::toRead)));
@@ -67,7 +67,7 @@ final class Routes implements Application {
     add(WRITE, "POST", "/v1/writes", "writes", MAX_BATCH_BYTES, writes::batch);
     add(WRITE, "POST", "/v1/writes/settle", "settle", writes::settle);
 
-    var backup = new BackupFiles(service);
+    var backup = new BackupHandler(service);
     add(EXPORT, "POST", "/v1/backup", "backup", backup::start);
     add(EXPORT, "POST", "/v1/backup/read", "backup", backup::read);
     add(EXPORT, "POST", "/v1/backup/end", "backup", backup::end);
@@ -77,7 +77,7 @@ final class Routes implements Application {
     Response openApi = Resources.read("openapi.yaml", "application/yaml");
     add(PUBLIC, "GET", "/openapi.yaml", "openapi", exchange -> exchange.respond(openApi));
 
-    admin = new Administration(service, metrics);
+    admin = new AdminHandler(service, metrics);
     add(PUBLIC, "GET", "/health/live", "live", admin::live);
     add(PUBLIC, "GET", "/health/ready", "ready", admin::ready);
     // This is what HAProxy's health check asks, unless it is told otherwise.
@@ -90,8 +90,8 @@ final class Routes implements Application {
     add(ADMIN, "POST", "/v1/cluster/recover", "recover", admin::recover);
     add(ADMIN, "POST", "/v1/cluster/remove", "remove", admin::remove);
 
-    var changes = new Reconfigurations(service);
-    var configs = new Configs(service);
+    var changes = new ConfigChangeHandler(service);
+    var configs = new ConfigHandler(service);
     add(SEARCH, "GET", "/v1/config", "config", configs::get);
     add(SEARCH, "GET", "/v1/config/synonyms", "synonyms", configs::synonyms);
     add(ADMIN, "PUT", "/v1/config/synonyms", "set_synonyms", changes::setSynonyms);
@@ -102,7 +102,7 @@ final class Routes implements Application {
     add(ADMIN, "DELETE", "/v1/config/reindex", "cancel_reindex", changes::cancelFields);
   }
 
-  /** See {@link Administration#drain}. */
+  /** See {@link AdminHandler#drain}. */
   void drain() {
     admin.drain();
   }
@@ -154,7 +154,7 @@ final class Routes implements Application {
             method,
             new Endpoint(
                 route,
-                Proxies.guard(method, path, needed, gate.guard(needed)),
+                ProxyGuard.guard(method, path, needed, accessPolicy.guard(needed)),
                 maxBodyBytes,
                 handler));
   }
@@ -167,6 +167,9 @@ final class Routes implements Application {
   /** Takes any body that a right path would, so that a mistyped path is not called too large. */
   private Endpoint unknown(Response response) {
     return new Endpoint(
-        "unknown", gate.guard(SEARCH), MAX_BATCH_BYTES, exchange -> exchange.respond(response));
+        "unknown",
+        accessPolicy.guard(SEARCH),
+        MAX_BATCH_BYTES,
+        exchange -> exchange.respond(response));
   }
 }

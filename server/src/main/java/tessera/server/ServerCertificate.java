@@ -62,7 +62,7 @@ public sealed interface ServerCertificate {
             build(
                 SslContextBuilder.forServer(
                     new ByteArrayInputStream(pem.getBytes(ISO_8859_1)), contentOf(key)));
-        Handshakes.rehearse(context);
+        CertificateCheck.rehearse(context);
         return new Loaded(
             context,
             PemReader.readCertificateChain(pem).stream()

@@ -78,7 +78,7 @@ class BudgetsTest extends ServerFixture {
     long facets = heap.facetBytes() + 44 * heap.facetValues();
     long caches = facets + heap.matchCacheBytes() + heap.keptCountsBytes() + heap.recipeBytes();
     long lasting = caches + heap.snapshotBytes() + Log.MAX_CACHED_BYTES;
-    assertThat(heap.ledgerBytes() + http.unledgeredBytes(heap) + searches + lasting)
+    assertThat(heap.poolBytes() + http.unpooledBytes(heap) + searches + lasting)
         .isLessThan(heapMib < 32 << 10 ? heap.heapBytes() : heap.heapBytes() / 10 * 9);
   }
 

@@ -25,10 +25,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.io.CheckedBytes;
-import tessera.index.io.Home;
+import tessera.index.io.GracePeriods;
 import tessera.index.io.ListingCache;
 import tessera.index.io.Paging;
-import tessera.index.io.Visits;
+import tessera.index.io.SegmentStorage;
 import tessera.index.schema.Schema;
 import tessera.index.segment.Segment;
 import tessera.server.http.HttpLimits;
@@ -132,7 +132,7 @@ class ColdHitsTest extends ServerFixture {
       assertProblem(call("POST /v1/search", search), 429, "overloaded", "took over");
     }
     assertThat(waiters).doesNotContain("http");
-    await("the node to know", () -> service.front.longestStuck().isPositive());
+    await("the node to know", () -> service.serverHealth.longestStuck().isPositive());
     assertThat(service.pins).as("the stuck thread's pin").isNotEmpty();
   }
 
@@ -148,7 +148,8 @@ class ColdHitsTest extends ServerFixture {
     CheckedBytes bytes = new CheckedBytes("segment", file, () -> 0);
     paging = bytes.paging();
     ListingCache cache = new ListingCache(16 << 20, () -> Long.MAX_VALUE);
-    paging.settleIn(new Home(this::readFromDisk, 0, new Visits(), cache, (_, _) -> null));
+    paging.settleIn(
+        new SegmentStorage(this::readFromDisk, 0, new GracePeriods(), cache, (_, _) -> null));
     return Segment.open(bytes, Schema.listings()).load(Arena.ofAuto());
   }
 

@@ -6,7 +6,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tessera.store.Limits;
+import tessera.store.config.Limits;
 import tools.jackson.databind.JsonNode;
 
 class ConfigTest extends ServerFixture {

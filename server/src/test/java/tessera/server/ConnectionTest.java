@@ -3,7 +3,7 @@ package tessera.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static tessera.index.listing.Operations.MAX_BATCH_BYTES;
+import static tessera.index.listing.OperationReader.MAX_BATCH_BYTES;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.cluster.IoTotals;
+import tessera.cluster.api.IoTotals;
 import tessera.server.http.HttpLimits;
 import tessera.server.read.ReadLimits;
 import tessera.store.write.WriteOutcome;
@@ -252,7 +252,7 @@ class ConnectionTest extends ServerFixture {
     assertThatThrownBy(
             () ->
                 HttpServer.start(
-                    Entrance.open(server.address()), service, () -> new IoTotals(0, 0)))
+                    ListenerSettings.open(server.address()), service, () -> new IoTotals(0, 0)))
         .isInstanceOf(IOException.class)
         .hasMessageContaining(":" + server.address().getPort());
   }

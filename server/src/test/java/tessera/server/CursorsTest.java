@@ -26,10 +26,10 @@ import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.text.Synonyms;
-import tessera.store.Config;
-import tessera.store.Formats;
-import tessera.store.SynonymRules;
-import tessera.store.Token;
+import tessera.store.config.Config;
+import tessera.store.config.Formats;
+import tessera.store.config.SynonymRules;
+import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 import tools.jackson.databind.JsonNode;
 

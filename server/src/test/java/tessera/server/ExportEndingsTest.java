@@ -101,9 +101,9 @@ class ExportEndingsTest extends ServerFixture {
   void revokingItsKeyCutsItWithTheReason() throws IOException {
     stock(5_000, 2_000);
     ApiKey key = ApiKey.generate("feed", Access.EXPORT);
-    var keys = new Keys(List.of(key));
+    var keys = new ApiKeyPolicy(List.of(key));
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    restart(new Entrance(anyPort, Encryption.NONE, keys, Optional::empty));
+    restart(new ListenerSettings(anyPort, Encryption.NONE, keys, Optional::empty));
     try (Wire wire = connect()) {
       wire.send(Wire.request("POST /v1/export", "", "Authorization: Bearer " + key.secret()));
       assertThat(wire.head().status()).isEqualTo(200);

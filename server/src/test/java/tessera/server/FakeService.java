@@ -28,20 +28,20 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tessera.cluster.Backups;
-import tessera.cluster.Caller;
-import tessera.cluster.ClusterStatus;
-import tessera.cluster.NodeStatus;
-import tessera.cluster.ReadTerms;
-import tessera.cluster.Role;
-import tessera.cluster.Service;
-import tessera.cluster.env.Coordinator;
-import tessera.cluster.env.Front;
+import tessera.cluster.api.BackupService;
+import tessera.cluster.api.Caller;
+import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.api.NodeStatus;
+import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.api.Role;
+import tessera.cluster.api.ServerHealth;
+import tessera.cluster.api.Service;
+import tessera.cluster.group.Coordinator;
 import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
@@ -49,16 +49,16 @@ import tessera.index.segment.Segment;
 import tessera.index.updates.Deletes;
 import tessera.index.write.Document;
 import tessera.index.write.SegmentBuilder;
-import tessera.store.Config;
-import tessera.store.ConfigChange;
-import tessera.store.Formats;
-import tessera.store.Inventory;
-import tessera.store.Limits;
-import tessera.store.MemoryUse;
 import tessera.store.StoreStats;
-import tessera.store.Token;
-import tessera.store.log.Epoch;
+import tessera.store.config.Config;
+import tessera.store.config.ConfigChange;
+import tessera.store.config.Formats;
+import tessera.store.config.Limits;
+import tessera.store.id.Epoch;
+import tessera.store.id.Token;
+import tessera.store.memory.MemoryUse;
 import tessera.store.read.Snapshot;
+import tessera.store.read.StorageReport;
 import tessera.store.write.WriteOutcome;
 
 /** A node with no cluster and no disk: each commit is one real segment. It counts its pins. */
@@ -71,17 +71,17 @@ final class FakeService implements Service {
   private static final Epoch EPOCH = new Epoch(3);
 
   final Set<Snapshot> pins = ConcurrentHashMap.newKeySet();
-  final List<ReadTerms> reads = new CopyOnWriteArrayList<>();
+  final List<ReadConsistency> reads = new CopyOnWriteArrayList<>();
   final List<CompletableFuture<Snapshot>> withdrawn = new CopyOnWriteArrayList<>();
   final List<CorruptDataException> damage = new CopyOnWriteArrayList<>();
 
-  volatile Front front = Front.NONE;
+  volatile ServerHealth serverHealth = ServerHealth.NONE;
   volatile @Nullable String unready;
   volatile Role role = Role.STANDBY;
   volatile boolean serving = true;
   volatile boolean loading;
   volatile OptionalLong lagMillis = OptionalLong.of(12);
-  volatile Function<ReadTerms, CompletableFuture<Snapshot>> onRead = this::pinWhenReached;
+  volatile Function<ReadConsistency, CompletableFuture<Snapshot>> onRead = this::pinWhenReached;
   volatile BiFunction<byte[], String, CompletableFuture<WriteOutcome>> onWrite =
       (ndjson, _) -> completedFuture(commit(ndjson));
 
@@ -116,7 +116,7 @@ final class FakeService implements Service {
   synchronized WriteOutcome commit(byte[] ndjson) {
     List<String> missing = new ArrayList<>();
     try {
-      for (Operation operation : Operations.parse(ndjson, SCHEMA)) {
+      for (Operation operation : OperationReader.parse(ndjson, SCHEMA)) {
         String id = new String(operation.id(), UTF_8);
         if (!(operation instanceof Operation.Put) && !listings.containsKey(id)) {
           missing.add(id);
@@ -185,7 +185,7 @@ final class FakeService implements Service {
     return pin;
   }
 
-  private synchronized CompletableFuture<Snapshot> pinWhenReached(ReadTerms terms) {
+  private synchronized CompletableFuture<Snapshot> pinWhenReached(ReadConsistency terms) {
     if (terms.tokens().stream().anyMatch(token -> token.clusterId() != CLUSTER_ID)) {
       return failedFuture(INVALID_REQUEST.because("token: from another cluster"));
     }
@@ -205,7 +205,7 @@ final class FakeService implements Service {
   }
 
   @Override
-  public CompletableFuture<Snapshot> read(ReadTerms terms) {
+  public CompletableFuture<Snapshot> read(ReadConsistency terms) {
     reads.add(terms);
     return onRead.apply(terms);
   }
@@ -245,13 +245,13 @@ final class FakeService implements Service {
   @Override
   public CompletableFuture<NodeStatus> status() {
     var store = new StoreStats(1042, 1000, 5, 6, 7, 8000, 900, 70_000, false, 400, 12);
-    var inventory =
-        new Inventory(
-            List.of(new Inventory.Segment("segment-3-1", 5, 2, 700, false, true)),
-            List.of(new Inventory.Pin(1000, Duration.ofSeconds(2), 900, 1)),
+    var storage =
+        new StorageReport(
+            List.of(new StorageReport.Segment("segment-3-1", 5, 2, 700, false, true)),
+            List.of(new StorageReport.Pin(1000, Duration.ofSeconds(2), 900, 1)),
             new MemoryUse(9000, 2048, 1024, 512, 256, 128, 3000, 96, 32));
     return completedFuture(
-        new NodeStatus("n1", role, EPOCH, serving, lagMillis, store, inventory, true));
+        new NodeStatus("n1", role, EPOCH, serving, lagMillis, store, storage, true));
   }
 
   @Override
@@ -260,17 +260,17 @@ final class FakeService implements Service {
   }
 
   @Override
-  public void watch(Front front) {
-    this.front = front;
+  public void watch(ServerHealth serverHealth) {
+    this.serverHealth = serverHealth;
   }
 
   @Override
   public Optional<String> unready() {
-    return front.isWarm() ? Optional.ofNullable(unready) : Optional.of("is warming");
+    return serverHealth.isWarm() ? Optional.ofNullable(unready) : Optional.of("is warming");
   }
 
   @Override
-  public Backups backups() {
+  public BackupService backups() {
     throw UNAVAILABLE.because("there are no files");
   }
 

@@ -16,9 +16,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.Reply;
-import tessera.cluster.ReadTerms;
-import tessera.store.Token;
-import tessera.store.log.Epoch;
+import tessera.cluster.api.ReadConsistency;
+import tessera.store.id.Epoch;
+import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 import tools.jackson.databind.JsonNode;
 
@@ -45,9 +45,11 @@ class ReadsTest extends ServerFixture {
       strings = {"GET /v1/listings/k1", "GET /v1/search", "POST /v1/search", "POST /v1/export"})
   void termsComeAsMembersOrAsParameters(String line) throws IOException {
     Token token = FakeService.token(1);
-    var waiting = new ReadTerms(List.of(token), OptionalLong.empty(), true, Duration.ofMillis(9));
-    var exact = new ReadTerms(List.of(), OptionalLong.of(1), false, Duration.ofMillis(250));
-    var newest = new ReadTerms(List.of(), OptionalLong.empty(), false, Duration.ofMillis(250));
+    var waiting =
+        new ReadConsistency(List.of(token), OptionalLong.empty(), true, Duration.ofMillis(9));
+    var exact = new ReadConsistency(List.of(), OptionalLong.of(1), false, Duration.ofMillis(250));
+    var newest =
+        new ReadConsistency(List.of(), OptionalLong.empty(), false, Duration.ofMillis(250));
 
     send(line + "?token=" + token.encode() + "&fresh=true&wait_ms=9", "");
     send(line + "?at=1", "");

@@ -43,7 +43,7 @@ class SecretsTest extends ServerFixture {
   private final Secrets secrets = Secrets.generate();
   @TempDir Path directory;
   private Path file;
-  private Rotation rotation;
+  private SecretsReloader reloader;
 
   @BeforeEach
   void secure() throws IOException {
@@ -53,13 +53,13 @@ class SecretsTest extends ServerFixture {
   }
 
   private void serveWith(ServerCertificate certificate) throws IOException {
-    rotation = new Rotation(file, certificate);
-    restart(rotation.entrance(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
+    reloader = new SecretsReloader(file, certificate);
+    restart(reloader.listenerSettings(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
   }
 
   @AfterEach
   void stopRotation() {
-    rotation.close();
+    reloader.close();
   }
 
   @ParameterizedTest
@@ -147,7 +147,7 @@ class SecretsTest extends ServerFixture {
     Certificates.Issued issued = Certificates.issue(first, HOSTS);
     Files.writeString(given.chain(), SecretsFormat.pem(issued.certificate()));
     writeKey(given.key(), issued);
-    rotation.close();
+    reloader.close();
     serveWith(given);
     assertThat(trusts(first)).isTrue();
     assertThat(trusts(secrets.authority())).isFalse();
@@ -161,7 +161,7 @@ class SecretsTest extends ServerFixture {
     assertThat(trusts(first)).isTrue();
     writeKey(given.key(), renewed);
     await("the renewal", () -> trusts(second));
-    assertThat(rotation.entrance(new InetSocketAddress(0)).certificateExpiry().get())
+    assertThat(reloader.listenerSettings(new InetSocketAddress(0)).certificateExpiry().get())
         .contains(renewed.certificate().getNotAfter().toInstant());
   }
 

@@ -15,11 +15,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import tessera.client.NodeClient;
 import tessera.client.Reply;
-import tessera.cluster.IoTotals;
+import tessera.cluster.api.IoTotals;
 import tessera.index.Json;
 import tessera.index.memory.HeapBudget;
 import tessera.server.http.HttpLimits;
-import tessera.server.read.HeavyShare;
+import tessera.server.read.HeavyWorkLimiter;
 import tessera.server.read.ReadLimits;
 import tessera.server.read.SearchMemory;
 import tessera.store.write.WriteOutcome;
@@ -44,18 +44,19 @@ abstract class ServerFixture {
 
   private void start(HttpLimits http, ReadLimits reads) throws IOException {
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    start(Entrance.open(anyPort), http, reads);
+    start(ListenerSettings.open(anyPort), http, reads);
   }
 
-  private void start(Entrance entrance, HttpLimits http, ReadLimits reads) throws IOException {
+  private void start(ListenerSettings listenerSettings, HttpLimits http, ReadLimits reads)
+      throws IOException {
     server =
         new HttpServer(
-            entrance,
+            listenerSettings,
             service,
             () -> new IoTotals(300, 40),
             http,
             reads,
-            new HeavyShare(heavyCores, System.nanoTime()),
+            new HeavyWorkLimiter(heavyCores, System.nanoTime()),
             searchMemory);
     client = new NodeClient("127.0.0.1:" + server.address().getPort());
   }
@@ -65,9 +66,9 @@ abstract class ServerFixture {
     start(http, reads);
   }
 
-  void restart(Entrance entrance) throws IOException {
+  void restart(ListenerSettings listenerSettings) throws IOException {
     stop();
-    start(entrance, HttpLimits.DEFAULT, ReadLimits.DEFAULT);
+    start(listenerSettings, HttpLimits.DEFAULT, ReadLimits.DEFAULT);
   }
 
   @AfterEach

@@ -8,9 +8,9 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.Role;
+import tessera.cluster.api.Role;
 import tessera.index.Json;
-import tessera.server.read.Warming;
+import tessera.server.read.Warmup;
 
 class WarmingTest extends ServerFixture {
   private static final int LARGE = 100;
@@ -34,7 +34,7 @@ class WarmingTest extends ServerFixture {
   void aLargeCatalogueIsReadyOnceLoadedAndRehearsedAndIsServedMeanwhile() throws IOException {
     stock(LARGE, 0);
     service.loading = true;
-    server.warm(new Warming.Limits(LARGE, Duration.ofSeconds(1)));
+    server.warm(new Warmup.Limits(LARGE, Duration.ofSeconds(1)));
     assertProblem(client.ready(), 503, "lagging", "warming");
     ok(client.search("{}"));
     assertThat(looks).hasValue(0);
@@ -54,14 +54,14 @@ class WarmingTest extends ServerFixture {
   void aSmallCatalogueIsReadyAtOnce() throws IOException {
     stock(LARGE - 1, 0);
     service.loading = true;
-    server.warm(new Warming.Limits(LARGE, Duration.ofHours(1)));
+    server.warm(new Warmup.Limits(LARGE, Duration.ofHours(1)));
     ok(client.ready());
   }
 
   @Test
   void aCatalogueThatGrowsLargeIsRehearsedAndStaysReady() throws Exception {
     stock(LARGE - 1, 0);
-    server.warm(new Warming.Limits(LARGE, Duration.ofSeconds(1)));
+    server.warm(new Warmup.Limits(LARGE, Duration.ofSeconds(1)));
     await("a first look", () -> looks.get() > 0);
     stock(2 * LARGE, 0);
     await(
@@ -76,7 +76,7 @@ class WarmingTest extends ServerFixture {
   void aPrimaryWhoseCatalogueGrowsLargeDoesNotRehearse() throws Exception {
     service.role = Role.PRIMARY;
     stock(LARGE - 1, 0);
-    server.warm(new Warming.Limits(LARGE, Duration.ofSeconds(1)));
+    server.warm(new Warmup.Limits(LARGE, Duration.ofSeconds(1)));
     await("a first look", () -> looks.get() > 0);
     stock(2 * LARGE, 0);
     int before = looks.get();
@@ -92,7 +92,7 @@ class WarmingTest extends ServerFixture {
   @Test
   void rehearsedSearchesCountInNoMetric() throws IOException {
     stock(LARGE, 0);
-    server.warm(new Warming.Limits(LARGE, Duration.ofSeconds(1)));
+    server.warm(new Warmup.Limits(LARGE, Duration.ofSeconds(1)));
     await("a rehearsal", () -> searches.get() > 100);
     assertThat(call("GET /metrics", "").text()).doesNotContain("route=\"search\"");
     ok(client.search("{}"));

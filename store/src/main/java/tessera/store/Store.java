@@ -13,44 +13,52 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.io.CorruptDataException;
-import tessera.index.segment.Derived;
+import tessera.index.segment.SegmentCache;
 import tessera.store.blob.BlobStore;
-import tessera.store.blob.Recipes;
+import tessera.store.blob.DeltaCache;
+import tessera.store.checkpoint.Backup;
+import tessera.store.checkpoint.Image;
+import tessera.store.config.Config;
+import tessera.store.config.Formats;
+import tessera.store.config.Tuning;
+import tessera.store.context.StoreContext;
 import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop;
-import tessera.store.file.Capacity;
-import tessera.store.file.Directory;
-import tessera.store.file.Host;
-import tessera.store.file.Identity;
+import tessera.store.file.DataDirectory;
+import tessera.store.file.FileLease;
 import tessera.store.file.Jobs;
-import tessera.store.file.Lease;
-import tessera.store.file.Room;
 import tessera.store.file.UnknownFormatException;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.identity.IdentityFile;
 import tessera.store.log.Edit;
-import tessera.store.log.Epoch;
 import tessera.store.log.Log;
-import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
 import tessera.store.log.LogRecovery;
-import tessera.store.log.Position;
 import tessera.store.log.RecordReader;
-import tessera.store.log.SoundEnd;
-import tessera.store.manifest.Ledger;
+import tessera.store.log.ValidLogEnd;
+import tessera.store.maintenance.Maintenance;
+import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Manifest;
-import tessera.store.manifest.Tail;
+import tessera.store.manifest.ManifestLog;
+import tessera.store.part.Blob;
+import tessera.store.part.Blobs;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
-import tessera.store.part.Stored;
-import tessera.store.read.KeptStates;
+import tessera.store.part.StoredPart;
+import tessera.store.read.SnapshotRegistry;
 import tessera.store.read.Snapshots;
-import tessera.store.upkeep.Recovery;
-import tessera.store.upkeep.Repairs;
-import tessera.store.upkeep.Upkeep;
-import tessera.store.upkeep.Wreck;
+import tessera.store.read.StorageReport;
+import tessera.store.recovery.DamagedStore;
+import tessera.store.recovery.StoreRecovery;
+import tessera.store.repair.Repairer;
+import tessera.store.space.DiskCapacity;
+import tessera.store.space.DiskSpace;
 import tessera.store.write.EpochWriter;
 import tessera.store.write.ReclaimPolicy;
-import tessera.store.write.Writer;
+import tessera.store.write.StoreWriter;
 
 /**
  * One node's log, and the index that its committed records add up to. It belongs to the loop, but
@@ -63,24 +71,24 @@ public final class Store implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Store.class);
   private static final Duration HUNG = Duration.ofSeconds(5);
 
-  private final Host host;
-  private final Identity identity;
+  private final StoreContext context;
+  private final IdentityFile identity;
   private final BlobStore blobs;
-  private final KeptStates kept;
-  private final Recovery recovery;
-  private final Repairs repairs;
-  private volatile Upkeep upkeep;
+  private final SnapshotRegistry kept;
+  private final StoreRecovery recovery;
+  private final Repairer repairs;
+  private volatile Maintenance maintenance;
 
   /**
    * What the disk holds, while damage keeps it from being recovered. The store then seems empty.
    */
-  private @Nullable Wreck wreck;
+  private @Nullable DamagedStore damagedStore;
 
   /** The log that the store can go back to, and the epoch that was promised when it was left. */
-  private record Fallback(SoundEnd end, Epoch since) {}
+  private record Fallback(ValidLogEnd end, Epoch since) {}
 
   private @Nullable Fallback fallback;
-  private SoundEnd soundEnd = new SoundEnd(LogId.START, LogId.START);
+  private ValidLogEnd validEnd = new ValidLogEnd(LogId.START, LogId.START);
   private @Nullable EpochWriter writer;
   private long merges;
 
@@ -91,33 +99,36 @@ public final class Store implements AutoCloseable {
       Tuning tuning,
       Consumer<CorruptDataException> onDamage) {
     Jobs jobs = new Jobs(loop);
-    identity = new Identity(disk);
-    host =
-        new Host(
+    identity = new IdentityFile(disk);
+    context =
+        new StoreContext(
             jobs,
-            new Directory(disk, jobs),
-            new Room(disk, tuning.logFileBytes()),
+            new DataDirectory(disk, jobs),
+            new DiskSpace(disk, tuning.logFileBytes()),
             tuning,
             damage -> report(damage, onDamage));
-    blobs = new BlobStore(host, () -> ledger().committed().parts());
+    blobs = new BlobStore(context, () -> manifestLog().committed().parts());
     kept =
-        new KeptStates(
+        new SnapshotRegistry(
             identity::clusterId,
             loop::nanos,
             tuning.snapshotHeapBytes(),
-            new Derived(host.directory().memoryBudget()::newSharedArena));
-    recovery = new Recovery(host, identity, blobs, kept, random);
+            new SegmentCache(context.directory().memoryBudget()::newSharedArena));
+    recovery = new StoreRecovery(context, identity, blobs, kept, random);
     recovery.switchToFallback();
     if (identity.diskId() == 0) {
-      LogRecovery.findDiskId(host).ifPresentOrElse(identity::adoptOrphan, recovery::switchToEmpty);
+      LogRecovery.findDiskId(context)
+          .ifPresentOrElse(identity::adoptOrphan, recovery::switchToEmpty);
     }
-    repairs = new Repairs(host, disk, blobs, () -> wreck != null ? wreck : upkeep());
-    upkeep = recover();
+    repairs =
+        new Repairer(
+            context, disk, blobs, () -> damagedStore != null ? damagedStore : maintenance());
+    maintenance = recover();
   }
 
   /**
    * Recovers what the disk holds, and applies the records that it knows to be committed. If damage
-   * prevents that, the store {@linkplain #isWrecked is wrecked}.
+   * prevents that, the store {@linkplain #isDamaged is damaged}.
    *
    * @param onDamage told when a checksum fails in the background, or in a call on the loop
    */
@@ -128,7 +139,7 @@ public final class Store implements AutoCloseable {
       Tuning tuning,
       Consumer<CorruptDataException> onDamage) {
     Store store = new Store(disk, loop, random, tuning, onDamage);
-    store.startUnlessWrecked();
+    store.startUnlessDamaged();
     return store;
   }
 
@@ -136,19 +147,19 @@ public final class Store implements AutoCloseable {
    * Whether recovery waits for {@link #repairs}. Until then the store seems empty, though it keeps
    * its disk id and its files, and nothing may be appended or installed.
    */
-  public boolean isWrecked() {
-    return wreck != null;
+  public boolean isDamaged() {
+    return damagedStore != null;
   }
 
   /**
-   * Recovers a wrecked store again, once nothing is wanted for its repair. It may find more damage.
+   * Recovers a damaged store again, once nothing is wanted for its repair. It may find more damage.
    */
   public void reopen() {
-    upkeep = recover();
-    startUnlessWrecked();
+    maintenance = recover();
+    startUnlessDamaged();
   }
 
-  public Repairs repairs() {
+  public Repairer repairs() {
     return repairs;
   }
 
@@ -173,12 +184,12 @@ public final class Store implements AutoCloseable {
   public Optional<Long> unloggedAncestor() {
     return Optional.of(identity.ancestorId())
         .filter(id -> id != 0 && id != clusterId())
-        .filter(id -> !ledger().committed().history().ancestorIds().contains(id));
+        .filter(id -> !manifestLog().committed().history().ancestorIds().contains(id));
   }
 
   /** A random id that lasts until the store knowingly loses records. */
   public long diskId() {
-    return identity.diskId() + identity.logNote().losses();
+    return identity.diskId() + identity.logMarker().losses();
   }
 
   /** The newest epoch that was promised. */
@@ -197,17 +208,17 @@ public final class Store implements AutoCloseable {
   }
 
   /** The log is synced up to here. */
-  public Position durable() {
+  public LogPosition durable() {
     return log().durable();
   }
 
   /** The last record that was applied and is readable. */
   public LogId committed() {
-    return ledger().committed().id();
+    return manifestLog().committed().id();
   }
 
   /** Every record after this one can be read, with the files that it needs. */
-  public Position retainedAfter() {
+  public LogPosition retainedAfter() {
     return log().retainedAfter();
   }
 
@@ -218,19 +229,19 @@ public final class Store implements AutoCloseable {
   }
 
   /** The epoch of any record up to the last, retained or not. */
-  public Epoch epochAt(Position position) {
-    return ledger().epochAt(position);
+  public Epoch epochAt(LogPosition position) {
+    return manifestLog().epochAt(position);
   }
 
   /**
    * A record after {@link #retainedAfter}. Throws {@link CorruptDataException} if it is damaged.
    */
-  public LogRecord read(Position position) {
+  public LogRecord read(LogPosition position) {
     return reportingDamage(() -> log().read(position));
   }
 
   /** The same record in pieces. Damage is for the caller to report. */
-  public RecordReader reader(Position position) {
+  public RecordReader reader(LogPosition position) {
     return log().reader(position);
   }
 
@@ -239,8 +250,10 @@ public final class Store implements AutoCloseable {
    * deletes and merges. Its primary may have logged it before any node knew of the quota.
    */
   public void requireRoomUnderQuota(LogRecord record) {
-    if (isUnderQuota() && record.edit() instanceof Edit.Commit commit && !ledger().fits(commit)) {
-      host.room().refused();
+    if (isUnderQuota()
+        && record.edit() instanceof Edit.Commit commit
+        && !manifestLog().fits(commit)) {
+      context.space().refused();
       throw new DiskFullException("the log");
     }
   }
@@ -259,7 +272,7 @@ public final class Store implements AutoCloseable {
       // It is past the opening of its epoch, and may be acknowledged.
       dropFallback();
     }
-    ledger().append(record);
+    manifestLog().append(record);
   }
 
   /**
@@ -275,9 +288,9 @@ public final class Store implements AutoCloseable {
   }
 
   /** Durably drops the records after this position, none of which may be committed. */
-  public void truncateAfter(Position position) {
+  public void truncateAfter(LogPosition position) {
     requireNoWriter();
-    ledger().truncateAfter(position);
+    manifestLog().truncateAfter(position);
   }
 
   /** Syncs, off the loop, at least all that is appended now. Calls that overlap share a sync. */
@@ -291,18 +304,18 @@ public final class Store implements AutoCloseable {
   }
 
   /** Applies and publishes the records up to here, unless it has. Never fails for lack of room. */
-  public void commit(Position position) {
+  public void commit(LogPosition position) {
     if (!position.isAfter(committed().position())) {
       return;
     }
-    long mergesBefore = ledger().merges();
+    long mergesBefore = manifestLog().merges();
     try {
-      ledger().commit(position);
+      manifestLog().commit(position);
     } catch (CorruptDataException damage) {
-      host.onDamage().accept(damage);
+      context.onDamage().accept(damage);
     }
-    merges += ledger().merges() - mergesBefore;
-    upkeep.onCommit();
+    merges += manifestLog().merges() - mergesBefore;
+    maintenance.onCommit();
     if (writer != null && writer.isOpen()) {
       writer.onCommit();
     }
@@ -310,17 +323,19 @@ public final class Store implements AutoCloseable {
 
   /** The committed configuration, once there is one. */
   public Optional<Config> config() {
-    return Optional.of(ledger().committed()).filter(Manifest::isReadable).map(Manifest::config);
+    return Optional.of(manifestLog().committed())
+        .filter(Manifest::isReadable)
+        .map(Manifest::config);
   }
 
-  /** The last group in the log, committed or not, as given to {@link Writer#logGroup}. */
+  /** The last group in the log, committed or not, as given to {@link StoreWriter#logGroup}. */
   public Optional<byte[]> group() {
     for (long at = last().position().value(); at > committed().position().value(); at--) {
-      if (read(new Position(at)).edit() instanceof Edit.Group(byte[] group)) {
+      if (read(new LogPosition(at)).edit() instanceof Edit.Group(byte[] group)) {
         return Optional.of(group.clone());
       }
     }
-    return ledger().committed().group().map(edit -> edit.group().clone());
+    return manifestLog().committed().group().map(edit -> edit.group().clone());
   }
 
   /**
@@ -328,20 +343,22 @@ public final class Store implements AutoCloseable {
    * none. Until the writer is closed, nothing else may append or truncate.
    *
    * @param forced whether committed writes may have been given up, so that seq must jump. The epoch
-   *     must then be one that {@link tessera.store.log.Jump} chose.
+   *     must then be one that {@link tessera.store.log.SeqJump} chose.
    * @param onAppend runs after the writer has appended any further records
    */
-  public Writer lead(Config initial, boolean forced, Runnable onAppend) {
+  public StoreWriter lead(Config initial, boolean forced, Runnable onAppend) {
     return lead(initial, List.of(), forced, onAppend);
   }
 
   /** The same in a cluster that has these ancestors, which it logs unless the log has them. */
-  public Writer lead(Config initial, List<Long> ancestors, boolean forced, Runnable onAppend) {
+  public StoreWriter lead(Config initial, List<Long> ancestors, boolean forced, Runnable onAppend) {
     requireNoWriter();
-    Tail tail =
+    LogTail tail =
         reportingDamage(
-            () -> Tail.open(host, ledger(), promised(), initial, ancestors, forced, onAppend));
-    writer = new EpochWriter(host, tail, kept, blobs, clusterId());
+            () ->
+                LogTail.open(
+                    context, manifestLog(), promised(), initial, ancestors, forced, onAppend));
+    writer = new EpochWriter(context, tail, kept, blobs, clusterId());
     return writer;
   }
 
@@ -355,8 +372,9 @@ public final class Store implements AutoCloseable {
     requireNoWriter();
     parent.ifPresent(identity::noteAncestor);
     List<Long> ancestors = parent.stream().boxed().toList();
-    Tail tail =
-        Tail.open(host, ledger(), promised(), config, ancestors, /* forced= */ false, () -> {});
+    LogTail tail =
+        LogTail.open(
+            context, manifestLog(), promised(), config, ancestors, /* forced= */ false, () -> {});
     if (parent.isEmpty()) {
       tail.append(new Edit.Ancestors(List.of()), List.of());
     }
@@ -373,9 +391,9 @@ public final class Store implements AutoCloseable {
 
   /** On a replica: gives up the snapshots that are past the limits on age and bytes. */
   public void enforcePinLimits() {
-    if (ledger().committed().isReadable()) {
+    if (manifestLog().committed().isReadable()) {
       ReclaimPolicy.enforce(
-          kept, ledger().committed(), host.room().freeBytes(), host.jobs().nanos());
+          kept, manifestLog().committed(), context.space().freeBytes(), context.jobs().nanos());
     }
   }
 
@@ -383,8 +401,8 @@ public final class Store implements AutoCloseable {
     return blobs;
   }
 
-  public Recipes recipes() {
-    return blobs.recipes();
+  public DeltaCache deltas() {
+    return blobs.deltas();
   }
 
   /** Frees the room of all other blobs that were fetched ahead, and that nothing has named yet. */
@@ -397,8 +415,8 @@ public final class Store implements AutoCloseable {
    * image.
    */
   public List<Blob> largeBlobs() {
-    return ledger().committed().parts().stream()
-        .map(Stored::part)
+    return manifestLog().committed().parts().stream()
+        .map(StoredPart::part)
         .filter(part -> !part.inline())
         .map(Part::blob)
         .toList();
@@ -409,14 +427,14 @@ public final class Store implements AutoCloseable {
    * reclaimed.
    */
   public void image(Consumer<Optional<Image>> done) {
-    upkeep.image(/* isForPeer= */ true, done);
+    maintenance.image(/* isForPeer= */ true, done);
   }
 
   /** As {@link #image}, but its blobs stay until the backup is released. */
   public void backUp(Consumer<Optional<Backup>> done) {
-    Manifest manifest = ledger().committed();
-    Lease meanwhile = new Lease(manifest.files());
-    upkeep.image(
+    Manifest manifest = manifestLog().committed();
+    FileLease meanwhile = new FileLease(manifest.files());
+    maintenance.image(
         /* isForPeer= */ false,
         made -> {
           done.accept(
@@ -436,12 +454,12 @@ public final class Store implements AutoCloseable {
       throw new IllegalArgumentException("image " + image.at() + " is not after " + committed());
     }
     recovery.switchTo(image);
-    upkeep.stop();
-    upkeep = recovery.recoverOrStartEmpty(host.onDamage());
+    maintenance.stop();
+    maintenance = recovery.recoverOrStartEmpty(context.onDamage());
     if (!committed().equals(image.at())) {
       blobs.survey();
     }
-    upkeep.start(this::leads);
+    maintenance.start(this::leads);
   }
 
   /**
@@ -451,30 +469,30 @@ public final class Store implements AutoCloseable {
   public void reset() {
     requireNoWriter();
     recovery.switchToEmpty();
-    upkeep.stop();
-    wreck = null;
+    maintenance.stop();
+    damagedStore = null;
     repairs.forget();
-    upkeep = recovery.recover();
+    maintenance = recovery.recover();
     blobs.survey();
-    upkeep.start(this::leads);
+    maintenance.start(this::leads);
   }
 
-  /** How far the log is sound, even while the store is wrecked. With a fallback, that log. */
-  public SoundEnd soundEnd() {
+  /** How far the log is sound, even while the store is damaged. With a fallback, that log. */
+  public ValidLogEnd validEnd() {
     if (fallback != null) {
       return fallback.end();
     }
-    if (wreck != null) {
-      return wreck.soundEnd();
+    if (damagedStore != null) {
+      return damagedStore.validEnd();
     }
-    if (!soundEnd.last().equals(last())) {
+    if (!validEnd.last().equals(last())) {
       try {
-        soundEnd = SoundEnd.of(last(), committed().position(), log()::read);
+        validEnd = ValidLogEnd.of(last(), committed().position(), log()::read);
       } catch (CorruptDataException damaged) {
-        return new SoundEnd(last(), last());
+        return new ValidLogEnd(last(), last());
       }
     }
-    return soundEnd;
+    return validEnd;
   }
 
   /**
@@ -485,8 +503,8 @@ public final class Store implements AutoCloseable {
   public void keepFallback() {
     if (fallback == null) {
       identity.keepFallback();
-      host.directory().spareAll();
-      fallback = new Fallback(soundEnd(), promised());
+      context.directory().spareAll();
+      fallback = new Fallback(validEnd(), promised());
     }
   }
 
@@ -497,17 +515,17 @@ public final class Store implements AutoCloseable {
   /** Durably gives up the fallback, and frees its room. */
   public void dropFallback() {
     identity.dropFallback();
-    host.directory().spareNone();
+    context.directory().spareNone();
     fallback = null;
   }
 
-  /** Goes back to the fallback and its disk id, as a restart would. It may then be wrecked. */
+  /** Goes back to the fallback and its disk id, as a restart would. It may then be damaged. */
   public void fallBack() {
     requireNoWriter();
-    upkeep.stop();
+    maintenance.stop();
     repairs.forget();
     recovery.switchToFallback();
-    host.directory().spareNone();
+    context.directory().spareNone();
     fallback = null;
     reopen();
   }
@@ -515,7 +533,7 @@ public final class Store implements AutoCloseable {
   /**
    * Goes on without those of the named pieces that are damaged, as a new history of the promised
    * epoch, with a new disk id, and {@linkplain #keepFallback keeps a fallback}. If it meets other
-   * damage it gives up nothing, and is wrecked.
+   * damage it gives up nothing, and is damaged.
    *
    * @return whether it did
    */
@@ -532,9 +550,9 @@ public final class Store implements AutoCloseable {
 
   private boolean switchToSalvage(Set<String> mayGiveUp) {
     boolean givesUpAll =
-        repairs.wanted().contains(Repairs.CHECKPOINT)
-            && mayGiveUp.contains(Repairs.CHECKPOINT.name());
-    upkeep.stop();
+        repairs.wanted().contains(Repairer.CHECKPOINT)
+            && mayGiveUp.contains(Repairer.CHECKPOINT.name());
+    maintenance.stop();
     repairs.forget();
     boolean switched = false;
     try {
@@ -545,12 +563,12 @@ public final class Store implements AutoCloseable {
       }
       switched = true;
     } catch (CorruptDataException damage) {
-      wreck = recovery.wreck();
+      damagedStore = recovery.damagedStore();
       if (damage.source().equals(LogRecovery.HOLE)) {
         repairs.lackOwnFile(damage);
       }
       if (!repairs.wanted().isEmpty() || repairs.examineNow(damage)) {
-        upkeep = recovery.placeholder();
+        maintenance = recovery.placeholder();
         return false;
       }
       LOG.error("Cannot go on without {}: {}", mayGiveUp, damage.getMessage());
@@ -568,7 +586,7 @@ public final class Store implements AutoCloseable {
 
   /** Whether a sync has been under way for this long. */
   public boolean isSyncingFor(Duration time) {
-    return host.jobs().syncingFor().filter(taken -> taken.compareTo(time) >= 0).isPresent();
+    return context.jobs().syncingFor().filter(taken -> taken.compareTo(time) >= 0).isPresent();
   }
 
   public boolean isDiskHung() {
@@ -577,88 +595,89 @@ public final class Store implements AutoCloseable {
 
   /** Starts a sync unless one is under way, so that a disk which hangs is seen to. */
   public void probeDisk() {
-    if (host.jobs().syncingFor().isEmpty()) {
-      host.jobs()
+    if (context.jobs().syncingFor().isEmpty()) {
+      context
+          .jobs()
           .run(
               Loop.Lane.SYNC,
               List.of(),
               Executors.callable(identity::touch),
               _ -> {},
-              host::absorb);
+              context::absorb);
     }
   }
 
   /** Whether a primary on this disk would refuse all writes but deletes. */
   public boolean isShortOfDisk() {
-    return host.room().isShort();
+    return context.space().isShort();
   }
 
   /**
    * Whether it does so as the primary, for its own disk or for what it takes its standbys' to be.
    */
   public boolean takesOnlyDeletes() {
-    return host.room().takesOnlyDeletes();
+    return context.space().takesOnlyDeletes();
   }
 
   /** Whether a write has met a quota, so that the ballast is lent to deletes and merges. */
   public boolean isUnderQuota() {
-    return host.room().hasQuota();
+    return context.space().hasQuota();
   }
 
-  public Capacity capacity() {
-    return host.room().capacity();
+  public DiskCapacity capacity() {
+    return context.space().capacity();
   }
 
   /** Whether the segments that it last recovered are still being loaded. Any thread. */
   public boolean isLoading() {
-    return upkeep.isLoading();
+    return maintenance.isLoading();
   }
 
   public StoreStats stats() {
-    Manifest newest = ledger().committed();
+    Manifest newest = manifestLog().committed();
     return new StoreStats(
         newest.seq(),
         kept.oldest().orElse(newest).seq(),
         newest.listings(),
         newest.segments().size(),
         merges,
-        host.directory().usedBytes() + host.room().ballastBytes() + identity.sizeBytes(),
-        upkeep.pinnedBytes(),
-        host.room().freeBytes(),
+        context.directory().usedBytes() + context.space().ballastBytes() + identity.sizeBytes(),
+        maintenance.pinnedBytes(),
+        context.space().freeBytes(),
         isShortOfDisk(),
         newest.versionBytes(),
         newest.isReadable() ? newest.config().limits().floor().value() : 0);
   }
 
-  public Inventory inventory() {
+  public StorageReport storage() {
     Set<PartId> merging = writer == null ? Set.of() : writer.merging();
-    return new Inventory(
-        ledger().committed().segments().stream()
-            .map(segment -> Inventory.Segment.of(segment, merging.contains(segment.id())))
+    return new StorageReport(
+        manifestLog().committed().segments().stream()
+            .map(segment -> StorageReport.Segment.of(segment, merging.contains(segment.id())))
             .toList(),
         kept.pins(),
-        host.directory().memoryUse(ledger().committed().files()));
+        context.directory().memoryUse(manifestLog().committed().files()));
   }
 
   /** Releases files and memory without writing anything, as the end of the process would. */
   @Override
   public void close() {
-    if (host.jobs().isStopped()) {
+    if (context.jobs().isStopped()) {
       return;
     }
-    upkeep.stop();
+    maintenance.stop();
     kept.revokeAll();
-    host.jobs().stop(host.directory()::close);
-    host.room().close();
+    context.jobs().stop(context.directory()::close);
+    context.space().close();
     identity.close();
   }
 
-  private Upkeep recover() {
-    wreck = null;
+  private Maintenance recover() {
+    damagedStore = null;
     try {
       return recovery.recover();
     } catch (CorruptDataException damage) {
-      wreck = recovery.wreck();
+      damagedStore = recovery.damagedStore();
       if (repairs.examineNow(damage)) {
         LOG.error("Recovery waits for a repair: {}", damage.getMessage());
         return recovery.placeholder();
@@ -669,32 +688,32 @@ public final class Store implements AutoCloseable {
       }
       LOG.error("This log cannot be recovered: {}", damage.getMessage());
       repairs.lackOwnFile(damage);
-      if (repairs.wanted().contains(Repairs.CHECKPOINT)) {
-        wreck = wreck.withoutLog();
+      if (repairs.wanted().contains(Repairer.CHECKPOINT)) {
+        damagedStore = damagedStore.withoutLog();
       }
       return recovery.placeholder();
     }
   }
 
-  private void startUnlessWrecked() {
-    if (wreck == null) {
+  private void startUnlessDamaged() {
+    if (damagedStore == null) {
       blobs.survey();
-      upkeep.start(this::leads);
+      maintenance.start(this::leads);
     } else {
-      host.room().refresh(/* mayGrow= */ false);
+      context.space().refresh(/* mayGrow= */ false);
     }
   }
 
-  private Upkeep upkeep() {
-    return upkeep;
+  private Maintenance maintenance() {
+    return maintenance;
   }
 
-  private Ledger ledger() {
-    return upkeep.ledger();
+  private ManifestLog manifestLog() {
+    return maintenance.manifestLog();
   }
 
   private Log log() {
-    return ledger().log();
+    return manifestLog().log();
   }
 
   private boolean leads() {
@@ -711,7 +730,7 @@ public final class Store implements AutoCloseable {
     try {
       return action.get();
     } catch (CorruptDataException damage) {
-      host.onDamage().accept(damage);
+      context.onDamage().accept(damage);
       throw damage;
     }
   }
@@ -719,7 +738,8 @@ public final class Store implements AutoCloseable {
   /** Damage to data that has since been given up is no longer news. */
   private void report(CorruptDataException damage, Consumer<CorruptDataException> onDamage) {
     long damagedDisk = diskId();
-    host.jobs()
+    context
+        .jobs()
         .later(
             () -> {
               if (diskId() == damagedDisk) {

@@ -26,6 +26,7 @@ import tessera.index.segment.LiveSegment;
 import tessera.store.env.Loop.Lane;
 import tessera.store.log.Edit;
 import tessera.store.read.Snapshot;
+import tessera.store.read.StorageReport;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 
@@ -187,7 +188,7 @@ class BulkDraftTest {
 
       rig.rest();
       long indexBytes =
-          rig.store.inventory().segments().stream().mapToLong(Inventory.Segment::bytes).sum();
+          rig.store.storage().segments().stream().mapToLong(StorageReport.Segment::bytes).sum();
       rig.quota.leaveFree(5 * indexBytes / 2);
       rig.loop.pass(Duration.ofSeconds(2));
       assertThat(overlayBytesOf(rig, "{'patch_where':" + MOST + ",'set':{'stock':2}}"))

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.index.listing.Projection;
 import tessera.index.search.Searcher;
+import tessera.store.config.ConfigChange;
+import tessera.store.part.Blob;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 

@@ -7,6 +7,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.index.segment.LiveSegment;
+import tessera.store.config.ConfigChange;
 import tessera.store.env.Loop.Lane;
 import tessera.store.read.Snapshot;
 

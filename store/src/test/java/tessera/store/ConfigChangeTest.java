@@ -9,6 +9,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.index.Refusal;
 import tessera.index.schema.Schema;
+import tessera.store.config.Config;
+import tessera.store.config.ConfigChange;
+import tessera.store.config.Formats;
+import tessera.store.config.Limits;
 
 class ConfigChangeTest {
   @Test

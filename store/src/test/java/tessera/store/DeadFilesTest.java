@@ -9,8 +9,10 @@ import java.util.HexFormat;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.store.config.Limits;
+import tessera.store.config.Tuning;
 import tessera.store.env.Loop.Lane;
-import tessera.store.log.Position;
+import tessera.store.id.LogPosition;
 import tessera.store.read.Snapshot;
 
 /** What the newest state does not need stays within its limits. */
@@ -42,16 +44,16 @@ class DeadFilesTest {
       rig.lead(new Limits(hour, hour, hour, limitBytes, 1), false);
       for (int i = 0; i < 300; i++) {
         rig.save(puts(i % 8 * 100, 100, i));
-        rig.writer.reclaim(Position.START);
+        rig.writer.reclaim(LogPosition.START);
         rig.loop.settle();
         assertThat(rig.store.stats().pinnedBytes()).isLessThanOrEqualTo(limitBytes);
       }
 
-      rig.loop.holdUp(Lane.UPKEEP);
+      rig.loop.holdUp(Lane.MAINTENANCE);
       rig.writer.reclaim(rig.store.committed().position());
       rig.loop.settle();
       assertThat(rig.store.stats().pinnedBytes()).isGreaterThan(limitBytes / 2);
-      rig.loop.letGo(Lane.UPKEEP);
+      rig.loop.letGo(Lane.MAINTENANCE);
       rig.rest();
       assertThat(rig.store.stats().pinnedBytes()).isZero();
     }

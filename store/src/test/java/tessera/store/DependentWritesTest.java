@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
 import tessera.index.search.Searcher;
+import tessera.store.config.Limits;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;

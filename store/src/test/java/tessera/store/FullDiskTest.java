@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.store.env.DiskFullException;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
 import tessera.store.log.LogRecord;
 import tessera.store.write.WriteOutcome;
 

@@ -15,12 +15,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.index.Refusal;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.listing.Projection;
 import tessera.index.schema.Field;
 import tessera.index.search.Searcher;
 import tessera.index.segment.LiveSegment;
 import tessera.index.terms.Term;
+import tessera.store.config.ConfigChange;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 
@@ -93,7 +94,7 @@ class InPlaceTest {
   @Test
   void aLongerNumberCannotTakeAListingPastItsLimit() {
     String frame = "{\"id\":\"k0\",\"stock\":1,\"note\":\"%s\"}";
-    String filling = "n".repeat(Operations.MAX_LISTING_BYTES - frame.length() + 2);
+    String filling = "n".repeat(OperationReader.MAX_LISTING_BYTES - frame.length() + 2);
     rig.save("{\"put\":" + frame.formatted(filling) + "}\n");
     rig.save(patch("k0", 9));
 

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.index.schema.Schema;
+import tessera.store.config.Tuning;
+import tessera.store.part.Blob;
 import tessera.store.read.Snapshot;
 
 /** What many small commits cost while nothing is reclaimed, as under a slow export. */

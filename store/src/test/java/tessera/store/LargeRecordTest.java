@@ -14,8 +14,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.store.config.SizeLimits;
+import tessera.store.id.LogId;
 import tessera.store.log.Edit;
-import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
 import tessera.store.write.WriteOutcome;
 

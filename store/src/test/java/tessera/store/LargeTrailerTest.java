@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.store.config.Tuning;
 import tessera.store.env.Loop.Lane;
 
 /** Patches that reach a merge while it runs need not fit the heap. */

@@ -23,9 +23,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Refusal;
 import tessera.store.env.Loop.Lane;
+import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
 import tessera.store.log.LogRecord;
-import tessera.store.log.Position;
+import tessera.store.part.Blob;
 import tessera.store.write.WriteOutcome;
 
 /** What reaches a merge's inputs while its output is written and copied. */
@@ -168,7 +169,7 @@ class LateChangesTest {
     Store store = primary.store;
     return LongStream.rangeClosed(
             store.retainedAfter().value() + 1, store.last().position().value())
-        .mapToObj(position -> store.read(new Position(position)))
+        .mapToObj(position -> store.read(new LogPosition(position)))
         .filter(record -> record.edit() instanceof Edit.Merge)
         .toList();
   }

@@ -24,14 +24,17 @@ import tessera.index.Json;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.CorruptDataException;
 import tessera.index.io.Paging.OnDisk;
-import tessera.index.search.Export;
+import tessera.index.search.ExportScan;
 import tessera.index.search.Searcher;
 import tessera.index.search.request.ExportRequest;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
-import tessera.index.segment.Reading;
 import tessera.index.segment.Segment;
+import tessera.index.segment.SegmentAccess;
+import tessera.store.config.ConfigChange;
+import tessera.store.memory.MemoryUse;
 import tessera.store.read.Snapshot;
+import tessera.store.read.StorageReport;
 
 /** A store with one large segment, which is given less and less memory. */
 @EnabledOnOs(OS.LINUX)
@@ -116,9 +119,9 @@ class MemoryTest {
     restartWith((ample.segments() + ample.journals()) * 9 / 8);
     assertThat(largest().isLoaded()).isTrue();
     try (Snapshot old = rig.store.snapshots().newest()) {
-      Export export = exportOf(old.index());
+      ExportScan export = exportOf(old.index());
       List<String> exported = new ArrayList<>(take(export, 100));
-      Reading.of(
+      SegmentAccess.of(
           old.index().segments(),
           readers -> {
             rig.save(
@@ -168,7 +171,7 @@ class MemoryTest {
       rig.loop.pass(Duration.ofMillis(10));
       rig.logMerges();
     }
-    assertThat(rig.store.inventory().segments()).allMatch(Inventory.Segment::loaded);
+    assertThat(rig.store.storage().segments()).allMatch(StorageReport.Segment::loaded);
   }
 
   private void mergeWithoutReclaiming() {
@@ -191,7 +194,7 @@ class MemoryTest {
   }
 
   private void flipFirstListing() throws IOException {
-    String name = rig.store.inventory().segments().getFirst().name();
+    String name = rig.store.storage().segments().getFirst().name();
     try (var file = new RandomAccessFile(path.resolve(name).toFile(), "rw")) {
       file.seek(20);
       int sound = file.read();
@@ -201,7 +204,7 @@ class MemoryTest {
   }
 
   private MemoryUse use() {
-    return rig.store.inventory().memory();
+    return rig.store.storage().memory();
   }
 
   private IndexView view() {
@@ -236,16 +239,17 @@ class MemoryTest {
     return json.get().utf8ToString();
   }
 
-  private static Export exportOf(IndexView view) {
+  private static ExportScan exportOf(IndexView view) {
     byte[] body = "{\"q\":\"kettle\",\"fields\":[\"stock\"]}".getBytes(UTF_8);
-    return new Export(view, ExportRequest.parse(Json.read(body), view.schema()), null, () -> {});
+    return new ExportScan(
+        view, ExportRequest.parse(Json.read(body), view.schema()), null, () -> {});
   }
 
-  private static List<String> take(Export export, int most) {
+  private static List<String> take(ExportScan export, int most) {
     List<String> listings = new ArrayList<>();
-    for (Export.Step step;
-        listings.size() < most && (step = export.advance()) != Export.Step.DONE; ) {
-      if (step == Export.Step.LISTING) {
+    for (ExportScan.Step step;
+        listings.size() < most && (step = export.advance()) != ExportScan.Step.DONE; ) {
+      if (step == ExportScan.Step.LISTING) {
         BytesRefBuilder json = new BytesRefBuilder();
         export.write(json);
         listings.add(json.get().utf8ToString());

@@ -23,6 +23,7 @@ import tessera.index.Refusal;
 import tessera.index.listing.Projection;
 import tessera.index.search.Searcher;
 import tessera.index.text.Synonym;
+import tessera.store.config.ConfigChange;
 import tessera.store.env.Loop.Lane;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;

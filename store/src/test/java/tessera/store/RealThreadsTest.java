@@ -26,12 +26,16 @@ import org.junit.jupiter.api.io.TempDir;
 import tessera.index.Json;
 import tessera.index.search.Searcher;
 import tessera.index.search.request.SearchRequest;
+import tessera.store.config.Config;
+import tessera.store.config.Limits;
+import tessera.store.config.Tuning;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
+import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 import tessera.store.write.Batch;
+import tessera.store.write.StoreWriter;
 import tessera.store.write.WriteOutcome;
-import tessera.store.write.Writer;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -150,7 +154,7 @@ class RealThreadsTest {
     private final SplittableRandom random = new SplittableRandom(7);
     private final ThreadLoop loop;
     private final Store store;
-    private Writer writer;
+    private StoreWriter writer;
     private int[] saved = new int[LISTINGS];
     private final AtomicLong undoneRecords = new AtomicLong();
 
@@ -164,9 +168,10 @@ class RealThreadsTest {
       submit(all, Map.of(), () -> IntStream.range(0, BATCHES_IN_FLIGHT).forEach(_ -> next()));
     }
 
-    private Writer lead() {
+    private StoreWriter lead() {
       store.promise(store.promised().next());
-      Writer next = store.lead(new Config(SCHEMA.toJson(), Limits.DEFAULT), false, this::commit);
+      StoreWriter next =
+          store.lead(new Config(SCHEMA.toJson(), Limits.DEFAULT), false, this::commit);
       store.syncNow();
       store.commit(store.durable());
       next.start();

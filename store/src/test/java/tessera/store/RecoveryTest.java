@@ -22,14 +22,17 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.store.config.Formats;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.Checksums;
-import tessera.store.file.Layouts;
-import tessera.store.log.Epoch;
-import tessera.store.log.LogId;
+import tessera.store.file.ValueLayouts;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
 import tessera.store.log.LogRecord;
-import tessera.store.log.Position;
-import tessera.store.upkeep.Repairs;
+import tessera.store.part.Blob;
+import tessera.store.read.StorageReport;
+import tessera.store.repair.Repairer;
 
 class RecoveryTest {
   private Rig rig;
@@ -105,7 +108,7 @@ class RecoveryTest {
     flip(log, offsetOf(last, log) + 20);
     rig.open();
 
-    assertThat(rig.store.isWrecked()).isTrue();
+    assertThat(rig.store.isDamaged()).isTrue();
     assertThat(rig.store.diskId()).isEqualTo(diskId);
     assertThat(rig.store.repairs().wanted()).extracting(Blob::name).containsExactly("record-3");
   }
@@ -119,7 +122,7 @@ class RecoveryTest {
     List<String> left = rig.files("");
     rig.open();
 
-    assertThat(rig.store.repairs().wanted()).containsExactly(Repairs.CHECKPOINT);
+    assertThat(rig.store.repairs().wanted()).containsExactly(Repairer.CHECKPOINT);
     assertThat(rig.files("")).containsAll(left);
     rig.store.reset();
     assertStartedEmpty();
@@ -139,7 +142,7 @@ class RecoveryTest {
   }
 
   @Test
-  void aBackupsFileThatIsAnotherUsersMendsOnceItCanBeRead() throws IOException {
+  void aBackupsFileThatIsAnotherUsersRepairsOnceItCanBeRead() throws IOException {
     load();
     Blob segment = rig.store.largeBlobs().getFirst();
     String rescue = "%s.%08x".formatted(segment.name(), segment.checksum());
@@ -162,7 +165,7 @@ class RecoveryTest {
 
   @ParameterizedTest
   @ValueSource(ints = {-1, 0, 5000})
-  void aSegmentThatIsGoneOrCutShortIsMendedFromACopy(int lengthLeft) throws IOException {
+  void aSegmentThatIsGoneOrCutShortIsRepairedFromACopy(int lengthLeft) throws IOException {
     load();
     Map<String, Long> stock = rig.stock();
     Blob segment = rig.store.largeBlobs().getFirst();
@@ -187,11 +190,11 @@ class RecoveryTest {
 
   @Test
   void damageToARecordThatTheCheckpointHasPassedCostsNothing() throws IOException {
-    byte[] first = rig.store.read(new Position(2)).bytes();
+    byte[] first = rig.store.read(new LogPosition(2)).bytes();
     rig.save(put("a", 1));
     rig.save(put("b", 1));
     rig.rest();
-    assertThat(rig.store.retainedAfter()).isGreaterThan(new Position(2));
+    assertThat(rig.store.retainedAfter()).isGreaterThan(new LogPosition(2));
     String log = rig.files("log").getLast();
     flip(log, offsetOf(first, log) + 20);
 
@@ -211,7 +214,7 @@ class RecoveryTest {
     int offset = offsetOf(record, log);
     int checked = record.length - 2 * Integer.BYTES;
     record[0] = Formats.LOG + 1;
-    Layouts.wrap(record).putInt(checked, Checksums.of(record, checked));
+    ValueLayouts.wrap(record).putInt(checked, Checksums.of(record, checked));
     try (RandomAccessFile file = new RandomAccessFile(rig.path.resolve(log).toFile(), "rw")) {
       file.seek(offset);
       file.write(record);
@@ -302,7 +305,7 @@ class RecoveryTest {
 
     rig.open();
     assertThat(rig.store.repairs().wanted()).extracting(Blob::name).containsExactly("log");
-    assertThat(rig.store.soundEnd().last()).isEqualTo(kept);
+    assertThat(rig.store.validEnd().last()).isEqualTo(kept);
 
     rig.store.promise(new Epoch(10_000));
     assertThat(rig.store.salvage(Set.of("log"))).isTrue();
@@ -336,12 +339,12 @@ class RecoveryTest {
     assertThat(rig.stock()).isEqualTo(stock);
 
     rig.restart();
-    assertThat(rig.store.isWrecked()).as("whether the salvage is undone").isTrue();
+    assertThat(rig.store.isDamaged()).as("whether the salvage is undone").isTrue();
   }
 
   @ParameterizedTest
   @CsvSource({"8, 1", "6, 1", "3, 1", "8, 8"})
-  void aDamagedFrameIsMendedFromItsRecord(int before, int bytes) throws IOException {
+  void aDamagedFrameIsRepairedFromItsRecord(int before, int bytes) throws IOException {
     rig.save(put("a", 1));
     rig.save(put("b", 1));
     byte[] record = rig.store.read(rig.store.last().position()).bytes();
@@ -384,7 +387,7 @@ class RecoveryTest {
     assertThat(rig.store.repairs().wanted())
         .extracting(Blob::name)
         .containsExactly("records-4-4-1");
-    assertThat(rig.store.soundEnd().last()).isEqualTo(kept);
+    assertThat(rig.store.validEnd().last()).isEqualTo(kept);
     assertThat(rig.store.diskId()).isEqualTo(diskId);
 
     rig.store.promise(new Epoch(10_000));
@@ -393,11 +396,11 @@ class RecoveryTest {
     assertThat(rig.stock()).containsOnlyKeys("a");
 
     rig.restart();
-    assertThat(rig.store.isWrecked()).as("whether the salvage is undone").isTrue();
+    assertThat(rig.store.isDamaged()).as("whether the salvage is undone").isTrue();
     assertThat(rig.store.diskId()).isEqualTo(diskId);
   }
 
-  private void loseWithItsFrame(Position position) throws IOException {
+  private void loseWithItsFrame(LogPosition position) throws IOException {
     byte[] record = rig.store.read(position).bytes();
     rig.store.close();
     String log = rig.files("log").getLast();
@@ -434,29 +437,29 @@ class RecoveryTest {
   void aDamagedSegmentTakesItsMemoryOnceAndKeepsNoOtherFromLoading() throws IOException {
     load();
     rig.rest();
-    List<Inventory.Segment> segments = rig.store.inventory().segments();
-    Inventory.Segment smallest =
+    List<StorageReport.Segment> segments = rig.store.storage().segments();
+    StorageReport.Segment smallest =
         segments.reversed().stream()
             .filter(segment -> !rig.files(segment.name()).isEmpty())
             .findFirst()
             .orElseThrow();
     rig.restart();
     rig.loop.settle();
-    long soundBytes = rig.store.inventory().indexMemoryBytes();
+    long soundBytes = rig.store.storage().indexMemoryBytes();
     rig.store.close();
     flip(smallest.name(), smallest.bytes() / 2);
     rig.open();
     rig.loop.pass(Duration.ofSeconds(5));
 
     assertThat(rig.damage).isNotEmpty();
-    assertThat(rig.store.inventory().indexMemoryBytes()).isEqualTo(soundBytes);
-    assertThat(rig.store.inventory().segments())
+    assertThat(rig.store.storage().indexMemoryBytes()).isEqualTo(soundBytes);
+    assertThat(rig.store.storage().segments())
         .allMatch(segment -> segment.loaded() != segment.name().equals(smallest.name()));
 
     flip(smallest.name(), smallest.bytes() / 2);
     rig.loop.pass(Duration.ofSeconds(6));
-    assertThat(rig.store.inventory().segments()).allMatch(Inventory.Segment::loaded);
-    assertThat(rig.store.inventory().indexMemoryBytes()).isEqualTo(soundBytes);
+    assertThat(rig.store.storage().segments()).allMatch(StorageReport.Segment::loaded);
+    assertThat(rig.store.storage().indexMemoryBytes()).isEqualTo(soundBytes);
   }
 
   private void flip(String name, long offset) throws IOException {

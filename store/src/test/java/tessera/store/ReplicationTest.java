@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.index.Refusal;
+import tessera.store.part.Blob;
 import tessera.store.write.WriteOutcome;
 
 class ReplicationTest {

@@ -23,12 +23,20 @@ import tessera.index.io.CorruptDataException;
 import tessera.index.listing.Listing;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
+import tessera.store.checkpoint.Image;
+import tessera.store.config.Config;
+import tessera.store.config.ConfigChange;
+import tessera.store.config.Formats;
+import tessera.store.config.Limits;
+import tessera.store.config.Tuning;
 import tessera.store.env.FileDisk;
+import tessera.store.id.Token;
 import tessera.store.log.LogRecord;
+import tessera.store.part.Blob;
 import tessera.store.read.Snapshot;
 import tessera.store.write.Batch;
+import tessera.store.write.StoreWriter;
 import tessera.store.write.WriteOutcome;
-import tessera.store.write.Writer;
 
 /** One store on real files, with a test standing in for its cluster. */
 final class Rig implements AutoCloseable {
@@ -44,7 +52,7 @@ final class Rig implements AutoCloseable {
   private final FileDisk disk;
   private final SplittableRandom random;
   Store store;
-  Writer writer;
+  StoreWriter writer;
 
   /** Whether a standby answers, so that records commit as soon as they are synced. */
   boolean commits = true;

@@ -25,9 +25,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tessera.index.Json;
 import tessera.index.search.Searcher;
 import tessera.index.search.request.SearchRequest;
-import tessera.store.log.Epoch;
-import tessera.store.log.LogId;
-import tessera.store.log.Position;
+import tessera.store.config.ConfigChange;
+import tessera.store.config.Formats;
+import tessera.store.config.Limits;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 import tessera.store.read.Snapshots;
 
@@ -134,9 +138,9 @@ class SnapshotsTest {
   @Test
   void useIsReportedOnceAfterItEnds() {
     rig.lead().save(put("a", 1));
-    Position first = rig.store.committed().position();
+    LogPosition first = rig.store.committed().position();
     rig.save(put("b", 1));
-    Position second = rig.store.committed().position();
+    LogPosition second = rig.store.committed().position();
     snapshots.takeOldestUsed();
     assertThat(snapshots.takeOldestUsed()).isEqualTo(second);
 
@@ -172,7 +176,7 @@ class SnapshotsTest {
       rig.loop.pass(Duration.ofSeconds(61));
       rig.save(put("a", 2));
       rig.restart();
-      rig.lead().writer.reclaim(Position.START);
+      rig.lead().writer.reclaim(LogPosition.START);
       rig.loop.settle();
     }
 
@@ -185,11 +189,11 @@ class SnapshotsTest {
     rig.loop.pass(Duration.ofMinutes(10));
     rig.save(put("a", 2));
     rig.loop.pass(Duration.ofSeconds(299));
-    rig.writer.reclaim(Position.START);
+    rig.writer.reclaim(LogPosition.START);
     rig.loop.pass(Duration.ofSeconds(1));
     assertThat(rig.stockAt(1)).isEqualTo(Map.of("a", 1L));
 
-    rig.writer.reclaim(Position.START);
+    rig.writer.reclaim(LogPosition.START);
     rig.loop.settle();
     assertRefused(SNAPSHOT_EXPIRED, () -> rig.stockAt(1));
   }
@@ -201,7 +205,7 @@ class SnapshotsTest {
     rig.lead(new Limits(hour, hour, hour, limit, 1), false);
     for (int i = 0; i < 400; i++) {
       rig.save(puts(i % 8 * 100, 100, i));
-      rig.writer.reclaim(Position.START);
+      rig.writer.reclaim(LogPosition.START);
       rig.loop.settle();
       assertThat(rig.store.stats().pinnedBytes()).isLessThanOrEqualTo(limit);
       assertThat(rig.store.stats().diskBytes()).isLessThan(limit * 3 / 2);

@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tessera.index.memory.HeapBudget;
-import tessera.index.memory.HeapLedger;
+import tessera.index.memory.HeapPool;
 import tessera.store.env.Loop;
 
 /**
@@ -27,7 +27,7 @@ public final class SteppedLoop implements Loop {
       new PriorityBlockingQueue<>(
           16, Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
   private final Map<Lane, Queue<Runnable>> heldUp = new EnumMap<>(Lane.class);
-  private final HeapLedger heap = new HeapLedger(HeapBudget.OF_THIS_JVM);
+  private final HeapPool heap = new HeapPool(HeapBudget.OF_THIS_JVM);
   private final AtomicLong order = new AtomicLong();
 
   /** What a store is next opened with. */
@@ -55,7 +55,7 @@ public final class SteppedLoop implements Loop {
   }
 
   @Override
-  public HeapLedger heap() {
+  public HeapPool heap() {
     return heap;
   }
 

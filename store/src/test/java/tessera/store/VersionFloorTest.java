@@ -19,11 +19,14 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Refusal;
 import tessera.index.segment.LiveSegment;
-import tessera.store.ConfigChange.SetLimits;
-import tessera.store.VersionFloor.Unit;
+import tessera.store.config.ConfigChange;
+import tessera.store.config.ConfigChange.SetLimits;
+import tessera.store.config.Formats;
+import tessera.store.config.VersionFloor;
+import tessera.store.config.VersionFloor.Unit;
 import tessera.store.env.Loop.Lane;
+import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
-import tessera.store.log.Position;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Refused;
@@ -166,7 +169,7 @@ class VersionFloorTest {
     assertThat(rows()).isEqualTo(120_000);
 
     long seq = raise(99).token().seq();
-    Position position = rig.store.last().position().next();
+    LogPosition position = rig.store.last().position().next();
     rig.loop.pass(ofSeconds(2));
 
     var first = (Edit.Commit) rig.store.read(position).edit();

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
 import tessera.index.search.Searcher;
+import tessera.store.config.Limits;
 import tessera.store.env.Loop.Lane;
 import tessera.store.log.Edit;
 import tessera.store.part.PartId;

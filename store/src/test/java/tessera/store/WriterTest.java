@@ -22,8 +22,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.index.Refusal;
+import tessera.store.config.ConfigChange;
 import tessera.store.env.Loop.Lane;
-import tessera.store.log.Position;
+import tessera.store.id.LogPosition;
+import tessera.store.part.Blob;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Refused;
 import tessera.store.write.WriteOutcome.Saved;
@@ -212,7 +214,7 @@ class WriterTest {
   @Test
   void closingRefusesWhatWasQueuedAndRollsBackWhatWasStaged() {
     rig.save(put("a", 1));
-    Position committed = rig.store.committed().position();
+    LogPosition committed = rig.store.committed().position();
     rig.commits = false;
     var logged = rig.submit(delete("a"), "key");
     rig.loop.settle();

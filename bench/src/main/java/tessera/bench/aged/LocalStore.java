@@ -9,17 +9,17 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import tessera.index.schema.Schema;
-import tessera.store.Config;
-import tessera.store.Inventory;
-import tessera.store.Limits;
 import tessera.store.Store;
-import tessera.store.Tuning;
+import tessera.store.config.Config;
+import tessera.store.config.Limits;
+import tessera.store.config.Tuning;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
 import tessera.store.read.Snapshot;
+import tessera.store.read.StorageReport;
 import tessera.store.write.Batch;
+import tessera.store.write.StoreWriter;
 import tessera.store.write.WriteOutcome;
-import tessera.store.write.Writer;
 
 /**
  * A primary's store with no standby: a record is committed once it is synced, and a merge is logged
@@ -31,7 +31,7 @@ final class LocalStore implements AutoCloseable {
   private final Schema schema;
   private final ThreadLoop loop;
   private final Store store;
-  private final Writer writer;
+  private final StoreWriter writer;
   private final CompletableFuture<Boolean> serving = new CompletableFuture<>();
 
   private LocalStore(FileDisk disk, ThreadLoop loop, Schema schema) {
@@ -81,21 +81,21 @@ final class LocalStore implements AutoCloseable {
     long live = 0;
     long dead = 0;
     long bytes = 0;
-    Inventory inventory = onLoop(store::inventory);
-    for (Inventory.Segment segment : inventory.segments()) {
+    StorageReport storage = onLoop(store::storage);
+    for (StorageReport.Segment segment : storage.segments()) {
       live += segment.listings();
       dead += segment.deleted();
       bytes += segment.bytes();
     }
     return "%d segments, %d%% dead, %,d MiB"
-        .formatted(inventory.segments().size(), 100 * dead / Math.max(1, live + dead), bytes >> 20);
+        .formatted(storage.segments().size(), 100 * dead / Math.max(1, live + dead), bytes >> 20);
   }
 
   /** Such as "bytes a listing: segments 220, tables 12". */
   String describeMemory() {
-    Inventory inventory = onLoop(store::inventory);
-    long listings = inventory.segments().stream().mapToLong(Inventory.Segment::listings).sum();
-    return inventory.memory().byName().entrySet().stream()
+    StorageReport storage = onLoop(store::storage);
+    long listings = storage.segments().stream().mapToLong(StorageReport.Segment::listings).sum();
+    return storage.memory().byName().entrySet().stream()
         .filter(use -> use.getValue() > 0)
         .map(use -> "%s %.1f".formatted(use.getKey(), (double) use.getValue() / (double) listings))
         .collect(joining(", ", "bytes a listing: ", ""));

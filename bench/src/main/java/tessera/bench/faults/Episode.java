@@ -8,19 +8,19 @@ import tessera.verify.history.History;
 /**
  * A fault that has been played, on the driver's clock.
  *
- * @param mendedNanos when the process was started or resumed, the link mended or the room made
+ * @param repairedNanos when the process was started or resumed, the link repaired or the room made
  */
 record Episode(
     Aim aim,
     List<String> victims,
     long epochsClaimed,
     long struckNanos,
-    long mendedNanos,
+    long repairedNanos,
     long healedNanos) {
   private static final Duration LEAD_IN = Duration.ofMillis(500);
 
   Duration timeToHeal() {
-    return Duration.ofNanos(healedNanos - mendedNanos);
+    return Duration.ofNanos(healedNanos - repairedNanos);
   }
 
   boolean overlaps(Call call) {

@@ -42,7 +42,7 @@ final class LinkFaults {
         scene.isAimedAt(Target.COORDINATOR) ? COORDINATOR_KBIT_PER_SECOND : NODE_KBIT_PER_SECOND);
     scene.holdPastLagLimit();
     long delayed = links.packetsDelayed();
-    links.mend();
+    links.repair();
     scene.heal();
     return require(delayed > 0, "packets were held back " + delayed + " times");
   }
@@ -54,7 +54,7 @@ final class LinkFaults {
     links.cut(victim, cut);
     scene.holdPastLagLimit();
     long dropped = links.packetsDropped();
-    links.mend();
+    links.repair();
     scene.heal();
     String what = cut.name().toLowerCase(Locale.ROOT).replace('_', ' ');
     return require(dropped > 0, what + ": " + dropped + " packets were dropped")

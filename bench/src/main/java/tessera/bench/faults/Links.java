@@ -68,7 +68,7 @@ final class Links {
     return Shell.sumAfter("overlimits", sandbox.run("tc", "-s", "class", "show", "dev", "lo"));
   }
 
-  void mend() throws IOException, InterruptedException {
+  void repair() throws IOException, InterruptedException {
     nft("flush chain " + TABLE + " drops; flush chain " + TABLE + " delays");
     if (slowed) {
       sandbox.run("tc", "qdisc", "del", "dev", "lo", "root");

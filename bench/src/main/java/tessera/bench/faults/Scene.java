@@ -46,7 +46,7 @@ final class Scene {
   private Roles after;
   private Logs logs;
   private long struckNanos;
-  private long mendedNanos;
+  private long repairedNanos;
   private long healedNanos;
 
   Scene(Stage stage, Aim aim, int round, Timing timing, RandomGenerator random)
@@ -145,7 +145,7 @@ final class Scene {
 
   /** Waits for the cluster to become whole by itself. */
   void heal() throws InterruptedException {
-    mendedNanos = stage.driver.nowNanos();
+    repairedNanos = stage.driver.nowNanos();
     after = stage.health.awaitWhole(timing.healLimit());
     healedNanos = stage.driver.nowNanos();
     stage.driver.history().add(new History.Fault(struckNanos, healedNanos));
@@ -153,7 +153,7 @@ final class Scene {
 
   Episode episode() {
     long epochs = after.epoch() - before.epoch();
-    return new Episode(aim, List.copyOf(victims), epochs, struckNanos, mendedNanos, healedNanos);
+    return new Episode(aim, List.copyOf(victims), epochs, struckNanos, repairedNanos, healedNanos);
   }
 
   /** Evidence that a server was out, of the kind that its part calls for. */

@@ -32,12 +32,12 @@ final class TimedFaults {
     scene.strike(primary);
     // Waiting until it has gone would take longer than some takeovers.
     Stage.signalKill(primary);
-    LocalProcess claimant = watch("a claim", () -> scene.logs().whoSaid(nodes, "Claiming epoch"));
+    LocalProcess candidate = watch("a claim", () -> scene.logs().whoSaid(nodes, "Claiming epoch"));
     List<LocalProcess> standbys = new ArrayList<>(scene.playing(Target.STANDBY));
-    standbys.remove(claimant);
+    standbys.remove(candidate);
     LocalProcess victim =
         switch (scene.aim.target()) {
-          case PRIMARY -> claimant;
+          case PRIMARY -> candidate;
           case STANDBY -> standbys.getFirst();
           case RELAY, REPLICA, COORDINATOR, CLUSTER -> bystander;
         };
@@ -50,7 +50,7 @@ final class TimedFaults {
     if (!inTime) {
       throw new Scene.Missed("the takeover was over first");
     }
-    return blow + " while " + claimant.name() + " had an open claim; " + scene.newEpoch();
+    return blow + " while " + candidate.name() + " had an open claim; " + scene.newEpoch();
   }
 
   /** Strikes while a merge's output is on its way: to the victim, or else to a standby. */

@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.index.text.Alternative;
 import tessera.index.text.Analysis;
-import tessera.index.text.Guesses;
 import tessera.index.text.ParsedQuery;
+import tessera.index.text.WordGuesses;
 import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
 import tessera.verify.oracle.Page;
@@ -93,7 +93,7 @@ record SampledSearch(Oracle oracle, Watch watch, long snapshot, ObjectNode searc
   /** Those that a listing which is not watched may have. */
   private List<Alternative> openGuesses(ParsedQuery query) {
     Analysis analysis = oracle.schemaAt(snapshot).analysis();
-    return Guesses.of(query, analysis, Guesses.Sieve.NONE).stream()
+    return WordGuesses.of(query, analysis, WordGuesses.Sieve.NONE).stream()
         .filter(
             guess -> analysis.isExtended() && guess.words().stream().allMatch(watch::mayBeAWord))
         .filter(guess -> !confines(String.join(" ", guess.words())))

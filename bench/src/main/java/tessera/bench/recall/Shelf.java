@@ -8,7 +8,7 @@ import java.util.List;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.Json;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
 import tessera.index.search.Searcher;
 import tessera.index.search.request.SearchRequest;
@@ -63,7 +63,8 @@ final class Shelf {
         .put("title", product.title())
         .put("brand", product.manufacturer())
         .put("description", product.description());
-    var put = (Operation.Put) Operations.parse(line.toString().getBytes(UTF_8), SCHEMA).getFirst();
+    var put =
+        (Operation.Put) OperationReader.parse(line.toString().getBytes(UTF_8), SCHEMA).getFirst();
     return Document.of(put.listing(), SCHEMA);
   }
 }

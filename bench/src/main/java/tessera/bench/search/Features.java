@@ -21,7 +21,7 @@ import tessera.bench.search.Contestant.Search;
 import tessera.bench.workload.Typist;
 import tessera.index.Json;
 import tessera.index.listing.Projection;
-import tessera.index.search.Export;
+import tessera.index.search.ExportScan;
 import tessera.index.search.request.ExportRequest;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
@@ -155,10 +155,11 @@ final class Features {
   private Search export(String members) {
     ExportRequest request = ExportRequest.parse(object(members), SCHEMA);
     return json -> {
-      Export export = new Export(index.view, request, null, () -> {});
+      ExportScan export = new ExportScan(index.view, request, null, () -> {});
       int count = 0;
-      for (Export.Step step; count < EXPORTED && (step = export.advance()) != Export.Step.DONE; ) {
-        if (step == Export.Step.LISTING) {
+      for (ExportScan.Step step;
+          count < EXPORTED && (step = export.advance()) != ExportScan.Step.DONE; ) {
+        if (step == ExportScan.Step.LISTING) {
           json.clear();
           export.write(json);
           count++;

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.bench.workload.Workload;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.listing.Overlay;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
@@ -107,7 +107,7 @@ final class TesseraIndex implements Contestant {
     List<Document> documents = new ArrayList<>();
     for (int n = from; n < to; n++) {
       byte[] line = ("{\"put\":" + workload.listing(n) + "}").getBytes(UTF_8);
-      Operation.Put put = (Operation.Put) Operations.parse(line, schema).getFirst();
+      Operation.Put put = (Operation.Put) OperationReader.parse(line, schema).getFirst();
       documents.add(Document.of(put.listing(), schema));
     }
     byte[] bytes = SegmentBuilder.build(documents, schema, Segment.FORMAT);

@@ -20,7 +20,7 @@ import tessera.bench.cluster.Address;
 import tessera.client.Export;
 import tessera.client.NodeClient;
 import tessera.client.Reply;
-import tessera.store.Formats;
+import tessera.store.config.Formats;
 import tessera.verify.history.Answer;
 import tessera.verify.history.Call;
 import tessera.verify.history.ExportTrace;

@@ -21,11 +21,11 @@ import tessera.index.Json;
 import tessera.index.io.BlockCache;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.DiskRead;
-import tessera.index.io.Home;
+import tessera.index.io.GracePeriods;
 import tessera.index.io.HugePages;
 import tessera.index.io.ListingCache;
 import tessera.index.io.Paging;
-import tessera.index.io.Visits;
+import tessera.index.io.SegmentStorage;
 import tessera.index.search.Searcher;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.Segment;
@@ -106,7 +106,10 @@ class CachedSearchTest {
         (offset, into) -> into.copyFrom(bytes.file().asSlice(offset, into.byteSize()));
     CheckedBytes.Memory tables = (sizeBytes, _) -> HugePages.allocate(sizeBytes, Arena.ofAuto());
     bytes.cacheIn(cache, Arena.global());
-    bytes.paging().settleIn(new Home(file, 0, new Visits(), new ListingCache(0, () -> 0), tables));
+    bytes
+        .paging()
+        .settleIn(
+            new SegmentStorage(file, 0, new GracePeriods(), new ListingCache(0, () -> 0), tables));
     bytes.paging().leaveOnDisk(Paging.OnDisk.EVERYTHING);
   }
 

@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 import tessera.bench.workload.Workload;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
@@ -83,7 +83,7 @@ public final class SegmentTiming {
 
   private static Listing listing(long n) {
     byte[] line = ("{\"put\":" + WORKLOAD.listing(n) + "}").getBytes(UTF_8);
-    return ((Operation.Put) Operations.parse(line, SCHEMA).getFirst()).listing();
+    return ((Operation.Put) OperationReader.parse(line, SCHEMA).getFirst()).listing();
   }
 
   private static LiveSegment input(List<Document> documents, Arena arena) {

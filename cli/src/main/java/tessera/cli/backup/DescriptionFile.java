@@ -11,16 +11,16 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tessera.index.Refusal;
-import tessera.store.Token;
 import tessera.store.file.Checksums;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
+import tessera.store.id.Token;
 import tessera.store.part.PartId;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The file of one {@link Description}.
+ * The file of one {@link BackupDescription}.
  *
  * @param generation is in the name too, so that a damaged one keeps its place among the others
  * @param number counts from 1 the backups of one snapshot. Those differ by what takes no seq, such
@@ -50,29 +50,29 @@ record DescriptionFile(int generation, long snapshot, int number) {
         + ".json";
   }
 
-  static byte[] encode(Description backup) {
-    ObjectNode json = Shelf.JSON.valueToTree(backup);
-    return Shelf.JSON.writeValueAsBytes(json.put(CHECKSUM, checksumOf(backup)));
+  static byte[] encode(BackupDescription backup) {
+    ObjectNode json = BackupRepository.JSON.valueToTree(backup);
+    return BackupRepository.JSON.writeValueAsBytes(json.put(CHECKSUM, checksumOf(backup)));
   }
 
   /** Gives nothing if the file is damaged, or is no backup's. */
-  Optional<Description> read(Path directory) throws IOException {
+  Optional<BackupDescription> read(Path directory) throws IOException {
     try {
-      JsonNode json = Shelf.JSON.readTree(Files.readAllBytes(directory.resolve(name())));
-      Description backup = Description.of(json.asObject());
+      JsonNode json = BackupRepository.JSON.readTree(Files.readAllBytes(directory.resolve(name())));
+      BackupDescription backup = BackupDescription.of(json.asObject());
       return Optional.of(backup)
           .filter(_ -> !json.has(CHECKSUM) || json.get(CHECKSUM).asLong() == checksumOf(backup))
           .filter(this::agreesWithItself);
     } catch (JacksonException | Refusal | DateTimeException | IllegalArgumentException damaged) {
       return Optional.empty();
     } catch (IOException failure) {
-      Shelf.requireDamage(failure);
+      BackupRepository.requireDamage(failure);
       return Optional.empty();
     }
   }
 
   /** Earlier releases wrote no checksum, but nearly all that a restore reads is said twice. */
-  private boolean agreesWithItself(Description backup) {
+  private boolean agreesWithItself(BackupDescription backup) {
     var epoch = new Epoch(backup.epoch());
     var _ = Instant.parse(backup.taken());
     String image = new PartId(PartId.Kind.IMAGE, epoch, backup.position()).name();
@@ -83,8 +83,8 @@ record DescriptionFile(int generation, long snapshot, int number) {
         && backup.files().getLast().name().equals(image);
   }
 
-  private static long checksumOf(Description backup) {
-    byte[] bytes = Shelf.JSON.writer().without(INDENT_OUTPUT).writeValueAsBytes(backup);
+  private static long checksumOf(BackupDescription backup) {
+    byte[] bytes = BackupRepository.JSON.writer().without(INDENT_OUTPUT).writeValueAsBytes(backup);
     return Integer.toUnsignedLong(Checksums.of(bytes, bytes.length));
   }
 }

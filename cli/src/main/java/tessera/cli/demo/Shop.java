@@ -26,7 +26,7 @@ public final class Shop implements AutoCloseable {
 
   private final List<NodeClient> nodes;
   private final int listings;
-  private final Catalogue catalogue;
+  private final DemoCatalogue catalogue;
   private final PrintWriter out;
   private final boolean onTerminal =
       Stream.ofNullable(System.console()).anyMatch(Console::isTerminal);
@@ -38,7 +38,7 @@ public final class Shop implements AutoCloseable {
             .map(node -> new NodeClient(node.toString(), Duration.ofSeconds(10)))
             .toList();
     this.listings = listings;
-    this.catalogue = new Catalogue(listings);
+    this.catalogue = new DemoCatalogue(listings);
     this.out = out;
   }
 

@@ -19,8 +19,8 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class AttributePatches {
   private final List<String> fields;
-  private final Catalogue catalogue;
-  private final Repeats repeats;
+  private final ExistingListings existing;
+  private final RepeatedIds repeats;
 
   /** For this chunk's listings, their attributes as the rows so far leave them. */
   private final Map<String, ObjectNode> expected = new HashMap<>();
@@ -28,32 +28,33 @@ final class AttributePatches {
   /** The writes whose listings a later chunk may read. */
   private final List<CompletableFuture<?>> unsettled = new ArrayList<>();
 
-  AttributePatches(Schema schema, Catalogue catalogue, Repeats repeats) {
+  AttributePatches(Schema schema, ExistingListings existing, RepeatedIds repeats) {
     this.fields =
         schema.fields().stream()
             .filter(field -> field.type() == FieldType.ATTRIBUTES)
             .map(Field::name)
             .toList();
-    this.catalogue = catalogue;
+    this.existing = existing;
     this.repeats = repeats;
   }
 
-  void startChunk(List<Draft> rows) {
+  void startChunk(List<RowDraft> rows) {
     expected.clear();
     unsettled.removeIf(CompletableFuture::isDone);
-    List<Draft> partial = rows.stream().filter(row -> !row.partial().isEmpty()).toList();
+    List<RowDraft> partial = rows.stream().filter(row -> !row.partial().isEmpty()).toList();
     if (partial.stream().anyMatch(this::mayRepeat)) {
       unsettled.forEach(write -> write.handle((_, _) -> this).join());
     }
-    catalogue.forEachOf(
+    existing.forEachOf(
         partial.stream(),
         false,
         listing ->
-            expected.put(listing.path(Names.ID).asString(), ((ObjectNode) listing).retain(fields)));
+            expected.put(
+                listing.path(FieldMapping.ID).asString(), ((ObjectNode) listing).retain(fields)));
   }
 
   /** A patch for a row that names some attributes, and keeps the others. Throws {@link BadRow}. */
-  Operation complete(Draft row) {
+  Operation complete(RowDraft row) {
     ObjectNode stored = expected.getOrDefault(row.id(), row.members().objectNode());
     for (String field : row.partial()) {
       JsonNode before = stored.hasNonNull(field) ? stored.get(field) : stored.nullNode();
@@ -70,7 +71,7 @@ final class AttributePatches {
   }
 
   /** Hears of every row that is written. */
-  void sent(Draft row, CompletableFuture<?> outcome) {
+  void sent(RowDraft row, CompletableFuture<?> outcome) {
     List<String> changed = fields.stream().filter(row.members()::has).toList();
     if (!changed.isEmpty() && mayRepeat(row)) {
       unsettled.add(outcome);
@@ -81,7 +82,7 @@ final class AttributePatches {
     }
   }
 
-  private boolean mayRepeat(Draft row) {
+  private boolean mayRepeat(RowDraft row) {
     return !repeats.isComplete() || repeats.numberOf(row.id()) >= 0;
   }
 }

@@ -35,7 +35,7 @@ final class CellReader {
   private static final Pattern FLOAT_ID = Pattern.compile("\\d+[.,]0+|\\d{1,3}(,\\d{3})+");
 
   private final Schema schema;
-  private final Names names;
+  private final FieldMapping names;
   private final @Nullable Backslashes backslashes;
   private final Set<String> split;
   private final boolean isExport;
@@ -48,15 +48,16 @@ final class CellReader {
   private final @Nullable Apostrophes apostrophes;
   private final @Nullable List<String> nulls;
 
-  CellReader(Header header, boolean isExport, Dialect dialect, Schema schema, Names names) {
+  CellReader(
+      TableHeader header, boolean isExport, Dialect dialect, Schema schema, FieldMapping names) {
     this.names = names;
     this.split = names.separators().keySet();
     this.backslashes =
         dialect.backslashes == null && isExport ? Backslashes.KEEP : dialect.backslashes;
     this.schema = schema;
     this.isExport = isExport;
-    this.isTyped = header.look() == Header.Look.EXPORT;
-    this.isQuotedByAnother = header.look() == Header.Look.QUOTED && !isExport;
+    this.isTyped = header.look() == TableHeader.Look.EXPORT;
+    this.isQuotedByAnother = header.look() == TableHeader.Look.QUOTED && !isExport;
     this.mayBeResavedExport = header.hasColumnsOf(schema) || isQuotedByAnother;
     this.apostrophes =
         dialect.apostrophes == null && isExport ? Apostrophes.STRIP : dialect.apostrophes;
@@ -79,7 +80,7 @@ final class CellReader {
     boolean isMarker = Cells.NULLS.contains(text);
     Optional<JsonNode> misfit = Cells.misfitIn(text);
     if (misfit.isPresent()) {
-      members.set(name, misfit.get()).withArrayProperty(Carried.MISFITS).add(name);
+      members.set(name, misfit.get()).withArrayProperty(MetadataMembers.MISFITS).add(name);
     } else if (text.startsWith("'") && isGuard(cell, name, isNumeric)) {
       members.put(name, unescaped(cell.substring(cell.indexOf('\'') + 1), name));
       requireNoEscapes(members.get(name), name);
@@ -96,7 +97,9 @@ final class CellReader {
       readValue(plain, name, field, members);
       JsonNode value = members.get(name);
       requireNoEscapes(value, name);
-      if (field != null && names.checksCodesIn(field) && (!isExport || name.equals(Names.ID))) {
+      if (field != null
+          && names.checksCodesIn(field)
+          && (!isExport || name.equals(FieldMapping.ID))) {
         requireIntact(text, name);
       }
       if (value.isContainer()) {
@@ -106,7 +109,8 @@ final class CellReader {
   }
 
   private static void requireIntact(String code, String name) {
-    if (Cells.isDamagedCode(code) || (name.equals(Names.ID) && FLOAT_ID.matcher(code).matches())) {
+    if (Cells.isDamagedCode(code)
+        || (name.equals(FieldMapping.ID) && FLOAT_ID.matcher(code).matches())) {
       throw Cells.damagedCode(name, code);
     }
   }
@@ -179,7 +183,7 @@ final class CellReader {
         || !Cells.isGuarded(isQuotedByAnother ? cell.stripLeading() : text)) {
       return false;
     }
-    boolean mayBeYear = YEAR.matcher(text).matches() && !name.equals(Names.ID);
+    boolean mayBeYear = YEAR.matcher(text).matches() && !name.equals(FieldMapping.ID);
     if (mayBeYear ? !mayBeResavedExport : isQuotedByAnother) {
       return !mayBeYear;
     }

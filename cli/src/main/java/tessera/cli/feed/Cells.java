@@ -48,7 +48,7 @@ final class Cells {
   private static final String GUARD = "'";
 
   /** Comes before the JSON of a value that does not fit its field. */
-  private static final String MISFIT = Carried.PREFIX + "misfit ";
+  private static final String MISFIT = MetadataMembers.PREFIX + "misfit ";
 
   private static final String LIST = "\\[\\s*[\"\\]]";
   private static final String FORMULA = "[=+\\-@＝＋－＠]";

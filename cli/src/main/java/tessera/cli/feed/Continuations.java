@@ -28,7 +28,7 @@ final class Continuations {
 
   private final Schema schema;
   private final String title;
-  private final Repeats repeats;
+  private final RepeatedIds repeats;
   private final boolean guardsIds;
   private final boolean guardsTitles;
   private final Map<String, Integer> bitByName = new LinkedHashMap<>();
@@ -45,9 +45,9 @@ final class Continuations {
   private @Nullable ObjectNode titled;
   private long titledLine;
 
-  Continuations(Schema schema, Repeats repeats, boolean guardsIds, boolean guardsTitles) {
+  Continuations(Schema schema, RepeatedIds repeats, boolean guardsIds, boolean guardsTitles) {
     this.schema = schema;
-    this.title = Names.titleOf(schema);
+    this.title = FieldMapping.titleOf(schema);
     this.repeats = repeats;
     this.guardsIds = guardsIds;
     this.guardsTitles = guardsTitles;
@@ -60,7 +60,7 @@ final class Continuations {
    *
    * @throws BadRow if it only continues an earlier row
    */
-  long see(long line, Draft row) {
+  long see(long line, RowDraft row) {
     if (row.id().isEmpty()) {
       return 0;
     }
@@ -117,7 +117,7 @@ final class Continuations {
 
   private BitSet fieldsOf(ObjectNode row) {
     var fields = new BitSet();
-    for (String name : Losses.namesIn(row, schema)) {
+    for (String name : FieldLosses.namesIn(row, schema)) {
       if (bitByName.size() < MAX_NAMES) {
         bitByName.putIfAbsent(name, bitByName.size() + 1);
       }

@@ -31,7 +31,8 @@ record Conventions(
     OTHER
   }
 
-  static Conventions of(Field field, Evidence own, Names names, Dialect dialect, Form form) {
+  static Conventions of(
+      Field field, FormatEvidence own, FieldMapping names, Dialect dialect, Form form) {
     boolean holdsThreePlaces = field.type() == FieldType.NUMBER || field.places() >= 3;
     Optional<DecimalMark> given =
         names

@@ -25,7 +25,7 @@ final class CurrencySigns {
 
   /** The start of the code may stand before a sign, as in {@code C$}. */
   static boolean isSignOf(String code, String sign) {
-    String given = Numeral.folded(sign).toUpperCase(Locale.ROOT).replace(".", "");
+    String given = ParsedNumber.folded(sign).toUpperCase(Locale.ROOT).replace(".", "");
     return BY_CODE.getOrDefault(code, Set.of()).stream()
         .anyMatch(
             own ->
@@ -38,7 +38,7 @@ final class CurrencySigns {
         .flatMap(
             currency ->
                 Stream.of(country, Locale.ENGLISH)
-                    .map(locale -> Numeral.folded(currency.getSymbol(locale)))
+                    .map(locale -> ParsedNumber.folded(currency.getSymbol(locale)))
                     .map(sign -> sign.toUpperCase(Locale.ROOT).replace(".", ""))
                     .map(sign -> Map.entry(currency.getCurrencyCode(), sign)));
   }

@@ -19,12 +19,12 @@ public final class Exporter {
   private static final int RUN_CHARS = 1 << 18;
 
   private final Tessera tessera;
-  private final Layout layout;
+  private final ExportLayout layout;
   private final Progress progress;
   private final AtomicLong deletes = new AtomicLong();
   private final AtomicLong written = new AtomicLong();
 
-  public Exporter(Tessera tessera, Layout layout, Progress progress) {
+  public Exporter(Tessera tessera, ExportLayout layout, Progress progress) {
     this.tessera = tessera;
     this.layout = layout;
     this.progress = progress;
@@ -34,12 +34,12 @@ public final class Exporter {
    * Returns the number of listings. The query must name its snapshot. A version floor above 0 comes
    * last, so that it also does if the file is imported in pieces.
    */
-  public long run(Query query, long floor, int parts, Output output)
+  public long run(Query query, long floor, int parts, ExportOutput output)
       throws IOException, InterruptedException {
     output.start(layout);
     copyParts(query, parts, output);
     if (floor > 0) {
-      output.writeItems(layout.ownRow().apply(Carried.floorRow(floor)), layout.separator());
+      output.writeItems(layout.ownRow().apply(MetadataMembers.floorRow(floor)), layout.separator());
     }
     output.write(written.get() + deletes.get() > 0 ? layout.end() : layout.endOfNone());
     output.finish();
@@ -51,7 +51,7 @@ public final class Exporter {
     return deletes.get();
   }
 
-  private void copyParts(Query query, int parts, Output output)
+  private void copyParts(Query query, int parts, ExportOutput output)
       throws IOException, InterruptedException {
     try (ExecutorService threads = Executors.newFixedThreadPool(parts)) {
       CompletionService<Query> copies = new ExecutorCompletionService<>(threads);
@@ -71,7 +71,7 @@ public final class Exporter {
     }
   }
 
-  private Query copy(Query part, Output output) throws IOException {
+  private Query copy(Query part, ExportOutput output) throws IOException {
     List<Listing> run = new ArrayList<>();
     long chars = 0;
     try (ExportStream listings = tessera.export(part)) {
@@ -89,7 +89,7 @@ public final class Exporter {
     return part;
   }
 
-  private void write(List<Listing> run, Output output) throws IOException {
+  private void write(List<Listing> run, ExportOutput output) throws IOException {
     if (!run.isEmpty()) {
       output.writeItems(layout.items().of(run), layout.separator());
       long deleted = run.stream().filter(Listing::isDeleted).count();

@@ -28,29 +28,34 @@ public final class Importer implements AutoCloseable {
    */
   private record Verdict(
       long line,
-      @Nullable Draft given,
-      @Nullable Draft draft,
+      @Nullable RowDraft given,
+      @Nullable RowDraft draft,
       @Nullable Operation operation,
       boolean isDelete,
       String fault) {}
 
-  private final Format format;
+  private final FileFormat format;
   private final Dialect dialect;
-  private final Mode mode;
+  private final ImportMode mode;
   private final Schema schema;
   private final Progress progress;
-  private final Names names;
-  private final Source source;
-  private final Widths widths = new Widths();
-  private final Repeats repeats;
+  private final FieldMapping names;
+  private final InputFile source;
+  private final RowWidths widths = new RowWidths();
+  private final RepeatedIds repeats;
 
   public Importer(
-      Path file, Format format, Dialect dialect, Mode mode, Schema schema, Progress progress)
+      Path file,
+      FileFormat format,
+      Dialect dialect,
+      ImportMode mode,
+      Schema schema,
+      Progress progress)
       throws IOException {
     if (mode.patch && mode.replace) {
       throw new IOException("give --patch or --replace, not both");
     }
-    if (!dialect.path().isEmpty() && format != Format.JSON && format != Format.NDJSON) {
+    if (!dialect.path().isEmpty() && format != FileFormat.JSON && format != FileFormat.NDJSON) {
       throw new IOException("--unwrap is for JSON");
     }
     this.format = format;
@@ -58,9 +63,9 @@ public final class Importer implements AutoCloseable {
     this.mode = mode;
     this.schema = schema;
     this.progress = progress;
-    this.names = new Names(schema, dialect);
-    this.source = new Source(file);
-    this.repeats = new Repeats(source.sizeBytes());
+    this.names = new FieldMapping(schema, dialect);
+    this.source = new InputFile(file);
+    this.repeats = new RepeatedIds(source.sizeBytes());
   }
 
   /**
@@ -73,43 +78,43 @@ public final class Importer implements AutoCloseable {
    */
   public long run(
       long fromLine,
-      Catalogue catalogue,
+      ExistingListings existing,
       Function<Operation, CompletableFuture<Written>> writer,
-      Ledger ledger)
+      ImportReport report)
       throws IOException {
-    Survey survey = survey();
+    FileSurvey survey = survey();
     if (fromLine > Math.max(1, survey.lastLine())) {
       throw new IOException(
           "--from-line %d is past the last row, which starts on line %d"
               .formatted(fromLine, survey.lastLine()));
     }
-    if (mode.isGuarded() && !catalogue.isEmpty()) {
-      var check = new LossCheck(schema, names, mode, catalogue, repeats, fromLine);
+    if (mode.isGuarded() && !existing.isEmpty()) {
+      var check = new LossCheck(schema, names, mode, existing, repeats, fromLine);
       while (!check.isDone()) {
-        try (Text text = open()) {
+        try (TextInput text = open()) {
           Rows rows = rows(text, _ -> {});
           check.run(
               rows,
               continuations(rows),
-              listings(survey, rows),
+              converter(survey, rows),
               () -> showRead("Comparing with the listings", text));
         }
       }
     }
     long floor;
-    try (Text text = open()) {
+    try (TextInput text = open()) {
       Rows rows = rows(text, _ -> {});
       explain(survey, rows);
-      Listings listings = listings(survey, rows);
+      RowConverter converter = converter(survey, rows);
       Continuations continuations = continuations(rows);
-      var attributes = new AttributePatches(schema, catalogue, repeats);
+      var attributes = new AttributePatches(schema, existing, repeats);
       floor =
-          Pass.over(
+          ImportPass.over(
               rows,
-              chunk -> chunk.stream().map(row -> judge(row, listings, fromLine)).toList(),
+              chunk -> chunk.stream().map(row -> judge(row, converter, fromLine)).toList(),
               verdicts -> {
-                if (fromLine < 1 && ledger.isBlank() && verdicts.size() < survey.rows()) {
-                  requireHope(verdicts, ledger);
+                if (fromLine < 1 && report.isBlank() && verdicts.size() < survey.rows()) {
+                  requireHope(verdicts, report);
                 }
                 attributes.startChunk(
                     verdicts.stream()
@@ -117,17 +122,17 @@ public final class Importer implements AutoCloseable {
                         .map(Verdict::draft)
                         .toList());
                 for (Verdict row : verdicts) {
-                  String fault = deliver(row, continuations, attributes, writer, ledger);
+                  String fault = deliver(row, continuations, attributes, writer, report);
                   if (!fault.isEmpty() && row.line >= fromLine) {
-                    ledger.reject(row.line, fault);
+                    report.reject(row.line, fault);
                   }
                 }
-                ledger.lookUpStale(catalogue);
-                progress.update(ledger.imported(), ", " + percentRead(text) + "% read");
+                report.lookUpStale(existing);
+                progress.update(report.imported(), ", " + percentRead(text) + "% read");
               });
     }
-    ledger.awaitOutcomes();
-    ledger.lookUpStale(catalogue);
+    report.awaitOutcomes();
+    report.lookUpStale(existing);
     source.requireUnchanged();
     return mode.noVersions ? 0 : floor;
   }
@@ -137,10 +142,10 @@ public final class Importer implements AutoCloseable {
     source.close();
   }
 
-  private Survey survey() throws IOException {
-    var survey = new Survey(schema, dialect, mode, names);
-    try (Text text = open()) {
-      Pass.over(
+  private FileSurvey survey() throws IOException {
+    var survey = new FileSurvey(schema, dialect, mode, names);
+    try (TextInput text = open()) {
+      ImportPass.over(
           rows(text, survey::noteDropped),
           survey::of,
           part -> {
@@ -154,21 +159,21 @@ public final class Importer implements AutoCloseable {
     if (mode.isGuarded() && !repeats.isComplete()) {
       throw new IOException(
           "over %,d ids may occur twice, which is too many to check: split the file, or give --replace"
-              .formatted(Repeats.MAX_IDS));
+              .formatted(RepeatedIds.MAX_IDS));
     }
     return survey;
   }
 
-  private Text open() throws IOException {
+  private TextInput open() throws IOException {
     Charset encoding = dialect.encoding;
     if (encoding == null) {
       encoding =
-          format == Format.XML ? XmlRows.declaredEncoding(source.open()).orElse(UTF_8) : UTF_8;
+          format == FileFormat.XML ? XmlRows.declaredEncoding(source.open()).orElse(UTF_8) : UTF_8;
     }
-    return new Text(source.open(), encoding);
+    return new TextInput(source.open(), encoding);
   }
 
-  private Rows rows(Text text, Consumer<String> onDropped) throws IOException {
+  private Rows rows(TextInput text, Consumer<String> onDropped) throws IOException {
     var json = new JsonRows(text, names, dialect.path(), onDropped);
     return switch (format) {
       case CSV -> new TableRows(text, ',', dialect, schema, names, widths);
@@ -185,12 +190,12 @@ public final class Importer implements AutoCloseable {
     return new Continuations(schema, repeats, mode.isGuarded(), mode.isGuarded() && isForeignTable);
   }
 
-  private void showRead(String activity, Text text) {
+  private void showRead(String activity, TextInput text) {
     progress.show(() -> activity + ": " + percentRead(text) + "%");
   }
 
-  private Listings listings(Survey survey, Rows rows) {
-    return new Listings(schema, survey.conventions(formOf(rows)), dialect, names, mode);
+  private RowConverter converter(FileSurvey survey, Rows rows) {
+    return new RowConverter(schema, survey.conventions(formOf(rows)), dialect, names, mode);
   }
 
   private static Conventions.Form formOf(Rows rows) {
@@ -205,7 +210,7 @@ public final class Importer implements AutoCloseable {
   }
 
   /** Says how the file will be read. */
-  private void explain(Survey survey, Rows rows) {
+  private void explain(FileSurvey survey, Rows rows) {
     if (rows instanceof TableRows table && table.header().line() > 1) {
       progress.say(
           "note: the lines above the header, line " + table.header().line() + ", are skipped");
@@ -224,15 +229,15 @@ public final class Importer implements AutoCloseable {
         });
   }
 
-  private long percentRead(Text text) {
+  private long percentRead(TextInput text) {
     return 100 * text.bytesRead() / Math.max(1, source.sizeBytes());
   }
 
   /** A long file that lacks an option should not fill the screen with one message. */
-  private static void requireHope(List<Verdict> first, Ledger ledger) throws IOException {
+  private static void requireHope(List<Verdict> first, ImportReport report) throws IOException {
     if (first.size() > 2 * HOPELESS_ROWS_LISTED
         && first.stream().allMatch(verdict -> !verdict.fault.isEmpty())) {
-      first.stream().limit(HOPELESS_ROWS_LISTED).forEach(bad -> ledger.reject(bad.line, bad.fault));
+      first.stream().limit(HOPELESS_ROWS_LISTED).forEach(bad -> report.reject(bad.line, bad.fault));
       throw new IOException(
           "none of the first %d rows is valid; to go on regardless, give --from-line 1"
               .formatted(first.size()));
@@ -240,16 +245,16 @@ public final class Importer implements AutoCloseable {
   }
 
   /** A row that is skipped still has its values read, since the next may continue it. */
-  private Verdict judge(Row row, Listings listings, long fromLine) {
-    Draft given = null;
+  private Verdict judge(Row row, RowConverter converter, long fromLine) {
+    RowDraft given = null;
     try {
-      Draft read = Draft.of(row, schema, names);
-      Draft draft = mode.patch ? read : read.withoutNulls();
+      RowDraft read = RowDraft.of(row, schema, names);
+      RowDraft draft = mode.patch ? read : read.withoutNulls();
       given = mode.isGuarded() ? draft.copy() : draft;
-      boolean isDelete = draft.members().has(Carried.DELETED);
+      boolean isDelete = draft.members().has(MetadataMembers.DELETED);
       boolean isSkipped = row.line() < fromLine || (mode.noVersions && isDelete);
       return new Verdict(
-          row.line(), given, draft, isSkipped ? null : listings.operation(draft), isDelete, "");
+          row.line(), given, draft, isSkipped ? null : converter.operation(draft), isDelete, "");
     } catch (BadRow fault) {
       return new Verdict(row.line(), given, null, null, false, String.valueOf(fault.getMessage()));
     }
@@ -261,23 +266,24 @@ public final class Importer implements AutoCloseable {
       Continuations continuations,
       AttributePatches attributes,
       Function<Operation, CompletableFuture<Written>> writer,
-      Ledger ledger) {
-    Draft draft = row.draft;
+      ImportReport report) {
+    RowDraft draft = row.draft;
     try {
       long earlierLine = row.given == null ? 0 : continuations.see(row.line, row.given);
       if (draft != null && row.operation != null) {
         if (earlierLine > 0 && !mode.patch) {
           if (!dialect.trustsCodes && Cells.isDamagedCode(draft.id())) {
-            throw Cells.damagedCode(Names.ID, draft.id()); // Rounding gives many listings one id.
+            throw Cells.damagedCode(
+                FieldMapping.ID, draft.id()); // Rounding gives many listings one id.
           }
-          ledger.repeat(row.line, earlierLine, draft.id());
+          report.repeat(row.line, earlierLine, draft.id());
         }
         CompletableFuture<Written> outcome =
             draft.partial().isEmpty()
                 ? writer.apply(row.operation)
                 : writer.apply(attributes.complete(draft));
         attributes.sent(draft, outcome);
-        ledger.sent(row.line, draft.id(), mode.patch, row.isDelete, outcome);
+        report.sent(row.line, draft.id(), mode.patch, row.isDelete, outcome);
       }
       return row.fault;
     } catch (BadRow fault) {

@@ -18,12 +18,12 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The objects in a JSON or NDJSON file, or those that lie along a path of members within them. */
 final class JsonRows {
-  private final Text text;
-  private final Names names;
+  private final TextInput text;
+  private final FieldMapping names;
   private final List<String> path;
   private final Consumer<String> onDropped;
 
-  JsonRows(Text text, Names names, List<String> path, Consumer<String> onDropped) {
+  JsonRows(TextInput text, FieldMapping names, List<String> path, Consumer<String> onDropped) {
     this.onDropped = onDropped;
     this.text = text;
     this.names = names;
@@ -56,7 +56,7 @@ final class JsonRows {
           }
         }
       } catch (JacksonIOException e) {
-        String advice = e.getCause() instanceof Text.LongRow ? wrapperAdvice(parser) : "";
+        String advice = e.getCause() instanceof TextInput.LongRow ? wrapperAdvice(parser) : "";
         throw new IOException("cannot read line " + lineOf(parser) + advice, e.getCause());
       } catch (JacksonException e) {
         throw new IOException("line " + lineOf(parser) + " is " + Json.refusal(e).detail());
@@ -69,7 +69,8 @@ final class JsonRows {
     try {
       return lines.readLine();
     } catch (IOException e) {
-      String advice = e instanceof Text.LongRow ? " (for one long value, give --format json)" : "";
+      String advice =
+          e instanceof TextInput.LongRow ? " (for one long value, give --format json)" : "";
       throw new IOException("cannot read line " + (lines.getLineNumber() + 1) + advice, e);
     }
   }
@@ -115,7 +116,7 @@ final class JsonRows {
         found = null;
       } else if (name.equals(path.get(depth))) {
         found = descend(parser, depth + 1, sink);
-      } else if (names.fieldOf(name).equals(Names.ID)) {
+      } else if (names.fieldOf(name).equals(FieldMapping.ID)) {
         id = JsonValues.read(parser);
       } else {
         onDropped.accept(name);
@@ -124,8 +125,10 @@ final class JsonRows {
     }
     if (id != null
         && found instanceof ObjectNode listing
-        && listing.propertyNames().stream().map(names::fieldOf).noneMatch(Names.ID::equals)) {
-      listing.set(Names.ID, id);
+        && listing.propertyNames().stream()
+            .map(names::fieldOf)
+            .noneMatch(FieldMapping.ID::equals)) {
+      listing.set(FieldMapping.ID, id);
     }
     return found;
   }

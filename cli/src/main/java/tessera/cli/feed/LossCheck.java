@@ -17,33 +17,38 @@ import tessera.index.schema.Schema;
 final class LossCheck {
   private static final class Compared {
     final long line;
-    final Draft draft;
+    final RowDraft draft;
     @Nullable String loss;
 
-    Compared(long line, Draft draft) {
+    Compared(long line, RowDraft draft) {
       this.line = line;
       this.draft = draft;
     }
   }
 
   private final Schema schema;
-  private final Names names;
-  private final Mode mode;
-  private final Catalogue catalogue;
-  private final Repeats repeats;
+  private final FieldMapping names;
+  private final ImportMode mode;
+  private final ExistingListings existing;
+  private final RepeatedIds repeats;
   private final long fromLine;
 
-  /** The ids, by their numbers in {@link Repeats}, whose loss no later row has made up for. */
+  /** The ids, by their numbers in {@link RepeatedIds}, whose loss no later row has made up for. */
   private final BitSet owed = new BitSet();
 
   private int readings;
 
   LossCheck(
-      Schema schema, Names names, Mode mode, Catalogue catalogue, Repeats repeats, long fromLine) {
+      Schema schema,
+      FieldMapping names,
+      ImportMode mode,
+      ExistingListings existing,
+      RepeatedIds repeats,
+      long fromLine) {
     this.schema = schema;
     this.names = names;
     this.mode = mode;
-    this.catalogue = catalogue;
+    this.existing = existing;
     this.repeats = repeats;
     this.fromLine = fromLine;
   }
@@ -54,15 +59,15 @@ final class LossCheck {
   }
 
   /** Throws at a row that would take something from its listing for good. */
-  void run(Rows rows, Continuations continuations, Listings listings, Runnable onChunk)
+  void run(Rows rows, Continuations continuations, RowConverter converter, Runnable onChunk)
       throws IOException {
-    Pass.over(
+    ImportPass.over(
         rows,
         this::compare,
         chunk -> {
           for (Compared row : chunk) {
             try {
-              see(row, continuations.see(row.line, row.draft) == 0, listings);
+              see(row, continuations.see(row.line, row.draft) == 0, converter);
             } catch (BadRow reportedLater) {
               // It is not written, so it neither takes nor gives.
             }
@@ -72,7 +77,7 @@ final class LossCheck {
     readings++;
   }
 
-  private void see(Compared row, boolean isFirst, Listings listings) throws IOException {
+  private void see(Compared row, boolean isFirst, RowConverter converter) throws IOException {
     if (isFirst && row.loss != null) {
       int number = repeats.numberOf(row.draft.id());
       if (number < 0 || (readings > 0 && owed.get(number))) {
@@ -82,8 +87,8 @@ final class LossCheck {
     } else if (!isFirst && row.loss == null && readings == 0) {
       int number = repeats.numberOf(row.draft.id());
       // A row with versions may be too old to apply.
-      if (owed.get(number) && !row.draft.members().has(Carried.VERSIONS)) {
-        listings.operation(row.draft.copy());
+      if (owed.get(number) && !row.draft.members().has(MetadataMembers.VERSIONS)) {
+        converter.operation(row.draft.copy());
         owed.clear(number);
       }
     }
@@ -93,7 +98,7 @@ final class LossCheck {
     List<Compared> rows = new ArrayList<>();
     for (Row row : chunk) {
       try {
-        rows.add(new Compared(row.line(), Draft.of(row, schema, names).withoutNulls()));
+        rows.add(new Compared(row.line(), RowDraft.of(row, schema, names).withoutNulls()));
       } catch (BadRow reportedLater) {
         // The last reading lists it, in its place among the others.
       }
@@ -102,13 +107,14 @@ final class LossCheck {
         rows.stream()
             .filter(row -> row.line >= fromLine)
             .collect(groupingBy(row -> row.draft.id()));
-    catalogue.forEachOf(
+    existing.forEachOf(
         byId.values().stream().map(same -> same.getFirst().draft),
         !mode.noVersions
-            && rows.stream().anyMatch(row -> row.draft.members().has(Carried.VERSIONS)),
+            && rows.stream().anyMatch(row -> row.draft.members().has(MetadataMembers.VERSIONS)),
         listing -> {
-          for (Compared row : byId.getOrDefault(listing.path(Names.ID).asString(), List.of())) {
-            row.loss = Losses.of(row.draft.members(), listing, schema).orElse(null);
+          for (Compared row :
+              byId.getOrDefault(listing.path(FieldMapping.ID).asString(), List.of())) {
+            row.loss = FieldLosses.of(row.draft.members(), listing, schema).orElse(null);
           }
         });
     return rows;

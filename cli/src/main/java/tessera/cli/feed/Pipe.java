@@ -34,7 +34,8 @@ final class Pipe implements Closeable {
   Pipe(FileOutputStream out, Redirect same) throws IOException {
     this.out = out;
     sentry =
-        new ProcessBuilder("/bin/sh", "-c", "read -r never || printf %s \"$0\"", Output.SPOILER)
+        new ProcessBuilder(
+                "/bin/sh", "-c", "read -r never || printf %s \"$0\"", ExportOutput.SPOILER)
             .redirectOutput(same)
             .redirectError(Redirect.DISCARD)
             .start();

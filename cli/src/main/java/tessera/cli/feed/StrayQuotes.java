@@ -11,7 +11,7 @@ final class StrayQuotes {
   private StrayQuotes() {}
 
   /** The line on which a mark opens a cell that holds rows, or 0 if none does. */
-  static long lineOfStray(List<String> cells, long firstLine, Header header, int idColumn) {
+  static long lineOfStray(List<String> cells, long firstLine, TableHeader header, int idColumn) {
     long line = firstLine;
     for (int column = 0; column < cells.size(); column++) {
       String cell = cells.get(column);
@@ -28,7 +28,7 @@ final class StrayQuotes {
   }
 
   /** Prose may have one line with just a row's separators by chance, so it takes two. */
-  private static boolean holdsRows(String[] lines, int before, int after, Header header) {
+  private static boolean holdsRows(String[] lines, int before, int after, TableHeader header) {
     // Rows may end with a separator that the header lacks, or the other way round.
     int fewest = header.namedWidth() - 1;
     int most = Math.max(header.columns().size() - 1, before + after);
@@ -48,7 +48,7 @@ final class StrayQuotes {
   }
 
   /** A comma or a semicolon before a space is punctuation. */
-  private static int separators(String line, Header header) {
+  private static int separators(String line, TableHeader header) {
     char separator = header.separator();
     boolean mayBeProse = (separator == ',' || separator == ';') && !header.padded();
     int count = 0;

@@ -25,22 +25,27 @@ final class TableRows implements Rows {
       "double each quotation mark inside a quoted cell, or if no cell is quoted, give --no-quotes;"
           + " for \\\" give --backslashes unescape, but for \\\"\" woocommerce or keep";
 
-  private final Text text;
-  private final Names names;
+  private final TextInput text;
+  private final FieldMapping names;
   private final Dialect dialect;
-  private final Header header;
+  private final TableHeader header;
   private final List<String> fields;
   private final boolean isExport;
   private final CellReader cellReader;
-  private final Joins joins;
-  private final Widths widths;
+  private final RepeatedHeaders repeatedHeaders;
+  private final RowWidths widths;
   private final LineFeed feed;
 
   /** Which cells of the row that the parser last read were in quotes. */
   private final BitSet quotedCells = new BitSet();
 
   TableRows(
-      Text text, char usualSeparator, Dialect dialect, Schema schema, Names names, Widths widths)
+      TextInput text,
+      char usualSeparator,
+      Dialect dialect,
+      Schema schema,
+      FieldMapping names,
+      RowWidths widths)
       throws IOException {
     this.text = text;
     this.names = names;
@@ -52,24 +57,24 @@ final class TableRows implements Rows {
     int length = IOUtils.read(reader, start);
     reader.reset();
     header =
-        Header.find(
+        TableHeader.find(
             new String(start, 0, length),
             text.isMarked(),
             usualSeparator,
             !dialect.unquoted,
             names);
     isExport =
-        header.look() == Header.Look.EXPORT
-            || (header.look() == Header.Look.QUOTED && header.hasColumnsOf(schema));
+        header.look() == TableHeader.Look.EXPORT
+            || (header.look() == TableHeader.Look.QUOTED && header.hasColumnsOf(schema));
     fields =
         header.columns().stream().map(isExport ? names::exactFieldOf : names::fieldOf).toList();
     requireUsableHeader();
-    joins = new Joins(header, fields.indexOf(Names.ID), names);
+    repeatedHeaders = new RepeatedHeaders(header, fields.indexOf(FieldMapping.ID), names);
     cellReader = new CellReader(header, isExport, dialect, schema, names);
     feed = new LineFeed(reader);
   }
 
-  Header header() {
+  TableHeader header() {
     return header;
   }
 
@@ -91,7 +96,7 @@ final class TableRows implements Rows {
   private boolean readToBadQuote(Sink sink) throws IOException {
     long linesBefore = feed.line();
     Iterator<CsvRecord> records =
-        Header.reader(header.separator(), !dialect.unquoted, header.padded())
+        TableHeader.reader(header.separator(), !dialect.unquoted, header.padded())
             .skipEmptyLines(false)
             .build(
                 CsvRecordHandler.builder().fieldModifier(new QuoteNoter()).build(),
@@ -114,7 +119,7 @@ final class TableRows implements Rows {
       }
       return true;
     } catch (UncheckedIOException e) {
-      if (e.getCause() instanceof Text.LongRow && feed.line() > line) {
+      if (e.getCause() instanceof TextInput.LongRow && feed.line() > line) {
         throw unclosed(line);
       }
       throw new IOException("cannot read line " + line, e.getCause());
@@ -144,7 +149,7 @@ final class TableRows implements Rows {
         && header.separator() == '\t'
         && !dialect.trustsQuotes
         && !isExport
-        && header.look() != Header.Look.QUOTED;
+        && header.look() != TableHeader.Look.QUOTED;
   }
 
   /** The lines between may be rows or a cell's text, so none of them can be trusted. */
@@ -157,7 +162,7 @@ final class TableRows implements Rows {
   private Row row(List<String> cells, long line, long lastLine) throws IOException {
     BitSet quoted = quotedCells.get(0, cells.size());
     if (lastLine > line && !quoted.isEmpty() && !isExport && !dialect.trustsQuotes) {
-      long stray = StrayQuotes.lineOfStray(cells, line, header, fields.indexOf(Names.ID));
+      long stray = StrayQuotes.lineOfStray(cells, line, header, fields.indexOf(FieldMapping.ID));
       if (stray > 0) {
         throw new IOException(
             ("a stray quotation mark on line %d seems to join the rows up to line %d into one:"
@@ -178,7 +183,7 @@ final class TableRows implements Rows {
 
   private boolean holdsData(List<String> cells, long line) throws IOException {
     return !cells.stream().allMatch(String::isBlank)
-        && !joins.repeatsHeader(cells, quotedCells.get(0), line);
+        && !repeatedHeaders.repeatsHeader(cells, quotedCells.get(0), line);
   }
 
   private ObjectNode members(List<String> cells, BitSet quoted, long line, long lastLine) {
@@ -195,13 +200,13 @@ final class TableRows implements Rows {
         throw wrongWidth(cells, line, lastLine);
       }
       boolean isUnnamed = header.columns().get(i).isEmpty();
-      if (isUnnamed && header.look() != Header.Look.EXPORT) {
+      if (isUnnamed && header.look() != TableHeader.Look.EXPORT) {
         throw BadRow.value(cell, "is in column " + (i + 1) + ", which has no name");
       }
       String field = fields.get(i);
-      if (isUnnamed || !field.equals(Names.DROPPED)) {
+      if (isUnnamed || !field.equals(FieldMapping.DROPPED)) {
         text.requireDecoded(cell);
-        if (field.equals(Names.ID)) {
+        if (field.equals(FieldMapping.ID)) {
           requireNoFurniture(cell.strip());
         }
         if (quoted.get(i) && mayBeUnquotedDump()) {
@@ -213,7 +218,7 @@ final class TableRows implements Rows {
         cellReader.read(cell, quoted.get(i), field, members);
       }
     }
-    return isExport ? members.put(Carried.VERBATIM, true) : members;
+    return isExport ? members.put(MetadataMembers.VERBATIM, true) : members;
   }
 
   private static void requireNoFurniture(String id) {
@@ -245,7 +250,8 @@ final class TableRows implements Rows {
       throw new IOException(
           "--map names %s, but the columns are %s".formatted(names.unmet(), header.columns()));
     }
-    if (header.look() == Header.Look.EXPORT && !header.columns().contains(Carried.VERBATIM)) {
+    if (header.look() == TableHeader.Look.EXPORT
+        && !header.columns().contains(MetadataMembers.VERBATIM)) {
       Optional<String> doubtful = names.doubtfulAmong(header.columns());
       if (doubtful.isPresent()) {
         throw new IOException(
@@ -254,12 +260,12 @@ final class TableRows implements Rows {
                 .formatted(doubtful.get(), names.fieldOf(doubtful.get())));
       }
     }
-    if (!fields.contains(Names.ID)) {
+    if (!fields.contains(FieldMapping.ID)) {
       throw new IOException("no column is called id: name one with --map COLUMN=id");
     }
     for (int i = 0; i < fields.size(); i++) {
       int first = fields.indexOf(fields.get(i));
-      if (first < i && !fields.get(i).equals(Names.DROPPED)) {
+      if (first < i && !fields.get(i).equals(FieldMapping.DROPPED)) {
         String one = header.columns().get(first);
         String other = header.columns().get(i);
         throw new IOException(
@@ -270,7 +276,7 @@ final class TableRows implements Rows {
   }
 
   private String remedy(String one, String other) {
-    return names.isRenamed(one) == names.isRenamed(other) && Names.areAlike(one, other)
+    return names.isRenamed(one) == names.isRenamed(other) && FieldMapping.areAlike(one, other)
         ? "rename one"
         : "drop one with --map '%s=', or keep it with --map '%<s=OTHER'"
             .formatted(names.isRenamed(one) ? other : one);

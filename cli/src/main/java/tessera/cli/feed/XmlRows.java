@@ -36,14 +36,14 @@ final class XmlRows implements Rows {
   private static final Set<String> UNITS = Set.of("unit", "units", "uom");
   private static final Pattern CURRENCY_SIGN = Pattern.compile("[A-Z]{0,3}\\p{Sc}");
 
-  private final Text text;
+  private final TextInput text;
   private final Schema schema;
-  private final Names names;
+  private final FieldMapping names;
   private final Consumer<String> onDropped;
   private final Map<String, String> unitByField = new HashMap<>();
   private long rowChars;
 
-  XmlRows(Text text, Schema schema, Names names, Consumer<String> onDropped) {
+  XmlRows(TextInput text, Schema schema, FieldMapping names, Consumer<String> onDropped) {
     this.text = text;
     this.schema = schema;
     this.names = names;
@@ -56,7 +56,7 @@ final class XmlRows implements Rows {
    * @throws IOException if Java does not know it
    */
   static Optional<Charset> declaredEncoding(InputStream file) throws IOException {
-    try (var start = new Text(file, ISO_8859_1)) {
+    try (var start = new TextInput(file, ISO_8859_1)) {
       String name =
           XMLInputFactory.newDefaultFactory()
               .createXMLStreamReader(start)
@@ -166,7 +166,7 @@ final class XmlRows implements Rows {
       String value = JsonValues.text(attribute.getValue()).strip();
       if (isNumber && (name.contains("currency") || name.equals("cur") || name.equals("ccy"))) {
         String code = value.toUpperCase(Locale.ROOT);
-        if (!code.isEmpty() && !Currencies.isName(Numeral.folded(value))) {
+        if (!code.isEmpty() && !Currencies.isName(ParsedNumber.folded(value))) {
           // That is no number, so its row is rejected.
           qualified = own + " in the currency " + value;
         } else if (!own.contains(value)) {

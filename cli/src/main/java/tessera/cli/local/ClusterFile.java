@@ -32,7 +32,7 @@ record ClusterFile(
       String name, @Nullable String http, @Nullable Long pid, String data, List<String> command) {}
 
   /** The layout that the file records, wherever the directory has been moved since. */
-  static Optional<Layout> layoutOf(Path directory) throws IOException {
+  static Optional<ClusterLayout> layoutOf(Path directory) throws IOException {
     Path file = directory.resolve(NAME);
     if (Files.notExists(file)) {
       return Optional.empty();
@@ -42,7 +42,7 @@ record ClusterFile(
       int replicas = content.required("nodes").size() - 1;
       Path secrets = content.has("secrets") ? Path.of(content.get("secrets").asString()) : null;
       return Optional.of(
-          new Layout(directory, replicas, content.required("base_port").asInt(), secrets));
+          new ClusterLayout(directory, replicas, content.required("base_port").asInt(), secrets));
     } catch (JacksonException | IllegalArgumentException e) {
       throw new IOException(file + " is damaged", e);
     }

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import tessera.cli.local.Layout.Server;
+import tessera.cli.local.ClusterLayout.Server;
 import tessera.store.env.ThreadLoop;
 
 /**

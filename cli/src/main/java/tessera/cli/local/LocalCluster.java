@@ -13,13 +13,13 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
-import tessera.cli.local.Layout.Server;
-import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cli.local.ClusterLayout.Server;
 import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.net.Address;
 import tessera.cluster.secrets.SecretsFile;
+import tessera.cluster.zookeeper.ClusterRecordStore;
 import tessera.cluster.zookeeper.CoordinatorTls;
-import tessera.cluster.zookeeper.RecordKeeper;
 import tessera.store.env.FileDisk;
 import tools.jackson.databind.JsonNode;
 
@@ -50,11 +50,12 @@ public final class LocalCluster implements AutoCloseable {
   private final boolean isNew;
   private final @Nullable PortClaim ports;
   private final Map<Path, ProcessHandle> running;
-  private final List<Child> children = new ArrayList<>();
-  private Layout layout;
+  private final List<ChildProcess> children = new ArrayList<>();
+  private ClusterLayout layout;
   private boolean tied;
 
-  private LocalCluster(FileDisk files, Layout layout, boolean isNew, @Nullable PortClaim ports) {
+  private LocalCluster(
+      FileDisk files, ClusterLayout layout, boolean isNew, @Nullable PortClaim ports) {
     this.files = files;
     this.layout = layout;
     this.isNew = isNew;
@@ -82,16 +83,16 @@ public final class LocalCluster implements AutoCloseable {
     FileDisk files = FileDisk.open(path);
     try {
       Path directory = path.toRealPath();
-      Optional<Layout> existing = ClusterFile.layoutOf(directory);
+      Optional<ClusterLayout> existing = ClusterFile.layoutOf(directory);
       if (existing.isPresent()) {
         requireSame(path, "--replicas", replicas, existing.get().replicas());
         requireSame(path, "--base-port", basePort, existing.get().basePort());
         return new LocalCluster(files, existing.get(), false, null);
       }
       int count = requireNonNullElse(replicas, DEFAULT_REPLICAS);
-      clearFailedStart(new Layout(directory, count, 1), files);
+      clearFailedStart(new ClusterLayout(directory, count, 1), files);
       if (basePort != null) {
-        return new LocalCluster(files, new Layout(directory, count, basePort), true, null);
+        return new LocalCluster(files, new ClusterLayout(directory, count, basePort), true, null);
       }
       // A stopped cluster's ports look free. Were every search to begin alike, the next cluster
       // would take them, and the first could not start again.
@@ -113,7 +114,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Coordinators that were started but never given a record hold nothing, and must start empty. */
-  private static void clearFailedStart(Layout layout, FileDisk files) throws IOException {
+  private static void clearFailedStart(ClusterLayout layout, FileDisk files) throws IOException {
     if (files.list().contains(UNFINISHED)) {
       stopAll(layout.directory());
       List<Server> made = new ArrayList<>(layout.coordinators());
@@ -138,7 +139,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** From now on the cluster runs with this secrets file, which cluster.json names. */
   public void secureWith(Path secrets) throws IOException {
-    Layout secured = layout.withSecrets(secrets.toAbsolutePath().normalize());
+    ClusterLayout secured = layout.withSecrets(secrets.toAbsolutePath().normalize());
     if (!secured.equals(layout) && !running.isEmpty()) {
       throw new IOException("the cluster is running without those secrets; stop it first");
     }
@@ -175,7 +176,7 @@ public final class LocalCluster implements AutoCloseable {
           JavaCommand.ofCoordinator(coordinator),
           isNew ? List.of("--new") : List.of());
     }
-    var keeper = new RecordKeeper(layout.ensemble(), CoordinatorTls.own(layout.secrets()));
+    var keeper = new ClusterRecordStore(layout.ensemble(), CoordinatorTls.own(layout.secrets()));
     ClusterRecord record =
         await(
             () ->
@@ -199,7 +200,7 @@ public final class LocalCluster implements AutoCloseable {
       start(node, nodeCommand(node), List.of());
     }
     writeFile();
-    try (var readiness = new Readiness(layout.nodes(), layout.secrets())) {
+    try (var readiness = new ReadinessCheck(layout.nodes(), layout.secrets())) {
       return await(readiness::check, timeout, readiness::complaint);
     }
   }
@@ -227,10 +228,10 @@ public final class LocalCluster implements AutoCloseable {
     List<String> command = new ArrayList<>(saved);
     command.addAll(thisTimeOnly);
     if (tied) {
-      command.add(1, Owner.option());
+      command.add(1, ParentWatchdog.option());
     }
     Path log = Files.createDirectories(logs(layout.directory())).resolve(server.name() + ".log");
-    Child child = Child.start(server.name(), command, log);
+    ChildProcess child = ChildProcess.start(server.name(), command, log);
     children.add(child);
     running.put(server.data(), child.process().toHandle());
   }
@@ -249,7 +250,7 @@ public final class LocalCluster implements AutoCloseable {
       } catch (IOException notYet) {
         outcome = Optional.empty();
       }
-      for (Child child : children) {
+      for (ChildProcess child : children) {
         child.requireAlive();
       }
       if (outcome.isPresent()) {

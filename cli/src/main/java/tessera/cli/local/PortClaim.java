@@ -9,7 +9,7 @@ import tessera.cluster.net.Address;
  * A range of free ports for a new cluster. Its servers take seconds to bind them, so meanwhile the
  * range's last port is held, to keep away another cluster that is choosing at the same time.
  */
-record PortClaim(Layout layout, ServerSocket marker) implements AutoCloseable {
+record PortClaim(ClusterLayout layout, ServerSocket marker) implements AutoCloseable {
   private static final int FIRST_PORT = 7400;
   private static final int STEP = 100;
 
@@ -22,7 +22,7 @@ record PortClaim(Layout layout, ServerSocket marker) implements AutoCloseable {
   static PortClaim search(int firstRange, Path directory, int replicas) throws IOException {
     for (long i = 0; i < RANGES; i++) {
       int base = FIRST_PORT + STEP * Math.floorMod(firstRange + i, RANGES);
-      var layout = new Layout(directory, replicas, base);
+      var layout = new ClusterLayout(directory, replicas, base);
       var marker = new ServerSocket();
       try {
         marker.bind(

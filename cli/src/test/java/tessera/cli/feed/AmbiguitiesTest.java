@@ -59,7 +59,7 @@ class AmbiguitiesTest {
   void aSecondHeaderWithTheSameColumnsIsSkipped(String header) throws IOException {
     run.of("a.csv", "id,title,brand\na,Mug,Acme\n" + header + "\nb,Stock,Acme\n");
     assertThat(run.operations).extracting(Operation::id).containsExactly("a", "b");
-    assertThat(run.ledger.rejected()).isZero();
+    assertThat(run.report.rejected()).isZero();
   }
 
   @ParameterizedTest

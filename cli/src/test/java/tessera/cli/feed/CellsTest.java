@@ -25,28 +25,28 @@ class CellsTest {
           @StringLength(max = 6)
           String text)
       throws IOException {
-    assertThat(readBack(text, Header.Look.EXPORT)).isEqualTo(text);
+    assertThat(readBack(text, TableHeader.Look.EXPORT)).isEqualTo(text);
     try {
-      assertThat(readBack(text, Header.Look.QUOTED)).isEqualTo(text);
+      assertThat(readBack(text, TableHeader.Look.QUOTED)).isEqualTo(text);
     } catch (BadRow doubt) {
       assertThat(doubt).hasMessageContaining("--apostrophes");
       assertThat(Cells.write(StringNode.valueOf(text))).startsWith("'");
     }
   }
 
-  private static String readBack(String text, Header.Look look) throws IOException {
+  private static String readBack(String text, TableHeader.Look look) throws IOException {
     String cell = Cells.write(StringNode.valueOf(text));
     assertThat(cell).isNotBlank();
-    var header = new Header(1, ',', List.of("id", "title"), false, look);
+    var header = new TableHeader(1, ',', List.of("id", "title"), false, look);
     ObjectNode row = Json.MAPPER.createObjectNode();
     var dialect = new Dialect();
-    dialect.backslashes = look == Header.Look.EXPORT ? null : Dialect.Backslashes.KEEP;
+    dialect.backslashes = look == TableHeader.Look.EXPORT ? null : Dialect.Backslashes.KEEP;
     new CellReader(
             header,
-            look == Header.Look.EXPORT,
+            look == TableHeader.Look.EXPORT,
             dialect,
             Schema.listings(),
-            new Names(Schema.listings(), dialect))
+            new FieldMapping(Schema.listings(), dialect))
         .read(cell, /* quoted= */ true, "title", row);
     return row.path("title").stringValue();
   }

@@ -37,16 +37,19 @@ class ExportsTest {
   @Test
   void noCutThatAnExportMayHaveImports() throws IOException {
     assertNoCutImports(
-        "a.csv", Cuts.IN_QUOTES, "\uFEFFid,\"title\",\"brand\",\"price\"\r\n" + ROW + ROW);
+        "a.csv", CutPoints.IN_QUOTES, "\uFEFFid,\"title\",\"brand\",\"price\"\r\n" + ROW + ROW);
     assertNoCutImports(
-        "a.ndjson", Cuts.IN_A_LINE, "{\"id\":\"a\",\"title\":\"Mug\",\"b\":{}}\n{\"id\":\"é\"}\n");
+        "a.ndjson",
+        CutPoints.IN_A_LINE,
+        "{\"id\":\"a\",\"title\":\"Mug\",\"b\":{}}\n{\"id\":\"é\"}\n");
   }
 
-  private void assertNoCutImports(String name, Cuts cuts, String text) throws IOException {
+  private void assertNoCutImports(String name, CutPoints cutPoints, String text)
+      throws IOException {
     byte[] whole = text.getBytes(UTF_8);
     run.of(name, whole);
-    assertThat(run.ledger.rejected()).as(run.said()).isZero();
-    assertThat(cuts.in(whole).stream())
+    assertThat(run.report.rejected()).as(run.said()).isZero();
+    assertThat(cutPoints.in(whole).stream())
         .hasSizeGreaterThan(20)
         .noneMatch(length -> imports(name, Arrays.copyOf(whole, length)));
   }
@@ -55,7 +58,7 @@ class ExportsTest {
     var fresh = new ImportRun(directory);
     try {
       fresh.of(name, bytes);
-      return fresh.ledger.rejected() == 0;
+      return fresh.report.rejected() == 0;
     } catch (IOException refused) {
       return false;
     }
@@ -77,7 +80,7 @@ class ExportsTest {
     try (var pipe = new Pipe(out, Redirect.DISCARD)) {
       for (int width = 0; width < 40; width++) {
         String lines = ("{\"id\":\"" + "x".repeat(width) + "\"}\n").repeat(1 + 30 * width);
-        pipe.write(lines.getBytes(UTF_8), Cuts.IN_A_LINE.in(lines.getBytes(UTF_8)));
+        pipe.write(lines.getBytes(UTF_8), CutPoints.IN_A_LINE.in(lines.getBytes(UTF_8)));
         all.append(lines);
       }
       pipe.end();
@@ -90,10 +93,10 @@ class ExportsTest {
   @Test
   void aPipeIsSpoiltThoughTheSignalCameBeforeItWasOpened() throws IOException {
     Path file = directory.resolve("piped");
-    byte[] spoiler = Output.SPOILER.getBytes(UTF_8);
+    byte[] spoiler = ExportOutput.SPOILER.getBytes(UTF_8);
     Thread.currentThread().interrupt();
     try (var pipe = new Pipe(new FileOutputStream(file.toFile()), Redirect.DISCARD)) {
-      pipe.write(spoiler, Cuts.IN_A_LINE.in(spoiler));
+      pipe.write(spoiler, CutPoints.IN_A_LINE.in(spoiler));
       pipe.end();
     } finally {
       assertThat(Thread.interrupted()).isTrue();
@@ -115,7 +118,7 @@ class ExportsTest {
                     + "10000400ffffffff"
                     + "20000000ffffffff");
     assumeThat(FileAccess.setList(file, list)).as("the file system has access lists").isTrue();
-    try (var output = new Output(file)) {
+    try (var output = new ExportOutput(file)) {
       output.finish();
     }
     assertThat(file).isEmptyFile();
@@ -138,8 +141,8 @@ class ExportsTest {
           }
         };
     try (var pipe = new Pipe(out, Redirect.DISCARD)) {
-      pipe.write(line, Cuts.IN_A_LINE.in(line));
-      assertThatThrownBy(() -> pipe.write(line, Cuts.IN_A_LINE.in(line)))
+      pipe.write(line, CutPoints.IN_A_LINE.in(line));
+      assertThatThrownBy(() -> pipe.write(line, CutPoints.IN_A_LINE.in(line)))
           .hasMessageContaining("space");
     }
     assertThat(file).hasContent("{\"id\":\"a\"");
@@ -193,7 +196,7 @@ class ExportsTest {
     run.of("a.csv", "\uFEFFid,\"tessera:versions\"\r\n,\"{\"\"floor\"\":10}\"\r\n");
     assertThat(run.floor).isEqualTo(10);
     assertThat(run.operations).hasSize(1);
-    assertThat(run.ledger.rejected()).isZero();
+    assertThat(run.report.rejected()).isZero();
   }
 
   @Test
@@ -228,8 +231,8 @@ class ExportsTest {
     String table = "\uFEFFid,\"" + name + "\"\r\n\"a\",\"3\"\r\n";
     assertThatThrownBy(() -> run.of("a.csv", table)).hasMessageContaining("--map '" + name + "=");
 
-    var lines = new Lines(run.schema, null);
-    String start = Layout.of(Format.CSV, lines, List.of("id", name)).start();
+    var lines = new JsonLines(run.schema, null);
+    String start = ExportLayout.of(FileFormat.CSV, lines, List.of("id", name)).start();
     run.of("a.csv", start + "\"a\",\"3\",\r\n");
     assertThat(run.listings()).singleElement().hasToString("{\"id\":\"a\",\"" + name + "\":3}");
   }

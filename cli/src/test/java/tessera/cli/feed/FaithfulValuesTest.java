@@ -124,7 +124,7 @@ class FaithfulValuesTest {
       throws IOException {
     read(format, text, options);
     assertThat(run.operations).isEmpty();
-    assertThat(run.ledger.rejected()).isOne();
+    assertThat(run.report.rejected()).isOne();
     assertThat(run.said()).contains(said);
   }
 
@@ -248,9 +248,9 @@ class FaithfulValuesTest {
         "{\"tessera:deleted\":\"b\",\"tessera:versions\":{\"deleted\":true,\"whole\":5}}");
     run.writer = put -> completedFuture(new Written(1, "", List.of(), List.of(put.id())));
     run.of("a.ndjson", export.toString());
-    assertThat(run.ledger.rejected()).isEqualTo(500);
-    assertThat(run.ledger.imported()).isEqualTo(2001);
-    assertThat(run.ledger.stale()).isEqualTo(2001);
+    assertThat(run.report.rejected()).isEqualTo(500);
+    assertThat(run.report.imported()).isEqualTo(2001);
+    assertThat(run.report.stale()).isEqualTo(2001);
     assertThat(run.said()).containsPattern("line 2500: .*a2499.*absent.*--no-versions");
   }
 

@@ -28,7 +28,7 @@ final class ImportRun {
   private final Path directory;
   private final StringWriter said = new StringWriter();
   private final Progress progress = new Progress(new PrintWriter(said));
-  final Ledger ledger = new Ledger(progress, 1);
+  final ImportReport report = new ImportReport(progress, 1);
   final List<Operation> operations = new ArrayList<>();
 
   /** The JSON of the listings that exist, by id. */
@@ -54,13 +54,13 @@ final class ImportRun {
   void of(String name, byte[] bytes, String... options) throws IOException {
     Path file = Files.write(directory.resolve(name), bytes);
     var dialect = new Dialect();
-    var mode = new Mode();
+    var mode = new ImportMode();
     new CommandLine(dialect)
         .addMixin("mode", mode)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .parseArgs(options);
-    Format format = Format.of(file).orElseThrow();
-    Catalogue catalogue =
+    FileFormat format = FileFormat.of(file).orElseThrow();
+    ExistingListings existingListings =
         (ids, withVersions, found) ->
             ids.stream()
                 .filter(existing::containsKey)
@@ -68,7 +68,7 @@ final class ImportRun {
                 .map(line -> withVersions ? line : line.replaceFirst(",\"tessera:versions.*", "}"))
                 .forEach(found);
     try (var importer = new Importer(file, format, dialect, mode, schema, progress)) {
-      floor = importer.run(fromLine, catalogue, writer, ledger);
+      floor = importer.run(fromLine, existingListings, writer, report);
     }
   }
 

@@ -102,7 +102,7 @@ class ImporterTest {
     run(file);
     assertThat(run.listings().stream().map(listing -> listing + "\n").collect(joining()))
         .isEqualTo(CLEAN_JSON);
-    assertThat(run.ledger.rejected()).isZero();
+    assertThat(run.report.rejected()).isZero();
   }
 
   @ParameterizedTest
@@ -167,7 +167,7 @@ class ImporterTest {
     String table = "id;" + column + "\na;" + cell + "\n";
     run(new Saved("a.csv", table), Stream.ofNullable(option).toArray(String[]::new));
     assertThat(run.listings() + run.said()).contains(outcome);
-    assertThat(run.ledger.imported() + run.ledger.rejected()).isEqualTo(1);
+    assertThat(run.report.imported() + run.report.rejected()).isEqualTo(1);
   }
 
   @Test
@@ -255,8 +255,8 @@ class ImporterTest {
                 ? failedFuture(new IOException())
                 : completedFuture(ImportRun.APPLIED);
     run(new Saved("a.csv", numbered(20_000)));
-    assertThat(run.ledger.resumeLine()).isEqualTo(4002);
-    assertThat(run.ledger.imported()).isEqualTo(19_999);
+    assertThat(run.report.resumeLine()).isEqualTo(4002);
+    assertThat(run.report.imported()).isEqualTo(19_999);
   }
 
   private void run(Saved saved, String... options) throws IOException {

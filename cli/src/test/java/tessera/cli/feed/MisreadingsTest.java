@@ -318,7 +318,7 @@ class MisreadingsTest {
     assertThat(run.operations.getFirst())
         .hasToString("{\"patch\":{\"id\":\"a\",\"brand\":null,\"stock\":5}}");
     assertThat(run.said()).contains("line 3: no listing has the id \"b\"");
-    assertThat(run.ledger.imported()).isEqualTo(1);
+    assertThat(run.report.imported()).isEqualTo(1);
   }
 
   @Test

@@ -1,23 +1,25 @@
 package tessera.cluster.env;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tessera.cluster.ClusterStatus;
-import tessera.cluster.Role;
+import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.api.Role;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.index.Refusal;
-import tessera.store.Blob;
-import tessera.store.ConfigChange;
-import tessera.store.Formats;
-import tessera.store.Image;
-import tessera.store.Recipe;
-import tessera.store.SizeLimits;
-import tessera.store.Token;
-import tessera.store.log.LogId;
-import tessera.store.log.Position;
+import tessera.store.blob.MergeDelta;
+import tessera.store.checkpoint.Image;
+import tessera.store.config.ConfigChange;
+import tessera.store.config.Formats;
+import tessera.store.config.SizeLimits;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.id.Token;
+import tessera.store.part.Blob;
 import tessera.store.write.WriteOutcome;
 
 /**
@@ -45,7 +47,7 @@ public sealed interface Message {
   // Heartbeats.
 
   /** A child's heartbeat to its parent; or, without a report, a look at a possible parent. */
-  record Probe(long id, @Nullable Report report) implements Message {}
+  record Probe(long id, @Nullable SubtreeReport report) implements Message {}
 
   /**
    * The state of a child and of all below it.
@@ -58,16 +60,16 @@ public sealed interface Message {
    * @param diskBytes from a child of the primary: what its store takes and could still take
    * @param logBytes with that: what its log files take
    */
-  record Report(
-      @Nullable Position oldestUsed,
+  record SubtreeReport(
+      @Nullable LogPosition oldestUsed,
       @Nullable List<Long> read,
       @Nullable Boolean silence,
       List<Blob> held,
       List<Blob> settled,
       @Nullable Long diskBytes,
       @Nullable Long logBytes) {
-    public static final Report EMPTY =
-        new Report(null, null, null, List.of(), List.of(), null, null);
+    public static final SubtreeReport EMPTY =
+        new SubtreeReport(null, null, null, List.of(), List.of(), null, null);
   }
 
   /**
@@ -80,18 +82,19 @@ public sealed interface Message {
    * @param retainedAfter a child that is behind this must be copied
    * @param offers merge outputs to copy ahead
    */
-  record Pulse(
+  @JsonTypeName("Pulse")
+  record ProbeReply(
       long id,
-      @Nullable Vouch vouch,
+      @JsonProperty("vouch") @Nullable FreshnessProof proof,
       long lagNanos,
       List<String> path,
       Roster roster,
       long session,
       boolean room,
-      Position retainedAfter,
+      LogPosition retainedAfter,
       List<Blob> offers,
-      Standing standing,
-      Pins pins)
+      @JsonProperty("standing") ParentStatus parentStatus,
+      SnapshotPins pins)
       implements Message {}
 
   /**
@@ -100,14 +103,14 @@ public sealed interface Message {
    * @param closingBefore the states before this one are about to be reclaimed
    * @param read the snapshots that some node has just read
    */
-  record Pins(Position closingBefore, List<Long> read) {}
+  record SnapshotPins(LogPosition closingBefore, List<Long> read) {}
 
   /**
    * How good a parent a node would be, and the primary's word on which zones are far.
    *
    * @param awaitsLargeRecord whether it is in a far zone, into which such a record is crossing
    */
-  record Standing(
+  record ParentStatus(
       Condition condition,
       int children,
       List<String> farZones,
@@ -126,12 +129,12 @@ public sealed interface Message {
    * A node's condition.
    *
    * @param unready why it is not ready for shoppers, if so
-   * @param hardship what keeps it from doing its post's work, if anything does
+   * @param hardship what keeps it from doing its role's work, if anything does
    */
   record Health(Condition condition, @Nullable String unready, @Nullable String hardship) {}
 
   /** The token names every write that was acknowledged more than this long ago. */
-  record Vouch(Token token, long ageNanos) {}
+  record FreshnessProof(Token token, long ageNanos) {}
 
   /** The primary asks a standby whether it is still in the primary's epoch. */
   record Confirm(long id) implements Message {}
@@ -146,7 +149,7 @@ public sealed interface Message {
    *
    * @param committed the end of the primary's committed log
    */
-  record Latest(long id, Token token, Position committed) implements Message {}
+  record Latest(long id, Token token, LogPosition committed) implements Message {}
 
   /** Tells a sender that its epoch is over. The envelope says the rest. */
   record Outdated() implements Message {}
@@ -154,7 +157,7 @@ public sealed interface Message {
   // The log.
 
   /**
-   * Subscribes to the records after one. Only a claimant asks for the uncommitted {@code tail}.
+   * Subscribes to the records after one. Only a candidate asks for the uncommitted {@code tail}.
    * With {@code anyOrder}, the child puts appends back in order. A parent of 0.3.0 sends a large
    * record in pieces only if {@code inPieces} is true, as it always is.
    */
@@ -180,10 +183,10 @@ public sealed interface Message {
    */
   record Append(
       long session,
-      Position after,
+      LogPosition after,
       List<byte[]> records,
       @Nullable RecordPiece piece,
-      Position committed,
+      LogPosition committed,
       boolean standby)
       implements Message {
     public long dataBytes() {
@@ -210,28 +213,34 @@ public sealed interface Message {
    *
    * @param nextBytes how much it has of the next record, if that is coming in pieces
    */
-  record Ack(long session, Position matched, Position durable, @Nullable Integer nextBytes)
+  record Ack(long session, LogPosition matched, LogPosition durable, @Nullable Integer nextBytes)
       implements Message {}
 
   // Files.
 
-  /** Asks for the whole chunk, unless {@code byRecipe} is true. */
-  record AskChunk(Blob blob, long offset, boolean byRecipe) implements Message {}
+  /** Asks for the whole chunk, unless {@code byDelta} is true. */
+  record AskChunk(Blob blob, long offset, @JsonProperty("byRecipe") boolean byDelta)
+      implements Message {}
 
   /**
-   * With a recipe, the bytes are its literals. Without, there are none if the sender does not hold
+   * With a delta, the bytes are its literals. Without, there are none if the sender does not hold
    * the blob.
    */
-  record Chunk(Blob blob, long offset, byte[] bytes, @Nullable Recipe recipe) implements Message {}
+  record Chunk(
+      Blob blob, long offset, byte[] bytes, @JsonProperty("recipe") @Nullable MergeDelta delta)
+      implements Message {}
 
-  record AskListing(long id) implements Message {}
+  @JsonTypeName("AskListing")
+  record AskFileList(long id) implements Message {}
 
   /** A node's large files. */
-  record Listing(long id, List<Blob> blobs, Formats formats) implements Message {}
+  @JsonTypeName("Listing")
+  record FileList(long id, List<Blob> blobs, Formats formats) implements Message {}
 
   record AskImage(long id) implements Message {}
 
-  record Imaged(long id, Image image, Formats formats) implements Message {}
+  @JsonTypeName("Imaged")
+  record ImageReply(long id, Image image, Formats formats) implements Message {}
 
   /** A client's read of a backup that the receiver holds. Earlier releases are never asked. */
   record AskBackup(long id, long backup, String file, long offset, int length, boolean digest)
@@ -242,17 +251,20 @@ public sealed interface Message {
 
   record EndBackup(long backup) implements Message {}
 
-  // The census.
+  // The cluster's status.
 
   /** Asks after a node and all below it, but for the subtrees of those that were {@code asked}. */
-  record Count(long id, List<String> asked, long patienceNanos) implements Message {}
+  @JsonTypeName("Count")
+  record AskStatus(long id, List<String> asked, long patienceNanos) implements Message {}
 
-  record Counted(long id, List<ClusterStatus.Entry> nodes) implements Message {}
+  @JsonTypeName("Counted")
+  record StatusReply(long id, List<ClusterStatus.Entry> nodes) implements Message {}
 
   // Takeover.
 
   /** Asks a node what it knows, and changes nothing. */
-  record Ask(long id) implements Message {}
+  @JsonTypeName("Ask")
+  record AskNodeReport(long id) implements Message {}
 
   /**
    * What a node knows.
@@ -265,7 +277,8 @@ public sealed interface Message {
    * @param underQuota whether it has met a quota
    * @param unloggedAncestor the cluster that it has come from, unless its log names that
    */
-  record Opinion(
+  @JsonTypeName("Opinion")
+  record NodeReport(
       long id,
       Roster roster,
       LogEnd log,
@@ -284,8 +297,8 @@ public sealed interface Message {
       @Nullable Long unloggedAncestor)
       implements Message {
     /** Those of the nodes that can be counted on to answer a fence. */
-    public static List<Member> witnesses(Map<Member, Opinion> opinions) {
-      return opinions.entrySet().stream()
+    public static List<Member> witnesses(Map<Member, NodeReport> nodeReports) {
+      return nodeReports.entrySet().stream()
           .filter(entry -> entry.getValue().trouble == null)
           .map(Map.Entry::getKey)
           .toList();
@@ -293,8 +306,8 @@ public sealed interface Message {
   }
 
   /** A log's last record, and the position after which its records can be read. */
-  record LogEnd(LogId last, Position retainedAfter) {
-    public static final LogEnd NONE = new LogEnd(LogId.START, Position.START);
+  record LogEnd(LogId last, LogPosition retainedAfter) {
+    public static final LogEnd NONE = new LogEnd(LogId.START, LogPosition.START);
 
     /** Of two that end alike, the one that reaches further back can bring more nodes level. */
     public static final Comparator<LogEnd> WORST_FIRST =
@@ -302,7 +315,7 @@ public sealed interface Message {
             .thenComparing(LogEnd::retainedAfter, Comparator.reverseOrder());
   }
 
-  /** A claimant asks a node to ignore older epochs, and to say where its log ends. */
+  /** A candidate asks a node to ignore older epochs, and to say where its log ends. */
   record Fence(Roster claim) implements Message {}
 
   record Fenced(LogEnd log) implements Message {}
@@ -314,7 +327,8 @@ public sealed interface Message {
   record HandOver(Member successor) implements Message {}
 
   /** The primary has stopped writing, and asks the receiver to take over. */
-  record Succeed() implements Message {}
+  @JsonTypeName("Succeed")
+  record TakeOver() implements Message {}
 
   /** The sender is about to stop, and would rather be neither primary nor standby. */
   record Leaving() implements Message {}
@@ -322,9 +336,9 @@ public sealed interface Message {
   // Writes.
 
   /** A reading of one run's elapsed clock. Only that run can tell its age. */
-  record Stamp(long incarnation, long nanos) {
+  record ClockReading(long incarnation, long nanos) {
     /** For a sender that has none yet. */
-    public static final Stamp NONE = new Stamp(0, 0);
+    public static final ClockReading NONE = new ClockReading(0, 0);
   }
 
   /**
@@ -332,12 +346,13 @@ public sealed interface Message {
    *
    * @param wantedAt the client was seen waiting after this.
    */
-  record Forward(long id, byte[] body, @Nullable String key, Stamp wantedAt) implements Message {}
+  record Forward(long id, byte[] body, @Nullable String key, ClockReading wantedAt)
+      implements Message {}
 
   /**
    * An operator's change, on its way to the primary, which answers as it does a {@link Forward}.
    */
-  record Reconfigure(long id, ConfigChange change, @Nullable String key, Stamp wantedAt)
+  record Reconfigure(long id, ConfigChange change, @Nullable String key, ClockReading wantedAt)
       implements Message {}
 
   /**
@@ -354,12 +369,12 @@ public sealed interface Message {
   /**
    * Asks whether the client of a {@link Forward} still waits. Until it is told so, it does nothing.
    */
-  record AskWanted(long id, Stamp asked) implements Message {}
+  record AskWanted(long id, ClockReading asked) implements Message {}
 
-  record Wanted(long id, Stamp asked, boolean yes) implements Message {}
+  record Wanted(long id, ClockReading asked, boolean yes) implements Message {}
 
   /** The primary's answer to a {@link Forward}, with a stamp for the sender's next ones. */
-  record Forwarded(long id, WriteOutcome outcome, Stamp sentAt) implements Message {}
+  record Forwarded(long id, WriteOutcome outcome, ClockReading sentAt) implements Message {}
 
   /** The receiver of a {@link Forward} takes no writes just now, and did nothing with it. */
   record Bounced(long id) implements Message {}

@@ -3,8 +3,8 @@ package tessera.cluster.env;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.group.Member;
-import tessera.store.Formats;
-import tessera.store.log.Epoch;
+import tessera.store.config.Formats;
+import tessera.store.id.Epoch;
 
 /**
  * Messages between nodes. Each arrives at most once. One may be lost or be late by any time, though

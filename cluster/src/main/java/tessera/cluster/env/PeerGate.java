@@ -8,11 +8,11 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.cluster.env.Message.Ask;
-import tessera.cluster.env.Message.Opinion;
+import tessera.cluster.env.Message.AskNodeReport;
+import tessera.cluster.env.Message.NodeReport;
 import tessera.cluster.env.Network.Envelope;
 import tessera.cluster.group.Member;
-import tessera.store.Formats;
+import tessera.store.config.Formats;
 
 /**
  * Keeps out all messages from nodes older than 0.3.0, so that none is ever followed, counted or
@@ -29,16 +29,16 @@ public final class PeerGate {
   private static final Duration PATIENCE = Duration.ofMillis(500);
   private static final int MAX_WAITING = 64;
 
-  private final Self self;
+  private final LocalNode self;
   private final Consumer<Envelope> receiver;
-  private final Pace complaints;
+  private final IntervalTimer complaints;
   private final Map<String, Member> admittedByAddress = new HashMap<>();
   private final Map<Member, List<Envelope>> waiting = new HashMap<>();
 
-  public PeerGate(Self self, Consumer<Envelope> receiver) {
+  public PeerGate(LocalNode self, Consumer<Envelope> receiver) {
     this.self = self;
     this.receiver = receiver;
-    this.complaints = new Pace(self, Duration.ofSeconds(10));
+    this.complaints = new IntervalTimer(self, Duration.ofSeconds(10));
   }
 
   /** Gives the message to the receiver now, later or never. */
@@ -46,9 +46,9 @@ public final class PeerGate {
     Member from = envelope.from();
     if (envelope.wire() != null || from.equals(admittedByAddress.get(from.peer()))) {
       receiver.accept(envelope);
-    } else if (!(envelope.message() instanceof Opinion opinion)) {
+    } else if (!(envelope.message() instanceof NodeReport nodeReport)) {
       hold(envelope);
-    } else if (opinion.reads().newest().log() >= Formats.PREVIOUS.log()) {
+    } else if (nodeReport.reads().newest().log() >= Formats.PREVIOUS.log()) {
       admittedByAddress.put(from.peer(), from);
       List<Envelope> held = waiting.remove(from);
       if (held != null) {
@@ -64,7 +64,7 @@ public final class PeerGate {
     Member from = envelope.from();
     List<Envelope> held = waiting.computeIfAbsent(from, _ -> new ArrayList<>());
     if (held.isEmpty()) {
-      self.send(from, new Ask(self.nextId()));
+      self.send(from, new AskNodeReport(self.nextId()));
       self.loop().schedule(PATIENCE, () -> waiting.remove(from));
     }
     if (held.size() < MAX_WAITING) {

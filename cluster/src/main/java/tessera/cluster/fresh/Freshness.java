@@ -7,17 +7,17 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.cluster.env.Message.Vouch;
-import tessera.cluster.env.Self;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Message.FreshnessProof;
 import tessera.index.Refusal;
-import tessera.store.Config;
-import tessera.store.Token;
+import tessera.store.config.Config;
+import tessera.store.id.Token;
 
 /**
  * As of when this node's snapshot holds every acknowledged write, and so whether it may serve.
  *
- * <p>A vouch says that a token names all writes acknowledged before some time. The node is fresh as
- * of that time once it has reached the token.
+ * <p>A freshness proof says that a token names all writes acknowledged before some time. The node
+ * is fresh as of that time once it has reached the token.
  */
 public final class Freshness {
   private static final Logger LOG = LoggerFactory.getLogger(Freshness.class);
@@ -26,7 +26,7 @@ public final class Freshness {
   /** A time on the loop's elapsed clock, and the token that covers all before it. */
   private record Mark(Token token, long asOfNanos) {}
 
-  private final Self self;
+  private final LocalNode self;
   private final Deque<Mark> pending = new ArrayDeque<>();
   private @Nullable Mark heard;
   private OptionalLong signOfLifeAt = OptionalLong.empty();
@@ -35,7 +35,7 @@ public final class Freshness {
   private volatile long maxLagNanos;
   private volatile boolean fenced = true;
 
-  public Freshness(Self self) {
+  public Freshness(LocalNode self) {
     this.self = self;
   }
 
@@ -50,14 +50,14 @@ public final class Freshness {
     return mark == null ? Long.MAX_VALUE : self.loop().elapsedNanos() - mark.asOfNanos();
   }
 
-  /** Takes a vouch whose age is counted up to now. */
-  public void vouched(Vouch vouch) {
-    Mark mark = new Mark(vouch.token(), self.loop().elapsedNanos() - vouch.ageNanos());
+  /** Takes a freshness proof whose age is counted up to now. */
+  public void vouched(FreshnessProof proof) {
+    Mark mark = new Mark(proof.token(), self.loop().elapsedNanos() - proof.ageNanos());
     if (heard != null && mark.asOfNanos() - heard.asOfNanos() <= 0) {
       return;
     }
     heard = mark;
-    signOfLife(self.now() - vouch.ageNanos());
+    signOfLife(self.now() - proof.ageNanos());
     if (pending.size() == MOST_PENDING) {
       pending.removeFirst();
     }
@@ -66,10 +66,10 @@ public final class Freshness {
   }
 
   /** The newest vouch, to pass on, whether or not this node has reached it. */
-  public @Nullable Vouch vouch() {
+  public @Nullable FreshnessProof proof() {
     return heard == null
         ? null
-        : new Vouch(heard.token(), self.loop().elapsedNanos() - heard.asOfNanos());
+        : new FreshnessProof(heard.token(), self.loop().elapsedNanos() - heard.asOfNanos());
   }
 
   /** For how long no primary has vouched and the roster has not changed. */
@@ -77,7 +77,7 @@ public final class Freshness {
     return signOfLifeAt.isPresent() ? self.now() - signOfLifeAt.getAsLong() : Long.MAX_VALUE;
   }
 
-  /** Gives a claimant time to finish, or a primary with a new group time to vouch. */
+  /** Gives a candidate time to finish, or a primary with a new group time to vouch. */
   public void restartSilence() {
     signOfLife(self.now());
   }

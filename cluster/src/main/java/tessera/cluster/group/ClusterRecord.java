@@ -4,8 +4,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import tessera.store.Config;
-import tessera.store.Formats;
+import tessera.store.config.Config;
+import tessera.store.config.Formats;
 
 /**
  * The coordinator's one compare-and-set record. Only the roster changes, until a new cluster's
@@ -17,7 +17,7 @@ public record ClusterRecord(
     long clusterId,
     Config config,
     Roster roster,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Origin origin) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ClusterOrigin origin) {
   public ClusterRecord(long clusterId, Config config, Roster roster) {
     this(clusterId, config, roster, null);
   }

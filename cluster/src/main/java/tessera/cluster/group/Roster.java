@@ -1,18 +1,19 @@
 package tessera.cluster.group;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import tessera.store.log.Epoch;
-import tessera.store.log.Jump;
+import tessera.store.id.Epoch;
+import tessera.store.log.SeqJump;
 
 /**
  * Who leads the cluster: the part of the coordinator's record that changes.
  *
  * @param revision counts the changes
- * @param claimant the node that has claimed the epoch, until it has listed its group
+ * @param candidate the node that has claimed the epoch, until it has listed its group
  * @param group null only until the first takeover
  * @param forcedIn the last epoch that an operator began without evidence
  * @param forcedSince the first such epoch since the group was listed, if any. Nothing of it or of a
@@ -22,7 +23,7 @@ import tessera.store.log.Jump;
 public record Roster(
     Epoch epoch,
     long revision,
-    @Nullable Member claimant,
+    @JsonProperty("claimant") @Nullable Member candidate,
     @Nullable Group group,
     Epoch forcedIn,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Epoch forcedSince,
@@ -56,7 +57,7 @@ public record Roster(
 
   /** A claim that goes on without evidence. */
   public Roster forcedBy(Member node) {
-    Epoch forced = Jump.forcedAfter(epoch);
+    Epoch forced = SeqJump.forcedAfter(epoch);
     return new Roster(
         forced,
         revision + 1,
@@ -73,10 +74,10 @@ public record Roster(
 
   /** The same, with its primary's word that it works only under a lease. */
   public Roster underLease() {
-    return new Roster(epoch, revision, claimant, group, forcedIn, forcedSince, true);
+    return new Roster(epoch, revision, candidate, group, forcedIn, forcedSince, true);
   }
 
-  /** The same group under an epoch whose claim was lost, with a stand-in for its claimant. */
+  /** The same group under an epoch whose claim was lost, with a stand-in for its candidate. */
   public Roster raisedTo(Epoch later, Member standIn) {
     return new Roster(later, revision, standIn, group, forcedIn, null, leased);
   }
@@ -92,7 +93,7 @@ public record Roster(
 
   /** The node that has begun a forced recovery, until it has listed a group. */
   public Optional<Member> forcer() {
-    return forcedIn.equals(epoch) ? Optional.ofNullable(claimant) : Optional.empty();
+    return forcedIn.equals(epoch) ? Optional.ofNullable(candidate) : Optional.empty();
   }
 
   /** Whether its group is that of {@link #LOST}. */
@@ -102,7 +103,7 @@ public record Roster(
 
   /** The group's primary, unless its place has been claimed. */
   public Optional<Member> primary() {
-    return claimant == null ? members().stream().findFirst() : Optional.empty();
+    return candidate == null ? members().stream().findFirst() : Optional.empty();
   }
 
   public List<Member> standbys() {
@@ -122,13 +123,13 @@ public record Roster(
     return other instanceof Roster that
         && epoch.equals(that.epoch)
         && revision == that.revision
-        && Objects.equals(claimant, that.claimant)
+        && Objects.equals(candidate, that.candidate)
         && Objects.equals(group, that.group)
         && forcedIn.equals(that.forcedIn);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(epoch, revision, claimant, group, forcedIn);
+    return Objects.hash(epoch, revision, candidate, group, forcedIn);
   }
 }

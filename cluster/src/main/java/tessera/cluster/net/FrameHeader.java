@@ -4,8 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
-import tessera.store.Formats;
-import tessera.store.SizeLimits;
+import tessera.store.config.Formats;
+import tessera.store.config.SizeLimits;
 
 /**
  * What precedes each body: four big-endian 32-bit words.

@@ -43,7 +43,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   /** Enough for every node of a large cluster to be shaking hands with a new primary at once. */
   private static final int MAX_UNKNOWN_PEERS = Math.clamp(FileHandles.forUnknownPeers(), 16, 4096);
 
-  private static final Codec<Envelope> CODEC = new Codec<>(Envelope.class);
+  private static final FrameCodec<Envelope> CODEC = new FrameCodec<>(Envelope.class);
 
   private record Route(String peer, Message.Channel channel, int stripe) {}
 
@@ -59,7 +59,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private final Map<Message.Channel, EventLoop> senderByChannel =
       Stream.of(Message.Channel.values()).collect(toMap(channel -> channel, _ -> senders.next()));
 
-  private final Map<Route, Link> links = new ConcurrentHashMap<>();
+  private final Map<Route, OutboundConnection> links = new ConcurrentHashMap<>();
 
   /** Routes that failed a moment ago. What is sent on one waits a little for its connection. */
   private final Set<Route> justFailed = ConcurrentHashMap.newKeySet();
@@ -91,7 +91,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   }
 
   private ServerBootstrap server() {
-    var unknown = new UnknownPeers(MAX_UNKNOWN_PEERS);
+    var unknown = new PendingConnections(MAX_UNKNOWN_PEERS);
     return new ServerBootstrap()
         .handler(unknown)
         .group(receivers)
@@ -105,7 +105,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
                 channel
                     .pipeline()
                     .addLast(
-                        new Inbound(
+                        new InboundConnection(
                             CODEC,
                             loop,
                             PeerNetwork.this::received,
@@ -141,14 +141,14 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   @Override
   public long crossingNanos() {
-    return MILLISECONDS.toNanos(crossingBeats.sum() * Link.BEAT_MILLIS);
+    return MILLISECONDS.toNanos(crossingBeats.sum() * OutboundConnection.BEAT_MILLIS);
   }
 
   @Override
   public void knock(String peerAddress, Consumer<Door> done) {
     Thread.startVirtualThread(
         () -> {
-          Door door = Knock.at(peerAddress);
+          Door door = PortProbe.at(peerAddress);
           runUnlessClosed(loop, () -> done.accept(door));
         });
   }
@@ -159,9 +159,9 @@ public final class PeerNetwork implements Network, AutoCloseable {
         .send(envelope);
   }
 
-  private Link open(Route route) {
+  private OutboundConnection open(Route route) {
     var link =
-        new Link(
+        new OutboundConnection(
             route.peer,
             tls.connecting(),
             senderFor(route),
@@ -177,18 +177,18 @@ public final class PeerNetwork implements Network, AutoCloseable {
     return requireNonNull(senderByChannel.get(route.channel));
   }
 
-  private void ended(Route route, Link.End end) {
+  private void ended(Route route, OutboundConnection.End end) {
     if (senders.isShuttingDown()) {
       return;
     }
-    if (end != Link.End.IDLE) {
+    if (end != OutboundConnection.End.IDLE) {
       justFailed.add(route);
       var _ =
           senderFor(route)
               .schedule(() -> justFailed.remove(route), RECONNECT_DELAY.toMillis(), MILLISECONDS);
     }
     links.remove(route);
-    if (end == Link.End.REFUSED) {
+    if (end == OutboundConnection.End.REFUSED) {
       loop.execute(() -> tell(node -> node.disconnected(route.peer)));
     }
   }

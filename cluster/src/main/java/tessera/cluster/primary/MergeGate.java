@@ -5,11 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import tessera.cluster.env.Self;
-import tessera.cluster.ship.Child;
-import tessera.cluster.ship.Children;
-import tessera.store.Blob;
-import tessera.store.part.Round;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.replication.Child;
+import tessera.cluster.replication.Children;
+import tessera.store.part.Blob;
+import tessera.store.segment.CatchUpRound;
 
 /**
  * Decides when a merge whose output is being copied ahead may be logged: once a counted standby
@@ -50,14 +50,14 @@ final class MergeGate {
   private static final Duration STANDBY_GRACE = Duration.ofSeconds(1);
   private static final Duration BUSY = Duration.ofSeconds(2);
 
-  private final Self self;
+  private final LocalNode self;
   private final Children children;
   private final Standbys standbys;
   private final Map<Blob, Long> firstHeldAt = new HashMap<>();
   private final Map<Blob, Long> unsettledAt = new HashMap<>();
   private boolean waitsOvertime;
 
-  MergeGate(Self self, Children children, Standbys standbys) {
+  MergeGate(LocalNode self, Children children, Standbys standbys) {
     this.self = self;
     this.children = children;
     this.standbys = standbys;
@@ -89,7 +89,7 @@ final class MergeGate {
   /** A holder that has stopped taking the log would leave commits to one that lacks the file. */
   private boolean isOnAStandby(Blob offer) {
     List<Child> current =
-        counted().filter(child -> child.keepsUpWithin(Stragglers.MOST_BEHIND)).toList();
+        counted().filter(child -> child.keepsUpWithin(StandbyBackpressure.MOST_BEHIND)).toList();
     return (current.isEmpty() ? counted() : current.stream())
         .anyMatch(child -> child.report().held().contains(offer));
   }
@@ -98,7 +98,8 @@ final class MergeGate {
     // One that trails the log, unless for lack of files, would gain nothing by the wait.
     List<Child> lacking =
         counted()
-            .filter(child -> child.keepsUpWithin(Stragglers.MOST_BEHIND) || child.isAtAMerge())
+            .filter(
+                child -> child.keepsUpWithin(StandbyBackpressure.MOST_BEHIND) || child.isAtAMerge())
             .filter(child -> child.isCopying(offer))
             .toList();
     if (!self.passed(STANDBY_GRACE, firstHeldAt(offer))) {
@@ -121,7 +122,7 @@ final class MergeGate {
   }
 
   private boolean isGraceOver(Blob offer, List<Blob> offers) {
-    if (Round.is(offer)) {
+    if (CatchUpRound.is(offer)) {
       return isGraceOfRoundOver(offers.subList(0, offers.indexOf(offer) + 1).reversed());
     }
     long offeredAt = children.offeredAt(offer);
@@ -140,7 +141,7 @@ final class MergeGate {
     long offeredAt = children.offeredAt(files.getFirst());
     double graceNanos = ROUND_SHARE * (offeredAt - children.offeredAt(files.get(1)));
     return self.passed(Duration.ofNanos((long) graceNanos), offeredAt)
-        || (Round.is(files.get(1)) && !children.haveSettled(files.get(2)));
+        || (CatchUpRound.is(files.get(1)) && !children.haveSettled(files.get(2)));
   }
 
   private long firstHeldAt(Blob offer) {

@@ -3,8 +3,8 @@ package tessera.cluster.primary;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import tessera.cluster.env.Self;
-import tessera.store.log.Position;
+import tessera.cluster.env.LocalNode;
+import tessera.store.id.LogPosition;
 
 /**
  * Ends the leases of old states in two steps. What no node has reported within one lease is
@@ -18,23 +18,23 @@ final class PinLeases {
   /** Allows for the news to go down the tree and a report to come up, one heartbeat a level. */
   private static final Duration ROUND_TRIP = Duration.ofSeconds(1);
 
-  private static final Position NOTHING = new Position(Long.MAX_VALUE);
+  private static final LogPosition NOTHING = new LogPosition(Long.MAX_VALUE);
 
-  private record Lease(Position position, long heardAt) {}
+  private record Lease(LogPosition position, long heardAt) {}
 
-  private final Self self;
+  private final LocalNode self;
   private final Window used = new Window();
   private final Window open = new Window();
   private final Window inDoubt = new Window();
-  private Position closingBefore = Position.START;
+  private LogPosition closingBefore = LogPosition.START;
 
   /** A new primary has not heard what is in use, so it begins with a lease on everything. */
-  PinLeases(Self self) {
+  PinLeases(LocalNode self) {
     this.self = self;
-    report(Position.START);
+    report(LogPosition.START);
   }
 
-  void report(Position oldestUsed) {
+  void report(LogPosition oldestUsed) {
     used.add(oldestUsed);
   }
 
@@ -43,16 +43,16 @@ final class PinLeases {
    *
    * @param silence whether a node has fallen silent since the last call
    */
-  Position advance(Duration lease, boolean silence) {
+  LogPosition advance(Duration lease, boolean silence) {
     // It has been in force until now, even if this node has stood still.
     open.add(closingBefore);
     closingBefore = used.oldestWithin(lease);
-    Position readable = open.oldestWithin(ROUND_TRIP).min(closingBefore);
+    LogPosition readable = open.oldestWithin(ROUND_TRIP).min(closingBefore);
     inDoubt.add(silence ? readable : NOTHING);
     return readable.min(inDoubt.oldestWithin(lease.plus(ROUND_TRIP)));
   }
 
-  Position closingBefore() {
+  LogPosition closingBefore() {
     return closingBefore;
   }
 
@@ -60,14 +60,14 @@ final class PinLeases {
     /** Rising in position and time: a lease is dropped once a later one holds at least as much. */
     private final Deque<Lease> leases = new ArrayDeque<>();
 
-    void add(Position position) {
+    void add(LogPosition position) {
       while (!leases.isEmpty() && !position.isAfter(leases.getLast().position())) {
         leases.removeLast();
       }
       leases.addLast(new Lease(position, self.now()));
     }
 
-    Position oldestWithin(Duration time) {
+    LogPosition oldestWithin(Duration time) {
       while (leases.size() > 1 && self.passed(time, leases.getFirst().heardAt())) {
         leases.removeFirst();
       }

@@ -9,39 +9,39 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.cluster.Role;
-import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.api.Role;
+import tessera.cluster.env.IntervalTimer;
+import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Confirm;
 import tessera.cluster.env.Message.Confirmed;
+import tessera.cluster.env.Message.FreshnessProof;
 import tessera.cluster.env.Message.HandOver;
 import tessera.cluster.env.Message.Invite;
-import tessera.cluster.env.Message.Succeed;
-import tessera.cluster.env.Message.Vouch;
-import tessera.cluster.env.Pace;
-import tessera.cluster.env.Self;
+import tessera.cluster.env.Message.TakeOver;
 import tessera.cluster.fresh.SentTimes;
+import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.cluster.group.RosterCodec;
-import tessera.cluster.post.Parts;
-import tessera.cluster.post.Post;
-import tessera.cluster.ship.Child;
-import tessera.cluster.ship.PinNews;
-import tessera.store.Blob;
-import tessera.store.Config;
+import tessera.cluster.replication.Child;
+import tessera.cluster.replication.PinGossip;
+import tessera.cluster.role.NodeContext;
+import tessera.cluster.role.RoleState;
 import tessera.store.Store;
-import tessera.store.log.Position;
+import tessera.store.config.Config;
+import tessera.store.id.LogPosition;
+import tessera.store.part.Blob;
 import tessera.store.read.Snapshot;
-import tessera.store.write.Writer;
+import tessera.store.write.StoreWriter;
 
 /**
  * Writes the log of one epoch. Until the coordinator's record lists its group, it only brings
  * standbys level: it commits nothing, takes no writes and does not vouch for freshness. Nor does it
- * while its {@link Lease} has run out.
+ * while its {@link PrimaryLease} has run out.
  */
-public final class Primary implements Post {
+public final class Primary implements RoleState {
   private static final Logger LOG = LoggerFactory.getLogger(Primary.class);
 
   /** With no word from a standby for this long, writes are refused rather than left in doubt. */
@@ -58,47 +58,47 @@ public final class Primary implements Post {
    */
   private static final Duration RECORD_LEFT_ALONE = Duration.ofSeconds(1);
 
-  private record Handover(Member successor, long since, Pace repeat) {}
+  private record Handover(Member successor, long since, IntervalTimer repeat) {}
 
-  private final Parts parts;
-  private final Self self;
+  private final NodeContext context;
+  private final LocalNode self;
   private final Store store;
-  private final Writer writer;
+  private final StoreWriter writer;
   private final Standbys standbys;
-  private final ChildRooms rooms;
-  private final StandbyChoice choice;
-  private final Stragglers stragglers;
-  private final Fatigue fatigue;
-  private final @Nullable Probation probation;
+  private final ChildDiskSpace rooms;
+  private final StandbySelector choice;
+  private final StandbyBackpressure backpressure;
+  private final PrimaryHealth health;
+  private final @Nullable ForcedEpoch forcedEpoch;
   private final MergeGate merges;
   private final PinLeases pins;
-  private final FormatChoice formats;
-  private final Lease lease;
-  private final Distances distances;
+  private final FormatUpgrader formats;
+  private final PrimaryLease lease;
+  private final FarZoneDetector farZoneDetector;
   private final SentTimes confirmations;
-  private final Pace confirming;
-  private final Pace inviting;
-  private final Pace reclaiming;
+  private final IntervalTimer confirming;
+  private final IntervalTimer inviting;
+  private final IntervalTimer reclaiming;
   private long confirmedAt;
 
   private @Nullable Handover handover;
   private boolean closed;
 
   /** Opens the claimed epoch. Throws {@link DiskFullException} if there is no room to. */
-  public Primary(Parts parts, Versioned claim, List<Member> recruits) {
-    this.parts = parts;
-    this.self = parts.self();
+  public Primary(NodeContext context, Versioned claim, List<Member> recruits) {
+    this.context = context;
+    this.self = context.self();
     this.store = self.store();
     Roster roster = claim.record().roster();
-    this.lease = new Lease(self.loop());
+    this.lease = new PrimaryLease(self.loop());
     this.pins = new PinLeases(self);
-    this.distances = new Distances(self, parts.polls());
+    this.farZoneDetector = new FarZoneDetector(self, context.poller());
     this.confirmations = new SentTimes(self.loop());
-    this.confirming = new Pace(self, Duration.ofMillis(50));
-    this.inviting = new Pace(self, Duration.ofMillis(200));
-    this.reclaiming = new Pace(self, Duration.ofMillis(250));
+    this.confirming = new IntervalTimer(self, Duration.ofMillis(50));
+    this.inviting = new IntervalTimer(self, Duration.ofMillis(200));
+    this.reclaiming = new IntervalTimer(self, Duration.ofMillis(250));
     boolean forced = roster.forcedIn().equals(roster.epoch());
-    this.probation = forced ? new Probation(parts) : null;
+    this.forcedEpoch = forced ? new ForcedEpoch(context) : null;
     Config initial = claim.record().config();
     this.writer =
         store.lead(
@@ -106,18 +106,18 @@ public final class Primary implements Post {
             claim.record().ancestors(),
             forced,
             this::onAppend);
-    this.rooms = new ChildRooms(self, parts.children(), writer::wouldFitIn);
-    this.choice = new StandbyChoice(self, parts.children(), rooms, recruits);
-    this.formats = new FormatChoice(parts, writer);
-    this.standbys = new Standbys(parts, roster, store.last().position(), lease, new Regrouping());
-    this.stragglers = new Stragglers(self);
-    this.fatigue =
-        new Fatigue(
-            parts,
+    this.rooms = new ChildDiskSpace(self, context.children(), writer::wouldFitIn);
+    this.choice = new StandbySelector(self, context.children(), rooms, recruits);
+    this.formats = new FormatUpgrader(context, writer);
+    this.standbys = new Standbys(context, roster, store.last().position(), lease, new Regrouping());
+    this.backpressure = new StandbyBackpressure(self);
+    this.health =
+        new PrimaryHealth(
+            context,
             writer,
             standbys,
             successor -> onMessage(self.member(), new HandOver(successor)));
-    this.merges = new MergeGate(self, parts.children(), standbys);
+    this.merges = new MergeGate(self, context.children(), standbys);
     store.sync(this::commit);
   }
 
@@ -150,9 +150,9 @@ public final class Primary implements Post {
   /** With a child and a coordinator it can list a new group, and a takeover would gain nothing. */
   @Override
   public boolean isMakingHeadway() {
-    return parts.coordination().isInTouch()
-        && (isListed() ? lease.isHeld() : fatigue.ailment().isEmpty())
-        && parts.children().all().stream().anyMatch(child -> child.isHeardWithin(UNCONFIRMED));
+    return context.coordination().isInTouch()
+        && (isListed() ? lease.isHeld() : health.ailment().isEmpty())
+        && context.children().all().stream().anyMatch(child -> child.isHeardWithin(UNCONFIRMED));
   }
 
   @Override
@@ -161,16 +161,16 @@ public final class Primary implements Post {
       return Optional.of(
           "cannot commit: neither the coordinators nor all its standbys renew its lease");
     }
-    return fatigue.ailment().map(why -> "cannot commit: " + why);
+    return health.ailment().map(why -> "cannot commit: " + why);
   }
 
   @Override
   public boolean admits(Member child) {
-    return probation == null || probation.admits(child);
+    return forcedEpoch == null || forcedEpoch.admits(child);
   }
 
   /** The writer, if a batch given to it now can be expected to commit. */
-  public Optional<Writer> writer() {
+  public Optional<StoreWriter> writer() {
     return isListed()
             && handover == null
             && !self.passed(UNCONFIRMED, confirmedAt)
@@ -183,14 +183,14 @@ public final class Primary implements Post {
    * Whether new batches are to be refused, so that a standby which is falling behind stays fresh.
    */
   public boolean isOutrunningAStandby() {
-    return stragglers.holdUpWrites();
+    return backpressure.holdUpWrites();
   }
 
   /** Asks a standby to take over now, which spares writes the wait for this node's silence. */
   public void abdicate() {
     countedStandbys()
         .max(Comparator.comparing(Child::durable))
-        .ifPresent(successor -> self.send(successor.member(), new Succeed()));
+        .ifPresent(successor -> self.send(successor.member(), new TakeOver()));
   }
 
   @Override
@@ -205,9 +205,9 @@ public final class Primary implements Post {
     regroup();
     writer.setReachable(
         writer().isPresent() && !self.passed(LATELY, confirmedAt) && !isOutrunningAStandby());
-    fatigue.tick();
-    if (probation != null) {
-      probation.tick();
+    health.tick();
+    if (forcedEpoch != null) {
+      forcedEpoch.tick();
     }
     if (!isListed()) {
       return;
@@ -219,22 +219,22 @@ public final class Primary implements Post {
     // A commit needs only one standby. Nothing is assumed of one whose release does not say.
     writer.fitRoomTo(
         countedStandbys().mapToLong(child -> rooms.roomOf(child).orElse(Long.MAX_VALUE)).max());
-    stragglers.judge(
+    backpressure.judge(
         mindsStandbys() ? countedStandbys().toList() : List.of(),
         merges.waitsOvertime() && writer.areMergesBehind());
     logCopiedMerges();
     if (reclaiming.isDue()) {
       pins.report(store.snapshots().takeOldestUsed());
-      parts.children().takeOldestReported().ifPresent(pins::report);
+      context.children().takeOldestReported().ifPresent(pins::report);
       Duration lease = store.config().orElseThrow().limits().pinLease();
-      writer.reclaim(pins.advance(lease, parts.children().silences().take()));
+      writer.reclaim(pins.advance(lease, context.children().silentChildren().take()));
       announcePins();
     }
     if (handover != null) {
       advance(handover);
     }
     formats.tick();
-    distances.tick();
+    farZoneDetector.tick();
   }
 
   @Override
@@ -251,7 +251,8 @@ public final class Primary implements Post {
       case HandOver request when handover == null && standbys.counts(request.successor()) -> {
         LOG.info("Handing over to {}", request.successor().name());
         handover =
-            new Handover(request.successor(), self.now(), new Pace(self, Duration.ofMillis(500)));
+            new Handover(
+                request.successor(), self.now(), new IntervalTimer(self, Duration.ofMillis(500)));
       }
       default -> {}
     }
@@ -259,7 +260,7 @@ public final class Primary implements Post {
 
   @Override
   public void onNewEpoch() {
-    parts.host().stepDown("epoch " + self.epoch() + " has been claimed");
+    context.transitions().stepDown("epoch " + self.epoch() + " has been claimed");
   }
 
   @Override
@@ -272,24 +273,24 @@ public final class Primary implements Post {
   public void close() {
     closed = true;
     standbys.close();
-    distances.close();
-    fatigue.close();
-    endProbation();
+    farZoneDetector.close();
+    health.close();
+    endForcedEpoch();
     writer.close();
   }
 
   private void announcePins() {
-    PinNews news = parts.children().pinNews();
+    PinGossip news = context.children().pinGossip();
     // A node may not have replayed the last reclaim yet, and no report can take that back.
-    Position closingBefore = pins.closingBefore().max(writer.reclaimPoint());
-    if (news.hear(new Message.Pins(closingBefore, news.takeRead()))) {
-      parts.host().committed();
+    LogPosition closingBefore = pins.closingBefore().max(writer.reclaimPoint());
+    if (news.hear(new Message.SnapshotPins(closingBefore, news.takeRead()))) {
+      context.transitions().committed();
     }
   }
 
-  private void endProbation() {
-    if (probation != null) {
-      probation.end();
+  private void endForcedEpoch() {
+    if (forcedEpoch != null) {
+      forcedEpoch.end();
     }
   }
 
@@ -299,7 +300,7 @@ public final class Primary implements Post {
 
   private void onAppend() {
     if (!closed) {
-      parts.children().feedAll();
+      context.children().feedAll();
       store.sync(this::commit);
     }
   }
@@ -312,18 +313,18 @@ public final class Primary implements Post {
     if (closed || !lease.isHeld()) {
       return;
     }
-    Position acknowledged =
-        countedStandbys().map(Child::durable).reduce(Position.START, Position::max);
-    Position safe = acknowledged.min(store.durable());
+    LogPosition acknowledged =
+        countedStandbys().map(Child::durable).reduce(LogPosition.START, LogPosition::max);
+    LogPosition safe = acknowledged.min(store.durable());
     if (safe.isAfter(store.committed().position()) && store.epochAt(safe).equals(self.epoch())) {
       commit(safe);
     }
   }
 
-  private void commit(Position position) {
+  private void commit(LogPosition position) {
     store.commit(position);
-    parts.host().committed();
-    parts.children().announceOffers();
+    context.transitions().committed();
+    context.children().announceOffers();
   }
 
   /**
@@ -335,8 +336,8 @@ public final class Primary implements Post {
     if (ageNanos.isPresent() && lease.isHeld()) {
       confirmedAt = self.now();
       try (Snapshot newest = store.snapshots().newest()) {
-        parts.freshness().vouched(new Vouch(newest.token(), ageNanos.getAsLong()));
-        parts
+        context.freshness().vouched(new FreshnessProof(newest.token(), ageNanos.getAsLong()));
+        context
             .latest()
             .answered(new Message.Latest(id, newest.token(), store.committed().position()));
       }
@@ -348,15 +349,15 @@ public final class Primary implements Post {
     List<Member> chosen = choice.choose(standbys.listed(), before);
     standbys.propose(chosen);
     if (!standbys.proposed().equals(before)) {
-      parts.children().feedAll();
+      context.children().feedAll();
     }
     if (inviting.isDue()) {
       Stream.concat(standbys.proposed().stream(), choice.recruits(chosen).stream())
           .distinct()
           .forEach(node -> self.send(node, new Invite(self.roster())));
     }
-    if (probation != null && probation.awaitsOldLease()) {
-      fatigue.excuse();
+    if (forcedEpoch != null && forcedEpoch.awaitsOldLease()) {
+      health.excuse();
     } else if (handover == null
         || standbys.isChanging()
         || self.passed(RECORD_LEFT_ALONE, handover.since())) {
@@ -365,9 +366,9 @@ public final class Primary implements Post {
   }
 
   private void logCopiedMerges() {
-    parts.children().announceOffers();
+    context.children().announceOffers();
     merges
-        .passing(writer.offers(), mindsStandbys(), stragglers.hasPatience())
+        .passing(writer.offers(), mindsStandbys(), backpressure.hasPatience())
         .forEach(writer::logMerge);
   }
 
@@ -378,17 +379,17 @@ public final class Primary implements Post {
 
   /** A standby that falls behind can then be replaced, which costs less than waiting for it. */
   private boolean hasSpareStandby() {
-    return parts.children().all().stream()
+    return context.children().all().stream()
         .anyMatch(
             child ->
                 !standbys.counts(child.member())
                     && !self.isLeaving(child.member())
                     && !child.isLate()
-                    && child.keepsUpWithin(Stragglers.MOST_BEHIND));
+                    && child.keepsUpWithin(StandbyBackpressure.MOST_BEHIND));
   }
 
   private Stream<Child> countedStandbys() {
-    return parts.children().all().stream().filter(child -> standbys.counts(child.member()));
+    return context.children().all().stream().filter(child -> standbys.counts(child.member()));
   }
 
   private void advance(Handover underWay) {
@@ -400,7 +401,7 @@ public final class Primary implements Post {
     }
     writer.giveUpBuilds();
     if (writer.isDrained() && !standbys.isChanging() && underWay.repeat().isDue()) {
-      self.send(underWay.successor(), new Succeed());
+      self.send(underWay.successor(), new TakeOver());
     }
   }
 
@@ -415,7 +416,7 @@ public final class Primary implements Post {
           roster.standbys().stream().map(Member::name).toList());
       if (!started) {
         started = true;
-        endProbation();
+        endForcedEpoch();
         commit(standbys.opening());
         writer.start();
         confirmedAt = self.now();
@@ -427,7 +428,7 @@ public final class Primary implements Post {
 
     @Override
     public void deposed() {
-      parts.host().stepDown("the coordinator's record names another primary");
+      context.transitions().stepDown("the coordinator's record names another primary");
     }
   }
 }

@@ -6,13 +6,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tessera.cluster.env.Coordinator.Versioned;
-import tessera.cluster.env.Self;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Group;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
-import tessera.cluster.post.Parts;
-import tessera.store.log.Position;
+import tessera.cluster.role.NodeContext;
+import tessera.store.id.LogPosition;
 
 /**
  * Whose acknowledgements count, and the only safe way to change that.
@@ -21,7 +21,8 @@ import tessera.store.log.Position;
  * only standbys of both groups count. The record is changed only once a standby of the new group
  * holds everything committed. A primary's first group is the same change, from nobody.
  *
- * <p>It also renews the {@link Lease}, which during a change takes the standbys of both groups.
+ * <p>It also renews the {@link PrimaryLease}, which during a change takes the standbys of both
+ * groups.
  */
 final class Standbys {
   private static final Duration AUDIT = Duration.ofSeconds(5);
@@ -34,13 +35,13 @@ final class Standbys {
     void deposed();
   }
 
-  private final Parts parts;
-  private final Self self;
+  private final NodeContext context;
+  private final LocalNode self;
   private final Listener listener;
-  private final Lease lease;
+  private final PrimaryLease lease;
 
   /** The last of the records that opened the epoch. */
-  private final Position opening;
+  private final LogPosition opening;
 
   private Roster roster;
   private List<Member> listed = List.of();
@@ -57,9 +58,14 @@ final class Standbys {
 
   private boolean closed;
 
-  Standbys(Parts parts, Roster claim, Position opening, Lease lease, Listener listener) {
-    this.parts = parts;
-    this.self = parts.self();
+  Standbys(
+      NodeContext context,
+      Roster claim,
+      LogPosition opening,
+      PrimaryLease lease,
+      Listener listener) {
+    this.context = context;
+    this.self = context.self();
     this.roster = claim;
     this.opening = opening;
     this.lease = lease;
@@ -74,7 +80,7 @@ final class Standbys {
     return listed;
   }
 
-  Position opening() {
+  LogPosition opening() {
     return opening;
   }
 
@@ -116,7 +122,7 @@ final class Standbys {
     if (!calling && self.passed(isUrgent ? RETRY : AUDIT, calledAt)) {
       calling = true;
       askedNanos = self.loop().elapsedNanos();
-      parts.coordination().read(this::onRead);
+      context.coordination().read(this::onRead);
     }
   }
 
@@ -125,11 +131,11 @@ final class Standbys {
   }
 
   private boolean isReady() {
-    Position needed = opening.max(self.store().committed().position());
+    LogPosition needed = opening.max(self.store().committed().position());
     return !proposed.equals(listed)
         && !opening.isAfter(self.store().durable())
         && proposed.stream()
-            .flatMap(node -> parts.children().find(node).stream())
+            .flatMap(node -> context.children().find(node).stream())
             .anyMatch(child -> !needed.isAfter(child.durable()));
   }
 
@@ -146,7 +152,7 @@ final class Standbys {
     if (sent == null) {
       onOutcome(Optional.empty());
     } else {
-      parts.coordination().compareAndSet(read.get(), sent, this::onOutcome);
+      context.coordination().compareAndSet(read.get(), sent, this::onOutcome);
     }
   }
 

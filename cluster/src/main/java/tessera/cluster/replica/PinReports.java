@@ -6,9 +6,9 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import tessera.cluster.env.Self;
-import tessera.cluster.ship.PinNews;
-import tessera.store.log.Position;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.replication.PinGossip;
+import tessera.store.id.LogPosition;
 
 /**
  * The positions that a node and those below it have used, until that is sure to have reached the
@@ -21,7 +21,7 @@ final class PinReports {
   private static final Duration IN_DOUBT = Duration.ofMillis(1500);
 
   private static final class Use {
-    final Position position;
+    final LogPosition position;
     final List<Long> read;
     final boolean silence;
     final long notedAt;
@@ -31,7 +31,7 @@ final class PinReports {
 
     boolean isAnswered;
 
-    Use(Position position, List<Long> read, boolean silence, long notedAt) {
+    Use(LogPosition position, List<Long> read, boolean silence, long notedAt) {
       this.silence = silence;
       this.read = read;
       this.position = position;
@@ -41,13 +41,13 @@ final class PinReports {
 
   private static final long UNSENT = Long.MAX_VALUE;
 
-  private final Self self;
+  private final LocalNode self;
   private final Deque<Use> uses = new ArrayDeque<>();
 
   /** The probes that have carried any, and may yet be answered. */
   private final Deque<Long> probes = new ArrayDeque<>();
 
-  PinReports(Self self) {
+  PinReports(LocalNode self) {
     this.self = self;
   }
 
@@ -58,7 +58,7 @@ final class PinReports {
    * @param parentIsWell whether the parent is in touch with the primary
    */
   void note(
-      Optional<Position> used,
+      Optional<LogPosition> used,
       List<Long> read,
       boolean silence,
       boolean parentIsWell,
@@ -73,7 +73,7 @@ final class PinReports {
   }
 
   /** What a probe with this id is to carry. Ids rise. */
-  Optional<Position> send(long probe) {
+  Optional<LogPosition> send(long probe) {
     probes.addLast(probe);
     uses.forEach(use -> use.firstProbe = Math.min(use.firstProbe, probe));
     return uses.stream()
@@ -89,7 +89,7 @@ final class PinReports {
         .flatMap(use -> use.read.stream())
         .distinct()
         .sorted()
-        .limit(PinNews.MOST_READ)
+        .limit(PinGossip.MOST_READ)
         .toList();
   }
 

@@ -9,54 +9,55 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.cluster.Role;
+import tessera.cluster.api.Role;
+import tessera.cluster.election.FailureDetector;
+import tessera.cluster.env.IntervalTimer;
+import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.AskLatest;
 import tessera.cluster.env.Message.Confirm;
 import tessera.cluster.env.Message.Confirmed;
+import tessera.cluster.env.Message.FreshnessProof;
 import tessera.cluster.env.Message.Invite;
 import tessera.cluster.env.Message.Latest;
 import tessera.cluster.env.Message.Probe;
-import tessera.cluster.env.Message.Pulse;
-import tessera.cluster.env.Message.Report;
-import tessera.cluster.env.Message.Succeed;
-import tessera.cluster.env.Message.Vouch;
-import tessera.cluster.env.Pace;
-import tessera.cluster.env.Self;
+import tessera.cluster.env.Message.ProbeReply;
+import tessera.cluster.env.Message.SubtreeReport;
+import tessera.cluster.env.Message.TakeOver;
 import tessera.cluster.fresh.SentTimes;
 import tessera.cluster.group.Member;
-import tessera.cluster.post.Parts;
-import tessera.cluster.post.Post;
-import tessera.store.Blob;
-import tessera.store.file.Capacity;
-import tessera.store.log.Position;
+import tessera.cluster.role.NodeContext;
+import tessera.cluster.role.RoleState;
+import tessera.store.id.LogPosition;
+import tessera.store.part.Blob;
+import tessera.store.space.DiskCapacity;
 
 /** Follows the log through a parent, probes for freshness, and stands ready to take over. */
-public final class Replica implements Post {
+public final class Replica implements RoleState {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final Duration HEARTBEAT = Duration.ofMillis(100);
 
-  private final Parts parts;
-  private final Self self;
-  private final ParentSearch search;
+  private final NodeContext context;
+  private final LocalNode self;
+  private final ParentSelector search;
   private final SlowLinks slowLinks;
-  private final Vigil vigil;
+  private final FailureDetector failureDetector;
   private final SentTimes probes;
-  private final Pace heartbeat;
+  private final IntervalTimer heartbeat;
   private final PinReports pins;
   private @Nullable Uplink uplink;
   private long lastAnswered;
-  private Report reported = Report.EMPTY;
+  private SubtreeReport reported = SubtreeReport.EMPTY;
 
-  public Replica(Parts parts) {
-    this.parts = parts;
-    this.self = parts.self();
+  public Replica(NodeContext context) {
+    this.context = context;
+    this.self = context.self();
     this.slowLinks = new SlowLinks(self);
-    this.search = new ParentSearch(self, slowLinks);
-    this.vigil = new Vigil(parts);
+    this.search = new ParentSelector(self, slowLinks);
+    this.failureDetector = new FailureDetector(context);
     this.probes = new SentTimes(self.loop());
     this.pins = new PinReports(self);
-    this.heartbeat = new Pace(self, HEARTBEAT);
+    this.heartbeat = new IntervalTimer(self, HEARTBEAT);
   }
 
   @Override
@@ -84,12 +85,12 @@ public final class Replica implements Post {
 
   @Override
   public boolean hearsTheGroup() {
-    return vigil.hearsTheGroup();
+    return failureDetector.hearsTheGroup();
   }
 
   @Override
   public boolean awaitsLargeRecord() {
-    return parts.assembly().isBusyWithALargeRecord() || search.relayAwaitsLargeRecord();
+    return context.assembler().isBusyWithALargeRecord() || search.relayAwaitsLargeRecord();
   }
 
   @Override
@@ -109,17 +110,17 @@ public final class Replica implements Post {
       }
     }
     reportCopies();
-    vigil.tick();
+    failureDetector.tick();
   }
 
   @Override
   public void onMessage(Member from, Message message) {
     switch (message) {
-      case Pulse pulse -> onPulse(from, pulse);
+      case ProbeReply probeReply -> onProbeReply(from, probeReply);
       case Confirm confirm -> self.send(from, new Confirmed(confirm.id()));
-      case Latest latest -> parts.latest().answered(latest);
+      case Latest latest -> context.latest().answered(latest);
       case Invite invite -> onInvite(from, invite);
-      case Succeed _ -> vigil.succeed();
+      case TakeOver _ -> failureDetector.succeed();
       default -> {
         if (uplink != null && uplink.parent().equals(from)) {
           uplink.onMessage(message);
@@ -149,7 +150,7 @@ public final class Replica implements Post {
   @Override
   public void fetched() {
     advance();
-    parts.children().announceOffers();
+    context.children().announceOffers();
     reportCopies();
   }
 
@@ -167,7 +168,7 @@ public final class Replica implements Post {
 
   @Override
   public void close() {
-    vigil.close();
+    failureDetector.close();
     leaveParent();
   }
 
@@ -188,16 +189,16 @@ public final class Replica implements Post {
       return;
     }
     // Not while there is no primary: a takeover may yet need the log that this would free.
-    if (parts.freshness().isServing()) {
+    if (context.freshness().isServing()) {
       self.store().enforcePinLimits();
     }
-    Optional<Position> pin =
-        Stream.concat(uplink.takePin().stream(), parts.children().takeOldestReported().stream())
+    Optional<LogPosition> pin =
+        Stream.concat(uplink.takePin().stream(), context.children().takeOldestReported().stream())
             .min(Comparator.naturalOrder());
     Duration lease =
         self.store().config().map(config -> config.limits().pinLease()).orElse(Duration.ZERO);
-    boolean silence = pin.isPresent() && parts.children().silences().take();
-    pins.note(pin, parts.children().pinNews().takeRead(), silence, uplink.isWell(), lease);
+    boolean silence = pin.isPresent() && context.children().silentChildren().take();
+    pins.note(pin, context.children().pinGossip().takeRead(), silence, uplink.isWell(), lease);
     // A node that is heard but hears nothing stays where it is, and must not hold the others there.
     report(uplink, /* withPins= */ uplink.isAnswering());
   }
@@ -205,7 +206,7 @@ public final class Replica implements Post {
   /** A merge waits for this news, so it does not wait for the next heartbeat. */
   private void reportCopies() {
     if (uplink != null) {
-      Report now = stateOf(uplink, Optional.empty());
+      SubtreeReport now = stateOf(uplink, Optional.empty());
       if (!reported.held().containsAll(now.held())
           || !reported.settled().containsAll(now.settled())) {
         report(uplink, /* withPins= */ false);
@@ -219,60 +220,60 @@ public final class Replica implements Post {
     self.send(to.parent(), new Probe(id, reported));
   }
 
-  private Report stateOf(Uplink to, Optional<Position> pin) {
+  private SubtreeReport stateOf(Uplink to, Optional<LogPosition> pin) {
     List<Blob> held = offers();
     List<Blob> settled =
-        parts.freshness().isServing()
-            ? held.stream().filter(parts.children()::haveSettled).toList()
+        context.freshness().isServing()
+            ? held.stream().filter(context.children()::haveSettled).toList()
             : to.offers();
     boolean mayStandBy =
         role() == Role.STANDBY || self.primary().filter(to.parent()::equals).isPresent();
-    Capacity capacity = self.store().capacity();
+    DiskCapacity capacity = self.store().capacity();
     Long diskBytes = mayStandBy ? capacity.totalBytes() : null;
     Long logBytes = mayStandBy ? capacity.logBytes() : null;
     List<Long> read = pin.isPresent() ? pins.unansweredReads() : null;
     Boolean silence = (pin.isPresent() && pins.hasUnansweredSilence()) ? true : null;
-    return new Report(pin.orElse(null), read, silence, held, settled, diskBytes, logBytes);
+    return new SubtreeReport(pin.orElse(null), read, silence, held, settled, diskBytes, logBytes);
   }
 
-  private void onPulse(Member from, Pulse pulse) {
-    self.learn(pulse.roster());
-    OptionalLong probeAgeNanos = probes.ageNanos(pulse.id());
+  private void onProbeReply(Member from, ProbeReply probeReply) {
+    self.learn(probeReply.roster());
+    OptionalLong probeAgeNanos = probes.ageNanos(probeReply.id());
     if (probeAgeNanos.isEmpty()) {
       return;
     }
     long ageNanos = Long.MAX_VALUE / 2;
-    Vouch vouch = pulse.vouch();
-    if (vouch != null) {
-      ageNanos = vouch.ageNanos() + probeAgeNanos.getAsLong();
+    FreshnessProof proof = probeReply.proof();
+    if (proof != null) {
+      ageNanos = proof.ageNanos() + probeAgeNanos.getAsLong();
       if (uplink == null || !uplink.hasDiverged()) {
-        parts.freshness().vouched(new Vouch(vouch.token(), ageNanos));
+        context.freshness().vouched(new FreshnessProof(proof.token(), ageNanos));
       }
     }
     if (uplink != null && uplink.parent().equals(from)) {
-      if (pulse.path().contains(self.name())) {
+      if (probeReply.path().contains(self.name())) {
         leaveParent();
       } else {
-        search.heardFromParent(pulse);
-        uplink.onPulse(pulse, ageNanos);
-        pins.answered(pulse.id());
-        if (parts.children().pinNews().hear(pulse.pins())) {
-          parts.host().committed();
+        search.heardFromParent(probeReply);
+        uplink.onProbeReply(probeReply, ageNanos);
+        pins.answered(probeReply.id());
+        if (context.children().pinGossip().hear(probeReply.pins())) {
+          context.transitions().committed();
         }
         // A parent answers a probe again when it has a new offer, and that says nothing of the
         // link.
-        if (pulse.id() > lastAnswered) {
-          lastAnswered = pulse.id();
-          parts.congestion().pulseTook(probeAgeNanos.getAsLong());
+        if (probeReply.id() > lastAnswered) {
+          lastAnswered = probeReply.id();
+          context.congestion().replyTook(probeAgeNanos.getAsLong());
         }
-        if (!uplink.isCopying() && !parts.assembly().isComingAlong()) {
-          slowLinks.observe(from, pulse.lagNanos(), parts.freshness().lagNanos());
+        if (!uplink.isCopying() && !context.assembler().isComingAlong()) {
+          slowLinks.observe(from, probeReply.lagNanos(), context.freshness().lagNanos());
         }
       }
-    } else if (search.shouldMove(from, pulse, ageNanos, wellParent())
+    } else if (search.shouldMove(from, probeReply, ageNanos, wellParent())
         && mayLeave()
         && (uplink == null || search.letsGo(uplink.parent(), wellParent().isPresent()))) {
-      search.heardFromParent(pulse);
+      search.heardFromParent(probeReply);
       follow(from);
     }
     advance();
@@ -304,7 +305,7 @@ public final class Replica implements Post {
   private void follow(Member parent) {
     leaveParent();
     LOG.info("Following {} from record {}", parent.name(), self.store().committed());
-    uplink = new Uplink(parts, parent);
+    uplink = new Uplink(context, parent);
     slowLinks.moved();
     pins.parentChanged();
     report(uplink, /* withPins= */ true);

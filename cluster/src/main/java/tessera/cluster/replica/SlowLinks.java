@@ -5,14 +5,15 @@ import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.cluster.env.Pace;
-import tessera.cluster.env.Self;
+import tessera.cluster.env.IntervalTimer;
+import tessera.cluster.env.LocalNode;
 import tessera.cluster.group.Member;
-import tessera.store.env.FadingSum;
+import tessera.store.env.DecayingSum;
 
 /**
  * Finds the parents from which the log comes too slowly. Speed belongs to a pair of machines, and
- * pulses are too small to show it. So the sign is a node that trails its parent and does not gain.
+ * probe replies are too small to show it. So the sign is a node that trails its parent and does not
+ * gain.
  */
 final class SlowLinks {
   private static final Logger LOG = LoggerFactory.getLogger(SlowLinks.class);
@@ -38,25 +39,26 @@ final class SlowLinks {
 
   private record Verdict(long at, int doublings) {}
 
-  private final Self self;
-  private final Pace sampling;
+  private final LocalNode self;
+  private final IntervalTimer sampling;
   private final Map<Member, Verdict> verdicts = new HashMap<>();
-  private FadingSum badSamples = new FadingSum(MEMORY);
+  private DecayingSum badSamples = new DecayingSum(MEMORY);
   private long lastLagNanos;
 
-  SlowLinks(Self self) {
+  SlowLinks(LocalNode self) {
     this.self = self;
-    this.sampling = new Pace(self, SAMPLE);
+    this.sampling = new IntervalTimer(self, SAMPLE);
   }
 
   /** The node has a new parent, which starts with a clean record. */
   void moved() {
-    badSamples = new FadingSum(MEMORY);
+    badSamples = new DecayingSum(MEMORY);
     sampling.postpone(SAMPLE);
   }
 
   /**
-   * Takes the two lags at a pulse. Each is {@link Long#MAX_VALUE} until its node has been fresh.
+   * Takes the two lags at a probe reply. Each is {@link Long#MAX_VALUE} until its node has been
+   * fresh.
    */
   void observe(Member parent, long parentLagNanos, long lagNanos) {
     if (lagNanos == Long.MAX_VALUE || !sampling.isDue()) {

@@ -7,22 +7,22 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.cluster.env.IntervalTimer;
+import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Decline;
-import tessera.cluster.env.Message.Imaged;
-import tessera.cluster.env.Message.Pulse;
-import tessera.cluster.env.Pace;
-import tessera.cluster.env.Self;
+import tessera.cluster.env.Message.ImageReply;
+import tessera.cluster.env.Message.ProbeReply;
 import tessera.cluster.group.Member;
-import tessera.cluster.post.Parts;
-import tessera.cluster.ship.Copy;
-import tessera.cluster.ship.Subscription;
-import tessera.store.Blob;
-import tessera.store.Image;
+import tessera.cluster.replication.StateTransfer;
+import tessera.cluster.replication.Subscription;
+import tessera.cluster.role.NodeContext;
+import tessera.store.checkpoint.Image;
 import tessera.store.env.DiskFullException;
-import tessera.store.log.LogId;
-import tessera.store.log.Position;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.part.Blob;
 
 /**
  * A replica's tie to one parent: it follows the parent's log, or copies its state when it cannot.
@@ -36,27 +36,27 @@ final class Uplink {
   /** Longer, because leaving gives up the copy's image and its pin. */
   private static final Duration COPY_SILENT = Duration.ofSeconds(30);
 
-  private final Parts parts;
-  private final Self self;
+  private final NodeContext context;
+  private final LocalNode self;
   private final Member parent;
-  private final Pace resubscribing;
-  private final Pace complaints;
-  private final Spares spares;
+  private final IntervalTimer resubscribing;
+  private final IntervalTimer complaints;
+  private final UnusedBlobCleaner unusedBlobs;
   private Subscription subscription;
-  private @Nullable Copy copy;
+  private @Nullable StateTransfer transfer;
   private List<Blob> offers = List.of();
   private List<String> path = List.of();
   private long wellAt;
   private long answeredAt;
   private boolean diverged;
 
-  Uplink(Parts parts, Member parent) {
-    this.parts = parts;
-    this.self = parts.self();
+  Uplink(NodeContext context, Member parent) {
+    this.context = context;
+    this.self = context.self();
     this.parent = parent;
-    this.resubscribing = new Pace(self, Duration.ofMillis(50));
-    this.complaints = new Pace(self, Duration.ofSeconds(10));
-    this.spares = new Spares(self);
+    this.resubscribing = new IntervalTimer(self, Duration.ofMillis(50));
+    this.complaints = new IntervalTimer(self, Duration.ofSeconds(10));
+    this.unusedBlobs = new UnusedBlobCleaner(self);
     this.wellAt = self.now();
     this.answeredAt = wellAt;
     this.subscription = subscribe();
@@ -75,7 +75,7 @@ final class Uplink {
   }
 
   boolean isCopying() {
-    return copy != null;
+    return transfer != null;
   }
 
   /** Whether this node has committed a record that the parent's history lacks. */
@@ -84,26 +84,27 @@ final class Uplink {
   }
 
   boolean isWell() {
-    return isAnswering() && !ParentSearch.isStale(self.now() - wellAt, path);
+    return isAnswering() && !ParentSelector.isStale(self.now() - wellAt, path);
   }
 
   boolean isAnswering() {
-    return !ParentSearch.isStale(self.now() - answeredAt, List.of()) && !self.isUnreachable(parent);
+    return !ParentSelector.isStale(self.now() - answeredAt, List.of())
+        && !self.isUnreachable(parent);
   }
 
   /** Whether the parent answers probes, but its records or its files have stopped coming. */
   boolean isStuck() {
-    if (copy != null) {
-      return copy.isUnansweredFor(COPY_SILENT) || parts.fetcher().isStalledFor(COPY_SILENT);
+    if (transfer != null) {
+      return transfer.isUnansweredFor(COPY_SILENT) || context.fetcher().isStalledFor(COPY_SILENT);
     }
-    return parts.fetcher().isStalledFor(STREAM_SILENT)
+    return context.fetcher().isStalledFor(STREAM_SILENT)
         || (subscription.isOpen() && self.passed(STREAM_SILENT, subscription.heardAt()));
   }
 
   /** The oldest position that this node needs others to keep. */
-  Optional<Position> takePin() {
-    if (copy != null) {
-      return copy.goal().map(LogId::position);
+  Optional<LogPosition> takePin() {
+    if (transfer != null) {
+      return transfer.goal().map(LogId::position);
     }
     return subscription.isAccepted()
         ? Optional.of(
@@ -111,19 +112,20 @@ final class Uplink {
         : Optional.empty();
   }
 
-  void onPulse(Pulse pulse, long vouchAgeNanos) {
-    path = pulse.path();
-    offers = pulse.offers();
+  void onProbeReply(ProbeReply probeReply, long vouchAgeNanos) {
+    path = probeReply.path();
+    offers = probeReply.offers();
     answeredAt = self.now();
-    if (!ParentSearch.isStale(pulse.lagNanos(), path)) {
+    if (!ParentSelector.isStale(probeReply.lagNanos(), path)) {
       wellAt = Math.max(wellAt, self.now() - vouchAgeNanos);
     }
-    if (copy == null && subscription.isAccepted()) {
+    if (transfer == null && subscription.isAccepted()) {
       boolean waits = subscription.upcoming().findAny().isPresent();
-      spares.review(ahead(), waits ? Long.MAX_VALUE : parts.freshness().lagNanos());
+      unusedBlobs.review(ahead(), waits ? Long.MAX_VALUE : context.freshness().lagNanos());
     }
     // Ids rise, so this probe went out after the subscription, and the parent has lost that.
-    if (pulse.id() > subscription.session() && pulse.session() != subscription.session()) {
+    if (probeReply.id() > subscription.session()
+        && probeReply.session() != subscription.session()) {
       subscription.close();
     }
   }
@@ -134,24 +136,24 @@ final class Uplink {
         subscription.onAppend(append);
         diverged &= !subscription.isAccepted();
       }
-      case Decline decline when decline.session() == subscription.session() && copy == null ->
+      case Decline decline when decline.session() == subscription.session() && transfer == null ->
           declined(decline.reason());
-      case Decline decline when copy != null -> {
-        if (copy.onDecline(decline) && complaints.isDue()) {
+      case Decline decline when transfer != null -> {
+        if (transfer.onDecline(decline) && complaints.isDue()) {
           LOG.warn(
               "{} cannot make a copy, as when its disk is full; looking for another parent",
               parent.name());
         }
       }
-      case Message.Listing listing when copy != null -> copy.onListing(listing);
-      case Imaged imaged when copy != null -> copy.onImaged(imaged);
+      case Message.FileList fileList when transfer != null -> transfer.onFileList(fileList);
+      case ImageReply imageReply when transfer != null -> transfer.onImageReply(imageReply);
       default -> {}
     }
   }
 
   void onMissing(Blob blob) {
-    if (copy != null) {
-      copy.onMissing(blob);
+    if (transfer != null) {
+      transfer.onMissing(blob);
     } else if (subscription.awaited().equals(Optional.of(blob))) {
       // The parent has reclaimed it since it sent the record, and will say so when asked again.
       subscription.close();
@@ -166,8 +168,8 @@ final class Uplink {
 
   /** Takes whatever step is possible now. */
   void advance() {
-    if (copy != null) {
-      advance(copy);
+    if (transfer != null) {
+      advance(transfer);
       return;
     }
     if (self.passed(STREAM_DEAD, subscription.heardAt()) || !subscription.suitsTheDistance()) {
@@ -177,12 +179,12 @@ final class Uplink {
       subscription = subscribe();
     }
     subscription.retry();
-    parts.fetcher().wantMerged(parent, subscription.awaited().stream().toList(), ahead());
+    context.fetcher().wantMerged(parent, subscription.awaited().stream().toList(), ahead());
   }
 
   void close() {
     subscription.close();
-    parts.fetcher().wantNothing();
+    context.fetcher().wantNothing();
   }
 
   private List<Blob> ahead() {
@@ -190,16 +192,17 @@ final class Uplink {
   }
 
   private Subscription subscribe() {
-    return new Subscription(self, parts.assembly(), parent, false, parts.host()::committed);
+    return new Subscription(
+        self, context.assembler(), parent, false, context.transitions()::committed);
   }
 
-  private void advance(Copy underWay) {
+  private void advance(StateTransfer underWay) {
     Optional<LogId> goal = underWay.goal().filter(self.store()::contains);
     if (goal.isPresent()) {
       // Installing the image would drop the records after it, which may be committed.
-      copy = null;
+      transfer = null;
       self.store().commit(goal.get().position());
-      parts.host().committed();
+      context.transitions().committed();
       return;
     }
     if (underWay.needsTheRoomOfTheOldState() && complaints.isDue()) {
@@ -209,18 +212,18 @@ final class Uplink {
           parent.name());
     }
     Optional<Image> image = underWay.advance();
-    parts.fetcher().wantCopy(parent, underWay.wanted());
+    context.fetcher().wantCopy(parent, underWay.wanted());
     if (image.isEmpty()) {
       return;
     }
     try {
       if (image.get().at().position().isAfter(self.store().committed().position())) {
         if (self.roster().isOfUnfinishedRecovery(image.get().at().epoch())) {
-          parts.fallback().keepIfForced();
+          context.fallback().keepIfForced();
         }
-        parts.host().install(image.get());
+        context.transitions().install(image.get());
       }
-      copy = null;
+      transfer = null;
     } catch (DiskFullException full) {
       if (complaints.isDue()) {
         LOG.warn("No room to finish the copy from {}", parent.name());
@@ -237,7 +240,7 @@ final class Uplink {
             parent.name(),
             self.store().committed());
         diverged = false;
-        copy = new Copy(self, parent);
+        transfer = new StateTransfer(self, parent);
       }
       case DIVERGED -> diverge();
     }
@@ -246,12 +249,12 @@ final class Uplink {
   private void diverge() {
     LogId committed = self.store().committed();
     if (self.roster().forcedIn().isAfter(committed.epoch()) || self.holdsOnlyASalvage()) {
-      parts.fallback().keepIfForced();
-      parts.host().startOver("a forced recovery gave up record " + committed);
+      context.fallback().keepIfForced();
+      context.transitions().startOver("a forced recovery gave up record " + committed);
       return;
     }
     diverged = true;
-    parts.freshness().forget();
+    context.freshness().forget();
     resubscribing.postpone(Duration.ofSeconds(1));
     if (complaints.isDue()) {
       LOG.error(

@@ -1,6 +1,6 @@
 /**
- * The post of a node that follows: finding a parent, keeping up, and watching the primary. On the
- * loop.
+ * A node that follows: finding a parent and keeping up, or standing aside while its data is damaged
+ * or too new for it. On the loop.
  */
 @NullMarked
 package tessera.cluster.replica;

@@ -13,7 +13,7 @@ public final class CoordinatorRefusal extends IOException {
     super(
         "ZooKeeper refused a request on %s (%s): %s"
             .formatted(
-                Objects.requireNonNullElse(refusal.getPath(), RecordKeeper.ROOT),
+                Objects.requireNonNullElse(refusal.getPath(), ClusterRecordStore.ROOT),
                 refusal.code(),
                 remedy));
   }
@@ -33,11 +33,11 @@ public final class CoordinatorRefusal extends IOException {
         switch (failure.code()) {
           case NOAUTH ->
               "its ACL must let this client read, write, create and delete at and under "
-                  + RecordKeeper.ROOT;
+                  + ClusterRecordStore.ROOT;
           case INVALIDACL, AUTHFAILED, SESSIONCLOSEDREQUIRESASLAUTH ->
               "it does not accept this client's identity, which can only be a TLS certificate";
           case UNIMPLEMENTED -> "Tessera needs ZooKeeper 3.5 or later";
-          case QUOTAEXCEEDED -> "raise the quota of " + RecordKeeper.ROOT;
+          case QUOTAEXCEEDED -> "raise the quota of " + ClusterRecordStore.ROOT;
           default -> null;
         });
   }

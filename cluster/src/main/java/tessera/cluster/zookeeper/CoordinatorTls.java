@@ -86,8 +86,8 @@ public final class CoordinatorTls {
         });
   }
 
-  private static CoordinatorTls renewedBy(RenewedContext.Loader loader) throws IOException {
-    MemberContext.set(new RenewedContext(loader));
+  private static CoordinatorTls renewedBy(ReloadingTlsContext.Loader loader) throws IOException {
+    MemberContext.set(new ReloadingTlsContext(loader));
     return new CoordinatorTls(Map.of(CONTEXT, MemberContext.class.getName()), Ids.CREATOR_ALL_ACL);
   }
 

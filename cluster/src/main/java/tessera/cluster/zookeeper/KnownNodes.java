@@ -11,20 +11,20 @@ import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
-import tessera.cluster.env.Coordinator.Sighting;
+import tessera.cluster.group.Coordinator.Sighting;
 import tessera.cluster.group.Member;
-import tessera.cluster.net.Codec;
+import tessera.cluster.net.FrameCodec;
 
 /**
- * Every node that has joined and has not been removed. Unlike an entry of the {@link Registry}, one
- * here outlives its node. One thread uses it, and its calls block.
+ * Every node that has joined and has not been removed. Unlike an entry of the {@link NodeRegistry},
+ * one here outlives its node. One thread uses it, and its calls block.
  *
  * <p>A running node rewrites its entry every few seconds, so the entry's time says when it was last
  * heard. All times are the ensemble's, because the nodes' clocks need not agree.
  */
 final class KnownNodes {
-  private static final String PATH = RecordKeeper.ROOT + "/known";
-  private static final Codec<Member> CODEC = new Codec<>(Member.class);
+  private static final String PATH = ClusterRecordStore.ROOT + "/known";
+  private static final FrameCodec<Member> CODEC = new FrameCodec<>(Member.class);
   private static final Duration SHORTEST_INTERVAL = Duration.ofSeconds(5);
 
   /** All the nodes together write no more than ten times a second. */

@@ -23,7 +23,10 @@ public final class MemberContext implements Supplier<SSLContext> {
     return requireNonNull(source).get();
   }
 
-  /** The context in which a node goes by its former authority's subject, for {@link Ownership}. */
+  /**
+   * The context in which a node goes by its former authority's subject, for {@link
+   * AuthorityMigration}.
+   */
   public static final class Former implements Supplier<SSLContext> {
     private static volatile @Nullable SSLContext context;
 

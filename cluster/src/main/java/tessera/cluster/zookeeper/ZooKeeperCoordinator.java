@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.cluster.env.Coordinator;
 import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.group.Coordinator;
 import tessera.cluster.group.Member;
 import tessera.cluster.net.Address;
 
@@ -29,17 +29,19 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
   private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(30);
 
-  /** Longer than a node's own interval, so that upkeep adds no calls while the node is asking. */
-  private static final Duration UPKEEP_AFTER = Duration.ofSeconds(3);
+  /**
+   * Longer than a node's own interval, so that maintenance adds no calls while the node is asking.
+   */
+  private static final Duration MAINTENANCE_AFTER = Duration.ofSeconds(3);
 
   private interface RecordCall {
     Optional<Versioned> run() throws IOException;
   }
 
   private final Executor loop;
-  private final RecordKeeper record;
-  private final Registry registry;
-  private final ServerChecks checks;
+  private final ClusterRecordStore record;
+  private final NodeRegistry registry;
+  private final EnsembleMonitor checks;
   private final ScheduledThreadPoolExecutor registryThread =
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("registry").daemon().factory(), (_, _) -> {});
@@ -53,7 +55,7 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   private CompletableFuture<Optional<Versioned>> glancing =
       CompletableFuture.completedFuture(Optional.empty());
 
-  private long upkeepDueNanos = System.nanoTime();
+  private long maintenanceDueNanos = System.nanoTime();
   private final Map<String, Long> complaintDueNanos = new HashMap<>();
 
   public ZooKeeperCoordinator(List<Address> coordinators, CoordinatorTls tls, Executor loop) {
@@ -63,10 +65,10 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   ZooKeeperCoordinator(
       List<Address> coordinators, CoordinatorTls tls, Executor loop, Duration session) {
     this.loop = loop;
-    this.record = new RecordKeeper(coordinators, tls);
-    this.checks = new ServerChecks(coordinators, tls);
-    RecordKeeper.warmUp();
-    this.registry = new Registry(coordinators, tls, session);
+    this.record = new ClusterRecordStore(coordinators, tls);
+    this.checks = new EnsembleMonitor(coordinators, tls);
+    ClusterRecordStore.warmUp();
+    this.registry = new NodeRegistry(coordinators, tls, session);
     var _ = registryThread.scheduleWithFixedDelay(this::keepUp, 500, 500, MILLISECONDS);
   }
 
@@ -86,7 +88,7 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
 
   private Optional<Versioned> glance() {
     try {
-      return RecordKeeper.glance(registry.session());
+      return ClusterRecordStore.glance(registry.session());
     } catch (Exception e) {
       report("Could not read the record", e);
       return Optional.empty();
@@ -183,7 +185,7 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   }
 
   private void keepUp() {
-    if (System.nanoTime() - upkeepDueNanos >= 0) {
+    if (System.nanoTime() - maintenanceDueNanos >= 0) {
       refresh();
     }
     showLife();
@@ -200,11 +202,11 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   private Optional<List<Member>> refresh() {
     try {
       List<Member> members = registry.refresh();
-      upkeepDueNanos = System.nanoTime() + UPKEEP_AFTER.toNanos();
+      maintenanceDueNanos = System.nanoTime() + MAINTENANCE_AFTER.toNanos();
       return Optional.of(members);
     } catch (Exception e) {
       report("Could not register this node or list the others", e);
-      upkeepDueNanos = System.nanoTime();
+      maintenanceDueNanos = System.nanoTime();
       return Optional.empty();
     }
   }

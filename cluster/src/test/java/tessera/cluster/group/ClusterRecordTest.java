@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tessera.store.Config;
-import tessera.store.Formats;
-import tessera.store.Limits;
+import tessera.store.config.Config;
+import tessera.store.config.Formats;
+import tessera.store.config.Limits;
 
 class ClusterRecordTest {
   private static final Formats OLD = new Formats(2, Formats.SECOND_LOG, 5, 2);

@@ -1,11 +1,11 @@
 package tessera.cluster.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.cluster.net.CodecTest.envelope;
-import static tessera.store.SizeLimits.APPEND_BYTES;
-import static tessera.store.SizeLimits.FIRST_RELEASE_FRAME_BYTES;
-import static tessera.store.SizeLimits.FRAME_BYTES;
-import static tessera.store.SizeLimits.RECORD_BYTES;
+import static tessera.cluster.net.FrameCodecTest.envelope;
+import static tessera.store.config.SizeLimits.APPEND_BYTES;
+import static tessera.store.config.SizeLimits.FIRST_RELEASE_FRAME_BYTES;
+import static tessera.store.config.SizeLimits.FRAME_BYTES;
+import static tessera.store.config.SizeLimits.RECORD_BYTES;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,10 +15,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Network.Envelope;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.memory.HeapBudget;
-import tessera.store.SizeLimits;
-import tessera.store.log.Position;
+import tessera.store.config.SizeLimits;
+import tessera.store.id.LogPosition;
 
 /** Whatever one limit lets through fits every limit that it meets later. */
 class LimitsAgreeTest {
@@ -39,21 +39,22 @@ class LimitsAgreeTest {
 
   @Test
   void theLargestBatchIsTakenAndForwarded() {
-    byte[] body = new byte[Operations.MAX_BATCH_BYTES];
-    assertThat(frameBytes(new Message.Forward(1, body, "k".repeat(256), Message.Stamp.NONE)))
+    byte[] body = new byte[OperationReader.MAX_BATCH_BYTES];
+    assertThat(frameBytes(new Message.Forward(1, body, "k".repeat(256), Message.ClockReading.NONE)))
         .isLessThan((int) SizeLimits.UNANSWERED_BATCH_BYTES)
         .isLessThan(FIRST_RELEASE_FRAME_BYTES);
-    assertThat(SizeLimits.UNANSWERED_BATCH_BYTES).isLessThanOrEqualTo(Link.MAX_BACKLOG_BYTES);
+    assertThat(SizeLimits.UNANSWERED_BATCH_BYTES)
+        .isLessThanOrEqualTo(OutboundConnection.MAX_BACKLOG_BYTES);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {256, 512, 1024, 2048, 4096, 32_768, 524_288})
   void anyHeapTakesTheLargestBodyAndChangesTheLargestListing(long heapMib) {
     HeapBudget heap = new HeapBudget(heapMib * MIB);
-    assertThat(heap.bodyBytes()).isGreaterThanOrEqualTo(Operations.MAX_BATCH_BYTES);
+    assertThat(heap.bodyBytes()).isGreaterThanOrEqualTo(OperationReader.MAX_BATCH_BYTES);
     assertThat(heap.changedListingBytes())
         .isBetween(
-            (long) Operations.MAX_LISTING_BYTES + Operations.MAX_VERSIONS_BYTES,
+            (long) OperationReader.MAX_LISTING_BYTES + OperationReader.MAX_VERSIONS_BYTES,
             (long) RECORD_BYTES);
   }
 
@@ -64,9 +65,9 @@ class LimitsAgreeTest {
     assertThat(heap.indexingBytes()).isLessThan(heap.batchBytes());
     assertThat(
             List.of(
-                Operations.MAX_BATCH_BYTES + heap.batchBytes(),
+                OperationReader.MAX_BATCH_BYTES + heap.batchBytes(),
                 2L * HeapBudget.LARGEST_ANSWER_BYTES + 32 * MIB))
-        .allMatch(bytes -> bytes <= heap.ledgerBytesForLarge());
+        .allMatch(bytes -> bytes <= heap.poolBytesForLarge());
   }
 
   private static Message fullestAppend(int lastRecordBytes) {
@@ -75,11 +76,11 @@ class LimitsAgreeTest {
             Collections.nCopies(
                 APPEND_BYTES / SMALLEST_RECORD_BYTES, new byte[SMALLEST_RECORD_BYTES]));
     records.add(new byte[lastRecordBytes]);
-    Position far = new Position(Long.MAX_VALUE);
+    LogPosition far = new LogPosition(Long.MAX_VALUE);
     return new Message.Append(Long.MAX_VALUE, far, records, null, far, true);
   }
 
   private static int frameBytes(Message message) {
-    return new Codec<>(Envelope.class).encode(envelope(message)).length;
+    return new FrameCodec<>(Envelope.class).encode(envelope(message)).length;
   }
 }

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static tessera.cluster.net.CodecTest.envelope;
+import static tessera.cluster.net.FrameCodecTest.envelope;
 import static tessera.cluster.net.Loopback.eventually;
 
 import io.netty.handler.ssl.SslContextBuilder;
@@ -23,7 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.Ask;
+import tessera.cluster.env.Message.AskNodeReport;
 import tessera.cluster.env.Message.Forward;
 import tessera.cluster.env.Network;
 import tessera.cluster.env.Network.Envelope;
@@ -103,7 +103,7 @@ class PeerNetworkTest {
     for (int id = 0; id < 2000; id++) {
       a.send(
           b.address,
-          new Forward(id, new byte[id % 200 == 0 ? 3 * MIB : id], null, Message.Stamp.NONE));
+          new Forward(id, new byte[id % 200 == 0 ? 3 * MIB : id], null, Message.ClockReading.NONE));
     }
     for (int id = 0; id < 2000; id++) {
       assertThat(((Forward) b.next()).id()).isEqualTo(id);
@@ -118,7 +118,7 @@ class PeerNetworkTest {
       link.delay(Duration.ofMillis(100));
       assertThat(a.network.crossingNanos()).isZero();
       for (int id = 0; a.network.crossingNanos() == 0; id++) {
-        a.send(link.address(), new Forward(id, new byte[MIB], null, Message.Stamp.NONE));
+        a.send(link.address(), new Forward(id, new byte[MIB], null, Message.ClockReading.NONE));
         b.next();
       }
       assertThat(b.network.crossingNanos()).isZero();
@@ -130,11 +130,11 @@ class PeerNetworkTest {
     Address address = Loopback.freeAddress();
     try (var neverAccepts = new ServerSocket()) {
       neverAccepts.bind(address.resolve());
-      assertThat(Knock.at(address.toString())).isEqualTo(Network.Door.OPEN);
+      assertThat(PortProbe.at(address.toString())).isEqualTo(Network.Door.OPEN);
     }
-    assertThat(Knock.at(address.toString())).isEqualTo(Network.Door.SHUT);
-    assertThat(Knock.at(new Peer().address.toString())).isEqualTo(Network.Door.OPEN);
-    assertThat(Knock.at("")).isEqualTo(Network.Door.UNKNOWN);
+    assertThat(PortProbe.at(address.toString())).isEqualTo(Network.Door.SHUT);
+    assertThat(PortProbe.at(new Peer().address.toString())).isEqualTo(Network.Door.OPEN);
+    assertThat(PortProbe.at("")).isEqualTo(Network.Door.UNKNOWN);
   }
 
   @Test
@@ -154,11 +154,11 @@ class PeerNetworkTest {
                 SslContextBuilder.forClient().keyManager(foreign.key(), foreign.certificate())));
     for (PeerTls tls : strangers) {
       Peer stranger = new Peer(tls);
-      stranger.send(member.address, new Forward(1, new byte[100], null, Message.Stamp.NONE));
+      stranger.send(member.address, new Forward(1, new byte[100], null, Message.ClockReading.NONE));
       assertThat(stranger.next()).isEqualTo(member.address);
     }
     Peer impostor = new Peer(PeerTls.of(foreign));
-    member.send(impostor.address, new Forward(2, new byte[100], null, Message.Stamp.NONE));
+    member.send(impostor.address, new Forward(2, new byte[100], null, Message.ClockReading.NONE));
     assertThat(member.next()).isEqualTo(impostor.address);
     assertThat(impostor.poll(100)).isNull();
 
@@ -169,12 +169,12 @@ class PeerNetworkTest {
                 channel ->
                     channel.pipeline().addFirst(asANodeShowsClients.newHandler(channel.alloc())),
                 Encryption.NONE));
-    member.send(balancer.address, new Forward(2, new byte[100], null, Message.Stamp.NONE));
+    member.send(balancer.address, new Forward(2, new byte[100], null, Message.ClockReading.NONE));
     assertThat(member.next()).isEqualTo(balancer.address);
     assertThat(balancer.poll(100)).isNull();
 
     new Peer(PeerTls.of(authority))
-        .send(member.address, new Forward(3, new byte[3 * MIB], null, Message.Stamp.NONE));
+        .send(member.address, new Forward(3, new byte[3 * MIB], null, Message.ClockReading.NONE));
     assertThat(((Forward) member.next()).id()).isEqualTo(3);
   }
 
@@ -194,7 +194,7 @@ class PeerNetworkTest {
     Peer b = new Peer();
     byte[] body = new byte[256 * MIB];
     new Random(1).nextBytes(body);
-    a.send(b.address, new Forward(1, body, null, Message.Stamp.NONE));
+    a.send(b.address, new Forward(1, body, null, Message.ClockReading.NONE));
     assertThat(Arrays.mismatch(((Forward) b.next()).body(), body)).isEqualTo(-1);
   }
 
@@ -204,14 +204,14 @@ class PeerNetworkTest {
     Peer b = new Peer();
     byte[] body = new byte[MIB];
     for (int id = 0; id < 1000; id++) {
-      a.send(b.address, new Forward(id, body, null, Message.Stamp.NONE));
+      a.send(b.address, new Forward(id, body, null, Message.ClockReading.NONE));
     }
     // Longer than a silent connection would be kept.
     Thread.sleep(3000);
     int delivered = b.loop.size();
-    assertThat(delivered).isBetween(1, (int) (Inbound.MAX_BACKLOG_BYTES / MIB) + 2);
+    assertThat(delivered).isBetween(1, (int) (InboundConnection.MAX_BACKLOG_BYTES / MIB) + 2);
 
-    a.send(b.address, new Ask(1));
+    a.send(b.address, new AskNodeReport(1));
     eventually("the urgent message arrives", () -> b.loop.size() > delivered);
     List<Long> ids = new ArrayList<>();
     for (Object event; (event = b.poll(2000)) != null; ) {
@@ -221,7 +221,7 @@ class PeerNetworkTest {
     }
     assertThat(ids).isSorted().doesNotHaveDuplicates().hasSizeBetween(32, 200);
     assertThat(a.poll(0)).isNull();
-    a.send(b.address, new Forward(-1, body, null, Message.Stamp.NONE));
+    a.send(b.address, new Forward(-1, body, null, Message.ClockReading.NONE));
     assertThat(((Forward) b.next()).id()).isEqualTo(-1);
   }
 
@@ -229,12 +229,12 @@ class PeerNetworkTest {
   void aRefusalAndAnEndAreReportedAndARestartedPeerIsReached() throws Exception {
     Peer a = new Peer();
     Address address = Loopback.freeAddress();
-    a.send(address, new Ask(1));
+    a.send(address, new AskNodeReport(1));
     assertThat(a.next()).isEqualTo(address);
 
     Peer b = new Peer(address, Duration.ofMinutes(1));
-    a.send(address, new Ask(2));
-    assertThat(b.next()).isEqualTo(new Ask(2));
+    a.send(address, new AskNodeReport(2));
+    assertThat(b.next()).isEqualTo(new AskNodeReport(2));
     b.network.close();
     assertThat(a.next()).isEqualTo(address);
   }
@@ -244,11 +244,11 @@ class PeerNetworkTest {
     Peer a = new Peer(Loopback.freeAddress(), Duration.ofMillis(500));
     Peer b = new Peer();
     try (var link = new CuttableLink(b.address)) {
-      a.send(link.address(), new Ask(1));
-      assertThat(b.next()).isEqualTo(new Ask(1));
+      a.send(link.address(), new AskNodeReport(1));
+      assertThat(b.next()).isEqualTo(new AskNodeReport(1));
       assertThat(a.poll(2000)).isNull();
-      a.send(link.address(), new Ask(2));
-      assertThat(b.next()).isEqualTo(new Ask(2));
+      a.send(link.address(), new AskNodeReport(2));
+      assertThat(b.next()).isEqualTo(new AskNodeReport(2));
       assertThat(link.connectionsAccepted()).isEqualTo(2);
     }
   }
@@ -258,11 +258,11 @@ class PeerNetworkTest {
     Peer a = new Peer();
     Peer b = new Peer();
     try (var link = new CuttableLink(b.address)) {
-      a.send(link.address(), new Ask(0));
-      assertThat(b.next()).isEqualTo(new Ask(0));
+      a.send(link.address(), new AskNodeReport(0));
+      assertThat(b.next()).isEqualTo(new AskNodeReport(0));
       link.cut();
       for (int i = 0; i < 60; i++) {
-        a.send(link.address(), new Ask(1));
+        a.send(link.address(), new AskNodeReport(1));
         assertThat(b.poll(50)).isNull();
       }
       link.heal();
@@ -270,7 +270,7 @@ class PeerNetworkTest {
       eventually(
           "a message arrives",
           () -> {
-            a.send(link.address(), new Ask(2));
+            a.send(link.address(), new AskNodeReport(2));
             return b.poll(20) != null;
           });
       assertThat(Duration.ofNanos(System.nanoTime() - healed)).isLessThan(Duration.ofSeconds(3));
@@ -282,11 +282,11 @@ class PeerNetworkTest {
   void aDamagedOrForeignFrameClosesItsConnectionAndNothingMore() throws Exception {
     Peer a = new Peer();
     Peer b = new Peer();
-    byte[] good = new Codec<>(Envelope.class).encode(envelope(new Ask(9)));
+    byte[] good = new FrameCodec<>(Envelope.class).encode(envelope(new AskNodeReport(9)));
     byte[] damaged = good.clone();
     damaged[damaged.length - 3] ^= 1;
     byte[] http = "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(US_ASCII);
-    byte[] notAnEnvelope = new Codec<>(Ask.class).encode(new Ask(1));
+    byte[] notAnEnvelope = new FrameCodec<>(AskNodeReport.class).encode(new AskNodeReport(1));
     for (byte[] bad : List.of(damaged, http, notAnEnvelope)) {
       try (var socket = new Socket(b.address.host(), b.address.port())) {
         byte[] both = Arrays.copyOf(bad, bad.length + good.length);
@@ -295,8 +295,8 @@ class PeerNetworkTest {
         assertThat(socket.getInputStream().readNBytes(40)).hasSizeLessThan(40);
       }
     }
-    a.send(b.address, new Ask(1));
-    assertThat(b.next()).isEqualTo(new Ask(1));
+    a.send(b.address, new AskNodeReport(1));
+    assertThat(b.next()).isEqualTo(new AskNodeReport(1));
   }
 
   @Test

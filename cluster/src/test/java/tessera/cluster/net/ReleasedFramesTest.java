@@ -86,18 +86,18 @@ class ReleasedFramesTest {
 
   @Test
   void aRenamingFailsUnlessItIsMarked() {
-    byte[] frame = new Codec<>(Released.class).encode(new Released.Ping(1, "a"));
+    byte[] frame = new FrameCodec<>(Released.class).encode(new Released.Ping(1, "a"));
 
     assertThatThrownBy(() -> assertKept(TypeRenamed.class, List.of(frame)))
         .hasMessageContaining("'Ping'");
     assertThatThrownBy(() -> assertKept(ComponentRenamed.class, List.of(frame)))
         .hasMessageContaining("/Ping/note");
-    assertThat(new Codec<>(Marked.class).encode(new Marked.Hello(1, "a"))).isEqualTo(frame);
+    assertThat(new FrameCodec<>(Marked.class).encode(new Marked.Hello(1, "a"))).isEqualTo(frame);
   }
 
   /** Gives each sample that lacks such a component that of another. */
   private static List<byte[]> completed(List<byte[]> frames) {
-    var codec = new Codec<>(JsonNode.class);
+    var codec = new FrameCodec<>(JsonNode.class);
     List<JsonNode> envelopes = frames.stream().map(codec::decode).toList();
     for (String component : ALWAYS_SENT) {
       JsonPointer path = JsonPointer.compile("/message/" + component);
@@ -117,7 +117,7 @@ class ReleasedFramesTest {
 
   /** A frame may gain components, since readers ignore those that they do not know. */
   private static <T> void assertKept(Class<T> root, List<byte[]> frames) {
-    var codec = new Codec<>(root);
+    var codec = new FrameCodec<>(root);
     assertThat(frames).isNotEmpty();
     for (byte[] frame : frames) {
       assertThat(values(codec.encode(codec.decode(frame)))).containsAllEntriesOf(values(frame));

@@ -24,7 +24,7 @@ final class Ensemble implements AutoCloseable {
       start(id, data(id), true);
     }
     for (Address address : addresses) {
-      var keeper = new RecordKeeper(List.of(address), CoordinatorTls.NONE);
+      var keeper = new ClusterRecordStore(List.of(address), CoordinatorTls.NONE);
       eventually(address + " serves", () -> keeper.read().isEmpty());
     }
   }

@@ -22,12 +22,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import tessera.cluster.env.Coordinator.Versioned;
 import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
-import tessera.store.Config;
-import tessera.store.Limits;
+import tessera.store.config.Config;
+import tessera.store.config.Limits;
 
 /** An ensemble whose owner has made parts of it read-only. */
 @Timeout(120)
@@ -38,14 +38,14 @@ class RefusalsTest {
 
   private Ensemble ensemble;
   private ZooKeeper owner;
-  private RecordKeeper keeper;
+  private ClusterRecordStore keeper;
 
   @BeforeEach
   void start(@TempDir Path directory) throws Exception {
     ensemble = new Ensemble(directory);
     String server = ensemble.addresses.getFirst().toString();
     owner = new ZooKeeper(server, 30_000, _ -> {}, CoordinatorTls.NONE.clientConfig());
-    keeper = new RecordKeeper(ensemble.addresses, CoordinatorTls.NONE);
+    keeper = new ClusterRecordStore(ensemble.addresses, CoordinatorTls.NONE);
   }
 
   @AfterEach
@@ -84,7 +84,7 @@ class RefusalsTest {
   void aNodeThatMayNotRegisterSaysWhy() throws Exception {
     owner.create("/tessera", new byte[0], READ_ACL_UNSAFE, PERSISTENT);
     try (var registry =
-        new Registry(ensemble.addresses, CoordinatorTls.NONE, Duration.ofSeconds(30))) {
+        new NodeRegistry(ensemble.addresses, CoordinatorTls.NONE, Duration.ofSeconds(30))) {
       registry.register(MEMBER);
 
       assertRefused(registry::refresh, "/tessera/nodes (NOAUTH)");
@@ -97,7 +97,7 @@ class RefusalsTest {
     owner.create("/tessera", new byte[0], noAdmin, PERSISTENT);
     owner.addAuthInfo("digest", "node:key".getBytes(UTF_8));
 
-    Enclosure.ensure(owner, CREATOR_ALL_ACL);
+    AclMigration.ensure(owner, CREATOR_ALL_ACL);
 
     assertThat(owner.getACL("/tessera", null)).isEqualTo(noAdmin);
   }

@@ -16,16 +16,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import tessera.cluster.env.Coordinator.Server;
-import tessera.cluster.env.Coordinator.Sighting;
-import tessera.cluster.env.Coordinator.Versioned;
 import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.group.Coordinator.Server;
+import tessera.cluster.group.Coordinator.Sighting;
+import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.cluster.net.Address;
 import tessera.cluster.net.CuttableLink;
-import tessera.store.Config;
-import tessera.store.Limits;
+import tessera.store.config.Config;
+import tessera.store.config.Limits;
 
 @Timeout(120)
 class ZooKeeperCoordinatorTest {
@@ -165,7 +165,7 @@ class ZooKeeperCoordinatorTest {
     assertThat(glance()).isEmpty();
 
     var record = new ClusterRecord(1, new Config("", Limits.DEFAULT), Roster.INITIAL);
-    var keeper = new RecordKeeper(ensemble.addresses, CoordinatorTls.NONE);
+    var keeper = new ClusterRecordStore(ensemble.addresses, CoordinatorTls.NONE);
     eventually("the record is created", () -> keeper.createIfAbsent(record).equals(record));
     eventually("it is seen", () -> glance().equals(Optional.of(new Versioned(record, 0))));
   }

@@ -7,10 +7,10 @@ import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.HashIndex;
-import tessera.index.io.Loads;
 import tessera.index.io.Packed;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.io.Varints;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.terms.Term;
 import tessera.index.terms.TermDictionary;
 
@@ -28,7 +28,7 @@ public final class KeywordColumn {
   private static final int UNROLLED = 4;
 
   /** Each value of an attribute may come with a name. */
-  private static final int MAX_PER_DOC = 2 * Operations.MAX_KEYWORD_VALUES;
+  private static final int MAX_PER_DOC = 2 * OperationReader.MAX_KEYWORD_VALUES;
 
   private final TermDictionary dictionary;
   private final int firstTerm;
@@ -101,7 +101,7 @@ public final class KeywordColumn {
     for (int i = from; i < to; i++) {
       sum += entries.load((int) places[i]);
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
     for (int i = from; i < to; i++) {
       int start = (int) places[i];
       int length = Objects.checkIndex(lengthOf(places[i]), MAX_PER_DOC + 1);
@@ -117,7 +117,9 @@ public final class KeywordColumn {
     }
   }
 
-  /** Loads what {@link #locate} reads of some docs, and returns a sum to {@code Loads.keep}. */
+  /**
+   * Loads what {@link #locate} reads of some docs, and returns a sum to {@code PrefetchBatch.keep}.
+   */
   public int load(int[] docs, int count) {
     Packed first = starts == null ? entries : starts;
     int sum = 0;
@@ -141,7 +143,7 @@ public final class KeywordColumn {
     for (int i = 0; i < count; i++) {
       offsets[i] = dictionary.blockOffset(blockOf(ordinals[i]));
     }
-    fetch(offsets, count, Loads.LINE_BYTES - 1);
+    fetch(offsets, count, PrefetchBatch.LINE_BYTES - 1);
   }
 
   private int termNumber(int ordinal) {
@@ -191,7 +193,7 @@ public final class KeywordColumn {
     for (int i = 0; i < count; i++) {
       sum += bytes.byteAt(offsets[i]) + bytes.byteAt(offsets[i] + further);
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
   }
 
   private void require(int[] docs, int from, int to) {

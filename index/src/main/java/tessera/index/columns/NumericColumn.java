@@ -50,7 +50,7 @@ public abstract sealed class NumericColumn permits WrittenNumbers, PatchedNumber
 
   public abstract OptionalLong value(int doc);
 
-  /** Loads the cache line of a doc's value, and returns a sum to {@code Loads.keep}. */
+  /** Loads the cache line of a doc's value, and returns a sum to {@code PrefetchBatch.keep}. */
   public abstract int load(int doc);
 
   /**

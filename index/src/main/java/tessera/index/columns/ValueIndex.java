@@ -28,8 +28,8 @@ public final class ValueIndex {
    * Says whether it may be used. If it lacks some of the snapshot's patches it first files them,
    * for about as long as it would take to test so many docs instead.
    */
-  public boolean catchUp(long docsToTest, Runnable checkpoint) {
-    return patched == null || patched.catchUp(seen, 1 + docsToTest / FILING_COST, checkpoint);
+  public boolean catchUp(long docsToTest, Runnable yieldPoint) {
+    return patched == null || patched.catchUp(seen, 1 + docsToTest / FILING_COST, yieldPoint);
   }
 
   /** No fewer than the candidates for the values from one to another. */

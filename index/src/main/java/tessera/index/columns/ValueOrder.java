@@ -5,7 +5,7 @@ import java.lang.foreign.Arena;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
-import tessera.index.io.Longs;
+import tessera.index.io.OffHeapLongs;
 import tessera.index.io.Packed;
 import tessera.index.io.SegmentOutput;
 
@@ -51,8 +51,8 @@ public final class ValueOrder {
       throws IOException {
 
     try (Arena scratch = Arena.ofConfined()) {
-      Longs entries = Longs.allocate(count, scratch);
-      Longs spare = Longs.allocate(count, scratch);
+      OffHeapLongs entries = OffHeapLongs.allocate(count, scratch);
+      OffHeapLongs spare = OffHeapLongs.allocate(count, scratch);
       gradeAll(segmentSize, hasValue, codes, entries);
       sortByDigit(entries, spare, count, Integer.SIZE);
       sortByDigit(spare, entries, count, Integer.SIZE + DIGIT_BITS);
@@ -128,7 +128,7 @@ public final class ValueOrder {
   }
 
   private static void gradeAll(
-      int segmentSize, IntPredicate hasValue, IntToLongFunction codes, Longs entries) {
+      int segmentSize, IntPredicate hasValue, IntToLongFunction codes, OffHeapLongs entries) {
     for (int doc = 0, next = 0; doc < segmentSize; doc++) {
       if (hasValue.test(doc)) {
         entries.set(next++, (grade(codes.applyAsLong(doc)) << Integer.SIZE) | doc);
@@ -136,7 +136,7 @@ public final class ValueOrder {
     }
   }
 
-  private static void sortByDigit(Longs from, Longs to, int count, int shift) {
+  private static void sortByDigit(OffHeapLongs from, OffHeapLongs to, int count, int shift) {
     int[] next = new int[DIGITS + 1];
     for (int i = 0; i < count; i++) {
       next[((int) (from.get(i) >>> shift) & (DIGITS - 1)) + 1]++;

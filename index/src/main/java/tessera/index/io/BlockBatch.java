@@ -5,8 +5,8 @@ import java.util.List;
 
 /**
  * Cached blocks that are about to be required, in any segments. The disk is given those that are
- * absent together, as {@link Loads} does for cache lines: each wait costs far more than each block.
- * One thread uses it, during its visits.
+ * absent together, as {@link PrefetchBatch} does for cache lines: each wait costs far more than
+ * each block. One thread uses it, during its visits.
  */
 public final class BlockBatch {
   private record Range(BlockCache.Copy copy, int first, int last) {}

@@ -19,10 +19,10 @@ import java.util.function.LongSupplier;
  * thread.
  *
  * <p>Readers pin nothing: finding a block <i>hot</i> is one load. To evict, the cache marks every
- * block <i>cool</i>, waits until each {@linkplain Visits visit} that began before then has ended,
- * and frees blocks that are still cool. A reader that finds a block cool makes it hot again. So no
- * block goes while a visit that has required it lasts, and those that go are the ones not used of
- * late.
+ * block <i>cool</i>, waits until each {@linkplain GracePeriods visit} that began before then has
+ * ended, and frees blocks that are still cool. A reader that finds a block cool makes it hot again.
+ * So no block goes while a visit that has required it lasts, and those that go are the ones not
+ * used of late.
  */
 public final class BlockCache {
   private static final VarHandle STATE = MethodHandles.arrayElementVarHandle(byte[].class);
@@ -42,7 +42,7 @@ public final class BlockCache {
   private final LongSupplier limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
-  private final Visits visits = new Visits();
+  private final GracePeriods visits = new GracePeriods();
   private final List<Copy> copies = new CopyOnWriteArrayList<>();
 
   // The rest is guarded by this lock.
@@ -170,7 +170,7 @@ public final class BlockCache {
     }
 
     /** Begins a time during which the blocks that a reader requires stay. */
-    Visits.Visit visit() {
+    GracePeriods.Visit visit() {
       return visits.begin();
     }
 

@@ -24,7 +24,8 @@ public final class BytesColumn {
     starts = Packed.open(contents);
   }
 
-  public static void write(SegmentOutput out, int size, IntFunction<BytesRef> strings, Longs starts)
+  public static void write(
+      SegmentOutput out, int size, IntFunction<BytesRef> strings, OffHeapLongs starts)
       throws IOException {
     long offset = out.offset();
     out.describe(offset);
@@ -47,22 +48,22 @@ public final class BytesColumn {
     return offset + starts.get(doc);
   }
 
-  /** Returns a sum to {@link Loads#keep}. */
+  /** Returns a sum to {@link PrefetchBatch#keep}. */
   public int loadStart(int doc) {
     return starts.load(doc);
   }
 
-  /** Returns a sum to {@link Loads#keep}. */
+  /** Returns a sum to {@link PrefetchBatch#keep}. */
   public int loadString(int doc) {
     return bytes.byteAt(offset + starts.get(doc));
   }
 
-  public void addStart(int doc, Loads loads) {
-    starts.addTo(loads, doc);
+  public void addStart(int doc, PrefetchBatch prefetch) {
+    starts.addTo(prefetch, doc);
   }
 
-  public void addString(int doc, Loads loads) {
-    loads.add(bytes, offset + starts.get(doc));
+  public void addString(int doc, PrefetchBatch prefetch) {
+    prefetch.add(bytes, offset + starts.get(doc));
   }
 
   /** Compares a doc's string with a key, by unsigned bytes. */

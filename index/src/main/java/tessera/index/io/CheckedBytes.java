@@ -72,7 +72,7 @@ public final class CheckedBytes {
   /** Null unless this is a reader of cached blocks that has not ended. */
   private BlockCache.@Nullable Copy visited;
 
-  private Visits.@Nullable Visit visit;
+  private GracePeriods.@Nullable Visit visit;
 
   /** How many long readers rely on the loaded copy. */
   private final AtomicInteger holders = new AtomicInteger();
@@ -153,7 +153,7 @@ public final class CheckedBytes {
 
   /**
    * Turns new readers away from the loaded copy, for good. Its memory stays in use until the {@link
-   * Home#visits} under way have ended, and it is not {@linkplain #isHeld held}.
+   * SegmentStorage#visits} under way have ended, and it is not {@linkplain #isHeld held}.
    */
   public synchronized void unload() {
     wasUnloaded = true;

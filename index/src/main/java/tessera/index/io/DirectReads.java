@@ -63,9 +63,9 @@ public final class DirectReads {
   private final long queue;
   private final Arena arena = Arena.ofAuto();
   private final MemorySegment buffer = arena.allocate(BUFFER_BYTES, ALIGNMENT);
-  private final Longs requests = Longs.allocate(MAX_BATCH * REQUEST_LONGS, arena);
-  private final Longs addresses = Longs.allocate(MAX_BATCH, arena);
-  private final Longs results = Longs.allocate(MAX_BATCH * RESULT_LONGS, arena);
+  private final OffHeapLongs requests = OffHeapLongs.allocate(MAX_BATCH * REQUEST_LONGS, arena);
+  private final OffHeapLongs addresses = OffHeapLongs.allocate(MAX_BATCH, arena);
+  private final OffHeapLongs results = OffHeapLongs.allocate(MAX_BATCH * RESULT_LONGS, arena);
   private final List<DiskRead> batch = new ArrayList<>();
   private long bufferedBytes;
 

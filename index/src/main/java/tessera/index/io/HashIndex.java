@@ -144,8 +144,8 @@ public final class HashIndex {
     return places.offsetOf(slot);
   }
 
-  public void addPlace(int slot, Loads loads) {
-    places.addTo(loads, slot);
+  public void addPlace(int slot, PrefetchBatch prefetch) {
+    places.addTo(prefetch, slot);
   }
 
   private static int bucketOf(int hash, int bucketCount) {
@@ -156,16 +156,16 @@ public final class HashIndex {
   public static final class Writer {
     private final int keyCount;
     private final int bucketCount;
-    private final Ints starts;
+    private final OffHeapInts starts;
 
     /** A hash in the high half and its key's number in the low half. */
-    private final Longs slots;
+    private final OffHeapLongs slots;
 
-    public Writer(Spool hashes, Arena scratch) {
+    public Writer(OffHeapBuffer hashes, Arena scratch) {
       keyCount = Math.toIntExact(hashes.longCount());
       bucketCount = keyCount / KEYS_PER_BUCKET + 1;
-      starts = Ints.allocate(bucketCount + 2L, scratch);
-      slots = Longs.allocate(keyCount, scratch);
+      starts = OffHeapInts.allocate(bucketCount + 2L, scratch);
+      slots = OffHeapLongs.allocate(keyCount, scratch);
       // Entry b + 1 counts bucket b, then is its start, and ends as the start of bucket b + 1.
       count(hashes);
       starts.accumulate(bucketCount + 1);
@@ -233,13 +233,13 @@ public final class HashIndex {
       Packed.write(out, keyCount, lastPlace, slot -> keyAt(slot) >>> placeShift);
     }
 
-    private void count(Spool hashes) {
+    private void count(OffHeapBuffer hashes) {
       for (int key = 0; key < keyCount; key++) {
         starts.getAndAdd(bucketOf((int) hashes.longAt(key), bucketCount) + 1L, 1);
       }
     }
 
-    private void place(Spool hashes) {
+    private void place(OffHeapBuffer hashes) {
       for (int key = 0; key < keyCount; key++) {
         long hash = hashes.longAt(key);
         int slot = starts.getAndAdd(bucketOf((int) hash, bucketCount) + 1L, 1);

@@ -129,7 +129,7 @@ public final class HugePages {
     }
 
     private static void unmap(MemorySegment start, long sizeBytes) {
-      Unmapping.inSteps(start.reinterpret(sizeBytes), step -> call(MUNMAP, step, step.byteSize()));
+      Unmapper.inSteps(start.reinterpret(sizeBytes), step -> call(MUNMAP, step, step.byteSize()));
     }
 
     /** A kernel may refuse advice, and the memory is then as good. */

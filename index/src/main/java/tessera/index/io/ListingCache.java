@@ -33,7 +33,7 @@ public final class ListingCache {
 
   private static final long MIN_BYTES = 2 * STEP_BYTES;
   private static final long HEADER_BYTES = 2 * Long.BYTES;
-  private static final int SLOTS_PER_BUCKET = Loads.LINE_BYTES / Long.BYTES;
+  private static final int SLOTS_PER_BUCKET = PrefetchBatch.LINE_BYTES / Long.BYTES;
   private static final int TAG_BITS = 16;
   private static final long TAG_MASK = (1 << TAG_BITS) - 1;
   private static final long LOG_BYTES_PER_SLOT = 128;
@@ -185,7 +185,7 @@ public final class ListingCache {
   private static long slotToReplace(Memory own, long hash) {
     long bucket = bucketOf(own, hash);
     long oldest = bucket;
-    for (long at = bucket; at < bucket + Loads.LINE_BYTES; at += Long.BYTES) {
+    for (long at = bucket; at < bucket + PrefetchBatch.LINE_BYTES; at += Long.BYTES) {
       long slot = own.slots.get(JAVA_LONG, at);
       if (((slot ^ hash) & TAG_MASK) == 0) {
         return at;
@@ -215,7 +215,7 @@ public final class ListingCache {
   }
 
   private static long bucketOf(Memory own, long hash) {
-    return ((hash >>> TAG_BITS) * Loads.LINE_BYTES) & (own.slots.byteSize() - 1);
+    return ((hash >>> TAG_BITS) * PrefetchBatch.LINE_BYTES) & (own.slots.byteSize() - 1);
   }
 
   private static long hash(long key) {

@@ -81,14 +81,17 @@ public final class Packed {
     }
   }
 
-  /** As {@link #require}, and also brings the numbers into the cache, as {@link Loads} would. */
+  /**
+   * As {@link #require}, and also brings the numbers into the cache, as {@link PrefetchBatch}
+   * would.
+   */
   public void fetch(int[] indexes, int count) {
     require(indexes, count);
     int sum = 0;
     for (int i = 0; i < count; i++) {
       sum += bytes.byteAt(offsetOf(indexes[i]));
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
   }
 
   public long getRequired(int index) {
@@ -172,13 +175,13 @@ public final class Packed {
     return offset + (((long) index * width) >>> 3);
   }
 
-  /** Loads a number's cache line, and returns a sum to {@link Loads#keep}. */
+  /** Loads a number's cache line, and returns a sum to {@link PrefetchBatch#keep}. */
   public int load(int index) {
     return bytes.byteAt(offsetOf(index));
   }
 
-  public void addTo(Loads loads, int index) {
-    loads.add(bytes, offsetOf(index));
+  public void addTo(PrefetchBatch prefetch, int index) {
+    prefetch.add(bytes, offsetOf(index));
   }
 
   /** Verifies a number, and all of its {@linkplain #windowRequired window}. */

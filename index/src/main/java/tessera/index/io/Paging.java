@@ -36,7 +36,7 @@ public final class Paging {
   /** Tells a large file from every other in this process. 0 for a small one. */
   private final long serial;
 
-  private volatile @Nullable Home home;
+  private volatile @Nullable SegmentStorage storage;
   private volatile OnDisk onDisk = OnDisk.NOTHING;
 
   /** Threads race for it, since it need not be exact. */
@@ -50,18 +50,18 @@ public final class Paging {
   }
 
   /** Call it before the segment is shared. */
-  public void settleIn(Home place) {
-    home = place;
+  public void settleIn(SegmentStorage place) {
+    storage = place;
   }
 
   /** Null for a segment that is in no store. */
-  public @Nullable Home home() {
-    return home;
+  public @Nullable SegmentStorage storage() {
+    return storage;
   }
 
   /** False if the file is taken to be in memory always. */
   public boolean mayBeOnDisk() {
-    return serial != 0 && home != null;
+    return serial != 0 && storage != null;
   }
 
   public OnDisk onDisk() {
@@ -89,12 +89,12 @@ public final class Paging {
   }
 
   public ListingCache cache() {
-    return Objects.requireNonNull(home).listings();
+    return Objects.requireNonNull(storage).listings();
   }
 
-  /** A read of the segment from an offset. It has a {@link #home}. */
+  /** A read of the segment from an offset. It has a {@link #storage}. */
   public DiskRead read(long offset, MemorySegment into) {
-    Home place = Objects.requireNonNull(home);
+    SegmentStorage place = Objects.requireNonNull(storage);
     return new DiskRead(place.file(), place.offset() + offset, into);
   }
 

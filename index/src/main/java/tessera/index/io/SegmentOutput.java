@@ -37,7 +37,7 @@ public final class SegmentOutput {
 
   private final OutputStream out;
   private final int version;
-  private final Spool checksums;
+  private final OffHeapBuffer checksums;
   private final BytesRefBuilder contents = new BytesRefBuilder();
   private final CRC32C crc = new CRC32C();
 
@@ -52,7 +52,7 @@ public final class SegmentOutput {
 
   public SegmentOutput(OutputStream out, int version, Arena scratch) throws IOException {
     this.out = out;
-    this.checksums = new Spool(scratch);
+    this.checksums = new OffHeapBuffer(scratch);
     writeLowBytes(MAGIC, Integer.BYTES);
     this.version = version;
     writeLowBytes(version, Integer.BYTES);

@@ -25,7 +25,7 @@ import tessera.index.schema.Schema;
  *
  * <pre>
  * versions = whole field*               whole is zigzag, -1 if no put or delete had a version, -2 if early
- * field    = tag name? above value     tag and name as in a {@link Member}; its version above whole or 0
+ * field    = tag name? above value     tag and name as in a {@link StoredMember}; its version above whole or 0
  * </pre>
  *
  * A value is there only while the listing is absent: deleted, or not yet put. A put that arrives
@@ -54,7 +54,7 @@ public final class FieldVersions {
   /** As an export gives them, with no values. Names are escaped for JSON. */
   static FieldVersions of(long whole, boolean isEarly, Map<String, Long> fields) {
     SortedMap<String, Newer> newer = new TreeMap<>();
-    fields.forEach((name, version) -> newer.put(name, new Newer(version, Member.NONE)));
+    fields.forEach((name, version) -> newer.put(name, new Newer(version, StoredMember.NONE)));
     newer.values().removeIf(field -> field.version <= whole);
     return new FieldVersions(isEarly ? EARLY : whole, newer);
   }
@@ -86,22 +86,23 @@ public final class FieldVersions {
 
   /** The patch with just the fields in which it is newer, or nothing if there are none. */
   public Optional<Operation.Patch> admitted(Operation.Patch patch, Schema schema) {
-    List<Member> changes = Members.decode(patch.changes());
+    List<StoredMember> changes = MemberCursor.decode(patch.changes());
     boolean narrowed = changes.removeIf(change -> patch.version() <= of(change.nameIn(schema)));
     if (changes.isEmpty()) {
       return Optional.empty();
     }
     return Optional.of(
         narrowed
-            ? new Operation.Patch(patch.line(), patch.version(), patch.id(), Member.encode(changes))
+            ? new Operation.Patch(
+                patch.line(), patch.version(), patch.id(), StoredMember.encode(changes))
             : patch);
   }
 
   /** After a patch that was {@linkplain #admitted admitted}. */
   public FieldVersions after(Operation.Patch patch, Schema schema) {
     SortedMap<String, Newer> next = new TreeMap<>(newer);
-    for (Member change : Members.decode(patch.changes())) {
-      next.put(change.nameIn(schema), new Newer(patch.version(), Member.NONE));
+    for (StoredMember change : MemberCursor.decode(patch.changes())) {
+      next.put(change.nameIn(schema), new Newer(patch.version(), StoredMember.NONE));
     }
     return new FieldVersions(whole, next);
   }
@@ -109,7 +110,7 @@ public final class FieldVersions {
   /** The same, if there is no listing to take the patch's values, which are then held here. */
   public FieldVersions holdingAlso(Operation.Patch patch, Schema schema) {
     SortedMap<String, Newer> next = new TreeMap<>(newer);
-    for (Member change : Members.decode(patch.changes())) {
+    for (StoredMember change : MemberCursor.decode(patch.changes())) {
       next.put(change.nameIn(schema), new Newer(patch.version(), change.value()));
     }
     return awaitingPut(next);
@@ -181,12 +182,12 @@ public final class FieldVersions {
 
   /** With the newer fields' values, from the listing that is about to be replaced or deleted. */
   public FieldVersions holding(Listing listing, Schema schema) {
-    return holding(Members.decode(listing.stored()), schema);
+    return holding(MemberCursor.decode(listing.stored()), schema);
   }
 
-  FieldVersions holding(List<Member> members, Schema schema) {
+  FieldVersions holding(List<StoredMember> members, Schema schema) {
     SortedMap<String, Newer> next = withoutValues().newer;
-    for (Member member : members) {
+    for (StoredMember member : members) {
       next.computeIfPresent(
           member.nameIn(schema), (_, field) -> new Newer(field.version, member.value()));
     }
@@ -196,7 +197,7 @@ public final class FieldVersions {
   /** For when the listing has the values. */
   public FieldVersions withoutValues() {
     SortedMap<String, Newer> next = new TreeMap<>(newer);
-    next.replaceAll((_, field) -> new Newer(field.version, Member.NONE));
+    next.replaceAll((_, field) -> new Newer(field.version, StoredMember.NONE));
     return new FieldVersions(whole, next);
   }
 
@@ -208,11 +209,11 @@ public final class FieldVersions {
 
   /** A patch in an operation's place, which sets the newer fields as they are held here. */
   public Operation.Patch asPatch(Operation instead, Schema schema) {
-    List<Member> changes = new ArrayList<>();
+    List<StoredMember> changes = new ArrayList<>();
     newer.forEach((name, field) -> changes.add(member(name, field.value, schema)));
     Collections.sort(changes);
     return new Operation.Patch(
-        instead.line(), instead.version(), instead.id(), Member.encode(changes));
+        instead.line(), instead.version(), instead.id(), StoredMember.encode(changes));
   }
 
   /** As an export gives them. A field that is no newer than the whole makes no difference. */
@@ -246,9 +247,9 @@ public final class FieldVersions {
     try {
       out.writeZLong(whole);
       for (Map.Entry<String, Newer> each : newer.entrySet()) {
-        int tag = schema.field(each.getKey()).map(Field::ordinal).orElse(Member.NAMED);
+        int tag = schema.field(each.getKey()).map(Field::ordinal).orElse(StoredMember.NAMED);
         out.writeByte((byte) tag);
-        if (tag == Member.NAMED) {
+        if (tag == StoredMember.NAMED) {
           out.writeString(each.getKey());
         }
         out.writeVLong(each.getValue().version - Math.max(whole, 0));
@@ -270,7 +271,7 @@ public final class FieldVersions {
       long whole = in.readZLong();
       while (!in.eof()) {
         int tag = Byte.toUnsignedInt(in.readByte());
-        String name = tag == Member.NAMED ? in.readString() : schema.fields().get(tag).name();
+        String name = tag == StoredMember.NAMED ? in.readString() : schema.fields().get(tag).name();
         long version = Math.max(whole, 0) + in.readVLong();
         byte[] value = new byte[in.readVInt()];
         in.readBytes(value, 0, value.length);
@@ -288,10 +289,10 @@ public final class FieldVersions {
   }
 
   /** A held value may be older than its field, and so is fitted to the schema afresh. */
-  private static Member member(String name, BytesRef value, Schema schema) {
+  private static StoredMember member(String name, BytesRef value, Schema schema) {
     Optional<Field> field = schema.field(name);
     return field.isPresent() && value.length == 0
-        ? new Member(field.get().ordinal(), Member.NONE, value)
-        : new Member(Member.NAMED, new BytesRef(name), value).under(schema);
+        ? new StoredMember(field.get().ordinal(), StoredMember.NONE, value)
+        : new StoredMember(StoredMember.NAMED, new BytesRef(name), value).under(schema);
   }
 }

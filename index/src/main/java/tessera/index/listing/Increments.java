@@ -26,7 +26,7 @@ public final class Increments {
   private final Map<Field, Long> amounts = new LinkedHashMap<>();
 
   /** Takes the members that the same line sets, of which it may name none. */
-  Increments(JsonNode add, List<Member> set, Schema schema) {
+  Increments(JsonNode add, List<StoredMember> set, Schema schema) {
     if (!add.isObject() || add.isEmpty()) {
       throw INVALID_REQUEST.because("must be an object that maps fields to amounts");
     }
@@ -50,15 +50,17 @@ public final class Increments {
    * @throws Refusal if a field cannot hold its sum, or the value that it has
    */
   public Operation.Patch addedTo(Operation.Patch patch, @Nullable Listing listing) {
-    List<Member> changes = Members.decode(patch.changes());
+    List<StoredMember> changes = MemberCursor.decode(patch.changes());
     amounts.forEach(
         (field, amount) -> {
           long before = listing == null ? 0 : valueOf(field, listing);
           changes.add(
-              new Member(field.ordinal(), Member.NONE, new BytesRef(sum(field, before, amount))));
+              new StoredMember(
+                  field.ordinal(), StoredMember.NONE, new BytesRef(sum(field, before, amount))));
         });
     Collections.sort(changes);
-    return new Operation.Patch(patch.line(), patch.version(), patch.id(), Member.encode(changes));
+    return new Operation.Patch(
+        patch.line(), patch.version(), patch.id(), StoredMember.encode(changes));
   }
 
   private static long valueOf(Field field, Listing listing) {

@@ -40,10 +40,11 @@ final class LineReader implements AutoCloseable {
           + " and perhaps a \"version\", an \"if\", an \"add\", a \"set\", a \"hold\", a \"forget\", \"versions\" or \"misfits\"";
 
   /** A listing with room for its wrapping. Only a restore may be longer. */
-  private static final int MAX_LINE_BYTES = Operations.MAX_LISTING_BYTES + 1024;
+  private static final int MAX_LINE_BYTES = OperationReader.MAX_LISTING_BYTES + 1024;
 
   /** As JSON, versions take up to four times their room in a row. */
-  private static final int MAX_RESTORE_BYTES = MAX_LINE_BYTES + 4 * Operations.MAX_VERSIONS_BYTES;
+  private static final int MAX_RESTORE_BYTES =
+      MAX_LINE_BYTES + 4 * OperationReader.MAX_VERSIONS_BYTES;
 
   /** An exponent needs ten digits to be out of range. */
   private static final int MIN_VAST_CHARS = 12;
@@ -54,7 +55,7 @@ final class LineReader implements AutoCloseable {
   private final String chars;
   private final JsonParser parser;
   private final Schema schema;
-  private final List<Member> members = new ArrayList<>(USUAL_MEMBERS);
+  private final List<StoredMember> members = new ArrayList<>(USUAL_MEMBERS);
   private @Nullable String verb;
   private @Nullable String id;
   private byte @Nullable [] where;
@@ -168,7 +169,8 @@ final class LineReader implements AutoCloseable {
   }
 
   static Refusal listingTooLarge() {
-    return TOO_LARGE.because("a listing may hold up to " + Operations.MAX_LISTING_BYTES + " bytes");
+    return TOO_LARGE.because(
+        "a listing may hold up to " + OperationReader.MAX_LISTING_BYTES + " bytes");
   }
 
   /** Turns the line breaks of valid JSON, where they can only lie between tokens, into spaces. */
@@ -243,12 +245,14 @@ final class LineReader implements AutoCloseable {
     return switch (name) {
       case "put" -> {
         members.removeIf(member -> member.value().length == 0);
-        byte[] quoted = Member.quote(Objects.requireNonNull(id));
-        members.addFirst(new Member(Member.ID, Member.NONE, new BytesRef(quoted)));
-        yield new Operation.Put(line, version, new Listing(Member.encode(members), schema, key));
+        byte[] quoted = StoredMember.quote(Objects.requireNonNull(id));
+        members.addFirst(
+            new StoredMember(StoredMember.ID, StoredMember.NONE, new BytesRef(quoted)));
+        yield new Operation.Put(
+            line, version, new Listing(StoredMember.encode(members), schema, key));
       }
       case "patch", "patch_where" ->
-          new Operation.Patch(line, version, key, Member.encode(members));
+          new Operation.Patch(line, version, key, StoredMember.encode(members));
       default -> new Operation.Delete(line, version, key);
     };
   }
@@ -258,9 +262,9 @@ final class LineReader implements AutoCloseable {
       throw INVALID_REQUEST.because("is required").at(field("id"));
     }
     byte[] key = id.getBytes(UTF_8);
-    if (key.length == 0 || key.length > Operations.MAX_ID_BYTES) {
+    if (key.length == 0 || key.length > OperationReader.MAX_ID_BYTES) {
       throw INVALID_REQUEST
-          .because("must be 1 to " + Operations.MAX_ID_BYTES + " bytes long")
+          .because("must be 1 to " + OperationReader.MAX_ID_BYTES + " bytes long")
           .at(field("id"));
     }
     return key;
@@ -380,7 +384,8 @@ final class LineReader implements AutoCloseable {
       if (isSet && name.equals("id")) {
         throw INVALID_REQUEST.because("cannot be set").at(field(name));
       }
-      if (text.length > MAX_LINE_BYTES && tokenStart() - start > Operations.MAX_LISTING_BYTES) {
+      if (text.length > MAX_LINE_BYTES
+          && tokenStart() - start > OperationReader.MAX_LISTING_BYTES) {
         throw listingTooLarge();
       }
       try {
@@ -389,7 +394,7 @@ final class LineReader implements AutoCloseable {
         throw Json.refusal(e).at(field(name));
       }
     }
-    if (tokenEnd() - start > Operations.MAX_LISTING_BYTES) {
+    if (tokenEnd() - start > OperationReader.MAX_LISTING_BYTES) {
       throw listingTooLarge();
     }
   }
@@ -415,16 +420,16 @@ final class LineReader implements AutoCloseable {
     }
     BytesRef value =
         first == JsonToken.VALUE_NULL
-            ? Member.NONE
+            ? StoredMember.NONE
             : new BytesRef(text.bytes, text.offset + start, valueEnd() - start);
     if (first.isStructStart()) {
       value = BytesRef.deepCopyOf(value);
       joinLines(value.bytes);
     }
-    Member member =
+    StoredMember member =
         known.isPresent()
-            ? new Member(known.get().ordinal(), Member.NONE, value)
-            : Member.named(name, value);
+            ? new StoredMember(known.get().ordinal(), StoredMember.NONE, value)
+            : StoredMember.named(name, value);
     members.add(mayMisfit ? member.under(schema) : member);
   }
 
@@ -479,18 +484,19 @@ final class LineReader implements AutoCloseable {
   }
 
   private void checkString(Field field, int number) {
-    if (field.type().hasKeywords() && number > Operations.MAX_KEYWORD_VALUES) {
+    if (field.type().hasKeywords() && number > OperationReader.MAX_KEYWORD_VALUES) {
       String holder = field.type() == FieldType.KEYWORD ? "a list" : "an object";
       throw TOO_LARGE
-          .because(holder + " may hold up to " + Operations.MAX_KEYWORD_VALUES + " keywords")
+          .because(holder + " may hold up to " + OperationReader.MAX_KEYWORD_VALUES + " keywords")
           .at(field(field.name()));
     }
     if (!parser.hasToken(JsonToken.VALUE_STRING)) {
       throw field.wrongType();
     }
-    if (passString(field.name()) > Operations.MAX_KEYWORD_BYTES && field.type().hasKeywords()) {
+    if (passString(field.name()) > OperationReader.MAX_KEYWORD_BYTES
+        && field.type().hasKeywords()) {
       throw TOO_LARGE
-          .because("a keyword may hold up to " + Operations.MAX_KEYWORD_BYTES + " bytes")
+          .because("a keyword may hold up to " + OperationReader.MAX_KEYWORD_BYTES + " bytes")
           .at(field(field.name()));
     }
   }

@@ -36,7 +36,7 @@ public final class Listing {
   }
 
   /** As JSON this is at most half the limit. */
-  private static final int LARGE_BYTES = Operations.MAX_LISTING_BYTES / 8;
+  private static final int LARGE_BYTES = OperationReader.MAX_LISTING_BYTES / 8;
 
   private final byte[] stored;
   private final Schema schema;
@@ -58,12 +58,12 @@ public final class Listing {
 
   /** Reads back what {@link #stored()} or {@link #packed()} gave. */
   public static Listing fromStored(byte[] stored, Schema schema) {
-    BytesRef id = find(stored, Member.ID);
+    BytesRef id = find(stored, StoredMember.ID);
     if (id == null) {
       throw new IllegalArgumentException("not a stored listing: it has no id");
     }
     return new Listing(
-        Packing.unpack(stored), stored, schema, decode(id).getFirst().getBytes(UTF_8));
+        ValueCompression.unpack(stored), stored, schema, decode(id).getFirst().getBytes(UTF_8));
   }
 
   /** The id as UTF-8. */
@@ -77,7 +77,7 @@ public final class Listing {
 
   /** The stored form with its long values compressed, as a segment holds it. */
   public byte[] packed() {
-    return Packing.pack(partlyPacked, schema);
+    return ValueCompression.pack(partlyPacked, schema);
   }
 
   /** The values of a text or keyword field; empty if absent. */
@@ -114,12 +114,12 @@ public final class Listing {
 
   /** Decodes, in one pass, every field of the schema that it has but the id. */
   public void visit(Visitor visitor) {
-    Members members = new Members(stored, 0, stored.length);
+    MemberCursor members = new MemberCursor(stored, 0, stored.length);
     members.next(); // The id.
-    while (members.next() && members.tag != Member.NAMED) {
+    while (members.next() && members.tag != StoredMember.NAMED) {
       Field field = schema.fields().get(members.tag);
       BytesRef json = members.value();
-      if (Member.isMisfit(stored, json.offset)) {
+      if (StoredMember.isMisfit(stored, json.offset)) {
         continue;
       }
       if (field.type().isNumeric()) {
@@ -140,14 +140,15 @@ public final class Listing {
    * fit its new field stays stored, and the listing is indexed as if it lacked the field.
    */
   public Listing under(Schema next) {
-    List<Member> members = Members.decode(stored);
+    List<StoredMember> members = MemberCursor.decode(stored);
     members.replaceAll(member -> isAlike(member.tag(), next) ? member : member.under(next));
     Collections.sort(members);
-    return new Listing(Member.encode(members), next, id);
+    return new Listing(StoredMember.encode(members), next, id);
   }
 
   private boolean isAlike(int tag, Schema next) {
-    return tag != Member.NAMED && schema.fields().get(tag).takesValuesAs(next.fields().get(tag));
+    return tag != StoredMember.NAMED
+        && schema.fields().get(tag).takesValuesAs(next.fields().get(tag));
   }
 
   /**
@@ -159,7 +160,7 @@ public final class Listing {
     Listing result = new Listing(apply(patch, stored), apply(patch, partlyPacked), schema, id);
     if (result.isTooLarge()) {
       throw TOO_LARGE
-          .because("the patched listing would pass " + Operations.MAX_LISTING_BYTES + " bytes")
+          .because("the patched listing would pass " + OperationReader.MAX_LISTING_BYTES + " bytes")
           .at("line " + patch.line());
     }
     return result;
@@ -172,8 +173,8 @@ public final class Listing {
 
   /** As {@link #isLarge()}, given the packed form. */
   public static boolean isLarge(BytesRef packed) {
-    return Packing.unpackedBound(packed.length) > LARGE_BYTES
-        && Packing.unpack(BytesRef.deepCopyOf(packed).bytes).length > LARGE_BYTES;
+    return ValueCompression.unpackedBound(packed.length) > LARGE_BYTES
+        && ValueCompression.unpack(BytesRef.deepCopyOf(packed).bytes).length > LARGE_BYTES;
   }
 
   @Override
@@ -201,8 +202,8 @@ public final class Listing {
 
   private boolean isTooLarge() {
     // JSON adds only names and punctuation, so it cannot be four times a stored form of this size.
-    return stored.length > Operations.MAX_LISTING_BYTES / 4
-        && json().length() > Operations.MAX_LISTING_BYTES;
+    return stored.length > OperationReader.MAX_LISTING_BYTES / 4
+        && json().length() > OperationReader.MAX_LISTING_BYTES;
   }
 
   private BytesRefBuilder json() {
@@ -212,10 +213,10 @@ public final class Listing {
   }
 
   private static @Nullable BytesRef find(byte[] stored, int ordinal) {
-    Members members = new Members(stored, 0, stored.length);
+    MemberCursor members = new MemberCursor(stored, 0, stored.length);
     while (members.next() && members.tag <= ordinal) {
       if (members.tag == ordinal) {
-        return Member.isMisfit(stored, members.valueOffset) ? null : members.value();
+        return StoredMember.isMisfit(stored, members.valueOffset) ? null : members.value();
       }
     }
     return null;

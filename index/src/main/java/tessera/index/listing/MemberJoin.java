@@ -8,8 +8,8 @@ import org.apache.lucene.util.BytesRefBuilder;
  * each name that either has, and copies nothing.
  */
 final class MemberJoin {
-  final Members old;
-  final Members change;
+  final MemberCursor old;
+  final MemberCursor change;
 
   // Which of the two have the present name. At first both are due to move on.
   boolean inOld = true;
@@ -19,8 +19,8 @@ final class MemberJoin {
   private boolean changeRemains;
 
   MemberJoin(BytesRef old, BytesRef changes) {
-    this.old = new Members(old);
-    this.change = new Members(changes);
+    this.old = new MemberCursor(old);
+    this.change = new MemberCursor(changes);
   }
 
   /** Appends a listing as it is after some changes. */
@@ -79,7 +79,7 @@ final class MemberJoin {
   }
 
   /** The member that counts. If its value is empty, it has been removed. */
-  Members newest() {
+  MemberCursor newest() {
     return inChange ? change : old;
   }
 }

@@ -18,11 +18,11 @@ public final class MisfitFinder {
 
   /** Whether the listing, which may be packed, has such a value. */
   public boolean isIn(BytesRef stored) {
-    for (Members members = new Members(stored); members.next() && members.tag <= tag; ) {
+    for (MemberCursor members = new MemberCursor(stored); members.next() && members.tag <= tag; ) {
       if (members.tag == tag) {
         json.clear();
-        Packing.appendJson(members.bytes, members.valueOffset, members.valueLength, json);
-        return Member.isMisfit(json.bytes(), 0);
+        ValueCompression.appendJson(members.bytes, members.valueOffset, members.valueLength, json);
+        return StoredMember.isMisfit(json.bytes(), 0);
       }
     }
     return false;

@@ -21,7 +21,7 @@ import tessera.index.schema.Schema;
  * overlay = u16 numbers changes   the length of the numbers comes first
  * numbers = member*               the {@linkplain Field#sortable sortable} value of each numeric field
  *                                 that changes, big-endian in the fewest bytes; empty if it has none
- * changes = member*               {@linkplain Packing packed}; an empty value removes its member
+ * changes = member*               {@linkplain ValueCompression packed}; an empty value removes its member
  * </pre>
  *
  * With the numbers in it, a replica applies an overlay without parsing it or reading the segment.
@@ -45,7 +45,7 @@ public record Overlay(byte[] bytes) {
 
   /** As {@link #of}, for just those of the patch's changes that alter a packed listing. */
   public static @Nullable Overlay between(BytesRef packed, Operation.Patch patch, Schema schema) {
-    return between(packed, Packing.pack(patch.changes(), schema), false, schema);
+    return between(packed, ValueCompression.pack(patch.changes(), schema), false, schema);
   }
 
   /** The overlay that turns one packed listing into another, or null if there is none. */
@@ -55,8 +55,8 @@ public record Overlay(byte[] bytes) {
 
   /** The overlay that sets one numeric field, other than the rank field, to this JSON. */
   public static Overlay setting(Field field, String json, Schema schema) {
-    Member member = new Member(field.ordinal(), Member.NONE, new BytesRef(json));
-    return Objects.requireNonNull(of(new BytesRef(Member.encode(List.of(member))), schema));
+    StoredMember member = new StoredMember(field.ordinal(), StoredMember.NONE, new BytesRef(json));
+    return Objects.requireNonNull(of(new BytesRef(StoredMember.encode(List.of(member))), schema));
   }
 
   private static @Nullable Overlay between(
@@ -68,20 +68,21 @@ public record Overlay(byte[] bytes) {
 
   private static @Nullable Overlay of(BytesRef changes, Schema schema) {
     BytesRefBuilder out = start(2 * Long.BYTES);
-    for (Members change = new Members(changes); change.next() && change.tag != Member.NAMED; ) {
+    for (MemberCursor change = new MemberCursor(changes);
+        change.next() && change.tag != StoredMember.NAMED; ) {
       Field field = schema.fields().get(change.tag);
       if (!field.type().isNumeric() || field.ordinal() == schema.rank().ordinal()) {
         return null;
       }
       out.append((byte) change.tag);
-      if (change.valueLength == 0 || Member.isMisfit(change.bytes, change.valueOffset)) {
+      if (change.valueLength == 0 || StoredMember.isMisfit(change.bytes, change.valueOffset)) {
         out.append((byte) 0);
       } else {
         appendNumber(Listing.sortable(field, change.value()), out);
       }
     }
     endNumbers(out);
-    Packing.pack(changes, schema, out);
+    ValueCompression.pack(changes, schema, out);
     return finish(out);
   }
 
@@ -124,14 +125,14 @@ public record Overlay(byte[] bytes) {
 
   /** Visits the numeric fields that it changes, by ordinal. */
   public void forEachNumber(NumberVisitor visitor) {
-    for (Members number = new Members(numbers()); number.next(); ) {
+    for (MemberCursor number = new MemberCursor(numbers()); number.next(); ) {
       visitor.visit(number.tag, number.valueLength > 0, numberAt(number));
     }
   }
 
   /** What it makes of a numeric field that had this value. */
   public OptionalLong number(int ordinal, OptionalLong before) {
-    for (Members number = new Members(numbers()); number.next(); ) {
+    for (MemberCursor number = new MemberCursor(numbers()); number.next(); ) {
       if (number.tag == ordinal) {
         return number.valueLength > 0 ? OptionalLong.of(numberAt(number)) : OptionalLong.empty();
       }
@@ -141,7 +142,7 @@ public record Overlay(byte[] bytes) {
 
   /** The JSON to which it sets a numeric field, or null if it leaves the field alone. */
   public @Nullable String json(Field field) {
-    for (Members change = new Members(changes()); change.next(); ) {
+    for (MemberCursor change = new MemberCursor(changes()); change.next(); ) {
       if (change.tag == field.ordinal()) {
         return change.value().utf8ToString();
       }
@@ -151,7 +152,7 @@ public record Overlay(byte[] bytes) {
 
   /** Whether it changes a numeric field whose ordinal passes a test. */
   public boolean changesNumber(IntPredicate ordinal) {
-    for (Members number = new Members(numbers()); number.next(); ) {
+    for (MemberCursor number = new MemberCursor(numbers()); number.next(); ) {
       if (ordinal.test(number.tag)) {
         return true;
       }
@@ -161,8 +162,8 @@ public record Overlay(byte[] bytes) {
 
   /** Whether it changes a member outside the schema whose name, escaped for JSON, passes a test. */
   public boolean changesUnindexed(Predicate<String> name) {
-    for (Members change = new Members(changes()); change.next(); ) {
-      if (change.tag == Member.NAMED && name.test(change.name().utf8ToString())) {
+    for (MemberCursor change = new MemberCursor(changes()); change.next(); ) {
+      if (change.tag == StoredMember.NAMED && name.test(change.name().utf8ToString())) {
         return true;
       }
     }
@@ -205,7 +206,7 @@ public record Overlay(byte[] bytes) {
     }
   }
 
-  private static long numberAt(Members number) {
+  private static long numberAt(MemberCursor number) {
     long value = number.valueLength == 0 ? 0 : number.bytes[number.valueOffset];
     for (int index = 1; index < number.valueLength; index++) {
       value = (value << Byte.SIZE) | Byte.toUnsignedLong(number.bytes[number.valueOffset + index]);

@@ -32,23 +32,23 @@ public final class Projection {
   }
 
   public static Projection all(Schema schema) {
-    return new Projection(schema, null, null, Member.NAMED);
+    return new Projection(schema, null, null, StoredMember.NAMED);
   }
 
   /** The named fields, in the schema or not, and {@code id}. */
   public static Projection of(List<String> names, Schema schema) {
     boolean[] chosen = new boolean[schema.fields().size()];
-    chosen[Member.ID] = true;
+    chosen[StoredMember.ID] = true;
     Set<BytesRef> others = new HashSet<>();
-    int lastTag = Member.ID;
+    int lastTag = StoredMember.ID;
     for (String name : names) {
       Optional<Field> field = schema.field(name);
       if (field.isPresent()) {
         chosen[field.get().ordinal()] = true;
       } else {
-        others.add(new BytesRef(Member.escape(name)));
+        others.add(new BytesRef(StoredMember.escape(name)));
       }
-      lastTag = Math.max(lastTag, field.isPresent() ? field.get().ordinal() : Member.NAMED);
+      lastTag = Math.max(lastTag, field.isPresent() ? field.get().ordinal() : StoredMember.NAMED);
     }
     return new Projection(schema, chosen, others, lastTag);
   }
@@ -61,13 +61,13 @@ public final class Projection {
   /** The same, for a listing under an overlay. */
   public void write(BytesRef stored, Overlay overlay, BytesRefBuilder json) {
     for (MemberJoin join = new MemberJoin(stored, overlay.changes()); join.next(); ) {
-      Members member = join.newest();
+      MemberCursor member = join.newest();
       if (member.tag > lastTag) {
         break;
       }
       if (member.valueLength > 0 && isChosen(member)) {
         // Every listing starts with its id.
-        json.append((byte) (member.tag == Member.ID ? '{' : ','));
+        json.append((byte) (member.tag == StoredMember.ID ? '{' : ','));
         appendName(member, json);
         appendValue(member, json);
       }
@@ -75,24 +75,24 @@ public final class Projection {
     json.append((byte) '}');
   }
 
-  private boolean isChosen(Members member) {
-    return member.tag == Member.NAMED
+  private boolean isChosen(MemberCursor member) {
+    return member.tag == StoredMember.NAMED
         ? others == null || others.contains(member.name())
         : chosen == null || chosen[member.tag];
   }
 
   /** Without the mark of a misfit, which is no part of what was written. */
-  private static void appendValue(Members member, BytesRefBuilder json) {
+  private static void appendValue(MemberCursor member, BytesRefBuilder json) {
     int start = json.length();
-    Packing.appendJson(member.bytes, member.valueOffset, member.valueLength, json);
-    if (Member.isMisfit(json.bytes(), start)) {
+    ValueCompression.appendJson(member.bytes, member.valueOffset, member.valueLength, json);
+    if (StoredMember.isMisfit(json.bytes(), start)) {
       json.setLength(json.length() - 1);
       System.arraycopy(json.bytes(), start + 1, json.bytes(), start, json.length() - start);
     }
   }
 
-  private void appendName(Members member, BytesRefBuilder json) {
-    if (member.tag == Member.NAMED) {
+  private void appendName(MemberCursor member, BytesRefBuilder json) {
+    if (member.tag == StoredMember.NAMED) {
       json.append((byte) '"');
       json.append(member.bytes, member.nameOffset, member.nameLength);
       json.append((byte) '"');

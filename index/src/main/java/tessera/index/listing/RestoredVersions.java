@@ -60,7 +60,7 @@ final class RestoredVersions {
   }
 
   /** As {@link FieldVersions#encode} gives them, holding their values among these members. */
-  byte[] encode(List<Member> members) {
+  byte[] encode(List<StoredMember> members) {
     return FieldVersions.of(whole, isEarly, fields).holding(members, schema).encode(schema);
   }
 
@@ -70,12 +70,12 @@ final class RestoredVersions {
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       require(!name.equals("id"), "cannot give the id a version");
       LineReader.requireWholeCharacters(name, name);
-      fields.put(Member.escape(name), readVersion(name));
+      fields.put(StoredMember.escape(name), readVersion(name));
       leastBytes += schema.field(name).isPresent() ? 0 : LEAST_FIELD_BYTES + name.length();
-      if (leastBytes > Operations.MAX_VERSIONS_BYTES) {
+      if (leastBytes > OperationReader.MAX_VERSIONS_BYTES) {
         throw TOO_LARGE.because(
             "the names and versions of a listing's patched fields may take up to %d bytes"
-                .formatted(Operations.MAX_VERSIONS_BYTES));
+                .formatted(OperationReader.MAX_VERSIONS_BYTES));
       }
     }
   }

@@ -15,12 +15,12 @@ public final class StoredText {
 
   /** None if the listing lacks the field, or its value does not fit. No overlay changes these. */
   public List<String> of(BytesRef stored, Field field) {
-    Members member = new Members(stored);
+    MemberCursor member = new MemberCursor(stored);
     while (member.next() && member.tag <= field.ordinal()) {
       if (member.tag == field.ordinal()) {
         json.clear();
-        Packing.appendJson(member.bytes, member.valueOffset, member.valueLength, json);
-        return Member.isMisfit(json.bytes(), 0) ? List.of() : strings();
+        ValueCompression.appendJson(member.bytes, member.valueOffset, member.valueLength, json);
+        return StoredMember.isMisfit(json.bytes(), 0) ? List.of() : strings();
       }
     }
     return List.of();

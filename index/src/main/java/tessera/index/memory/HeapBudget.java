@@ -1,6 +1,6 @@
 package tessera.index.memory;
 
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 
 /**
  * Every limit that follows the size of the heap. They stand together because they share one heap,
@@ -25,19 +25,19 @@ public record HeapBudget(long heapBytes) {
     return Math.clamp(heapBytes >> 18, 1000, 10_000);
   }
 
-  /** So many need no room in the {@link HeapLedger}. */
+  /** So many need no room in the {@link HeapPool}. */
   public int assuredConnections() {
     return connections() / 4;
   }
 
-  /** The size of the {@link HeapLedger}. The largest answer always fits. */
-  public long ledgerBytes() {
+  /** The size of the {@link HeapPool}. The largest answer always fits. */
+  public long poolBytes() {
     return Math.max(heapBytes / 2, 192 << 20);
   }
 
   /** The rest is kept for small requests. */
-  public long ledgerBytesForLarge() {
-    return ledgerBytes() / 16 * 15;
+  public long poolBytesForLarge() {
+    return poolBytes() / 16 * 15;
   }
 
   /**
@@ -49,7 +49,7 @@ public record HeapBudget(long heapBytes) {
 
   /** All large request bodies that are not yet answered. The largest batch always fits. */
   public int bodyBytes() {
-    return Math.clamp(heapBytes / 8, Operations.MAX_BATCH_BYTES, 1 << 30);
+    return Math.clamp(heapBytes / 8, OperationReader.MAX_BATCH_BYTES, 1 << 30);
   }
 
   /** The most threads that parse batches. Analysing one listing can take 80 MiB. */

@@ -7,7 +7,7 @@ import java.util.Objects;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
-import tessera.index.io.Loads;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.io.SegmentOutput;
 
 /**
@@ -147,8 +147,8 @@ public final class DensePostings extends ListedPostings {
   }
 
   private int filter(long bitmap, int[] batch, int count, int invert) {
-    if (Loads.areScattered(batch, count, Loads.LINE_BYTES * Byte.SIZE)) {
-      Loads.keep(load(batch, count, bitmap));
+    if (PrefetchBatch.areScattered(batch, count, PrefetchBatch.LINE_BYTES * Byte.SIZE)) {
+      PrefetchBatch.keep(load(batch, count, bitmap));
     }
     int kept = 0;
     for (int i = 0; i < count; i++) {

@@ -1,18 +1,18 @@
 package tessera.index.postings;
 
 import java.lang.foreign.Arena;
-import tessera.index.io.Ints;
+import tessera.index.io.OffHeapInts;
 
 /**
  * One term's postings on their way into a segment, off the heap. A <i>posting</i> is a doc times
  * two, plus one if the term is a word in a headline field there.
  */
 public final class PostingList {
-  private final Ints postings;
+  private final OffHeapInts postings;
   private int size;
 
   public PostingList(int capacity, Arena scratch) {
-    postings = Ints.allocate(capacity, scratch);
+    postings = OffHeapInts.allocate(capacity, scratch);
   }
 
   public static int posting(int doc, int headlineBit) {

@@ -69,7 +69,7 @@ public abstract sealed class Postings permits InlinePostings, ListedPostings {
 
   /**
    * Loads the cache lines that its first use will read, and returns a sum to {@link
-   * tessera.index.io.Loads#keep}.
+   * tessera.index.io.PrefetchBatch#keep}.
    */
   public int loadHead() {
     return 0;

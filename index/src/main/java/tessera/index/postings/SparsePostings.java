@@ -3,7 +3,7 @@ package tessera.index.postings;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import tessera.index.io.CheckedBytes;
-import tessera.index.io.Loads;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.io.SegmentOutput;
 
 /**
@@ -158,7 +158,7 @@ public final class SparsePostings extends ListedPostings {
     long directoryEnd = offset + (long) ((to - 1) >>> shift) * Integer.BYTES;
     long start = membersOffset + ((long) bucketStart(from >>> shift) << memberShift);
     long end = membersOffset + ((long) bucketStart(((to - 1) >>> shift) + 1) << memberShift);
-    long most = (long) maxLines * Loads.LINE_BYTES;
+    long most = (long) maxLines * PrefetchBatch.LINE_BYTES;
     return loadLines(directory, Math.min(directoryEnd, directory + most))
         + loadLines(start, Math.min(end, start + most));
   }
@@ -167,7 +167,7 @@ public final class SparsePostings extends ListedPostings {
   public int loadHead() {
     int sum = 0;
     for (int line = 0; line < HEAD_LINES; line++) {
-      sum += bytes.byteAt(Math.min(offset + (long) line * Loads.LINE_BYTES, endOffset - 1));
+      sum += bytes.byteAt(Math.min(offset + (long) line * PrefetchBatch.LINE_BYTES, endOffset - 1));
     }
     return sum;
   }
@@ -273,7 +273,7 @@ public final class SparsePostings extends ListedPostings {
 
   /**
    * A probe is too many instructions for the misses of more than a few to overlap: see {@link
-   * Loads}.
+   * PrefetchBatch}.
    */
   private void loadBuckets(int[] batch, int count) {
     if (count < 2) {
@@ -281,7 +281,7 @@ public final class SparsePostings extends ListedPostings {
     }
     int first = batch[0] >>> shift;
     int last = batch[count - 1] >>> shift;
-    Loads.keep(
+    PrefetchBatch.keep(
         first <= last && isReadThrough(last - first, count)
             ? loadThrough(first, last + 1)
             : load(batch, count, 1, false));
@@ -303,9 +303,10 @@ public final class SparsePostings extends ListedPostings {
 
   private int loadLines(long start, long end) {
     int sum = bytes.byteAt(end);
-    int lines = (int) Math.min(MAX_LINES_AHEAD, Math.ceilDiv(end - start, Loads.LINE_BYTES));
+    int lines =
+        (int) Math.min(MAX_LINES_AHEAD, Math.ceilDiv(end - start, PrefetchBatch.LINE_BYTES));
     for (int line = 0; line < lines; line++) {
-      sum += bytes.byteAt(start + (long) line * Loads.LINE_BYTES);
+      sum += bytes.byteAt(start + (long) line * PrefetchBatch.LINE_BYTES);
     }
     return sum;
   }

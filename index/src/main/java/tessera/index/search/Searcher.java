@@ -9,24 +9,24 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
 import tessera.index.memory.HeapBudget;
-import tessera.index.search.answer.Gaps;
+import tessera.index.search.answer.DeferredHits;
 import tessera.index.search.answer.HitWriter;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.collect.RankOrder;
 import tessera.index.search.explain.Explainer;
 import tessera.index.search.explain.Highlighter;
+import tessera.index.search.facet.FacetCollector;
 import tessera.index.search.facet.FacetCounter;
-import tessera.index.search.facet.Sidebar;
 import tessera.index.search.fuzzy.MatchTiers;
 import tessera.index.search.fuzzy.PreviousMatching;
 import tessera.index.search.page.Collectors;
-import tessera.index.search.page.Entry;
 import tessera.index.search.page.MatchSet;
 import tessera.index.search.page.Pager;
+import tessera.index.search.page.SortedHit;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.FrequentRanges;
+import tessera.index.search.request.CursorSynonyms;
 import tessera.index.search.request.GetsRequest;
-import tessera.index.search.request.KeptSynonyms;
 import tessera.index.search.request.Query;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
@@ -51,7 +51,7 @@ public final class Searcher {
   }
 
   private final HeapBudget budget;
-  private @Nullable Gaps gaps;
+  private @Nullable DeferredHits deferred;
 
   /** Null while a read has it. */
   private @Nullable Scratch spare;
@@ -64,9 +64,9 @@ public final class Searcher {
     this.budget = budget;
   }
 
-  /** See {@link HitWriter#leaveGaps}. */
-  public void leaveGaps(@Nullable Gaps into) {
-    gaps = into;
+  /** See {@link HitWriter#leaveDeferred}. */
+  public void leaveDeferred(@Nullable DeferredHits into) {
+    deferred = into;
   }
 
   /**
@@ -74,7 +74,7 @@ public final class Searcher {
    * it throws, what it has appended is to be discarded; the searcher can be used again.
    *
    * @param after where the page before stopped
-   * @param checkpoint run between batches of work, so it must be cheap; it cancels by throwing. It
+   * @param yieldPoint run between batches of work, so it must be cheap; it cancels by throwing. It
    *     may wait, so no lock is held while it runs.
    * @return where the next page starts, if this one is full
    * @throws Refusal if the answer would be too large
@@ -83,10 +83,10 @@ public final class Searcher {
       IndexView view,
       SearchRequest request,
       @Nullable SearchAfter after,
-      Runnable checkpoint,
+      Runnable yieldPoint,
       BytesRefBuilder json) {
     return read(
-        view, (readers, scratch) -> answer(readers, scratch, request, after, checkpoint, json));
+        view, (readers, scratch) -> answer(readers, scratch, request, after, yieldPoint, json));
   }
 
   /** See {@link PreviousMatching#isTheSame}. */
@@ -95,12 +95,12 @@ public final class Searcher {
       Query query,
       boolean isScored,
       @Nullable SearchAfter after,
-      Runnable checkpoint) {
-    KeptSynonyms synonyms = after == null ? null : after.synonyms();
+      Runnable yieldPoint) {
+    CursorSynonyms synonyms = after == null ? null : after.synonyms();
     return read(
         view,
         (readers, scratch) ->
-            new PreviousMatching(readers, scratch.batch, checkpoint)
+            new PreviousMatching(readers, scratch.batch, yieldPoint)
                 .isTheSame(query, isScored, synonyms));
   }
 
@@ -127,9 +127,9 @@ public final class Searcher {
   private <T> T read(IndexView view, BiFunction<IndexView, Scratch, T> work) {
     Scratch scratch = spare == null ? new Scratch(budget) : spare;
     spare = null;
-    scratch.hitWriter.leaveGaps(gaps);
+    scratch.hitWriter.leaveDeferred(deferred);
     T result = view.read(readers -> work.apply(readers, scratch));
-    scratch.hitWriter.leaveGaps(null);
+    scratch.hitWriter.leaveDeferred(null);
     spare = scratch;
     return result;
   }
@@ -139,40 +139,41 @@ public final class Searcher {
       Scratch scratch,
       SearchRequest request,
       @Nullable SearchAfter after,
-      Runnable checkpoint,
+      Runnable yieldPoint,
       BytesRefBuilder json) {
     DocBatch batch = scratch.batch;
     FrequentRanges.of(view).note(request.query);
-    KeptSynonyms synonyms = after == null ? null : after.synonyms();
-    MatchTiers strata = MatchTiers.of(view, request.query, synonyms, batch, checkpoint);
+    CursorSynonyms synonyms = after == null ? null : after.synonyms();
+    MatchTiers strata = MatchTiers.of(view, request.query, synonyms, batch, yieldPoint);
     RankOrder ranked = new RankOrder(view, batch);
-    Sidebar sidebar = new Sidebar(view, request, ranked, scratch.facets, checkpoint);
-    long count = sidebar.count(request.facets.orElse(List.of()), strata);
-    Collectors collectors = new Collectors(ranked, batch, scratch.values, checkpoint);
+    FacetCollector facetCollector =
+        new FacetCollector(view, request, ranked, scratch.facets, yieldPoint);
+    long count = facetCollector.count(request.facets.orElse(List.of()), strata);
+    Collectors collectors = new Collectors(ranked, batch, scratch.values, yieldPoint);
     Pager pager = new Pager(view, request, new MatchSet(request.query, strata), collectors, budget);
-    List<Entry> hits = pager.page(after);
+    List<SortedHit> hits = pager.page(after);
 
     JsonOutput out = new JsonOutput(json);
-    for (Entry entry : hits) {
+    for (SortedHit entry : hits) {
       scratch.hitWriter.add(entry.hit().live(), entry.hit().doc());
     }
     out.raw("\"hits\":");
     scratch.hitWriter.writePage(request.fields, out, json);
     pager.writeScores(hits, out);
     if (request.highlight.isPresent()) {
-      new Highlighter(view.schema().analysis(), strata.soughtWords(), checkpoint)
-          .write(hits.stream().map(Entry::hit).toList(), request.highlight.get(), out);
+      new Highlighter(view.schema().analysis(), strata.queryTerms(), yieldPoint)
+          .write(hits.stream().map(SortedHit::hit).toList(), request.highlight.get(), out);
     }
     if (request.explain.isPresent()) {
-      new Explainer(view, strata, batch, checkpoint).write(request.explain.get(), out);
+      new Explainer(view, strata, batch, yieldPoint).write(request.explain.get(), out);
     }
     out.raw(",\"total\":").total(count, request.countUpTo);
     pager.writeDistinctTotal(out);
-    if (request.query.leniency().most()) {
+    if (request.query.matchOptions().most()) {
       out.raw(",\"fallback\":" + strata.fellBack());
     }
     if (request.facets.isPresent()) {
-      sidebar.write(out);
+      facetCollector.write(out);
     }
     return hits.isEmpty() || hits.size() < request.limit
         ? Optional.empty()

@@ -9,7 +9,7 @@ import tessera.index.text.Synonyms;
 /**
  * All that a read needs of one snapshot. Each id is live in at most one segment; largest first.
  *
- * @param derived what searches keep about the whole index, which its snapshots share
+ * @param cache what searches keep about the whole index, which its snapshots share
  * @param countsWithinFilters whether {@code most} gives up words by the matches that pass the
  *     filters
  */
@@ -17,14 +17,15 @@ public record IndexView(
     Schema schema,
     List<LiveSegment> segments,
     Synonyms synonyms,
-    Derived derived,
+    SegmentCache cache,
     boolean countsWithinFilters) {
-  public IndexView(Schema schema, List<LiveSegment> segments, Synonyms synonyms, Derived derived) {
-    this(schema, segments, synonyms, derived, false);
+  public IndexView(
+      Schema schema, List<LiveSegment> segments, Synonyms synonyms, SegmentCache cache) {
+    this(schema, segments, synonyms, cache, false);
   }
 
   public IndexView(Schema schema, List<LiveSegment> segments, Synonyms synonyms) {
-    this(schema, segments, synonyms, new Derived());
+    this(schema, segments, synonyms, new SegmentCache());
   }
 
   public IndexView(Schema schema, List<LiveSegment> segments) {
@@ -33,7 +34,7 @@ public record IndexView(
 
   /** The same snapshot, through other readers of its segments. */
   public IndexView with(List<LiveSegment> readers) {
-    return new IndexView(schema, readers, synonyms, derived, countsWithinFilters);
+    return new IndexView(schema, readers, synonyms, cache, countsWithinFilters);
   }
 
   /** False if a search may have to wait for the disk before it has found its hits. */
@@ -47,8 +48,8 @@ public record IndexView(
     return true;
   }
 
-  /** Does some brief work within a {@link Reading} of this snapshot. */
+  /** Does some brief work within a {@link SegmentAccess} of this snapshot. */
   public <T> T read(Function<IndexView, T> work) {
-    return Reading.briefly(segments, readers -> work.apply(with(readers)));
+    return SegmentAccess.briefly(segments, readers -> work.apply(with(readers)));
   }
 }

@@ -56,7 +56,7 @@ public final class LegacyPatches {
   }
 
   private static Piece next(PatchSet set, Piece last, LiveSegment live, int mostBytes) {
-    return Reading.of(
+    return SegmentAccess.of(
         List.of(live), read -> decode(set, last, read.getFirst().segment(), mostBytes));
   }
 

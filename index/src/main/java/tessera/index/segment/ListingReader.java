@@ -8,8 +8,8 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CorruptDataException;
-import tessera.index.io.Loads;
 import tessera.index.io.MappedReads;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.listing.Overlay;
 
 /**
@@ -33,7 +33,7 @@ public final class ListingReader {
   /** The processor fetches the rest of a longer listing by itself. */
   private static final int LINES_PER_LISTING = 8;
 
-  private final Loads loads = new Loads();
+  private final PrefetchBatch prefetch = new PrefetchBatch();
   private final BytesRefBuilder written = new BytesRefBuilder();
   private @Nullable LiveSegment[] segments = new LiveSegment[GROUP];
   private int[] docs = new int[GROUP];
@@ -130,7 +130,7 @@ public final class ListingReader {
   public void clear() {
     Arrays.fill(segments, 0, count, null);
     Arrays.fill(cold, null);
-    loads.clear();
+    prefetch.clear();
     count = 0;
     current = -1;
   }
@@ -163,26 +163,26 @@ public final class ListingReader {
   private void fetch(int from, int to, boolean whole) {
     for (int i = from; i < to; i++) {
       if (whole) {
-        segment(i).segment().listings().addStart(docs[i], loads);
+        segment(i).segment().listings().addStart(docs[i], prefetch);
       }
-      segment(i).patches().addHead(docs[i], loads);
+      segment(i).patches().addHead(docs[i], prefetch);
     }
-    loads.fetch();
+    prefetch.fetch();
     for (int i = from; i < to; i++) {
       // The first line of each comes first, since it also misses the page tables.
       if (whole) {
         StoredListings listings = segment(i).segment().listings();
         cold[i - from] = listings.cold(docs[i]);
         hasUnread |= cold[i - from] != null;
-        listings.addLines(docs[i], 0, 1, loads);
+        listings.addLines(docs[i], 0, 1, prefetch);
       }
-      segment(i).patches().addOverlay(docs[i], loads);
+      segment(i).patches().addOverlay(docs[i], prefetch);
     }
-    loads.fetch();
+    prefetch.fetch();
     for (int i = from; whole && i < to; i++) {
-      segment(i).segment().listings().addLines(docs[i], 1, LINES_PER_LISTING, loads);
+      segment(i).segment().listings().addLines(docs[i], 1, LINES_PER_LISTING, prefetch);
     }
-    loads.fetch();
+    prefetch.fetch();
   }
 
   /** A fault does not say where it was, but reading each listing will. */

@@ -2,7 +2,7 @@ package tessera.index.segment;
 
 import java.util.List;
 import tessera.index.io.HashIndex;
-import tessera.index.io.Loads;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.postings.Postings;
 
 /**
@@ -20,12 +20,12 @@ public final class Prefetcher {
     for (int i = 0; i < lists.size(); i++) {
       sum += lists.get(i).loadHead();
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
   }
 
   /** For {@link Segment#findFrom} of each slot. */
   static void ids(Segment segment, int[] slots, int slotCount) {
-    Loads loads = new Loads();
+    PrefetchBatch prefetch = new PrefetchBatch();
     HashIndex index = segment.idIndex();
     for (int link = 0; link < 3; link++) {
       for (int i = 0; i < slotCount; i++) {
@@ -33,12 +33,12 @@ public final class Prefetcher {
           continue;
         }
         switch (link) {
-          case 0 -> index.addPlace(slots[i], loads);
-          case 1 -> segment.ids().addStart(index.place(slots[i]), loads);
-          default -> segment.ids().addString(index.place(slots[i]), loads);
+          case 0 -> index.addPlace(slots[i], prefetch);
+          case 1 -> segment.ids().addStart(index.place(slots[i]), prefetch);
+          default -> segment.ids().addString(index.place(slots[i]), prefetch);
         }
       }
-      loads.fetch();
+      prefetch.fetch();
     }
   }
 }

@@ -29,7 +29,7 @@ import tessera.index.terms.TermDictionary;
 /**
  * An immutable set of listings in rank order. Thread-safe. Any method here, or of what it returns,
  * throws {@link tessera.index.io.CorruptDataException} if it meets a damaged block. Whatever reads
- * more than a value or two does so within a {@link Reading}.
+ * more than a value or two does so within a {@link SegmentAccess}.
  */
 public final class Segment {
   /** The oldest version of the format that is read, and written for nodes that know no other. */
@@ -56,14 +56,14 @@ public final class Segment {
 
   private final KeywordColumn[] keywords;
   private final TermDictionary dictionary;
-  private final Derived derived = new Derived();
-  private final Derived heritage;
+  private final SegmentCache cache = new SegmentCache();
+  private final SegmentCache heritage;
 
   /** Opens the sections in the order in which {@code SegmentWriter} describes them. */
   private Segment(
-      CheckedBytes bytes, Schema schema, @Nullable Derived heritage, CrowdedIds crowdedIds) {
+      CheckedBytes bytes, Schema schema, @Nullable SegmentCache heritage, CrowdedIds crowdedIds) {
     this.crowdedIds = crowdedIds;
-    this.heritage = heritage == null ? derived : heritage;
+    this.heritage = heritage == null ? cache : heritage;
     this.bytes = bytes;
     this.schema = schema;
     Varints.Reader contents = bytes.contents();
@@ -174,7 +174,10 @@ public final class Segment {
     ranks.gather(batch, count, into, 0);
   }
 
-  /** Loads a doc's rank into the cache. Returns a sum to {@link tessera.index.io.Loads#keep}. */
+  /**
+   * Loads a doc's rank into the cache. Returns a sum to {@link
+   * tessera.index.io.PrefetchBatch#keep}.
+   */
   public int loadRank(int doc) {
     return ranks.load(doc);
   }
@@ -273,15 +276,15 @@ public final class Segment {
    * What searches keep about this segment. It is kept only if its bytes are {@linkplain
    * CheckedBytes#isLasting lasting}: each reader of any other has its own.
    */
-  public Derived derived() {
-    return derived;
+  public SegmentCache cache() {
+    return cache;
   }
 
   /**
-   * Where all its readers keep what is {@link Derived.Heritable}, which points to none of its
+   * Where all its readers keep what is {@link SegmentCache.Heritable}, which points to none of its
    * memory.
    */
-  public Derived heritage() {
+  public SegmentCache heritage() {
     return heritage;
   }
 

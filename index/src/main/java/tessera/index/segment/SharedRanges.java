@@ -46,7 +46,7 @@ public final class SharedRanges {
       List<LiveSegment> inputs, LiveSegment output, Origins origins, Visitor visitor) {
     List<LiveSegment> all = new ArrayList<>(inputs);
     all.add(output);
-    Reading.of(all, readers -> new SharedRanges(readers, origins, visitor).visitAll());
+    SegmentAccess.of(all, readers -> new SharedRanges(readers, origins, visitor).visitAll());
   }
 
   private boolean visitAll() {

@@ -2,7 +2,7 @@ package tessera.index.segment;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tessera.index.io.Loads;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.terms.BlockTree;
 import tessera.index.terms.Term;
 import tessera.index.terms.TermDictionary;
@@ -12,7 +12,7 @@ import tessera.index.terms.TermDictionary;
  * does, it takes each step in all of them at once, so that the cache misses overlap.
  */
 public final class StartFinder {
-  private static final Derived.Key<BlockTree> TREE = new Derived.Key<>();
+  private static final SegmentCache.Key<BlockTree> TREE = new SegmentCache.Key<>();
 
   // The blocks under a leaf and the one after, and about how many cache lines they take.
   private static final int BLOCKS_PER_LEAF = (1 << BlockTree.LEAF_SHIFT) + 1;
@@ -20,7 +20,10 @@ public final class StartFinder {
 
   private StartFinder() {}
 
-  /** For each segment, a block from which {@link Lexicon#gather} has a short way to go, or none. */
+  /**
+   * For each segment, a block from which {@link WordIterator#gather} has a short way to go, or
+   * none.
+   */
   public static int[] blocksBefore(List<LiveSegment> segments, Term start) {
     long head = BlockTree.headOf(start.key(), start.key().length - 1);
     @Nullable BlockTree[] trees = new BlockTree[segments.size()];
@@ -29,7 +32,7 @@ public final class StartFinder {
     for (int i = 0; i < trees.length; i++) {
       BlockTree tree = treeOf(segments.get(i).segment());
       trees[i] = tree;
-      blocks[i] = tree == null ? Lexicon.NO_BLOCK : 0;
+      blocks[i] = tree == null ? WordIterator.NO_BLOCK : 0;
       height = Math.max(height, tree == null ? 0 : tree.height());
     }
     for (int level = height - 1; level >= 0; level--) {
@@ -41,7 +44,7 @@ public final class StartFinder {
 
   private static @Nullable BlockTree treeOf(Segment segment) {
     return segment.bytes().isLasting() && segment.dictionary().blockCount() > 0
-        ? segment.derived().get(TREE, () -> new BlockTree(segment.dictionary()))
+        ? segment.cache().get(TREE, () -> new BlockTree(segment.dictionary()))
         : null;
   }
 
@@ -51,7 +54,7 @@ public final class StartFinder {
       BlockTree tree = trees[i];
       sum += tree != null && level < tree.height() ? tree.load(level, blocks[i]) : 0;
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
     for (int i = 0; i < trees.length; i++) {
       BlockTree tree = trees[i];
       if (tree != null && level < tree.height()) {
@@ -64,14 +67,15 @@ public final class StartFinder {
     int sum = 0;
     for (int i = 0; i < blocks.length; i++) {
       Segment segment = segments.get(i).segment();
-      if (blocks[i] != Lexicon.NO_BLOCK) {
+      if (blocks[i] != WordIterator.NO_BLOCK) {
         sum += segment.bytes().byteAt(segment.dictionary().blockStartOffset(blocks[i]));
       }
     }
     for (int i = 0; i < blocks.length; i++) {
-      sum += blocks[i] == Lexicon.NO_BLOCK ? 0 : loadLeaf(segments.get(i).segment(), blocks[i]);
+      sum +=
+          blocks[i] == WordIterator.NO_BLOCK ? 0 : loadLeaf(segments.get(i).segment(), blocks[i]);
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
   }
 
   private static int loadLeaf(Segment segment, int block) {
@@ -80,7 +84,7 @@ public final class StartFinder {
     long end = dictionary.blockOffset(Math.min(block + BLOCKS_PER_LEAF, dictionary.blockCount()));
     int sum = 0;
     for (int line = 0; line < LINES_PER_LEAF; line++) {
-      sum += segment.bytes().byteAt(Math.min(end, start + (long) line * Loads.LINE_BYTES));
+      sum += segment.bytes().byteAt(Math.min(end, start + (long) line * PrefetchBatch.LINE_BYTES));
     }
     return sum;
   }

@@ -12,11 +12,11 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.CorruptDataException;
-import tessera.index.io.Loads;
-import tessera.index.io.Longs;
 import tessera.index.io.MappedReads;
+import tessera.index.io.OffHeapLongs;
 import tessera.index.io.Packed;
 import tessera.index.io.Paging;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.io.SegmentOutput;
 import tessera.index.io.Varints;
 
@@ -44,7 +44,7 @@ public final class StoredListings {
   }
 
   public static void write(
-      SegmentOutput out, int size, IntFunction<BytesRef> listings, Longs starts)
+      SegmentOutput out, int size, IntFunction<BytesRef> listings, OffHeapLongs starts)
       throws IOException {
     starts.set(0, out.offset());
     for (int doc = 0; doc < size; doc++) {
@@ -121,21 +121,23 @@ public final class StoredListings {
     return paging.hasMissedLately() && paging.cache().contains(paging.keyOf(doc));
   }
 
-  void addStart(int doc, Loads loads) {
-    starts.addTo(loads, doc);
+  void addStart(int doc, PrefetchBatch prefetch) {
+    starts.addTo(prefetch, doc);
   }
 
   /** Adds some of a listing's cache lines, numbered from 0, unless they may be on the disk. */
-  void addLines(int doc, int from, int to, Loads loads) {
+  void addLines(int doc, int from, int to, PrefetchBatch prefetch) {
     if (paging.hasMissedLately()) {
       return;
     }
     long start = starts.get(doc);
     long end = start + lengthOf(doc, start) + Integer.BYTES;
-    long firstLine = start & -Loads.LINE_BYTES;
-    end = Math.min(end, firstLine + (long) to * Loads.LINE_BYTES);
-    for (long at = firstLine + (long) from * Loads.LINE_BYTES; at < end; at += Loads.LINE_BYTES) {
-      loads.add(file, at);
+    long firstLine = start & -PrefetchBatch.LINE_BYTES;
+    end = Math.min(end, firstLine + (long) to * PrefetchBatch.LINE_BYTES);
+    for (long at = firstLine + (long) from * PrefetchBatch.LINE_BYTES;
+        at < end;
+        at += PrefetchBatch.LINE_BYTES) {
+      prefetch.add(file, at);
     }
   }
 

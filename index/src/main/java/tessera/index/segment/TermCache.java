@@ -7,14 +7,14 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.HugePages;
-import tessera.index.io.Loads;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.memory.HeapBudget;
-import tessera.index.terms.Location;
 import tessera.index.terms.Term;
+import tessera.index.terms.TermLocation;
 
 /**
  * Where the terms of recent searches are in each of the largest segments. One row has a term's
- * {@link Location} in all of them, so it takes one cache miss in place of five for each. Any
+ * {@link TermLocation} in all of them, so it takes one cache miss in place of five for each. Any
  * thread.
  *
  * <pre>
@@ -43,7 +43,7 @@ final class TermCache {
   private static final long VERSION_UNIT = 1 << Byte.SIZE;
   private static final long VERSION_MASK = 0xFFFF_FF00L;
   private static final VarHandle HEADER = ValueLayout.JAVA_LONG.varHandle();
-  private static final Derived.Key<Holder> KEY = new Derived.Key<>();
+  private static final SegmentCache.Key<Holder> KEY = new SegmentCache.Key<>();
 
   private static final class Holder {
     volatile @Nullable TermCache current;
@@ -77,7 +77,7 @@ final class TermCache {
     if (!SearchCaches.ARE_ON) {
       return null;
     }
-    Holder holder = view.derived().get(KEY, Holder::new);
+    Holder holder = view.cache().get(KEY, Holder::new);
     TermCache cache = holder.current;
     boolean isComplete = true;
     for (int i = 0; i < columns.length; i++) {
@@ -86,17 +86,17 @@ final class TermCache {
       isComplete &= columns[i] != NO_COLUMN || !deservesColumn(segment);
     }
     if (!isComplete && ++holder.votes >= VOTES) {
-      advance(holder, view.segments().subList(0, columns.length), view.derived());
+      advance(holder, view.segments().subList(0, columns.length), view.cache());
     } else if (isComplete && holder.votes != 0) {
       holder.votes = 0;
     }
     return cache;
   }
 
-  /** Returns a sum to {@link Loads#keep}. */
+  /** Returns a sum to {@link PrefetchBatch#keep}. */
   int load(Term term) {
     long row = rowOf(term);
-    return (int) (word(row, 0) + word(row, Loads.LINE_BYTES / Long.BYTES));
+    return (int) (word(row, 0) + word(row, PrefetchBatch.LINE_BYTES / Long.BYTES));
   }
 
   /** Sets {@code locations[first + i * stride]} for the segment with {@code columns[i]}. */
@@ -115,7 +115,7 @@ final class TermCache {
     VarHandle.acquireFence();
     if ((long) HEADER.getOpaque(rows, row) != header) {
       for (int i = 0; i < columns.length; i++) {
-        locations[first + i * stride] = Location.UNKNOWN;
+        locations[first + i * stride] = TermLocation.UNKNOWN;
       }
     }
   }
@@ -135,7 +135,7 @@ final class TermCache {
       setWord(row, 1 + i, term.wordAt(i * Long.BYTES));
     }
     for (int column = 0; column < COLUMNS; column++) {
-      setWord(row, 1 + KEY_WORDS + column, Location.UNKNOWN);
+      setWord(row, 1 + KEY_WORDS + column, TermLocation.UNKNOWN);
     }
     for (int i = 0; i < columns.length; i++) {
       if (columns[i] != NO_COLUMN) {
@@ -168,7 +168,7 @@ final class TermCache {
   }
 
   /** Starts a generation in which just these segments have columns. */
-  private static void advance(Holder holder, List<LiveSegment> largest, Derived derived) {
+  private static void advance(Holder holder, List<LiveSegment> largest, SegmentCache segmentCache) {
     synchronized (holder) {
       TermCache old = holder.current;
       int generation = old == null ? 1 : Math.incrementExact(old.generation);
@@ -182,7 +182,8 @@ final class TermCache {
           since[column] = old.since[column];
         }
       }
-      TermCache next = new TermCache(rowsFor(largest, old, derived), generation, serials, since);
+      TermCache next =
+          new TermCache(rowsFor(largest, old, segmentCache), generation, serials, since);
       for (LiveSegment live : largest) {
         if (deservesColumn(live.segment()) && next.columnOf(live.segment().serial()) == NO_COLUMN) {
           serials[next.columnOf(0)] = live.segment().serial();
@@ -195,13 +196,13 @@ final class TermCache {
 
   /** The table grows with the index, up to its budget. The collector frees the one before. */
   private static MemorySegment rowsFor(
-      List<LiveSegment> largest, @Nullable TermCache old, Derived derived) {
+      List<LiveSegment> largest, @Nullable TermCache old, SegmentCache segmentCache) {
     long listings = largest.stream().mapToLong(live -> live.segment().size()).sum();
     long wanted = listings / LISTINGS_PER_ROW * ROW_BYTES;
     long sizeBytes = Long.highestOneBit(Math.min(wanted, HeapBudget.OF_THIS_JVM.termCacheBytes()));
     return old != null && old.rows.byteSize() >= sizeBytes
         ? old.rows
-        : HugePages.allocate(sizeBytes, derived.newArena());
+        : HugePages.allocate(sizeBytes, segmentCache.newArena());
   }
 
   private long rowOf(Term term) {

@@ -6,18 +6,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.BlockBatch;
 import tessera.index.io.HashIndex;
-import tessera.index.io.Loads;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.postings.Postings;
-import tessera.index.terms.Location;
 import tessera.index.terms.Term;
 import tessera.index.terms.TermDictionary;
+import tessera.index.terms.TermLocation;
 
 /**
  * Looks up several terms in several segments. One thread uses it, briefly.
  *
  * <p>What the {@link TermCache} lacks is a chain of cache misses, each of which gives the address
  * of the next: bucket, fingerprints, place, block start, block. It takes one link of every chain at
- * a time, and fetches those lines together as {@link Loads} would.
+ * a time, and fetches those lines together as {@link PrefetchBatch} would.
  */
 public final class TermFinder {
   private static final int[] NO_COLUMNS = {};
@@ -101,7 +101,7 @@ public final class TermFinder {
         next++;
       }
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
     finder.follow(0);
     return finder;
   }
@@ -130,7 +130,7 @@ public final class TermFinder {
   /** Finds each term in just one segment. */
   public void findEachIn(int segment) {
     makeRoom(terms.length);
-    Loads.keep(startChainsIn(segment, allTerms(), 0, terms.length));
+    PrefetchBatch.keep(startChainsIn(segment, allTerms(), 0, terms.length));
     follow(0);
   }
 
@@ -147,15 +147,15 @@ public final class TermFinder {
   /** As {@link Segment#postings}, for a term that has been looked for in that segment. */
   public @Nullable Postings postings(int segment, int term) {
     long location = locations[segment * terms.length + term];
-    return Location.open(location, dictionaries[segment].listContext());
+    return TermLocation.open(location, dictionaries[segment].listContext());
   }
 
   /** About what share of the listings have a term. It is 0 if that is not known: most are rare. */
   public float likelyShare(int term) {
     for (int segment = 0; segment < columns.length; segment++) {
       long location = locations[segment * terms.length + term];
-      if (location != Location.UNKNOWN) {
-        return (float) Location.likelySize(location)
+      if (location != TermLocation.UNKNOWN) {
+        return (float) TermLocation.likelySize(location)
             / dictionaries[segment].listContext().segmentSize();
       }
     }
@@ -174,11 +174,11 @@ public final class TermFinder {
     for (Term term : terms) {
       sum += rows.load(term);
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
     for (int term = 0; term < terms.length; term++) {
       rows.read(terms[term], columns, locations, term, terms.length);
       for (int segment = 0; segment < columns.length; segment++) {
-        lacks[segment] |= locations[segment * terms.length + term] == Location.ABSENT ? 1 : 0;
+        lacks[segment] |= locations[segment * terms.length + term] == TermLocation.ABSENT ? 1 : 0;
       }
     }
   }
@@ -192,7 +192,7 @@ public final class TermFinder {
     for (int segment = 0; segment < dictionaries.length; segment++) {
       for (int i = from; i < to && (lacks[segment] & needsAll) == 0; i++) {
         long location = locations[segment * terms.length + indexes[i]];
-        Location.expect(location, dictionaries[segment].listContext(), blocks);
+        TermLocation.expect(location, dictionaries[segment].listContext(), blocks);
       }
     }
     blocks.fetch();
@@ -214,7 +214,7 @@ public final class TermFinder {
     for (int i = 0; i < chainCount; i++) {
       long location = dictionaries[segmentOf[i]].locate(terms[termOf[i]], (int) held[i]);
       locations[segmentOf[i] * terms.length + termOf[i]] = location;
-      lacks[segmentOf[i]] |= location == Location.ABSENT ? 1 : 0;
+      lacks[segmentOf[i]] |= location == TermLocation.ABSENT ? 1 : 0;
     }
     for (; cache != null && news != 0; news &= news - 1) {
       int term = Long.numberOfTrailingZeros(news);
@@ -230,7 +230,7 @@ public final class TermFinder {
         sum += startChainsIn(segment, indexes, from, to);
       }
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
   }
 
   /** Drops all chains, and makes room for so many. */
@@ -251,9 +251,9 @@ public final class TermFinder {
       long location = locations[segment * terms.length + indexes[i]];
       segmentOf[count] = segment;
       termOf[count] = indexes[i];
-      count += location == Location.UNKNOWN ? 1 : 0;
-      if (Location.entryOffset(location) != 0) {
-        sum += memories[segment].get(ValueLayout.JAVA_BYTE, Location.entryOffset(location));
+      count += location == TermLocation.UNKNOWN ? 1 : 0;
+      if (TermLocation.entryOffset(location) != 0) {
+        sum += memories[segment].get(ValueLayout.JAVA_BYTE, TermLocation.entryOffset(location));
       }
     }
     chainCount = count;
@@ -286,7 +286,7 @@ public final class TermFinder {
       int slot = indexOf(i).likelySlot(terms[termOf[i]].hash(), held[i]);
       int isAbsent = slot >>> (Integer.SIZE - 1);
       held[i] = slot;
-      locations[segmentOf[i] * terms.length + termOf[i]] = isAbsent * Location.ABSENT;
+      locations[segmentOf[i] * terms.length + termOf[i]] = isAbsent * TermLocation.ABSENT;
       lacks[segmentOf[i]] |= isAbsent;
     }
     int kept = 0;
@@ -322,13 +322,13 @@ public final class TermFinder {
     for (int i = 0; i < chainCount; i++) {
       MemorySegment memory = memories[segmentOf[i]];
       sum += memory.get(ValueLayout.JAVA_BYTE, offsets[i]);
-      if (length > Loads.LINE_BYTES) {
+      if (length > PrefetchBatch.LINE_BYTES) {
         sum += memory.get(ValueLayout.JAVA_BYTE, offsets[i] + length / 2);
       }
       sum +=
           memory.get(ValueLayout.JAVA_BYTE, Math.min(memory.byteSize(), offsets[i] + length) - 1);
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
   }
 
   private HashIndex indexOf(int chain) {

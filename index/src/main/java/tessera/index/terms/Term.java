@@ -48,7 +48,7 @@ public final class Term {
 
   /**
    * Every word that starts so. A segment has this term only if very many of its words do; otherwise
-   * they are found through a {@link tessera.index.segment.Lexicon}.
+   * they are found through a {@link tessera.index.segment.WordIterator}.
    */
   public static Term start(BytesRef start) {
     return ended(start, AND_MORE);

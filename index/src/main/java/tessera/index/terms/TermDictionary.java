@@ -39,10 +39,10 @@ public final class TermDictionary {
   }
 
   public @Nullable Postings postings(Term term) {
-    return Location.open(locate(term), context);
+    return TermLocation.open(locate(term), context);
   }
 
-  /** The term's {@link Location}, given the block that most likely holds it. */
+  /** The term's {@link TermLocation}, given the block that most likely holds it. */
   public long locate(Term term, int likelyBlock) {
     Cursor cursor = new Cursor(likelyBlock);
     return cursor.seekInBlock(term) ? cursor.location() : locate(term);
@@ -133,7 +133,7 @@ public final class TermDictionary {
   private long locate(Term term) {
     if (HashIndex.isCrowded(index.bucket(term.hash()))) {
       Cursor cursor = new Cursor(blockByOrder(term.key()));
-      return cursor.seekInBlock(term) ? cursor.location() : Location.ABSENT;
+      return cursor.seekInBlock(term) ? cursor.location() : TermLocation.ABSENT;
     }
     int slot = HashIndex.NONE;
     while ((slot = index.nextSlot(term.hash(), slot)) != HashIndex.NONE) {
@@ -142,7 +142,7 @@ public final class TermDictionary {
         return cursor.location();
       }
     }
-    return Location.ABSENT;
+    return TermLocation.ABSENT;
   }
 
   /** Steps through the entries, decoding no more of each than it must to find the next. */
@@ -232,13 +232,13 @@ public final class TermDictionary {
     }
 
     public Postings postings() {
-      return Objects.requireNonNull(Location.open(location(), context));
+      return Objects.requireNonNull(TermLocation.open(location(), context));
     }
 
     private long location() {
       long end = reader.offset();
       reader.seek(payloadOffset);
-      long location = Location.of(tag, reader);
+      long location = TermLocation.of(tag, reader);
       reader.seek(end);
       return location;
     }

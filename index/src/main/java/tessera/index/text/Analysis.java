@@ -42,7 +42,7 @@ public record Analysis(int version, List<Language> languages) {
 
   /** No word is longer than this as UTF-8, and none is empty. */
   public static final int MAX_WORD_BYTES =
-      Splitter.MAX_WORD_CHARS * UnicodeUtil.MAX_UTF8_BYTES_PER_CHAR;
+      WordSplitter.MAX_WORD_CHARS * UnicodeUtil.MAX_UTF8_BYTES_PER_CHAR;
 
   /**
    * Throws if ICU's jar has been replaced by one that would split queries unlike the stored text.
@@ -102,48 +102,49 @@ public record Analysis(int version, List<Language> languages) {
   public void indexWords(BytesRef text, @Nullable Language language, Consumer<BytesRef> sink) {
     BytesRef shown = shown(text);
     // A superscript is longer once it is read, which must not raise the allowance.
-    Allowance allowance =
-        new Allowance(
+    WordLimit wordLimit =
+        new WordLimit(
             readsRaisedMarks() ? Math.min(shown.length, text.length) : shown.length, false);
-    new Stretches(shown, null, this, allowance, sink).run();
+    new AnalysisFastPath(shown, null, this, wordLimit, sink).run();
     if (language != null) {
-      for (Passage read : readingsToStem(Passage.of(shown.utf8ToString()))) {
-        indexStems(read.text, language, allowance, stem -> sink.accept(new BytesRef(stem)));
+      for (TextPassage read : readingsToStem(TextPassage.of(shown.utf8ToString()))) {
+        indexStems(read.text, language, wordLimit, stem -> sink.accept(new BytesRef(stem)));
       }
     }
   }
 
-  private List<Passage> readingsToStem(Passage text) {
+  private List<TextPassage> readingsToStem(TextPassage text) {
     if (!readsRaisedMarks() || !RaisedMarks.areIn(text.text)) {
       return List.of(text);
     }
-    Passage likely = RaisedMarks.read(text, Reading.LIKELY);
-    Passage bare = RaisedMarks.read(text, Reading.WITHOUT_MARKS);
+    TextPassage likely = RaisedMarks.read(text, Reading.LIKELY);
+    TextPassage bare = RaisedMarks.read(text, Reading.WITHOUT_MARKS);
     return bare.text.equals(likely.text) ? List.of(likely) : List.of(likely, bare);
   }
 
   private void indexStems(
-      String text, Language language, Allowance allowance, Consumer<String> stems) {
+      String text, Language language, WordLimit wordLimit, Consumer<String> stems) {
     if (isRevised()) {
-      Stems.index(text, language, allowance, stems);
+      Stems.index(text, language, wordLimit, stems);
     } else {
       language.indexStems(text, stems);
     }
   }
 
   /** As {@link #indexWords}, for text with no HTML. It points at each place that gives a word. */
-  void traceWords(Passage shown, @Nullable Language language, Consumer<String> words) {
+  void traceWords(TextPassage shown, @Nullable Language language, Consumer<String> words) {
     BytesRef utf8 = new BytesRef(shown.text);
-    Allowance allowance = new Allowance(utf8.length, true);
-    new Stretches(utf8, shown, this, allowance, word -> words.accept(word.utf8ToString())).run();
+    WordLimit wordLimit = new WordLimit(utf8.length, true);
+    new AnalysisFastPath(utf8, shown, this, wordLimit, word -> words.accept(word.utf8ToString()))
+        .run();
     if (language == null) {
       return;
     }
     Map<String, List<String>> stemsByWord = new HashMap<>();
-    for (Passage read : readingsToStem(shown)) {
+    for (TextPassage read : readingsToStem(shown)) {
       // Each word is stemmed as it was written, since compounds are cut with their umlauts.
-      Passage written =
-          Passage.traced(
+      TextPassage written =
+          TextPassage.traced(
               read.text,
               (from, to) -> {
                 read.point(from, to);
@@ -152,13 +153,13 @@ public record Analysis(int version, List<Language> languages) {
                         read.text.substring(from, to),
                         word -> {
                           List<String> stems = new ArrayList<>();
-                          indexStems(word, language, allowance, stems::add);
+                          indexStems(word, language, wordLimit, stems::add);
                           return stems;
                         })
                     .forEach(words);
               });
-      Passage folded = isRevised() ? written.folded(Folding::fold) : written;
-      (isRevised() ? Splitter.splitByIcu(folded.text) : Splitter.tokensOf(folded.text))
+      TextPassage folded = isRevised() ? written.folded(Folding::fold) : written;
+      (isRevised() ? WordSplitter.splitByIcu(folded.text) : WordSplitter.tokensOf(folded.text))
           .forEach(folded::point);
     }
   }
@@ -207,25 +208,25 @@ public record Analysis(int version, List<Language> languages) {
   /** Gives a text with no HTML all its words, with no short cut. */
   void indexRules(String text, Consumer<String> words) {
     indexRules(
-        Passage.of(text),
-        new Allowance(UnicodeUtil.calcUTF16toUTF8Length(text, 0, text.length()), false),
+        TextPassage.of(text),
+        new WordLimit(UnicodeUtil.calcUTF16toUTF8Length(text, 0, text.length()), false),
         words);
   }
 
   /** Gives a stretch of a listing's text all its words. */
-  void indexRules(Passage stretch, Allowance allowance, Consumer<String> words) {
-    Consumer<String> always = isRevised() ? allowance.always(words) : words;
+  void indexRules(TextPassage stretch, WordLimit wordLimit, Consumer<String> words) {
+    Consumer<String> always = isRevised() ? wordLimit.always(words) : words;
     if (!readsRaisedMarks() || !RaisedMarks.areIn(stretch.text)) {
-      addReading(stretch, allowance, always, words);
+      addReading(stretch, wordLimit, always, words);
       return;
     }
     Set<String> texts = new HashSet<>();
     for (Reading reading : Reading.values()) {
-      if (reading == Reading.LIKELY || allowance.lasts()) {
-        Passage read = RaisedMarks.read(stretch, reading);
+      if (reading == Reading.LIKELY || wordLimit.lasts()) {
+        TextPassage read = RaisedMarks.read(stretch, reading);
         if (texts.add(read.text)) {
           addReading(
-              read, allowance, reading == Reading.LIKELY ? always : allowance.extra(words), words);
+              read, wordLimit, reading == Reading.LIKELY ? always : wordLimit.extra(words), words);
         }
       }
     }
@@ -235,11 +236,11 @@ public record Analysis(int version, List<Language> languages) {
    * @param written takes the words as they are written, on their way to the sink
    */
   private void addReading(
-      Passage text, Allowance allowance, Consumer<String> written, Consumer<String> sink) {
-    addSpellings(text, allowance, written, sink);
-    Passage speltOut = text.folded(part -> Folding.withUmlautsSpeltOut(part).orElse(part));
+      TextPassage text, WordLimit wordLimit, Consumer<String> written, Consumer<String> sink) {
+    addSpellings(text, wordLimit, written, sink);
+    TextPassage speltOut = text.folded(part -> Folding.withUmlautsSpeltOut(part).orElse(part));
     if (!speltOut.text.equals(text.text)) {
-      addSpellings(speltOut, allowance, written, sink);
+      addSpellings(speltOut, wordLimit, written, sink);
     }
     if (isExtended()) {
       ModelNames.addParts(isRevised() ? text.folded(Folding::keepingCase) : text, written);
@@ -255,53 +256,53 @@ public record Analysis(int version, List<Language> languages) {
   }
 
   /** Cuts folded text into the pieces that a query asks for. */
-  List<Piece> queryPieces(String folded) {
+  List<TextPiece> queryPieces(String folded) {
     if (isRevised()) {
-      return Symbols.THIRD.inQuery(Splitter.splitByIcu(folded));
+      return Symbols.THIRD.inQuery(WordSplitter.splitByIcu(folded));
     }
-    List<Piece> pieces = Splitter.split(folded);
+    List<TextPiece> pieces = WordSplitter.split(folded);
     return isExtended() ? Symbols.SECOND.inQuery(pieces) : pieces;
   }
 
   private void addSpellings(
-      Passage text, Allowance allowance, Consumer<String> written, Consumer<String> sink) {
-    Passage folded = text.folded(this::fold);
+      TextPassage text, WordLimit wordLimit, Consumer<String> written, Consumer<String> sink) {
+    TextPassage folded = text.folded(this::fold);
     if (isRevised()) {
-      Consumer<String> extra = allowance.extra(sink);
-      List<Piece> pieces =
-          Symbols.THIRD.inListing(folded, Splitter.splitByIcu(folded.text), written);
+      Consumer<String> extra = wordLimit.extra(sink);
+      List<TextPiece> pieces =
+          Symbols.THIRD.inListing(folded, WordSplitter.splitByIcu(folded.text), written);
       Spellings.revised(folded, pieces, written);
-      for (Piece piece : pieces) {
+      for (TextPiece piece : pieces) {
         folded.point(piece);
         Plurals.hiddenStart(piece.typed()).ifPresent(written);
       }
       Quantities.read(
           folded.text,
           pieces,
-          allowance::lasts,
+          wordLimit::lasts,
           quantity -> {
-            if (allowance.lasts()) {
+            if (wordLimit.lasts()) {
               Spellings.of(quantity, folded, pieces, extra);
             }
-            if (!allowance.lasts() && !quantity.isWritten()) {
+            if (!wordLimit.lasts() && !quantity.isWritten()) {
               folded.point(
                   pieces.get(quantity.from()).start(), pieces.get(quantity.to() - 1).end());
               written.accept(Plurals.fold(quantity.text()));
             }
           });
     } else if (isExtended()) {
-      List<Passage> others =
+      List<TextPassage> others =
           folded.text.length() > MAX_RESPELT_CHARS ? List.of() : Numbers.respellings(folded);
       Consumer<String> words =
           others.isEmpty() || folded.isTraced() ? written : withoutRepeats(written);
       Spellings.of(
-          folded, Symbols.SECOND.inListing(folded, Splitter.split(folded.text), words), words);
-      for (Passage other : others) {
+          folded, Symbols.SECOND.inListing(folded, WordSplitter.split(folded.text), words), words);
+      for (TextPassage other : others) {
         Spellings.of(
-            other, Symbols.SECOND.inListing(other, Splitter.split(other.text), words), words);
+            other, Symbols.SECOND.inListing(other, WordSplitter.split(other.text), words), words);
       }
     } else {
-      Spellings.of(folded, Splitter.split(folded.text), written);
+      Spellings.of(folded, WordSplitter.split(folded.text), written);
     }
   }
 

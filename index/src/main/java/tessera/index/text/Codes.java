@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import tessera.index.text.Piece.Kind;
+import tessera.index.text.TextPiece.Kind;
 
 /** The codes of a query: its chains of linked pieces, each as the one word that a listing has. */
 final class Codes {
@@ -29,7 +29,7 @@ final class Codes {
     return codes;
   }
 
-  private static List<Chain> chainsOf(List<Piece> pieces) {
+  private static List<Chain> chainsOf(List<TextPiece> pieces) {
     List<Chain> chains = new ArrayList<>(0);
     int first = 0;
     for (int end = 1; end <= pieces.size(); end++) {
@@ -43,7 +43,7 @@ final class Codes {
     return chains;
   }
 
-  private static boolean areLinked(Piece left, Piece right) {
+  private static boolean areLinked(TextPiece left, TextPiece right) {
     return left.isLinked() && left.kind() == Kind.WORD && right.kind() == Kind.WORD;
   }
 
@@ -51,25 +51,25 @@ final class Codes {
    * From version 3 on, it is a word that a listing with the same text has. A chain that gives none,
    * being too long, is no code, or no listing would have all the query's codes.
    */
-  private static Optional<String> wordOf(List<Piece> chain, QueryText query) {
+  private static Optional<String> wordOf(List<TextPiece> chain, QueryText query) {
     if (!query.analysis.isRevised()) {
       return Optional.of(joined(chain, ""));
     }
     String text = query.folded.substring(chain.getFirst().start(), chain.getLast().end());
-    if (text.length() > 2 * Splitter.MAX_WORD_CHARS) {
+    if (text.length() > 2 * WordSplitter.MAX_WORD_CHARS) {
       return Optional.empty();
     }
     Set<String> stored = new HashSet<>();
     query.analysis.indexRules(text, stored::add);
-    return Stream.of(chain, Splitter.splitByIcu(text))
+    return Stream.of(chain, WordSplitter.splitByIcu(text))
         .flatMap(pieces -> Stream.of(joined(pieces, Spellings.NUMBER_LINK), joined(pieces, "")))
         .filter(stored::contains)
         .findFirst();
   }
 
-  private static String joined(List<Piece> pieces, String betweenDigits) {
+  private static String joined(List<TextPiece> pieces, String betweenDigits) {
     StringBuilder word = new StringBuilder();
-    for (Piece piece : pieces) {
+    for (TextPiece piece : pieces) {
       if (Ascii.isDigitAt(word, word.length() - 1) && piece.startsWithDigit()) {
         word.append(betweenDigits);
       }

@@ -64,7 +64,7 @@ final class Folding {
     NFKD.normalize(prepare(text))
         .codePoints()
         .filter(c -> !UNSEEN_IN_NAMES.contains(c))
-        .forEach(c -> kept.appendCodePoint(Splitter.isUnspaced(c) ? ' ' : c));
+        .forEach(c -> kept.appendCodePoint(WordSplitter.isUnspaced(c) ? ' ' : c));
     return kept.toString();
   }
 

@@ -63,16 +63,16 @@ final class Html {
   private final Deque<Element> recentBlocks = new ArrayDeque<>();
 
   /** The copies of a tag share the string of its style, which may be long. */
-  private final IdentityHashMap<String, Display> styles = new IdentityHashMap<>();
+  private final IdentityHashMap<String, CssDisplay> styles = new IdentityHashMap<>();
 
   private final IdentityHashMap<String, Boolean> raisingStyles = new IdentityHashMap<>();
   private final Map<String, String> entities = new HashMap<>();
-  private final Passage html;
+  private final TextPassage html;
 
   /** Whether a superscript is told from other text. */
   private final boolean raises;
 
-  private Html(Passage html, boolean raises) {
+  private Html(TextPassage html, boolean raises) {
     this.html = html;
     this.raises = raises;
   }
@@ -90,11 +90,11 @@ final class Html {
       return text;
     }
     String html = text.utf8ToString();
-    return isIn(html) ? new BytesRef(new Html(Passage.of(html), raises).shown()) : text;
+    return isIn(html) ? new BytesRef(new Html(TextPassage.of(html), raises).shown()) : text;
   }
 
   /** The same for a traced text, which must be short, since its whole tree is kept. */
-  static Passage trace(Passage html, boolean raises) {
+  static TextPassage trace(TextPassage html, boolean raises) {
     Parser parser = Parser.htmlParser().setTrackPosition(true);
     return new Html(html, raises)
         .shown(parser.parseFragmentInput(html.text, new Element("body"), ""));
@@ -136,14 +136,14 @@ final class Html {
     return Stream.iterate(element, Objects::nonNull, Element::parent).anyMatch(block::equals);
   }
 
-  private Passage shown(List<Node> roots) {
+  private TextPassage shown(List<Node> roots) {
     Renderer renderer = new Renderer();
     roots.forEach(root -> root.filter(renderer));
     return renderer.shown.build();
   }
 
   private final class Renderer implements NodeFilter {
-    final Passage.Builder shown = html.rewrite();
+    final TextPassage.Builder shown = html.rewrite();
     private @Nullable Element superscript;
     private int raisedChars;
     private int lastRaised;
@@ -155,7 +155,7 @@ final class Html {
       } else if (node instanceof DataNode text) {
         addText(text.getWholeData(), node);
       } else if (node instanceof Element element) {
-        if (displayOf(element) == Display.NONE) {
+        if (displayOf(element) == CssDisplay.NONE) {
           return FilterResult.SKIP_ENTIRELY;
         }
         if (isApart(element)) {
@@ -252,7 +252,7 @@ final class Html {
 
   private boolean isApart(Element element) {
     Element parent = element.parent();
-    return (parent != null && displayOf(parent) == Display.FLEX)
+    return (parent != null && displayOf(parent) == CssDisplay.FLEX)
         || switch (displayOf(element)) {
           case USUAL -> APART.contains(element.normalName());
           case INLINE -> element.tag().isEmpty() && APART.contains(element.normalName());
@@ -268,16 +268,16 @@ final class Html {
             element.attr("style"), style -> RAISING_STYLE.matcher(style).find());
   }
 
-  private Display displayOf(Element element) {
+  private CssDisplay displayOf(Element element) {
     if (UNSHOWN.contains(element.normalName())) {
-      return Display.NONE;
+      return CssDisplay.NONE;
     }
-    Display own =
+    CssDisplay own =
         element.hasAttr("style")
-            ? styles.computeIfAbsent(element.attr("style"), Display::of)
-            : Display.USUAL;
-    boolean isUndeclared = own == Display.USUAL || own == Display.OUT_OF_LINE;
-    return isUndeclared && element.hasAttr("hidden") ? Display.NONE : own;
+            ? styles.computeIfAbsent(element.attr("style"), CssDisplay::of)
+            : CssDisplay.USUAL;
+    boolean isUndeclared = own == CssDisplay.USUAL || own == CssDisplay.OUT_OF_LINE;
+    return isUndeclared && element.hasAttr("hidden") ? CssDisplay.NONE : own;
   }
 
   private static Set<String> names(String list) {

@@ -81,7 +81,7 @@ public enum Language {
       tokens.reset();
       while (tokens.incrementToken()) {
         String stem = "~" + code + "0" + Folding.fold(term.toString());
-        if (stem.length() <= Splitter.MAX_WORD_CHARS && !Ascii.hasDigit(term)) {
+        if (stem.length() <= WordSplitter.MAX_WORD_CHARS && !Ascii.hasDigit(term)) {
           stems.accept(text.substring(offsets.startOffset(), offsets.endOffset()), stem);
         }
       }

@@ -50,10 +50,10 @@ final class LatticeIndex {
     beginnings = all.build().sorted().toArray();
   }
 
-  static String pack(Lattice phrase) {
+  static String pack(SpellingLattice phrase) {
     StringBuilder packed = new StringBuilder();
     for (int unit = 0; unit < phrase.size(); unit++) {
-      for (Lattice.Edge edge : phrase.edgesFrom(unit)) {
+      for (SpellingLattice.Edge edge : phrase.edgesFrom(unit)) {
         packed.append(EDGE).append((char) (FIRST_UNIT + unit)).append(edge.word());
         packed.append(END).append((char) (FIRST_UNIT + edge.to()));
       }
@@ -61,7 +61,7 @@ final class LatticeIndex {
     return packed.toString();
   }
 
-  void find(Lattice query, Matches matches, Runnable checkpoint) {
+  void find(SpellingLattice query, Matches matches, Runnable checkpoint) {
     long[] reached = new long[query.size() + 1];
     for (int from = 0; from < query.size(); from++) {
       for (int phrase : thatMayBeginWith(query.edgesFrom(from))) {
@@ -71,9 +71,9 @@ final class LatticeIndex {
     }
   }
 
-  private Set<Integer> thatMayBeginWith(List<Lattice.Edge> edges) {
+  private Set<Integer> thatMayBeginWith(List<SpellingLattice.Edge> edges) {
     Set<Integer> found = new TreeSet<>();
-    for (Lattice.Edge edge : edges) {
+    for (SpellingLattice.Edge edge : edges) {
       if (!edge.isStart() || edge.word().length() >= MIN_START_LETTERS) {
         long key = edge.isStart() ? keyOfStart(edge.word()) : keyOf(edge.word());
         // No phrase has the number -1, so this is never found.
@@ -90,7 +90,7 @@ final class LatticeIndex {
    * @param reached for each unit of the query, the phrase's units that a common path leads to. It
    *     is all zeros before and after.
    */
-  private void walk(Lattice query, int from, int phrase, long[] reached, Matches matches) {
+  private void walk(SpellingLattice query, int from, int phrase, long[] reached, Matches matches) {
     String edges = phrases.get(phrase);
     int size = edges.charAt(edges.length() - 1) - FIRST_UNIT;
     reached[from] = 1;
@@ -102,7 +102,7 @@ final class LatticeIndex {
       }
       for (; own != 0 && unit < query.size(); own &= own - 1) {
         char place = (char) (FIRST_UNIT + Long.numberOfTrailingZeros(own));
-        for (Lattice.Edge edge : query.edgesFrom(unit)) {
+        for (SpellingLattice.Edge edge : query.edgesFrom(unit)) {
           String sought = "" + EDGE + place + edge.word() + (edge.isStart() ? "" : END);
           for (int at = edges.indexOf(sought); at >= 0; at = edges.indexOf(sought, at + 1)) {
             if (!edge.isStart()) {

@@ -18,7 +18,7 @@ final class ModelNames {
   private ModelNames() {}
 
   /** Takes text with its capitals. */
-  static void addParts(Passage passage, Consumer<String> words) {
+  static void addParts(TextPassage passage, Consumer<String> words) {
     String text = passage.text;
     for (int from = 0, to; from < text.length(); from = to + 1) {
       boolean capital = false;

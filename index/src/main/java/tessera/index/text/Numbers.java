@@ -75,11 +75,11 @@ final class Numbers {
   }
 
   /** The whole text, once for each rule that changes it. */
-  static List<Passage> respellings(Passage folded) {
-    List<Passage> texts = new ArrayList<>(0);
+  static List<TextPassage> respellings(TextPassage folded) {
+    List<TextPassage> texts = new ArrayList<>(0);
     for (Rule rule : RULES) {
       if (rule.mayApply.test(folded.text)) {
-        Passage respelt = folded.replaceAll(rule.pattern, rule.plain);
+        TextPassage respelt = folded.replaceAll(rule.pattern, rule.plain);
         if (!respelt.text.equals(folded.text)) {
           texts.add(respelt);
         }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param starts if the last word is unfinished, what it may be the start of: first of all, as typed
  * @param alternatives other spellings, which count as the words themselves do
  * @param completions like those, but the one word of each is the start of any word
- * @param fallbacks the {@link Guesses} that cannot be made from the words alone
+ * @param fallbacks the {@link WordGuesses} that cannot be made from the words alone
  * @param links the places of other languages' stop words. If no listing has every word, one has
  *     each of these if it has the {@linkplain #firstTellingPlace first other word} in any way.
  * @param wholeWords a listing is a better match if its headline has all these too: each code that

@@ -23,7 +23,7 @@ final class PlainQuery {
     List<QueryWord> words = new ArrayList<>();
     for (int from = 0, to; from < query.length(); from = to + 1) {
       for (to = from; to < query.length() && query.charAt(to) != ' '; to++) {
-        if (!Ascii.isLetter(query.charAt(to) | 0x20) || to - from == Splitter.MAX_WORD_CHARS) {
+        if (!Ascii.isLetter(query.charAt(to) | 0x20) || to - from == WordSplitter.MAX_WORD_CHARS) {
           return null;
         }
       }

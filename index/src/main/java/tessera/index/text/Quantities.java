@@ -56,10 +56,10 @@ final class Quantities {
       Pattern.compile("(?: ?(?:([a-z]{1,12}?)|\"|''?))?? {0,3}[x*] {0,3}(?=\\d)");
 
   private final String text;
-  private final List<Piece> pieces;
+  private final List<TextPiece> pieces;
   private final Consumer<Spelling> spellings;
 
-  private Quantities(String text, List<Piece> pieces, Consumer<Spelling> spellings) {
+  private Quantities(String text, List<TextPiece> pieces, Consumer<Spelling> spellings) {
     this.text = text;
     this.pieces = pieces;
     this.spellings = spellings;
@@ -71,7 +71,10 @@ final class Quantities {
    * @param readsAll once it is false, each number is read by itself
    */
   static void read(
-      String folded, List<Piece> pieces, BooleanSupplier readsAll, Consumer<Spelling> spellings) {
+      String folded,
+      List<TextPiece> pieces,
+      BooleanSupplier readsAll,
+      Consumer<Spelling> spellings) {
     Quantities quantities = new Quantities(folded, pieces, spellings);
     for (int at = 0; at < folded.length(); ) {
       if (!Ascii.isDigitAt(folded, at)) {
@@ -112,7 +115,7 @@ final class Quantities {
       boolean goesOn =
           sides < MAX_SIDES
               && times.lookingAt()
-              && (times.group(1) == null || Units.isLength(times.group(1)));
+              && (times.group(1) == null || MeasureUnits.isLength(times.group(1)));
       readings =
           goesOn ? numbersAt(times.end(), false).stream().map(longest::times).toList() : List.of();
     }
@@ -183,7 +186,7 @@ final class Quantities {
     for (String plain : plains) {
       boolean isWritten = plain.length() == reading.end - start && text.startsWith(plain, start);
       Spelling spelling = new Spelling(from, last + 1, before, plain, after, isWritten);
-      if (spelling.text().length() <= Splitter.MAX_WORD_CHARS) {
+      if (spelling.text().length() <= WordSplitter.MAX_WORD_CHARS) {
         spellings.accept(spelling);
       }
     }

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import tessera.index.text.Piece.Kind;
+import tessera.index.text.TextPiece.Kind;
 
 /**
  * The other ways in which a listing may spell a query's words. They cost the index nothing, and
@@ -22,7 +22,7 @@ final class QuerySpellings {
   private static final Pattern IN_ONE = Pattern.compile("in[ -]1(?!\\w|[./]\\d| \\d{3})");
 
   private final QueryText query;
-  private final List<Piece> pieces;
+  private final List<TextPiece> pieces;
   private final List<Alternative> compounds = new ArrayList<>(0);
   private final List<Alternative> alternatives = new ArrayList<>(0);
   private final List<Alternative> fallbacks = new ArrayList<>(0);
@@ -74,7 +74,7 @@ final class QuerySpellings {
   private void addSpeltOut(QueryText other) {
     addOfWords(other.pieces());
     if (other.words().size() == query.words().size()) {
-      fallbacks.addAll(Guesses.joinsAndSplits(other.typed(), Guesses.Sieve.NONE));
+      fallbacks.addAll(WordGuesses.joinsAndSplits(other.typed(), WordGuesses.Sieve.NONE));
     }
   }
 
@@ -115,9 +115,9 @@ final class QuerySpellings {
   }
 
   /** Takes the query's pieces, as they are or with their umlauts spelt out. */
-  private void addOfWords(List<Piece> spelt) {
+  private void addOfWords(List<TextPiece> spelt) {
     for (int i = 0; i < spelt.size(); i++) {
-      Piece piece = spelt.get(i);
+      TextPiece piece = spelt.get(i);
       if (piece.kind() != Kind.WORD) {
         continue;
       }
@@ -137,7 +137,7 @@ final class QuerySpellings {
     }
   }
 
-  private void addJoins(List<Piece> spelt, int first) {
+  private void addJoins(List<TextPiece> spelt, int first) {
     StringBuilder joined = new StringBuilder(spelt.get(first).typed());
     int end = Math.min(spelt.size(), first + QueryText.MAX_JOINED_PIECES);
     for (int next = first + 1; next < end && query.joinsNext(next - 1); next++) {
@@ -163,7 +163,7 @@ final class QuerySpellings {
         return;
       }
     }
-    for (String name : Units.namesOf(unit)) {
+    for (String name : MeasureUnits.namesOf(unit)) {
       add(quantity.from(), end, List.of(quantity.before() + quantity.plain() + name));
     }
   }

@@ -67,19 +67,19 @@ final class QueryStarts {
 
   /** The last letter of a run of Thai, or the like, may yet get its marks. */
   static List<Alternative> ofUnspaced(QueryText query, boolean unfinished) {
-    Piece last = query.pieces().getLast();
+    TextPiece last = query.pieces().getLast();
     int count = query.words().size();
     return unfinished
             && query.analysis.isRevised()
             && last.isUnspaced()
-            && Splitter.takesMarks(last.text().codePointBefore(last.text().length()))
+            && WordSplitter.takesMarks(last.text().codePointBefore(last.text().length()))
         ? List.of(new Alternative(count - 1, count, List.of(query.words().getLast().word())))
         : List.of();
   }
 
   /** "10x3/1" is on the way to 10x3/16, which from version 3 on is one word. */
   private void addSize() {
-    List<Piece> pieces = query.pieces();
+    List<TextPiece> pieces = query.pieces();
     int last = pieces.size() - 1;
     if (query.analysis.isRevised() && last > 0 && pieces.get(last - 1).gap().equals("/")) {
       String size = pieces.get(last - 1).typed() + "/" + pieces.get(last).typed();
@@ -101,12 +101,12 @@ final class QueryStarts {
 
   /** "wi-f" is on the way to "wifi". */
   private void addJoins() {
-    List<Piece> pieces = query.pieces();
+    List<TextPiece> pieces = query.pieces();
     String joined = pieces.getLast().typed();
     int least = Math.max(0, pieces.size() - QueryText.MAX_JOINED_PIECES);
     for (int first = pieces.size() - 2; first >= least && query.joinsNext(first); first--) {
       joined = pieces.get(first).typed() + joined;
-      if (joined.length() <= Splitter.MAX_WORD_CHARS) {
+      if (joined.length() <= WordSplitter.MAX_WORD_CHARS) {
         starts.add(
             new Alternative(query.firstWordOf(first), query.words().size(), List.of(joined)));
       }

@@ -2,7 +2,7 @@ package tessera.index.text;
 
 import java.util.ArrayList;
 import java.util.List;
-import tessera.index.text.Piece.Kind;
+import tessera.index.text.TextPiece.Kind;
 
 /** A query's text, cut into pieces, and the words that each piece gives. */
 final class QueryText {
@@ -12,7 +12,7 @@ final class QueryText {
   final String written;
   final String folded;
 
-  private final List<Piece> pieces;
+  private final List<TextPiece> pieces;
   private final List<QueryWord> words = new ArrayList<>();
 
   private final List<TypedWord> typed = new ArrayList<>();
@@ -38,7 +38,7 @@ final class QueryText {
     }
   }
 
-  List<Piece> pieces() {
+  List<TextPiece> pieces() {
     return pieces;
   }
 
@@ -69,8 +69,8 @@ final class QueryText {
    * (iphone 13). Two numbers are never joined, since 5-8 is not 58.
    */
   boolean joinsNext(int index) {
-    Piece left = pieces.get(index);
-    Piece right = pieces.get(index + 1);
+    TextPiece left = pieces.get(index);
+    TextPiece right = pieces.get(index + 1);
     if (left.kind() != Kind.WORD
         || right.kind() != Kind.WORD
         || isLeftOut(index)
@@ -89,7 +89,7 @@ final class QueryText {
     return forms;
   }
 
-  private void addWords(Piece piece, boolean counts) {
+  private void addWords(TextPiece piece, boolean counts) {
     boolean spelt = piece.kind() == Kind.WORD;
     piece.queryWords(
         form -> {

@@ -61,13 +61,13 @@ final class RaisedMarks {
   }
 
   static String likely(String text) {
-    return areIn(text) ? read(Passage.of(text), Reading.LIKELY).text : text;
+    return areIn(text) ? read(TextPassage.of(text), Reading.LIKELY).text : text;
   }
 
   /** What it makes of a mark depends on nothing beyond the nearest spaces. */
-  static Passage read(Passage passage, Reading reading) {
+  static TextPassage read(TextPassage passage, Reading reading) {
     String text = passage.text;
-    Passage.Builder read = passage.rewrite();
+    TextPassage.Builder read = passage.rewrite();
     for (int at = 0; at < text.length(); ) {
       int from = RAISED.span(text, at, SpanCondition.NOT_CONTAINED);
       read.copy(at, from);
@@ -144,20 +144,22 @@ final class RaisedMarks {
       return !isSpelt(next);
     }
     String letters = before.substring(LETTERS.spanBack(before, SpanCondition.SIMPLE));
-    while (!letters.isEmpty() && Splitter.isUnspaced(letters.codePointAt(0))) {
+    while (!letters.isEmpty() && WordSplitter.isUnspaced(letters.codePointAt(0))) {
       letters = letters.substring(letters.offsetByCodePoints(0, 1));
     }
     return !letters.isEmpty()
         && switch (mark) {
           case "2", "3" ->
-              letters.length() == 1 || Units.isLength(letters) || letters.matches(".[mм]|co");
+              letters.length() == 1
+                  || MeasureUnits.isLength(letters)
+                  || letters.matches(".[mм]|co");
           case "+", "o" -> true;
           default -> mark.length() == 1 && Ascii.isLetter(mark.charAt(0)) && Ascii.isLetter(next);
         };
   }
 
   private static boolean isSpelt(int c) {
-    return (LETTERS.contains(c) || UCharacter.isDigit(c)) && !Splitter.isUnspaced(c);
+    return (LETTERS.contains(c) || UCharacter.isDigit(c)) && !WordSplitter.isUnspaced(c);
   }
 
   private static String lowered(String mark) {

@@ -35,7 +35,7 @@ final class Spellings {
 
   /** What lies between a part and the next. */
   private enum Seam {
-    /** Nothing, or a {@linkplain Piece#isLinked link}. */
+    /** Nothing, or a {@linkplain TextPiece#isLinked link}. */
     TIGHT,
     SPACE,
     /** A mark for inches, and perhaps a space. */
@@ -44,7 +44,7 @@ final class Spellings {
   }
 
   /** A word, or if not {@code whole}, one of the parts that it was divided into. */
-  private record Part(String text, boolean whole, Seam seam, Piece piece) {
+  private record Part(String text, boolean whole, Seam seam, TextPiece piece) {
     boolean startsWithDigit() {
       return Ascii.isDigitAt(text, 0);
     }
@@ -54,7 +54,7 @@ final class Spellings {
     }
   }
 
-  private final Passage folded;
+  private final TextPassage folded;
   private final Consumer<String> words;
   private final List<Part> parts = new ArrayList<>();
 
@@ -63,21 +63,24 @@ final class Spellings {
 
   private final boolean isRevised;
 
-  private Spellings(Passage folded, Consumer<String> words, boolean isRevised) {
+  private Spellings(TextPassage folded, Consumer<String> words, boolean isRevised) {
     this.folded = folded;
     this.isRevised = isRevised;
     this.words = words;
   }
 
-  static void of(Passage folded, List<Piece> pieces, Consumer<String> words) {
+  static void of(TextPassage folded, List<TextPiece> pieces, Consumer<String> words) {
     new Spellings(folded, words, false).addPieces(pieces);
   }
 
   /** The words that some pieces would give if a quantity among them were spelt another way. */
   static void of(
-      Quantities.Spelling quantity, Passage folded, List<Piece> pieces, Consumer<String> words) {
+      Quantities.Spelling quantity,
+      TextPassage folded,
+      List<TextPiece> pieces,
+      Consumer<String> words) {
     int start = pieces.get(quantity.from()).start();
-    Piece last = pieces.get(quantity.to() - 1);
+    TextPiece last = pieces.get(quantity.to() - 1);
     if (quantity.isSize() && last.hasInchMark() && quantity.after().isEmpty()) {
       folded.point(start, last.endWithInchMark());
       new Spellings(folded, words, true).emit(quantity.text() + "inch");
@@ -85,28 +88,28 @@ final class Spellings {
     if (!quantity.isWritten()) {
       int end =
           last.end() + (quantity.plain().endsWith("ft") && last.gap().startsWith("'") ? 1 : 0);
-      List<Piece> around = new ArrayList<>(3);
+      List<TextPiece> around = new ArrayList<>(3);
       around.addAll(pieces.subList(Math.max(0, quantity.from() - 1), quantity.from()));
-      around.add(new Piece(Piece.Kind.WORD, start, end, quantity.text(), last.gap()));
+      around.add(new TextPiece(TextPiece.Kind.WORD, start, end, quantity.text(), last.gap()));
       around.addAll(pieces.subList(quantity.to(), Math.min(pieces.size(), quantity.to() + 1)));
       revised(folded, around, words);
     }
   }
 
   /** Those of version 3 and later. */
-  static void revised(Passage folded, List<Piece> pieces, Consumer<String> words) {
+  static void revised(TextPassage folded, List<TextPiece> pieces, Consumer<String> words) {
     new Spellings(folded, words, true).addPieces(pieces);
   }
 
-  private void addPieces(List<Piece> pieces) {
-    for (Piece piece : pieces) {
+  private void addPieces(List<TextPiece> pieces) {
+    for (TextPiece piece : pieces) {
       if (piece.isUnspaced()) {
         addUnspaced(piece);
       } else {
         folded.point(piece);
         piece.queryWords(words);
       }
-      if (piece.kind() == Piece.Kind.WORD) {
+      if (piece.kind() == TextPiece.Kind.WORD) {
         takeApart(piece);
       } else {
         join();
@@ -115,9 +118,9 @@ final class Spellings {
     join();
   }
 
-  private void addUnspaced(Piece run) {
+  private void addUnspaced(TextPiece run) {
     List<String> characters = run.characters();
-    for (List<String> each : List.of(Piece.pairsOf(characters), characters)) {
+    for (List<String> each : List.of(TextPiece.pairsOf(characters), characters)) {
       for (int i = 0, at = run.start(); i < each.size(); at += characters.get(i++).length()) {
         folded.point(at, at + each.get(i).length());
         words.accept(each.get(i));
@@ -125,7 +128,7 @@ final class Spellings {
     }
   }
 
-  private void takeApart(Piece piece) {
+  private void takeApart(TextPiece piece) {
     String word = piece.text();
     int digits = countDigits(word);
     boolean divisible = digits > 0 && digits < word.length() && DIVISIBLE.matcher(word).matches();
@@ -158,7 +161,7 @@ final class Spellings {
     }
   }
 
-  private static Seam seamAfter(Piece piece) {
+  private static Seam seamAfter(TextPiece piece) {
     if (piece.hasInchMark()) {
       return Seam.INCHES;
     }
@@ -248,7 +251,7 @@ final class Spellings {
   }
 
   private void emit(String word) {
-    if (!word.isEmpty() && word.length() <= Splitter.MAX_WORD_CHARS) {
+    if (!word.isEmpty() && word.length() <= WordSplitter.MAX_WORD_CHARS) {
       words.accept(Plurals.fold(word));
     }
   }

@@ -60,7 +60,7 @@ final class Stemmers {
       @Override
       protected TokenStreamComponents createComponents(String field) {
         Tokenizer words = new StandardTokenizer();
-        TokenStream bare = new ElisionFilter(words, new CharArraySet(Piece.ELIDED, true));
+        TokenStream bare = new ElisionFilter(words, new CharArraySet(TextPiece.ELIDED, true));
         return new TokenStreamComponents(
             words, new SnowballFilter(new LowerCaseFilter(bare), new ItalianStemmer()));
       }

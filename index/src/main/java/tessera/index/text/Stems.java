@@ -53,26 +53,26 @@ final class Stems {
   private Stems() {}
 
   /** Those under which a listing's text is found. */
-  static void index(String text, Language language, Allowance allowance, Consumer<String> stems) {
+  static void index(String text, Language language, WordLimit wordLimit, Consumer<String> stems) {
     Set<String> spellings = new LinkedHashSet<>();
-    for (Piece piece : Splitter.splitByIcu(Folding.fold(text))) {
+    for (TextPiece piece : WordSplitter.splitByIcu(Folding.fold(text))) {
       if (hasStems(piece)) {
         addSpellings(piece.text(), language, spellings);
       }
     }
     language.stem(String.join(" ", spellings), (_, stem) -> stems.accept(stem));
     if (language == Language.GERMAN) {
-      addParts(text, allowance, allowance.extra(stems));
+      addParts(text, wordLimit, wordLimit.extra(stems));
     }
   }
 
   /** The outer parts of all words come first, since they matter most if the allowance ends. */
-  private static void addParts(String text, Allowance allowance, Consumer<String> stems) {
+  private static void addParts(String text, WordLimit wordLimit, Consumer<String> stems) {
     // Compounds are cut with their umlauts, since "Tastatur" has no "Tür".
     List<String> words =
-        Splitter.splitByIcu(Folding.keepingAccents(text)).stream()
+        WordSplitter.splitByIcu(Folding.keepingAccents(text)).stream()
             .filter(Stems::hasStems)
-            .map(Piece::typed)
+            .map(TextPiece::typed)
             .distinct()
             .toList();
     List<GermanCompounds> compounds = new ArrayList<>();
@@ -83,17 +83,17 @@ final class Stems {
                 Folding.fold(String.join(" ", parts)), (_, stem) -> stems.accept(stem));
           }
         };
-    for (int i = 0; i < words.size() && allowance.lasts(); i++) {
+    for (int i = 0; i < words.size() && wordLimit.lasts(); i++) {
       compounds.add(new GermanCompounds(words.get(i)));
       add.accept(compounds.getLast().outerParts());
     }
-    for (int i = 0; i < compounds.size() && allowance.lasts(); i++) {
+    for (int i = 0; i < compounds.size() && wordLimit.lasts(); i++) {
       add.accept(compounds.get(i).middleParts());
     }
   }
 
   /** Those of one piece of a query. */
-  static void of(Piece piece, Language language, Consumer<String> stems) {
+  static void of(TextPiece piece, Language language, Consumer<String> stems) {
     if (hasStems(piece)) {
       Set<String> spellings = new LinkedHashSet<>();
       addSpellings(piece.text(), language, spellings);
@@ -102,8 +102,8 @@ final class Stems {
   }
 
   /** The languages are written in Latin or Cyrillic letters. */
-  private static boolean hasStems(Piece piece) {
-    return piece.kind() == Piece.Kind.WORD
+  private static boolean hasStems(TextPiece piece) {
+    return piece.kind() == TextPiece.Kind.WORD
         && !Ascii.hasDigit(piece.text())
         && !Symbols.hasSymbol(piece.text())
         && piece.text().chars().allMatch(c -> c < 0x530);

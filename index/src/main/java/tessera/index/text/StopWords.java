@@ -21,24 +21,24 @@ final class StopWords {
   static final Set<String> OF_ANY_LANGUAGE =
       BY_LANGUAGE.values().stream().flatMap(Set::stream).collect(toUnmodifiableSet());
 
-  private final List<Piece> pieces;
+  private final List<TextPiece> pieces;
   private final List<Language> languages;
 
   /** The text of each piece with its accents, since "thé" is tea. */
   private final List<String> accented = new ArrayList<>();
 
-  StopWords(String written, List<Piece> pieces, List<Language> languages) {
+  StopWords(String written, List<TextPiece> pieces, List<Language> languages) {
     this.pieces = pieces;
     this.languages = languages;
     Map<String, Queue<String>> byFolded = new HashMap<>();
     if (!Folding.isAscii(written)) {
-      for (Piece piece : Splitter.split(Folding.keepingAccents(written))) {
+      for (TextPiece piece : WordSplitter.split(Folding.keepingAccents(written))) {
         byFolded
             .computeIfAbsent(Folding.fold(piece.text()), _ -> new ArrayDeque<>())
             .add(piece.text());
       }
     }
-    for (Piece piece : pieces) {
+    for (TextPiece piece : pieces) {
       Queue<String> spellings = byFolded.get(piece.text());
       accented.add(spellings == null || spellings.isEmpty() ? piece.text() : spellings.remove());
     }
@@ -68,12 +68,12 @@ final class StopWords {
 
   /** The last word links nothing ("slip on"), and these are no links: "all-in-one", "55 in tv". */
   private boolean standsFree(int index) {
-    Piece piece = pieces.get(index);
+    TextPiece piece = pieces.get(index);
     if (index == pieces.size() - 1 || piece.isLinked()) {
       return false;
     }
-    Piece before = index == 0 ? null : pieces.get(index - 1);
+    TextPiece before = index == 0 ? null : pieces.get(index - 1);
     return before == null
-        || !(before.isLinked() || (before.endsWithDigit() && Units.isUnit(piece.text())));
+        || !(before.isLinked() || (before.endsWithDigit() && MeasureUnits.isUnit(piece.text())));
   }
 }

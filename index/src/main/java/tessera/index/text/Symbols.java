@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import tessera.index.text.Piece.Kind;
+import tessera.index.text.TextPiece.Kind;
 
 /**
  * Keeps the symbols that are part of a word: H&amp;M, C++, S24+, 5/8. A query asks for the word
@@ -32,12 +32,12 @@ final class Symbols {
     this.isRevised = isRevised;
   }
 
-  List<Piece> inQuery(List<Piece> pieces) {
-    List<Piece> kept = new ArrayList<>(pieces.size());
+  List<TextPiece> inQuery(List<TextPiece> pieces) {
+    List<TextPiece> kept = new ArrayList<>(pieces.size());
     for (int i = 0; i < pieces.size(); i++) {
-      Piece piece = pieces.get(i);
-      Piece initials = piece.gap().equals("&") ? initials(piece, at(pieces, i + 1)) : null;
-      Piece whole = initials != null ? initials : withFractions(pieces, i);
+      TextPiece piece = pieces.get(i);
+      TextPiece initials = piece.gap().equals("&") ? initials(piece, at(pieces, i + 1)) : null;
+      TextPiece whole = initials != null ? initials : withFractions(pieces, i);
       i = indexOfLast(whole, pieces, i);
       addWithSigns(whole, at(pieces, i + 1), kept);
     }
@@ -49,16 +49,16 @@ final class Symbols {
    * Among those a fraction stays whole if a unit follows: 1/2" is not 2", but 7/8 may be two
    * models.
    */
-  List<Piece> inListing(Passage folded, List<Piece> pieces, Consumer<String> words) {
+  List<TextPiece> inListing(TextPassage folded, List<TextPiece> pieces, Consumer<String> words) {
     for (int i = 0; isRevised && i < pieces.size(); i++) {
       addOtherReadings(folded, pieces.get(i), at(pieces, i + 1), words);
     }
     if (!hasAny(pieces)) {
       return pieces;
     }
-    List<Piece> asked = inQuery(pieces);
+    List<TextPiece> asked = inQuery(pieces);
     for (int i = 0; i < asked.size(); i++) {
-      Piece piece = asked.get(i);
+      TextPiece piece = asked.get(i);
       if (piece.text().equals(PLUS) || hasSymbol(piece.text())) {
         if (folded.text.startsWith("+", piece.start())) {
           folded.point(asked.get(i - 1).start(), piece.start() + 1);
@@ -68,15 +68,16 @@ final class Symbols {
         piece.queryWords(words);
       }
     }
-    List<Piece> kept = new ArrayList<>(pieces.size());
+    List<TextPiece> kept = new ArrayList<>(pieces.size());
     for (int i = 0; i < pieces.size(); i++) {
-      Piece piece = pieces.get(i);
-      Piece initials = piece.gap().strip().equals("&") ? initials(piece, at(pieces, i + 1)) : null;
+      TextPiece piece = pieces.get(i);
+      TextPiece initials =
+          piece.gap().strip().equals("&") ? initials(piece, at(pieces, i + 1)) : null;
       if (initials != null) {
         folded.point(piece.start(), pieces.get(i + 1).end());
         initials.queryWords(words);
       }
-      Piece whole = withFractions(pieces, i);
+      TextPiece whole = withFractions(pieces, i);
       int last = indexOfLast(whole, pieces, i);
       if (last > i && isMeasure(whole, at(pieces, last + 1))) {
         kept.add(whole);
@@ -90,9 +91,9 @@ final class Symbols {
 
   /** "S24+" and "S24 Plus" are each other, and 1/3 may be the start of 1/35. */
   private static void addOtherReadings(
-      Passage folded, Piece piece, @Nullable Piece next, Consumer<String> words) {
+      TextPassage folded, TextPiece piece, @Nullable TextPiece next, Consumer<String> words) {
     String text = piece.text();
-    if (piece.kind() != Kind.WORD || text.length() >= Splitter.MAX_WORD_CHARS) {
+    if (piece.kind() != Kind.WORD || text.length() >= WordSplitter.MAX_WORD_CHARS) {
       return;
     }
     if (piece.gap().startsWith("+") && !piece.gap().startsWith("++")) {
@@ -108,7 +109,7 @@ final class Symbols {
     int owner = text.length() - PLUS.length();
     if (text.endsWith(PLUS) && Ascii.isDigitAt(text, owner - 1)) {
       folded.point(piece);
-      plusOf(new Piece(Kind.WORD, 0, text.substring(0, owner), "")).queryWords(words);
+      plusOf(new TextPiece(Kind.WORD, 0, text.substring(0, owner), "")).queryWords(words);
     }
     if (next != null && piece.gap().equals("/") && next.text().matches("\\d{2,4}")) {
       if (text.matches("\\d\\d?")) {
@@ -118,12 +119,12 @@ final class Symbols {
     }
   }
 
-  private static @Nullable Piece at(List<Piece> pieces, int index) {
+  private static @Nullable TextPiece at(List<TextPiece> pieces, int index) {
     return index < pieces.size() ? pieces.get(index) : null;
   }
 
   /** Of the pieces from an index on that were joined into one. */
-  private static int indexOfLast(Piece whole, List<Piece> pieces, int first) {
+  private static int indexOfLast(TextPiece whole, List<TextPiece> pieces, int first) {
     int last = first;
     while (last + 1 < pieces.size() && pieces.get(last + 1).start() < whole.end()) {
       last++;
@@ -132,10 +133,10 @@ final class Symbols {
   }
 
   /** The piece at an index, joined to those with which it makes fractions. */
-  private Piece withFractions(List<Piece> pieces, int index) {
-    Piece whole = pieces.get(index);
+  private TextPiece withFractions(List<TextPiece> pieces, int index) {
+    TextPiece whole = pieces.get(index);
     for (int next = index + 1; isRevised || next == index + 1; next++) {
-      Piece longer = fraction(whole, at(pieces, next));
+      TextPiece longer = fraction(whole, at(pieces, next));
       if (longer == null) {
         break;
       }
@@ -144,8 +145,8 @@ final class Symbols {
     return whole;
   }
 
-  private static boolean hasAny(List<Piece> pieces) {
-    for (Piece piece : pieces) {
+  private static boolean hasAny(List<TextPiece> pieces) {
+    for (TextPiece piece : pieces) {
       if (hasSymbol(piece.gap())) {
         return true;
       }
@@ -162,7 +163,7 @@ final class Symbols {
     return false;
   }
 
-  private static @Nullable Piece initials(Piece left, @Nullable Piece right) {
+  private static @Nullable TextPiece initials(TextPiece left, @Nullable TextPiece right) {
     boolean both =
         right != null && isInitials(left.text()) && isInitials(right.text().replace("'s", ""));
     return right != null && both ? left.joined("&", right) : null;
@@ -173,15 +174,15 @@ final class Symbols {
   }
 
   /** Only those of the workshop and the kitchen count. 6/8 and 205/55 are sizes. */
-  private @Nullable Piece fraction(Piece left, @Nullable Piece right) {
+  private @Nullable TextPiece fraction(TextPiece left, @Nullable TextPiece right) {
     if (right == null || !left.gap().equals("/")) {
       return null;
     }
-    Piece whole = left.joined("/", right);
+    TextPiece whole = left.joined("/", right);
     Matcher sides = SIDES.matcher(left.text());
     int start = isRevised && sides.lookingAt() ? sides.end() : 0;
     Matcher parts = FRACTION.matcher(whole.text().substring(start));
-    if (!parts.matches() || whole.text().length() > Splitter.MAX_WORD_CHARS) {
+    if (!parts.matches() || whole.text().length() > WordSplitter.MAX_WORD_CHARS) {
       return null;
     }
     return isFraction(parts.group(1), parts.group(2)) ? whole : null;
@@ -197,25 +198,25 @@ final class Symbols {
         && (below == 3 || (above % 2 == 1 && Integer.bitCount(below) == 1));
   }
 
-  private boolean isMeasure(Piece fraction, @Nullable Piece next) {
+  private boolean isMeasure(TextPiece fraction, @Nullable TextPiece next) {
     return !fraction.endsWithDigit()
         || fraction.hasInchMark()
-        || (next != null && Units.isUnit(next.text()) && fraction.gap().matches("[ -]"))
+        || (next != null && MeasureUnits.isUnit(next.text()) && fraction.gap().matches("[ -]"))
         || (isRevised && (fraction.gap().startsWith("'") || isSide(fraction, next)));
   }
 
-  private static boolean isSide(Piece fraction, @Nullable Piece next) {
+  private static boolean isSide(TextPiece fraction, @Nullable TextPiece next) {
     return fraction.text().indexOf('x') >= 0
         || fraction.gap().strip().equals("*")
         || (next != null && next.text().matches("x(?:\\d.*)?"));
   }
 
   /** One plus between two words only links them, as in Black+Decker. */
-  private static boolean links(Piece piece, @Nullable Piece next) {
+  private static boolean links(TextPiece piece, @Nullable TextPiece next) {
     return piece.gap().equals("+") && next != null && next.kind() == Kind.WORD;
   }
 
-  private void addWithSigns(Piece piece, @Nullable Piece next, List<Piece> kept) {
+  private void addWithSigns(TextPiece piece, @Nullable TextPiece next, List<TextPiece> kept) {
     String gap = piece.gap();
     int signs = gap.startsWith("#") && isLetter(piece.text()) ? 1 : 0;
     while (signs < MAX_PLUSES && gap.startsWith("+".repeat(signs + 1))) {
@@ -224,26 +225,26 @@ final class Symbols {
     if (signs == 0
         || piece.kind() != Kind.WORD
         || (isRevised ? links(piece, next) : gap.length() == 1 && next != null)
-        || piece.text().length() + signs > Splitter.MAX_WORD_CHARS) {
+        || piece.text().length() + signs > WordSplitter.MAX_WORD_CHARS) {
       kept.add(piece);
     } else if (signs > 1 || isLetter(piece.text())) {
       String word = piece.text() + gap.substring(0, signs);
-      kept.add(new Piece(Kind.WORD, piece.start(), word, gap.substring(signs)));
+      kept.add(new TextPiece(Kind.WORD, piece.start(), word, gap.substring(signs)));
     } else {
-      kept.add(new Piece(Kind.WORD, piece.start(), piece.text(), " "));
+      kept.add(new TextPiece(Kind.WORD, piece.start(), piece.text(), " "));
       String plus = isRevised ? plusOf(piece).text() : PLUS;
-      kept.add(new Piece(Kind.WORD, piece.end(), plus, gap.substring(1)));
+      kept.add(new TextPiece(Kind.WORD, piece.end(), plus, gap.substring(1)));
     }
   }
 
   /** The plus with the last letters or digits before it, which S24+ and S 24+ have in common. */
-  private static Piece plusOf(Piece owner) {
+  private static TextPiece plusOf(TextPiece owner) {
     String text = owner.text();
     int start = text.length() - 1;
     while (start > 0 && Ascii.isDigitAt(text, start - 1) == owner.endsWithDigit()) {
       start--;
     }
-    return new Piece(Kind.WORD, owner.end(), text.substring(start) + "+", "");
+    return new TextPiece(Kind.WORD, owner.end(), text.substring(start) + "+", "");
   }
 
   private static boolean isLetter(String text) {

@@ -21,7 +21,8 @@ public record SynonymPhrase(ParsedQuery query, List<List<String>> written) {
         && query.words().size() <= SynonymTable.MAX_PHRASE_WORDS) {
       SynonymTable.spellingsOf(query.typed())
           .map(Phrase::text)
-          .filter(joined -> joined.indexOf(' ') < 0 && joined.length() <= Splitter.MAX_WORD_CHARS)
+          .filter(
+              joined -> joined.indexOf(' ') < 0 && joined.length() <= WordSplitter.MAX_WORD_CHARS)
           .forEach(joined -> written.add(List.of(joined)));
     }
     return new SynonymPhrase(query, written);

@@ -111,7 +111,10 @@ final class SynonymTable {
 
     /** Gives those of the phrases that a query has in any spelling, and of those that it starts. */
     void ofSpellings(
-        Lattice query, Consumer<Synonym> found, Consumer<Synonym> completed, Runnable checkpoint) {
+        SpellingLattice query,
+        Consumer<Synonym> found,
+        Consumer<Synonym> completed,
+        Runnable checkpoint) {
       lattices.find(
           query,
           (from, to, phrase, isStart) ->
@@ -205,7 +208,7 @@ final class SynonymTable {
 
     private void addSource(ParsedQuery phrase, int rule) {
       arePlain &= isPlain(phrase);
-      Lattice lattice = new Lattice(phrase);
+      SpellingLattice lattice = new SpellingLattice(phrase);
       if (lattice.size() <= LatticeIndex.MAX_UNITS) {
         lead(rulesByLattice, LatticeIndex.pack(lattice), rule);
       }
@@ -215,7 +218,7 @@ final class SynonymTable {
       }
       spellingsOf(phrase.typed()).forEach(spelling -> lead(rulesByKey, spelling.key(), rule));
       for (int unit = 0; unit < lattice.size(); unit++) {
-        for (Lattice.Edge edge : lattice.edgesFrom(unit)) {
+        for (SpellingLattice.Edge edge : lattice.edgesFrom(unit)) {
           if (!Alphabets.of(edge.word()).isEmpty()) {
             spellings.addAll(Plurals.spellings(edge.word()));
           }

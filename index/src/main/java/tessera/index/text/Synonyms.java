@@ -95,7 +95,7 @@ public final class Synonyms {
     forEachAsWritten(query, found, completed);
     if (table().needsLattice(query)) {
       Consumer<Synonym> ofStarts = analysis.isExtended() ? completed : _ -> {};
-      table().reader().ofSpellings(new Lattice(query), found, ofStarts, checkpoint);
+      table().reader().ofSpellings(new SpellingLattice(query), found, ofStarts, checkpoint);
     }
   }
 
@@ -148,7 +148,7 @@ public final class Synonyms {
     if (meant.stream().allMatch(Set::isEmpty)) {
       return;
     }
-    Lattice lattice = new Lattice(query);
+    SpellingLattice lattice = new SpellingLattice(query);
     for (int place = 0; place < meant.size(); place++) {
       for (String word : meant.get(place)) {
         lattice.add(place, word, false);

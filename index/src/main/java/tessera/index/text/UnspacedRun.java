@@ -51,14 +51,14 @@ public record UnspacedRun(List<String> characters, int firstWord, boolean unfini
     }
     for (String rest : rests) {
       List<String> longer = (before + rest).codePoints().mapToObj(Character::toString).toList();
-      alternatives.add(new Alternative(word, word + 1, Piece.pairsOf(longer)));
+      alternatives.add(new Alternative(word, word + 1, TextPiece.pairsOf(longer)));
     }
   }
 
   /** The pairs of so many characters on each side of a cut, in place of the pair across it. */
   private Alternative around(int cut, int before, int after) {
-    List<String> words = Piece.pairsOf(characters.subList(cut - before, cut));
-    words.addAll(Piece.pairsOf(characters.subList(cut, cut + after)));
+    List<String> words = TextPiece.pairsOf(characters.subList(cut - before, cut));
+    words.addAll(TextPiece.pairsOf(characters.subList(cut, cut + after)));
     return new Alternative(firstWord + cut - 1, firstWord + cut, words);
   }
 

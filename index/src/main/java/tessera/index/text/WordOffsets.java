@@ -14,7 +14,7 @@ public final class WordOffsets {
   public record Span(int from, int to) {}
 
   private final Map<String, List<Span>> byWord = new HashMap<>();
-  private final Passage shown;
+  private final TextPassage shown;
   private final BitSet written = new BitSet();
   private Span current = new Span(0, 0);
   private final int readChars;
@@ -24,13 +24,13 @@ public final class WordOffsets {
   public WordOffsets(String text, int maxChars, @Nullable Language language, Analysis analysis) {
     String start = Analysis.wellFormed(text.substring(0, Math.min(text.length(), maxChars)));
     readChars = start.length();
-    Passage whole = Passage.traced(start, written::set);
+    TextPassage whole = TextPassage.traced(start, written::set);
     shown =
         analysis.isExtended() && Html.isIn(text)
             ? Html.trace(whole, analysis.readsRaisedMarks())
             : whole;
     analysis.traceWords(
-        Passage.traced(shown.text, (from, to) -> current = new Span(from, to)),
+        TextPassage.traced(shown.text, (from, to) -> current = new Span(from, to)),
         language,
         this::add);
   }

@@ -2,7 +2,7 @@ package tessera.index.updates;
 
 import java.lang.foreign.Arena;
 import java.util.Objects;
-import tessera.index.io.Ints;
+import tessera.index.io.OffHeapInts;
 
 /**
  * The deleted docs of one segment, in the order of their deletion, off the heap. A snapshot is a
@@ -14,10 +14,10 @@ import tessera.index.io.Ints;
  */
 public final class Deletes {
   private final int segmentSize;
-  private final Ints journal;
+  private final OffHeapInts journal;
 
   /** For each doc, the count just after its deletion, or 0. */
-  private final Ints stamps;
+  private final OffHeapInts stamps;
 
   /** Which docs have a stamp. */
   private final StampedBits stamped;
@@ -26,8 +26,8 @@ public final class Deletes {
 
   private Deletes(int segmentSize, Arena arena) {
     this.segmentSize = segmentSize;
-    journal = Ints.allocate(segmentSize, arena);
-    stamps = Ints.allocate(segmentSize, arena);
+    journal = OffHeapInts.allocate(segmentSize, arena);
+    stamps = OffHeapInts.allocate(segmentSize, arena);
     stamped = new StampedBits(segmentSize, arena);
   }
 

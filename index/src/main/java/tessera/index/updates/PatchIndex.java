@@ -49,10 +49,10 @@ public final class PatchIndex {
   }
 
   /** Files about so many more entries at most, and says whether it then covers this snapshot. */
-  public boolean catchUp(int seen, long maxEntries, Runnable checkpoint) {
+  public boolean catchUp(int seen, long maxEntries, Runnable yieldPoint) {
     int needed = log.sizeAt(seen);
     for (long done = 0; filed < needed && done < maxEntries; done += ENTRIES_PER_TURN) {
-      checkpoint.run();
+      yieldPoint.run();
       fileSome(needed);
     }
     return filed >= needed;

@@ -7,7 +7,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import tessera.index.io.HugePages;
-import tessera.index.io.Loads;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.listing.Overlay;
 
 /**
@@ -113,11 +113,11 @@ final class PatchJournal {
     return new Overlay(bytes);
   }
 
-  void addTo(Loads loads, int stamp) {
+  void addTo(PrefetchBatch prefetch, int stamp) {
     MemorySegment page = pages[stamp >>> pageShift];
     long start = (long) offsetOf(stamp) * WORD_BYTES;
-    loads.add(page, start);
-    loads.add(page, Math.min(start + Loads.LINE_BYTES - 1, page.byteSize() - 1));
+    prefetch.add(page, start);
+    prefetch.add(page, Math.min(start + PrefetchBatch.LINE_BYTES - 1, page.byteSize() - 1));
   }
 
   /** Where an entry of so many words goes, if it follows this one. */

@@ -13,7 +13,7 @@ import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.BytesRefBuilder;
-import tessera.index.Prefixed;
+import tessera.index.LengthPrefixed;
 import tessera.index.io.Varints;
 import tessera.index.listing.Overlay;
 
@@ -43,7 +43,7 @@ public record PatchSet(byte[] bytes) {
 
   /** Reads what {@link #write} wrote. */
   public static PatchSet read(DataInput in) throws IOException {
-    return new PatchSet(Prefixed.bytes(in));
+    return new PatchSet(LengthPrefixed.bytes(in));
   }
 
   /** Writes the length and the bytes. */
@@ -72,7 +72,8 @@ public record PatchSet(byte[] bytes) {
     in.skipBytes(Math.min(1, remainingBytes.getAsLong()));
     Builder piece = new Builder();
     while (remainingBytes.getAsLong() > 0) {
-      if (piece.add(in.readVInt(), new Overlay(Prefixed.bytes(in))).sizeBytes() >= PIECE_BYTES) {
+      if (piece.add(in.readVInt(), new Overlay(LengthPrefixed.bytes(in))).sizeBytes()
+          >= PIECE_BYTES) {
         pieces.accept(piece.build());
       }
     }

@@ -6,8 +6,8 @@ import java.lang.invoke.VarHandle;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import tessera.index.io.Ints;
-import tessera.index.io.Longs;
+import tessera.index.io.OffHeapInts;
+import tessera.index.io.OffHeapLongs;
 
 /**
  * The newest value of one numeric field, for each doc of a segment, where a filter or a sort reads
@@ -33,8 +33,8 @@ public final class PatchedColumn {
   private final ValueLog log;
   private volatile @Nullable PatchIndex index;
   private final Arena arena;
-  private final Ints cells;
-  private volatile @Nullable Longs wideValues;
+  private final OffHeapInts cells;
+  private volatile @Nullable OffHeapLongs wideValues;
 
   // These cover every patch so far, and so every snapshot.
   private volatile long min = Long.MAX_VALUE;
@@ -45,7 +45,7 @@ public final class PatchedColumn {
     log = new ValueLog(arena);
     this.segmentSize = segmentSize;
     this.arena = arena;
-    cells = Ints.allocateHuge(segmentSize, arena);
+    cells = OffHeapInts.allocateHuge(segmentSize, arena);
   }
 
   public int cell(int doc) {
@@ -113,9 +113,9 @@ public final class PatchedColumn {
       cells.set(doc, cellOf(value));
       return;
     }
-    Longs wide = wideValues;
+    OffHeapLongs wide = wideValues;
     if (wide == null) {
-      wide = Longs.allocateHuge(segmentSize, arena);
+      wide = OffHeapLongs.allocateHuge(segmentSize, arena);
       wideValues = wide;
     }
     wide.set(doc, value);

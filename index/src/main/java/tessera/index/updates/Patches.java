@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
-import tessera.index.io.Ints;
-import tessera.index.io.Loads;
+import tessera.index.io.OffHeapInts;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.listing.Overlay;
 
 /**
@@ -39,7 +39,7 @@ public final class Patches {
   private final PatchJournal journal;
 
   /** The stamp of each doc's newest entry. Null until there is one. */
-  private volatile @Nullable Ints heads;
+  private volatile @Nullable OffHeapInts heads;
 
   /** By a doc's low bits, the newest of those stamps. It spares most readers a cache miss. */
   private final int[] recent;
@@ -147,18 +147,18 @@ public final class Patches {
   }
 
   /** The first of the two cache misses on the way to a doc's overlay. */
-  public void addHead(int doc, Loads loads) {
-    Ints all = heads;
+  public void addHead(int doc, PrefetchBatch prefetch) {
+    OffHeapInts all = heads;
     if (all != null) {
-      loads.add(all.memory(), (long) doc * Integer.BYTES);
+      prefetch.add(all.memory(), (long) doc * Integer.BYTES);
     }
   }
 
   /** The second. */
-  public void addOverlay(int doc, Loads loads) {
+  public void addOverlay(int doc, PrefetchBatch prefetch) {
     int entry = head(doc);
     if (entry != PatchJournal.NONE) {
-      journal.addTo(loads, entry);
+      journal.addTo(prefetch, entry);
     }
   }
 
@@ -171,7 +171,7 @@ public final class Patches {
   }
 
   private int head(int doc) {
-    Ints all = heads;
+    OffHeapInts all = heads;
     return all == null
         ? PatchJournal.NONE
         : (int) HEAD.getAcquire(all.memory(), (long) doc * Integer.BYTES);
@@ -190,11 +190,11 @@ public final class Patches {
     if (set.bytes().length > MOST_FETCHED_SET_BYTES) {
       return;
     }
-    Loads loads = new Loads();
-    set.forEachDoc(doc -> addHead(doc, loads));
-    loads.fetch();
-    set.forEachDoc(doc -> addOverlay(doc, loads));
-    loads.fetch();
+    PrefetchBatch prefetch = new PrefetchBatch();
+    set.forEachDoc(doc -> addHead(doc, prefetch));
+    prefetch.fetch();
+    set.forEachDoc(doc -> addOverlay(doc, prefetch));
+    prefetch.fetch();
   }
 
   private void write(int doc, Overlay overlay) {
@@ -204,9 +204,9 @@ public final class Patches {
 
   private void mark(int doc, Overlay overlay) {
 
-    Ints all = heads;
+    OffHeapInts all = heads;
     if (all == null) {
-      all = Ints.allocateHuge(segmentSize, arena);
+      all = OffHeapInts.allocateHuge(segmentSize, arena);
       heads = all;
     }
     int entry = journal.append(doc, head(doc), overlay);

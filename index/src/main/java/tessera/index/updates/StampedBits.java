@@ -10,8 +10,8 @@ import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
 import tessera.index.io.HugePages;
-import tessera.index.io.Loads;
-import tessera.index.io.Longs;
+import tessera.index.io.OffHeapLongs;
+import tessera.index.io.PrefetchBatch;
 
 /**
  * A bit for each doc, as of the newest change, from which a reader of any snapshot can tell whether
@@ -25,7 +25,7 @@ import tessera.index.io.Longs;
 public final class StampedBits {
   private static final int WORD_SHIFT = 5;
   private static final int SIGN_SHIFT = Integer.SIZE - 1;
-  private static final int DOCS_PER_LINE = Loads.LINE_BYTES / Long.BYTES * Integer.SIZE;
+  private static final int DOCS_PER_LINE = PrefetchBatch.LINE_BYTES / Long.BYTES * Integer.SIZE;
   private static final long BITS = 0xFFFF_FFFFL;
 
   // Seen as ints, a vector of words has their bits in its even lanes.
@@ -46,11 +46,11 @@ public final class StampedBits {
     int keep(int[] batch, int count);
   }
 
-  private final Longs words;
+  private final OffHeapLongs words;
 
   /** Takes zeroed memory of at least {@link #sizeBytes}. */
   public StampedBits(MemorySegment memory) {
-    words = new Longs(memory);
+    words = new OffHeapLongs(memory);
   }
 
   StampedBits(int size, Arena arena) {
@@ -82,8 +82,8 @@ public final class StampedBits {
 
   /** Keeps the docs whose bit, for the snapshot with this stamp, equals the wanted one. */
   public int keep(int[] batch, int count, int wanted, int seen, Exact exactly) {
-    if (Loads.areScattered(batch, count, DOCS_PER_LINE)) {
-      Loads.keep(load(batch, count));
+    if (PrefetchBatch.areScattered(batch, count, DOCS_PER_LINE)) {
+      PrefetchBatch.keep(load(batch, count));
     }
     int kept = keepUnlessRuledOut(batch, count, wanted ^ 1, seen);
     return kept >= 0 ? kept : exactly.keep(batch, ~kept);
@@ -122,7 +122,7 @@ public final class StampedBits {
     return passed;
   }
 
-  /** Loads the words of a batch, and returns a sum to {@link Loads#keep}. */
+  /** Loads the words of a batch, and returns a sum to {@link PrefetchBatch#keep}. */
   public int load(int[] batch, int count) {
     int sum = 0;
     for (int i = 0; i < count; i++) {

@@ -10,7 +10,7 @@ import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.Refusal;
-import tessera.index.io.Loads;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.io.ShortBytes;
 import tessera.index.listing.Listing;
 import tessera.index.memory.HeapBudget;
@@ -26,7 +26,7 @@ public final class Document {
   /** No text's {@link #buildBytes} are known to be more than so many times its own. */
   public static final int WORST_GROWTH = 1_000;
 
-  /** If every term is new: its share of {@link Occurrences}, and of what sorts the terms. */
+  /** If every term is new: its share of {@link TermOccurrences}, and of what sorts the terms. */
   private static final int OCCURRENCE_BYTES = 64;
 
   private static final long MAX_BUILD_BYTES = HeapBudget.OF_THIS_JVM.indexingBytes();
@@ -140,13 +140,13 @@ public final class Document {
     return termCount;
   }
 
-  /** Brings the terms of some documents into the cache. See {@link Loads}. */
+  /** Brings the terms of some documents into the cache. See {@link PrefetchBatch}. */
   static void fetchTerms(Document[] documents, int from, int to) {
     int sum = 0;
     for (int i = from; i < to; i++) {
       sum += loadFirstLines(documents[i].terms());
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
   }
 
   /** The same for their ids, numbers and packed listings. */
@@ -156,13 +156,13 @@ public final class Document {
       Document each = documents[i];
       sum += each.id[0] + (int) each.numbers[each.numbers.length - 1] + loadFirstLines(each.packed);
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
   }
 
   private static int loadFirstLines(byte[] bytes) {
     int sum = 0;
     for (int line = 0; line < LINES_FETCHED; line++) {
-      sum += bytes[Math.min(line * Loads.LINE_BYTES, bytes.length - 1)];
+      sum += bytes[Math.min(line * PrefetchBatch.LINE_BYTES, bytes.length - 1)];
     }
     return sum;
   }

@@ -16,7 +16,7 @@ final class FlushSource implements SegmentSource {
   private final Document[] documents;
 
   /** Made when the terms are due, so that it is still in the cache as they are written. */
-  private @Nullable Occurrences occurrences;
+  private @Nullable TermOccurrences occurrences;
 
   FlushSource(List<Document> unsorted) {
     documents = unsorted.toArray(new Document[0]);
@@ -54,7 +54,7 @@ final class FlushSource implements SegmentSource {
   @Override
   public @Nullable BytesRef nextTerm(PostingList postings) {
     if (occurrences == null) {
-      occurrences = new Occurrences(documents);
+      occurrences = new TermOccurrences(documents);
     }
     return occurrences.nextTerm(postings);
   }

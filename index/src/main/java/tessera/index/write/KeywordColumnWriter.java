@@ -2,10 +2,10 @@ package tessera.index.write;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import tessera.index.io.Ints;
+import tessera.index.io.OffHeapBuffer;
+import tessera.index.io.OffHeapInts;
 import tessera.index.io.Packed;
 import tessera.index.io.SegmentOutput;
-import tessera.index.io.Spool;
 import tessera.index.postings.PostingList;
 
 /**
@@ -27,9 +27,9 @@ final class KeywordColumnWriter {
   private final Arena scratch;
 
   /** A doc in the high half and an ordinal in the low half. */
-  private final Spool pairs;
+  private final OffHeapBuffer pairs;
 
-  private final Ints byDoc;
+  private final OffHeapInts byDoc;
   private int valueCount;
   private boolean multiValued;
 
@@ -37,9 +37,9 @@ final class KeywordColumnWriter {
     this.size = size;
 
     this.scratch = scratch;
-    this.pairs = new Spool(scratch);
+    this.pairs = new OffHeapBuffer(scratch);
 
-    this.byDoc = Ints.allocate(size + 1L, scratch);
+    this.byDoc = OffHeapInts.allocate(size + 1L, scratch);
   }
 
   /** Takes the field's next value. */
@@ -75,14 +75,14 @@ final class KeywordColumnWriter {
 
   /** A counting sort by doc of the first ordinals, which are in place, and then the rest. */
   private void writeMultiValued(SegmentOutput out) throws IOException {
-    Ints next = Ints.allocate(size + 1L, scratch);
+    OffHeapInts next = OffHeapInts.allocate(size + 1L, scratch);
     countFirsts(next);
     countPairs(next);
     next.accumulate(size + 1);
     int entryCount = next.get(size);
     Packed.write(out, size + 1, entryCount, next::get);
 
-    Ints ordinals = Ints.allocate(entryCount, scratch);
+    OffHeapInts ordinals = OffHeapInts.allocate(entryCount, scratch);
     placeFirsts(next, ordinals);
     placePairs(next, ordinals);
     Packed.write(out, entryCount, valueCount - 1, ordinals::get);
@@ -90,19 +90,19 @@ final class KeywordColumnWriter {
 
   // Each loop has a method. Together they were compiled anew, for seconds, as each grew hot.
 
-  private void countFirsts(Ints counts) {
+  private void countFirsts(OffHeapInts counts) {
     for (int doc = 0; doc < size; doc++) {
       counts.set(doc, Math.min(1, byDoc.get(doc)));
     }
   }
 
-  private void countPairs(Ints counts) {
+  private void countPairs(OffHeapInts counts) {
     for (long i = 0; i < pairs.longCount(); i++) {
       counts.getAndAdd(pairs.longAt(i) >>> Integer.SIZE, 1);
     }
   }
 
-  private void placeFirsts(Ints next, Ints ordinals) {
+  private void placeFirsts(OffHeapInts next, OffHeapInts ordinals) {
     for (int doc = 0; doc < size; doc++) {
       if (byDoc.get(doc) != 0) {
         ordinals.set(next.getAndAdd(doc, 1), byDoc.get(doc) - 1);
@@ -110,7 +110,7 @@ final class KeywordColumnWriter {
     }
   }
 
-  private void placePairs(Ints next, Ints ordinals) {
+  private void placePairs(OffHeapInts next, OffHeapInts ordinals) {
     for (long i = 0; i < pairs.longCount(); i++) {
       long pair = pairs.longAt(i);
       ordinals.set(next.getAndAdd(pair >>> Integer.SIZE, 1), (int) pair);

@@ -3,24 +3,24 @@ package tessera.index.write;
 import java.lang.foreign.Arena;
 import java.util.List;
 import org.apache.lucene.util.PriorityQueue;
-import tessera.index.io.Ints;
-import tessera.index.io.Longs;
+import tessera.index.io.OffHeapInts;
+import tessera.index.io.OffHeapLongs;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 
 /** The rank order of a merge's live listings: where each goes, and where each came from. */
 final class MergeOrder implements SegmentMerger.Moves {
   /** For each input, each listing's doc in the output plus one, or 0 if it is deleted. */
-  private final Ints[] destinations;
+  private final OffHeapInts[] destinations;
 
   /** For each doc of the output, its input in the high half and its doc there. */
-  private final Longs origins;
+  private final OffHeapLongs origins;
 
   private int size;
 
   MergeOrder(List<LiveSegment> inputs, long liveCount, Arena scratch) {
-    destinations = new Ints[inputs.size()];
-    origins = Longs.allocate(liveCount, scratch);
+    destinations = new OffHeapInts[inputs.size()];
+    origins = OffHeapLongs.allocate(liveCount, scratch);
     PriorityQueue<Head> heads =
         new PriorityQueue<>(inputs.size()) {
           @Override
@@ -29,7 +29,7 @@ final class MergeOrder implements SegmentMerger.Moves {
           }
         };
     for (int input = 0; input < inputs.size(); input++) {
-      destinations[input] = Ints.allocate(inputs.get(input).segment().size(), scratch);
+      destinations[input] = OffHeapInts.allocate(inputs.get(input).segment().size(), scratch);
       Head head = new Head(input, inputs.get(input));
       if (head.advance()) {
         heads.add(head);

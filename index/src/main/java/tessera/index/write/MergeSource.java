@@ -8,7 +8,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.columns.NumericColumn;
-import tessera.index.io.Longs;
+import tessera.index.io.OffHeapLongs;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Overlay;
 import tessera.index.postings.PostingList;
@@ -23,7 +23,7 @@ final class MergeSource implements SegmentSource {
   private final LiveSegment[] inputs;
   private final MergeOrder order;
   private final TermMerger terms;
-  private final Longs large;
+  private final OffHeapLongs large;
   private final BytesRefBuilder id = new BytesRefBuilder();
   private final BytesRefBuilder stored = new BytesRefBuilder();
 
@@ -36,7 +36,7 @@ final class MergeSource implements SegmentSource {
     this.inputs = inputs.toArray(LiveSegment[]::new);
     this.order = order;
     terms = new TermMerger(this.inputs, order, scratch);
-    large = Longs.allocateBits(order.size(), scratch);
+    large = OffHeapLongs.allocateBits(order.size(), scratch);
     numbers = new NumericColumn[inputs.size()];
   }
 

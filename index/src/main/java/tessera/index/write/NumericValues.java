@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntToLongFunction;
 import tessera.index.columns.ValueOrder;
-import tessera.index.io.Longs;
+import tessera.index.io.OffHeapLongs;
 import tessera.index.io.Packed;
 import tessera.index.io.SegmentOutput;
 import tessera.index.schema.Field;
@@ -16,24 +16,25 @@ import tessera.index.schema.Schema;
 /** One numeric field of a segment that is being written, off the heap. */
 final class NumericValues {
   /** All numeric fields share one array, a row for each doc, so one cache miss serves them. */
-  private final Longs rows;
+  private final OffHeapLongs rows;
 
   private final int rowLength;
   private final int column;
-  private final Longs present;
+  private final OffHeapLongs present;
   private final int size;
   private final boolean integral;
   private int presentCount;
   private long min = Long.MAX_VALUE;
   private long max = Long.MIN_VALUE;
 
-  private NumericValues(SegmentSource source, Field field, Longs rows, int column, Arena scratch) {
+  private NumericValues(
+      SegmentSource source, Field field, OffHeapLongs rows, int column, Arena scratch) {
     this.rows = rows;
     this.column = column;
     size = source.size();
     integral = field.type() == FieldType.INTEGER || field.type() == FieldType.BOOLEAN;
     rowLength = (int) (rows.memory().byteSize() / Long.BYTES / size);
-    present = Longs.allocateBits(size, scratch);
+    present = OffHeapLongs.allocateBits(size, scratch);
     for (int doc = 0; doc < size; doc++) {
       OptionalLong number = source.number(field, doc);
       if (number.isPresent()) {
@@ -49,7 +50,7 @@ final class NumericValues {
   /** Reads every numeric field, and returns them by field ordinal. */
   static NumericValues[] readAll(SegmentSource source, Schema schema, Arena scratch) {
     List<Field> fields = schema.fields().stream().filter(f -> f.type().isNumeric()).toList();
-    Longs rows = Longs.allocate((long) source.size() * fields.size(), scratch);
+    OffHeapLongs rows = OffHeapLongs.allocate((long) source.size() * fields.size(), scratch);
     NumericValues[] byOrdinal = new NumericValues[schema.fields().size()];
     for (int column = 0; column < fields.size(); column++) {
       Field field = fields.get(column);

@@ -2,7 +2,7 @@ package tessera.index.write;
 
 import java.lang.foreign.Arena;
 import java.util.Arrays;
-import tessera.index.io.Longs;
+import tessera.index.io.OffHeapLongs;
 import tessera.index.postings.PostingList;
 
 /**
@@ -22,8 +22,8 @@ final class PostingSorter {
   private static final int MAX_FEW = 4096;
 
   // Both are clear between sorts.
-  private final Longs bits;
-  private final Longs wordsInUse;
+  private final OffHeapLongs bits;
+  private final OffHeapLongs wordsInUse;
 
   private final int summaryWords;
   private final int[] few;
@@ -33,8 +33,8 @@ final class PostingSorter {
   PostingSorter(int segmentSize, Arena scratch) {
     int lastWord = PostingList.posting(segmentSize - 1, 1) >>> WORD_SHIFT;
     summaryWords = (lastWord >>> WORD_SHIFT) + 1;
-    bits = Longs.allocate(lastWord + 1L, scratch);
-    wordsInUse = Longs.allocate(summaryWords, scratch);
+    bits = OffHeapLongs.allocate(lastWord + 1L, scratch);
+    wordsInUse = OffHeapLongs.allocate(summaryWords, scratch);
     few = new int[Math.clamp(summaryWords / 4, MAX_COUNTED, MAX_FEW)];
   }
 

@@ -5,8 +5,8 @@ import java.lang.foreign.Arena;
 import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
-import tessera.index.io.Ints;
-import tessera.index.io.Longs;
+import tessera.index.io.OffHeapInts;
+import tessera.index.io.OffHeapLongs;
 import tessera.index.postings.DensePostings;
 import tessera.index.postings.PostingList;
 import tessera.index.terms.Term;
@@ -35,10 +35,10 @@ public final class PrefixLists {
   private final BytesRefBuilder address = new BytesRefBuilder();
 
   /** A bit for each possible posting. All clear between unions. */
-  private final Longs union;
+  private final OffHeapLongs union;
 
   private final BytesRefBuilder previous = new BytesRefBuilder();
-  private Ints pending;
+  private OffHeapInts pending;
   private long pendingCapacity;
   private long pendingCount;
   private int wordCount;
@@ -54,9 +54,9 @@ public final class PrefixLists {
 
     this.scratch = scratch;
     listed = new PostingList(segmentSize / DensePostings.MIN_SHARE, scratch);
-    union = Longs.allocate(2L * Math.ceilDiv(segmentSize, Long.SIZE), scratch);
+    union = OffHeapLongs.allocate(2L * Math.ceilDiv(segmentSize, Long.SIZE), scratch);
     pendingCapacity = 2L * segmentSize;
-    pending = Ints.allocate(pendingCapacity, scratch);
+    pending = OffHeapInts.allocate(pendingCapacity, scratch);
   }
 
   /** Takes the next word, before the dictionary does. */
@@ -152,7 +152,7 @@ public final class PrefixLists {
   private void append(PostingList postings) {
     if (pendingCount + postings.size() > pendingCapacity) {
       pendingCapacity *= 2;
-      Ints grown = Ints.allocate(pendingCapacity, scratch);
+      OffHeapInts grown = OffHeapInts.allocate(pendingCapacity, scratch);
       grown.memory().copyFrom(pending.memory());
       pending = grown;
     }

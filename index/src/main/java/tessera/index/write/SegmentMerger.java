@@ -6,7 +6,7 @@ import java.lang.foreign.Arena;
 import java.util.List;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.Reading;
+import tessera.index.segment.SegmentAccess;
 import tessera.index.segment.SharedRanges;
 
 /** Merges the live listings of several segments into one, with nothing per listing on the heap. */
@@ -31,7 +31,7 @@ public final class SegmentMerger {
   public static Moves merge(
       List<LiveSegment> inputs, Schema schema, int format, OutputStream out, Arena scratch)
       throws IOException {
-    return Reading.of(inputs, readers -> write(readers, schema, format, out, scratch));
+    return SegmentAccess.of(inputs, readers -> write(readers, schema, format, out, scratch));
   }
 
   private static Moves write(

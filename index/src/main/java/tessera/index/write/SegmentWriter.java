@@ -9,10 +9,10 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.BytesColumn;
 import tessera.index.io.HashIndex;
-import tessera.index.io.Longs;
+import tessera.index.io.OffHeapBuffer;
+import tessera.index.io.OffHeapLongs;
 import tessera.index.io.Packed;
 import tessera.index.io.SegmentOutput;
-import tessera.index.io.Spool;
 import tessera.index.postings.PostingList;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
@@ -76,7 +76,7 @@ public final class SegmentWriter {
     out.describe(schema.analysis().version());
     out.describe(schema.fingerprint());
     out.describe(size);
-    Longs starts = Longs.allocate(size + 1L, scratch);
+    OffHeapLongs starts = OffHeapLongs.allocate(size + 1L, scratch);
     out.describe(Segment.PACKED_VALUES);
     StoredListings.write(out, size, source::stored, starts);
     writeIds(starts);
@@ -87,8 +87,8 @@ public final class SegmentWriter {
     out.finish();
   }
 
-  private void writeIds(Longs starts) throws IOException {
-    Spool hashes = new Spool(scratch);
+  private void writeIds(OffHeapLongs starts) throws IOException {
+    OffHeapBuffer hashes = new OffHeapBuffer(scratch);
     IntFunction<BytesRef> hashedIds =
         doc -> {
           BytesRef id = source.id(doc);

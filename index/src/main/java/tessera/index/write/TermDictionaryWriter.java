@@ -14,10 +14,10 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.HashIndex;
+import tessera.index.io.OffHeapBuffer;
 import tessera.index.io.Packed;
 import tessera.index.io.SegmentOutput;
 import tessera.index.io.ShortBytes;
-import tessera.index.io.Spool;
 import tessera.index.io.Varints;
 import tessera.index.postings.InlinePostings;
 import tessera.index.postings.PostingList;
@@ -44,9 +44,9 @@ final class TermDictionaryWriter {
 
   private final PostingsWriter lists;
   private final Arena scratch;
-  private final Spool blocks;
-  private final Spool blockStarts;
-  private final Spool hashes;
+  private final OffHeapBuffer blocks;
+  private final OffHeapBuffer blockStarts;
+  private final OffHeapBuffer hashes;
   private final BytesRefBuilder pending = new BytesRefBuilder();
   private final BytesRefBuilder payload = new BytesRefBuilder();
   private final BytesRefBuilder previous = new BytesRefBuilder();
@@ -58,9 +58,9 @@ final class TermDictionaryWriter {
   TermDictionaryWriter(PostingsWriter lists, Arena scratch) {
     this.lists = lists;
     this.scratch = scratch;
-    blocks = new Spool(scratch);
-    blockStarts = new Spool(scratch);
-    hashes = new Spool(scratch);
+    blocks = new OffHeapBuffer(scratch);
+    blockStarts = new OffHeapBuffer(scratch);
+    hashes = new OffHeapBuffer(scratch);
     ShortBytes.reserve(previous, 0);
     if (lists.segmentSize() >= PrefixLists.MIN_SEGMENT_SIZE) {
       starts = new PrefixLists(this, lists, scratch);

@@ -8,7 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
-import tessera.index.io.Loads;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.io.ShortBytes;
 
 /**
@@ -85,13 +85,13 @@ final class TermTable {
     return new BytesRef(units.bytes(), number * UNIT_BYTES + TERM_HEADER_BYTES, keyLength(number));
   }
 
-  /** Brings some terms into the cache. See {@link Loads}. */
+  /** Brings some terms into the cache. See {@link PrefetchBatch}. */
   void fetch(int[] numbers, int from, int to) {
     int sum = 0;
     for (int i = from; i < to; i++) {
       sum += units.byteAt(numbers[i] * UNIT_BYTES);
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
   }
 
   /** Returns the offset of the term after them. */
@@ -127,7 +127,7 @@ final class TermTable {
     for (int i = 0; i < count; i++) {
       sum += bytes[slots[homes[i]] * UNIT_BYTES];
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
   }
 
   private int numberOf(byte[] text, int inGroup) {

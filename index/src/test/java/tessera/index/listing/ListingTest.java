@@ -26,7 +26,7 @@ class ListingTest {
   private static final Schema SCHEMA = Schema.listings();
 
   private static Operation parse(String verb, Object json) {
-    return Operations.parse(("{\"" + verb + "\": " + json + "}").getBytes(UTF_8), SCHEMA)
+    return OperationReader.parse(("{\"" + verb + "\": " + json + "}").getBytes(UTF_8), SCHEMA)
         .getFirst();
   }
 
@@ -98,9 +98,9 @@ class ListingTest {
   @Property
   void theTextCodeGivesBackAnyBytes(@ForAll byte[] text) {
     BytesRefBuilder code = new BytesRefBuilder();
-    TextCode.encode(text, 0, text.length, code);
+    HuffmanCode.encode(text, 0, text.length, code);
     BytesRefBuilder decoded = new BytesRefBuilder();
-    TextCode.decode(code.toBytesRef().bytes, 0, text.length, decoded);
+    HuffmanCode.decode(code.toBytesRef().bytes, 0, text.length, decoded);
     assertThat(decoded.get()).isEqualTo(new BytesRef(text));
   }
 
@@ -141,10 +141,11 @@ class ListingTest {
   @Test
   void patchMayFillAListingButNotOverfillIt() {
     Listing listing = put("{\"id\":\"a\",\"x\":\"" + "x".repeat(600_000) + "\"}");
-    int room = Operations.MAX_LISTING_BYTES - listing.toString().length() - ",\"y\":\"\"".length();
+    int room =
+        OperationReader.MAX_LISTING_BYTES - listing.toString().length() - ",\"y\":\"\"".length();
     String change = "{\"id\":\"a\",\"y\":\"%s\"}";
     assertThat(listing.patched(patch(change.formatted("y".repeat(room)))).toString())
-        .hasSize(Operations.MAX_LISTING_BYTES);
+        .hasSize(OperationReader.MAX_LISTING_BYTES);
     Operation.Patch tooMuch = patch(change.formatted("y".repeat(room + 1)));
     assertThatThrownBy(() -> listing.patched(tooMuch))
         .isInstanceOfSatisfying(

@@ -9,17 +9,17 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import tessera.index.Refusal;
 
-/** The first batch that finds no room in the ledger is sure to get what others give back. */
+/** The first batch that finds no room in the pool is sure to get what others give back. */
 class SeniorTest {
   private static final long MIB = 1 << 20;
 
   private final HeapBudget budget = new HeapBudget(1024 * MIB);
-  private final HeapLedger ledger = new HeapLedger(budget, Duration.ofMinutes(1));
+  private final HeapPool pool = new HeapPool(budget, Duration.ofMinutes(1));
 
   @Test
   void newcomersGetNothingLargeUntilItHasFinished() throws Exception {
-    HeapLedger.Account earlier = ledger.open();
-    HeapLedger.Account batch = ledger.open();
+    HeapPool.Account earlier = pool.open();
+    HeapPool.Account batch = pool.open();
     assertThat(earlier.resize(256 * MIB)).isTrue();
     var parsed = CompletableFuture.runAsync(() -> batch.await(budget.batchBytes()));
     while (fits(32 * MIB)) {
@@ -28,7 +28,7 @@ class SeniorTest {
     }
 
     assertThat(fits(MIB)).isTrue();
-    assertThatThrownBy(() -> ledger.open().await(32 * MIB)).isInstanceOf(Refusal.class);
+    assertThatThrownBy(() -> pool.open().await(32 * MIB)).isInstanceOf(Refusal.class);
     earlier.close();
     parsed.get(1, TimeUnit.MINUTES);
     batch.stopGrowing();
@@ -37,7 +37,7 @@ class SeniorTest {
   }
 
   private boolean fits(long bytes) {
-    try (HeapLedger.Account account = ledger.open()) {
+    try (HeapPool.Account account = pool.open()) {
       return account.resize(bytes);
     }
   }

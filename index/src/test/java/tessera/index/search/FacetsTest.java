@@ -222,9 +222,9 @@ class FacetsTest {
   }
 
   private static JsonNode answer(
-      Searcher searcher, IndexView view, String body, Runnable checkpoint) {
+      Searcher searcher, IndexView view, String body, Runnable yieldPoint) {
     var json = new BytesRefBuilder();
-    searcher.search(view, RequestsTest.search(body), null, checkpoint, json);
+    searcher.search(view, RequestsTest.search(body), null, yieldPoint, json);
     return Json.read(("{" + json.get().utf8ToString() + "}").getBytes(UTF_8));
   }
 

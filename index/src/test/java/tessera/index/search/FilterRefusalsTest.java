@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.index.Json;
 import tessera.index.Refusal;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
 import tessera.index.search.request.SearchRequest;
 
@@ -119,7 +119,7 @@ class FilterRefusalsTest {
   }
 
   private static void put(String member) {
-    Operations.parse(json("{'put': {'id': 'a', " + member + "}}").getBytes(UTF_8), SCHEMA);
+    OperationReader.parse(json("{'put': {'id': 'a', " + member + "}}").getBytes(UTF_8), SCHEMA);
   }
 
   private static String json(String text) {

@@ -94,7 +94,7 @@ class IsolationTest {
   }
 
   @Test
-  void anExactCountIsAnsweredWhileAnotherWaitsAtAnyOfItsCheckpoints() {
+  void anExactCountIsAnsweredWhileAnotherWaitsAtAnyOfItsYieldPoints() {
     IndexView view =
         loaded(IntStream.range(0, 20_000).mapToObj("{\"id\":%1$d,\"price\":%1$d}"::formatted));
     String body = "{\"filter\":{\"price\":{\"gte\":100}},\"count_up_to\":\"all\"}";
@@ -124,11 +124,11 @@ class IsolationTest {
         "{\"fields\":[],\"filter\":{\"$and\":[%s]}}"
             .formatted(String.join(",", Collections.nCopies(500, exists)));
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    AtomicInteger checkpoints = new AtomicInteger();
+    AtomicInteger yieldPoints = new AtomicInteger();
     long before = threads.getCurrentThreadAllocatedBytes();
-    assertThat(total(searcher, view, body, checkpoints::incrementAndGet)).isEqualTo(4);
+    assertThat(total(searcher, view, body, yieldPoints::incrementAndGet)).isEqualTo(4);
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(30 << 20);
-    assertThat(checkpoints).hasValueGreaterThanOrEqualTo(4 * 500);
+    assertThat(yieldPoints).hasValueGreaterThanOrEqualTo(4 * 500);
   }
 
   @Test
@@ -147,13 +147,13 @@ class IsolationTest {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     SearchRequest request = search(body);
     long[] last = {threads.getCurrentThreadAllocatedBytes()};
-    Runnable checkpoint =
+    Runnable yieldPoint =
         () -> {
           long now = threads.getCurrentThreadAllocatedBytes();
           assertThat(now - last[0]).as("bytes between checkpoints").isLessThan(30 << 20);
           last[0] = now;
         };
-    var _ = searcher.search(view, request, null, checkpoint, new BytesRefBuilder());
+    var _ = searcher.search(view, request, null, yieldPoint, new BytesRefBuilder());
     List<Synonym> found = new ArrayList<>();
     synonyms.forEachOf(request.query.parsed(), found::add, found::add, () -> {});
     assertThat(found.getLast().text()).isSameAs(found.get(found.size() / 5_000 - 1).text());
@@ -197,9 +197,9 @@ class IsolationTest {
     return word.toString();
   }
 
-  private static long total(Searcher searcher, IndexView view, String body, Runnable checkpoint) {
+  private static long total(Searcher searcher, IndexView view, String body, Runnable yieldPoint) {
     BytesRefBuilder json = new BytesRefBuilder();
-    searcher.search(view, search(body), null, checkpoint, json);
+    searcher.search(view, search(body), null, yieldPoint, json);
     JsonNode answer = Json.read(("{" + json.get().utf8ToString() + "}").getBytes(UTF_8));
     return answer.at("/total/value").longValue();
   }

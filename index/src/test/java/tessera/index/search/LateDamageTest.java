@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.CorruptDataException;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.listing.Projection;
 import tessera.index.schema.Schema;
 import tessera.index.segment.IndexView;
@@ -70,11 +70,14 @@ class LateDamageTest {
     IndexView view = view(loaded);
     flipEachByteDuring(
         damage -> {
-          Export export = new Export(view, RequestsTest.export("{\"q\":\"mug\"}"), null, () -> {});
+          ExportScan export =
+              new ExportScan(view, RequestsTest.export("{\"q\":\"mug\"}"), null, () -> {});
           BytesRefBuilder json = new BytesRefBuilder();
           try {
-            for (Export.Step step; (step = export.advance()) != Export.Step.DONE; damage.run()) {
-              if (step == Export.Step.LISTING) {
+            for (ExportScan.Step step;
+                (step = export.advance()) != ExportScan.Step.DONE;
+                damage.run()) {
+              if (step == ExportScan.Step.LISTING) {
                 export.write(json);
               }
             }
@@ -142,7 +145,7 @@ class LateDamageTest {
                         .formatted(n, n, n % 7, n % 3))
             .collect(Collectors.joining("\n"));
     List<Document> documents =
-        Operations.parse(batch.getBytes(UTF_8), SCHEMA).stream()
+        OperationReader.parse(batch.getBytes(UTF_8), SCHEMA).stream()
             .map(put -> Document.of(((Operation.Put) put).listing(), SCHEMA))
             .toList();
     return Arena.ofAuto()

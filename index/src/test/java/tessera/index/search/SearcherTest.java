@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Json;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.request.SearchRequest;
@@ -177,10 +177,10 @@ class SearcherTest {
   @Test
   void canBeUsedAgainWhereverASearchIsCancelled() {
     SearchRequest request = search("{\"q\":\"mug\",\"count_up_to\":\"all\"}");
-    AtomicInteger checkpoints = new AtomicInteger();
-    searcher.search(WAREHOUSE, request, null, checkpoints::incrementAndGet, json);
-    assertThat(checkpoints.get()).isGreaterThan(2);
-    for (int last = 1; last <= checkpoints.get(); last++) {
+    AtomicInteger yieldPoints = new AtomicInteger();
+    searcher.search(WAREHOUSE, request, null, yieldPoints::incrementAndGet, json);
+    assertThat(yieldPoints.get()).isGreaterThan(2);
+    for (int last = 1; last <= yieldPoints.get(); last++) {
       AtomicInteger left = new AtomicInteger(last);
       Runnable cancels =
           () -> {
@@ -198,13 +198,14 @@ class SearcherTest {
 
   @Test
   void anExportYieldsWhileNothingMatches() {
-    Export export = new Export(WAREHOUSE, export("{\"filter\":{\"stock\":1}}"), null, () -> {});
-    List<Export.Step> steps = new ArrayList<>();
-    for (Export.Step step; (step = export.advance()) != Export.Step.DONE; ) {
+    ExportScan export =
+        new ExportScan(WAREHOUSE, export("{\"filter\":{\"stock\":1}}"), null, () -> {});
+    List<ExportScan.Step> steps = new ArrayList<>();
+    for (ExportScan.Step step; (step = export.advance()) != ExportScan.Step.DONE; ) {
       steps.add(step);
     }
     assertThat(steps)
-        .containsOnly(Export.Step.WORKING)
+        .containsOnly(ExportScan.Step.WORKING)
         .hasSizeGreaterThan(40_000 / DocBatch.CAPACITY);
     assertThat(export.place()).isEmpty();
   }
@@ -240,7 +241,9 @@ class SearcherTest {
   static IndexView view(Schema schema, Stream<String> listings) {
     List<Document> documents =
         listings
-            .map(listing -> Operations.parse(("{\"put\":" + listing + "}").getBytes(UTF_8), schema))
+            .map(
+                listing ->
+                    OperationReader.parse(("{\"put\":" + listing + "}").getBytes(UTF_8), schema))
             .map(batch -> Document.of(((Operation.Put) batch.getFirst()).listing(), schema))
             .toList();
     byte[] bytes = SegmentBuilder.build(documents, schema, Segment.FORMAT);

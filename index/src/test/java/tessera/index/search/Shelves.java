@@ -44,7 +44,7 @@ record Shelves(IndexView view, List<String> texts, Searcher searcher) {
     Synonyms.check(json);
     Synonyms synonyms = Synonyms.of(json.toString(), view.schema().analysis());
     return new Shelves(
-        new IndexView(view.schema(), view.segments(), synonyms, view.derived()), texts, searcher);
+        new IndexView(view.schema(), view.segments(), synonyms, view.cache()), texts, searcher);
   }
 
   /** The texts that match, in order. */

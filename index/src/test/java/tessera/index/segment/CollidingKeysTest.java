@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.Timeout.ThreadMode;
 import tessera.index.io.HashIndex;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.terms.Term;
@@ -55,7 +55,7 @@ class CollidingKeysTest {
       String line =
           "{\"put\":{\"id\":\"%s\",\"seller\":\"%s\",\"popularity\":%d}}"
               .formatted(ids.get(i), sellers.get(i), i * 7919 % 1000);
-      var put = (Operation.Put) Operations.parse(line.getBytes(UTF_8), SCHEMA).getFirst();
+      var put = (Operation.Put) OperationReader.parse(line.getBytes(UTF_8), SCHEMA).getFirst();
       documents.add(Document.of(put.listing(), SCHEMA));
     }
 

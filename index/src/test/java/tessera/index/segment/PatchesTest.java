@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import tessera.index.columns.NumericColumn;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.listing.Overlay;
 import tessera.index.listing.Projection;
 import tessera.index.schema.Field;
@@ -193,7 +193,7 @@ class PatchesTest {
 
   @Test
   void aListingThatOverlaysHaveGrownIsMarkedLargeByItsMerge() throws IOException {
-    String nearlyLarge = "n".repeat(Operations.MAX_LISTING_BYTES / 8 - 100);
+    String nearlyLarge = "n".repeat(OperationReader.MAX_LISTING_BYTES / 8 - 100);
     LiveSegment live =
         open(List.of(RandomListings.parse("{\"id\":1,\"a\":\"" + nearlyLarge + "\"}")));
     Overlay overlay = Overlay.of(patch("\"b\":\"" + "n".repeat(200) + "\""), SCHEMA);
@@ -338,7 +338,7 @@ class PatchesTest {
 
   private static Operation.Patch patch(String members) {
     byte[] line = ("{\"patch\":{\"id\":0," + members + "}}").getBytes(UTF_8);
-    return (Operation.Patch) Operations.parse(line, SCHEMA).getFirst();
+    return (Operation.Patch) OperationReader.parse(line, SCHEMA).getFirst();
   }
 
   private static State fresh(int size) {

@@ -34,10 +34,10 @@ class PrefixListsTest {
       TreeSet<Integer> members = new TreeSet<>();
       TreeSet<Integer> headline = new TreeSet<>();
       IntsRefBuilder pool = new IntsRefBuilder();
-      new Lexicon(segment)
+      new WordIterator(segment)
           .gather(
               new BytesRef(start),
-              Lexicon.NO_BLOCK,
+              WordIterator.NO_BLOCK,
               pool,
               list -> {
                 members.addAll(members(list, false));

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
 import tessera.index.write.Document;
 import tessera.index.write.SegmentBuilder;
@@ -48,7 +48,7 @@ final class RandomListings {
 
   static Listing parse(String json) {
     byte[] line = ("{\"put\":" + json + "}").getBytes(UTF_8);
-    return ((Operation.Put) Operations.parse(line, SCHEMA).getFirst()).listing();
+    return ((Operation.Put) OperationReader.parse(line, SCHEMA).getFirst()).listing();
   }
 
   static byte[] build(List<Listing> listings) {

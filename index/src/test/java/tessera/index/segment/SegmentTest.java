@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.index.listing.Listing;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
 import tessera.index.updates.Deletes;
 import tessera.index.write.SegmentMerger;
@@ -119,7 +119,9 @@ class SegmentTest {
     List<Listing> listings = new ArrayList<>();
     for (int n = 0; n < 3; n++) {
       StringBuilder json = new StringBuilder("{\"id\":\"" + n + "\",\"description\":\"");
-      for (int word = n; json.length() < Operations.MAX_LISTING_BYTES - 99; word += 1 + word % 3) {
+      for (int word = n;
+          json.length() < OperationReader.MAX_LISTING_BYTES - 99;
+          word += 1 + word % 3) {
         json.append(Integer.toString(word, 36).repeat(12)).append(' ');
       }
       listings.add(RandomListings.parse(json + "\"}"));

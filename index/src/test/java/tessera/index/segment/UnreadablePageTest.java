@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.index.io.CorruptDataException;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
 import tessera.index.updates.Deletes;
 import tessera.index.updates.Patches;
@@ -43,7 +43,9 @@ class UnreadablePageTest {
     List<Document> documents =
         IntStream.range(0, LISTINGS)
             .mapToObj("{\"put\":{\"id\":\"k%d\",\"title\":\"kettle\"}}"::formatted)
-            .map(line -> (Operation.Put) Operations.parse(line.getBytes(UTF_8), SCHEMA).getFirst())
+            .map(
+                line ->
+                    (Operation.Put) OperationReader.parse(line.getBytes(UTF_8), SCHEMA).getFirst())
             .map(put -> Document.of(put.listing(), SCHEMA))
             .toList();
     Path path =

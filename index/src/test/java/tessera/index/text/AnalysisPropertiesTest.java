@@ -138,7 +138,7 @@ class AnalysisPropertiesTest {
     }
 
     Set<String> asked = new LinkedHashSet<>();
-    Splitter.split(Folding.fold(text)).forEach(piece -> piece.queryWords(asked::add));
+    WordSplitter.split(Folding.fold(text)).forEach(piece -> piece.queryWords(asked::add));
     assertThat(queryWords(Analysis.OLDEST, text)).containsExactlyElementsOf(asked);
   }
 

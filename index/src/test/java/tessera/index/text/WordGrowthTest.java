@@ -15,7 +15,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import tessera.index.Json;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
 import tessera.index.write.Document;
 
@@ -114,7 +114,7 @@ class WordGrowthTest {
         "{\"put\":{\"id\":\"a\",\"description\":%s}}"
             .formatted(Json.MAPPER.writeValueAsString(values));
     byte[] utf8 = line.getBytes(UTF_8);
-    var put = (Operation.Put) Operations.parse(utf8, schema).getFirst();
+    var put = (Operation.Put) OperationReader.parse(utf8, schema).getFirst();
     return Document.of(put.listing(), schema).buildBytes() / utf8.length;
   }
 

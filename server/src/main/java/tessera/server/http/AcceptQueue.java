@@ -16,7 +16,7 @@ final class AcceptQueue {
   /** Linux gives a connection up after a wait of this length. */
   private static final Duration LONGEST_RETRY = Duration.ofSeconds(64);
 
-  private final Pauses pauses;
+  private final PauseDetector pauses;
   private final int capacity;
   private int pausesAtLook;
 
@@ -29,7 +29,7 @@ final class AcceptQueue {
   /** Whether the last round since the last look may have left connections in the queue. */
   private boolean isBacklogged;
 
-  AcceptQueue(Pauses pauses, int capacity) {
+  AcceptQueue(PauseDetector pauses, int capacity) {
     this.pauses = pauses;
     this.capacity = capacity;
   }

@@ -1,6 +1,6 @@
 package tessera.server.http;
 
-/** What a {@link Listener} serves. Called from every event loop at once. */
+/** What a {@link HttpListener} serves. Called from every event loop at once. */
 public interface Application {
   /** Chooses before the body is read. The path is still percent-encoded. */
   Endpoint endpointFor(String method, String path);

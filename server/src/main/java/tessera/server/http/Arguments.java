@@ -87,7 +87,7 @@ public final class Arguments {
     }
   }
 
-  private static Arguments merge(ObjectNode members, Target target) {
+  private static Arguments merge(ObjectNode members, RequestTarget target) {
     Matcher doubtful = ENCODED_COMMA_IN_IDS.matcher(target.query());
     if (doubtful.find()) {
       throw INVALID_REQUEST.because(

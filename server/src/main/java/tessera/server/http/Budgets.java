@@ -9,7 +9,7 @@ import java.util.concurrent.Semaphore;
  */
 record Budgets(
     Share headBytes, Share bodyBytes, Share slowBodyBytes, Share argumentBytes, Share answerBytes) {
-  record Share(Semaphore freeBytes, boolean drawsFromLedger) {
+  record Share(Semaphore freeBytes, boolean drawsFromPool) {
     int availableBytes() {
       return freeBytes.availablePermits();
     }

@@ -84,9 +84,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Budgets budgets;
   private final HttpLoop loop;
   private final BooleanSupplier crowded;
-  private final Deadline deadline;
+  private final ClientTimeout deadline;
   private final NodeClock clock;
-  private final Pauses pauses;
+  private final PauseDetector pauses;
 
   private final RequestDecoder decoder;
   private final PausedInput input;
@@ -124,8 +124,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Budgets budgets,
       BooleanSupplier crowded,
       NodeClock clock,
-      Allowance heads,
-      Pauses pauses,
+      BudgetReservation heads,
+      PauseDetector pauses,
       int pausesBeforeConnecting) {
     this.clock = clock;
     this.pauses = pauses;
@@ -136,14 +136,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.application = application;
     this.limits = limits;
-    this.deadline = new Deadline(Math.min(LINGER.toNanos(), limits.stall().toNanos() / 4));
+    this.deadline = new ClientTimeout(Math.min(LINGER.toNanos(), limits.stall().toNanos() / 4));
     this.budgets = budgets;
     this.loop = (HttpLoop) channel.eventLoop();
   }
 
   /** Joins its channel's pipeline, on either side of any TLS that is there. */
   void install() {
-    channel.pipeline().addFirst(input).addLast(new Silences(), decoder, this);
+    channel.pipeline().addFirst(input).addLast(new RetransmitDetector(), decoder, this);
   }
 
   HttpLoop loop() {
@@ -215,9 +215,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     owesAnswer = true;
   }
 
-  /** See {@link Silences#trailOn}. */
+  /** See {@link RetransmitDetector#trailOn}. */
   Duration trail() {
-    return Silences.trailOn(channel);
+    return RetransmitDetector.trailOn(channel);
   }
 
   NodeClock clock() {
@@ -353,7 +353,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void begin(HttpRequest head) {
-    Target target = Target.of(head.uri());
+    RequestTarget target = RequestTarget.of(head.uri());
     if (target.host() != null) {
       head.headers().set(HOST, target.host());
     }
@@ -368,7 +368,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         refuseEarly(exchange, denial);
         return;
       }
-      Demands.refuseUnmet(head);
+      UnsupportedHeaders.refuseUnmet(head);
       if (HttpUtil.isContentLengthSet(head)) {
         exchange.expectBody(HttpUtil.getContentLength(head));
       }
@@ -421,7 +421,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     exchange.respond(response);
   }
 
-  void respond(Exchange exchange, String code, ByteBuf answer, Head.Persistence persistence) {
+  void respond(
+      Exchange exchange, String code, ByteBuf answer, ResponseHead.Persistence persistence) {
     answer.skipBytes(probedBytes);
     probedBytes = 0;
     end(exchange, code);
@@ -429,7 +430,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       var _ = channel.writeAndFlush(answer);
       return;
     }
-    boolean keepAlive = persistence != Head.Persistence.CLOSE;
+    boolean keepAlive = persistence != ResponseHead.Persistence.CLOSE;
     int sizeBytes = answer.readableBytes();
     ChannelFuture sent = write(answer);
     gatheredBytes += sizeBytes;
@@ -489,13 +490,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return new ResponseStream(this, channel, exchange, contentType);
   }
 
-  void finishStream(Exchange exchange, ByteBuf ending, Head.Persistence persistence) {
+  void finishStream(Exchange exchange, ByteBuf ending, ResponseHead.Persistence persistence) {
     end(exchange, Response.OK);
     state = new Answering();
     deadline.start(limits.streamStall());
     ChannelFuture sent = channel.writeAndFlush(ending);
     var _ = sent.addListener(_ -> resetOnClose(false));
-    goOnAfter(sent, persistence != Head.Persistence.CLOSE && !isEnding());
+    goOnAfter(sent, persistence != ResponseHead.Persistence.CLOSE && !isEnding());
   }
 
   void cutStream(Exchange exchange, Problem cause) {

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import tessera.cluster.Caller;
+import tessera.cluster.api.Caller;
 
 /** One request, and the means to answer it once. */
 public final class Exchange {
@@ -28,26 +28,30 @@ public final class Exchange {
 
   private final Connection connection;
   private final HttpRequest head;
-  private final Target target;
+  private final RequestTarget target;
   private final Endpoint endpoint;
-  private final Body body;
-  private final Allowance arguments;
-  private final Allowance answer;
+  private final BodyBuffer body;
+  private final BudgetReservation arguments;
+  private final BudgetReservation answer;
   private final int pausesBefore;
   private final long startNanos = System.nanoTime();
   private volatile boolean tellsTime;
   private boolean isAnswered;
 
   Exchange(
-      Connection connection, HttpRequest head, Target target, Endpoint endpoint, Budgets budgets) {
+      Connection connection,
+      HttpRequest head,
+      RequestTarget target,
+      Endpoint endpoint,
+      Budgets budgets) {
     this.connection = connection;
     this.pausesBefore = connection.pausesBeforeRequest();
     this.head = head;
     this.target = target;
     this.endpoint = endpoint;
-    this.body = new Body(endpoint.maxBodyBytes(), budgets);
-    this.arguments = new Allowance(budgets.argumentBytes());
-    this.answer = new Allowance(budgets.answerBytes());
+    this.body = new BodyBuffer(endpoint.maxBodyBytes(), budgets);
+    this.arguments = new BudgetReservation(budgets.argumentBytes());
+    this.answer = new BudgetReservation(budgets.answerBytes());
   }
 
   /** The name under which it is counted. */
@@ -55,7 +59,7 @@ public final class Exchange {
     return endpoint.route();
   }
 
-  public Target target() {
+  public RequestTarget target() {
     return target;
   }
 
@@ -76,8 +80,8 @@ public final class Exchange {
     tellsTime = true;
   }
 
-  public ProxyMarks marks() {
-    return new ProxyMarks(head);
+  public ProxyHeaders marks() {
+    return new ProxyHeaders(head);
   }
 
   /** Whether it says when its client gives up. */
@@ -146,7 +150,7 @@ public final class Exchange {
 
   /** Answers, from any thread. */
   public void respond(Response response) {
-    Head.Persistence persistence = persistence();
+    ResponseHead.Persistence persistence = persistence();
     String code = response.code();
     boolean withBody = !head.method().equals(HttpMethod.HEAD);
     Response sent = tellsTime ? connection.clock().addReadingTo(response) : response;
@@ -207,13 +211,13 @@ public final class Exchange {
     return head.protocolVersion().equals(HttpVersion.HTTP_1_1);
   }
 
-  Head.Persistence persistence() {
+  ResponseHead.Persistence persistence() {
     if (connection.isEnding() || !HttpUtil.isKeepAlive(head)) {
-      return Head.Persistence.CLOSE;
+      return ResponseHead.Persistence.CLOSE;
     }
     return head.protocolVersion().isKeepAliveDefault()
-        ? Head.Persistence.IMPLIED
-        : Head.Persistence.KEEP_ALIVE;
+        ? ResponseHead.Persistence.IMPLIED
+        : ResponseHead.Persistence.KEEP_ALIVE;
   }
 
   void expectBody(long bytes) {

@@ -58,8 +58,8 @@ public record HttpLimits(
     return Math.max(bodyBytes, HeapBudget.LARGEST_ANSWER_BYTES);
   }
 
-  /** What clients can hold of the heap outside its ledger, but for their running searches. */
-  public long unledgeredBytes(HeapBudget heap) {
+  /** What clients can hold of the heap outside its pool, but for their running searches. */
+  public long unpooledBytes(HeapBudget heap) {
     return (heap.assuredConnections() + overflowConnections()) * HeapBudget.BYTES_PER_CONNECTION;
   }
 }

@@ -50,7 +50,8 @@ public final class Https implements Encryption {
         told = true;
         var _ =
             context
-                .writeAndFlush(USE_TLS.encode(context.alloc(), Head.Persistence.CLOSE, true))
+                .writeAndFlush(
+                    USE_TLS.encode(context.alloc(), ResponseHead.Persistence.CLOSE, true))
                 .addListener(ChannelFutureListener.CLOSE);
       }
     }

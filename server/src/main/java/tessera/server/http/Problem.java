@@ -43,7 +43,7 @@ public record Problem(int status, String code, String detail, boolean retryable)
   /** The response, with more members after the usual ones. */
   public Response toResponse(ObjectNode more) {
     byte[] body = Json.MAPPER.writeValueAsBytes(toJson().setAll(more));
-    Head head = Head.of(status, "application/problem+json");
+    ResponseHead head = ResponseHead.of(status, "application/problem+json");
     return new Response(retryable ? head.with("Retry-After", "1") : head, code, body, body.length);
   }
 }

@@ -24,11 +24,11 @@ final class ReadQueue {
 
   private final Queue<Entry> prompt = new ArrayDeque<>();
   private final Queue<Entry> late = new ArrayDeque<>();
-  private final Overload overload = new Overload(System.nanoTime());
+  private final LoadShedder shedder = new LoadShedder(System.nanoTime());
 
   /** Returns false if the read is to be refused at once. */
   synchronized boolean offer(Entry entry) {
-    return overload.admits(size(), entry.arrivedNanos()) && prompt.add(entry);
+    return shedder.admits(size(), entry.arrivedNanos()) && prompt.add(entry);
   }
 
   /** What to do with the next read, or null if there is none. */
@@ -41,7 +41,7 @@ final class ReadQueue {
     }
     Queue<Entry> oldest = late.isEmpty() ? prompt : late;
     long waitedNanos = longestWait(oldest, nowNanos);
-    if (!overload.answers(waitedNanos, size() - 1, nowNanos)) {
+    if (!shedder.answers(waitedNanos, size() - 1, nowNanos)) {
       return oldest.remove().refuse();
     }
     return (prompt.isEmpty() || waitedNanos > PATIENCE_NANOS ? oldest : prompt).remove().answer();

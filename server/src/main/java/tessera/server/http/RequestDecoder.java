@@ -39,7 +39,7 @@ final class RequestDecoder extends HttpRequestDecoder {
   static final int MAX_HELD_BYTES = HELD_PER_BYTE * 2 * (MAX_LINE_BYTES + MAX_HEADER_BYTES);
 
   private final BooleanSupplier wanted;
-  private final Allowance allowance;
+  private final BudgetReservation reservation;
 
   /** Read since the last request ended or the last piece of a body. */
   private int headBytes;
@@ -56,9 +56,9 @@ final class RequestDecoder extends HttpRequestDecoder {
   /**
    * Bytes stay bytes while nothing more is {@code wanted}, and from then until {@link #resume}.
    *
-   * @param allowance grows with the longest head so far, and is the caller's to release
+   * @param reservation grows with the longest head so far, and is the caller's to release
    */
-  RequestDecoder(BooleanSupplier wanted, Allowance allowance) {
+  RequestDecoder(BooleanSupplier wanted, BudgetReservation reservation) {
     super(
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_LINE_BYTES)
@@ -67,7 +67,7 @@ final class RequestDecoder extends HttpRequestDecoder {
             .setHeadersFactory(FewHeaders.FACTORY)
             .setTrailersFactory(FewHeaders.FACTORY));
     this.wanted = wanted;
-    this.allowance = allowance;
+    this.reservation = reservation;
   }
 
   static void resume(ChannelPipeline pipeline) {
@@ -127,7 +127,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     }
     if (headBytes > longestHeadBytes) {
       longestHeadBytes = headBytes;
-      isRefused = !allowance.resize(HELD_PER_BYTE * headBytes);
+      isRefused = !reservation.resize(HELD_PER_BYTE * headBytes);
     }
     if (isRefused) {
       HttpObject refused =

@@ -12,14 +12,14 @@ import tools.jackson.databind.JsonNode;
 public final class Response {
   static final String OK = "ok";
 
-  private static final Head JSON = Head.of(200, "application/json");
+  private static final ResponseHead JSON = ResponseHead.of(200, "application/json");
 
-  private final Head head;
+  private final ResponseHead head;
   private final String code;
   private final byte[] bytes;
   private final int length;
 
-  Response(Head head, String code, byte[] bytes, int length) {
+  Response(ResponseHead head, String code, byte[] bytes, int length) {
     this.head = head;
     this.code = code;
     this.bytes = bytes;
@@ -27,7 +27,7 @@ public final class Response {
   }
 
   public static Response of(String contentType, byte[] bytes, int length) {
-    return new Response(Head.of(200, contentType), OK, bytes, length);
+    return new Response(ResponseHead.of(200, contentType), OK, bytes, length);
   }
 
   public static Response json(byte[] bytes, int length) {
@@ -49,7 +49,8 @@ public final class Response {
   }
 
   /** In one buffer, which one system call can send. */
-  ByteBuf encode(ByteBufAllocator allocator, Head.Persistence persistence, boolean withBody) {
+  ByteBuf encode(
+      ByteBufAllocator allocator, ResponseHead.Persistence persistence, boolean withBody) {
     int bodyBytes = withBody ? length : 0;
     ByteBuf out = allocator.ioBuffer(head.maxBytes() + bodyBytes);
     return head.writeWhole(length, persistence, out).writeBytes(bytes, 0, bodyBytes);

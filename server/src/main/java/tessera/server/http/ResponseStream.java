@@ -12,18 +12,19 @@ public final class ResponseStream {
   private final Connection connection;
   private final Channel channel;
   private final Exchange exchange;
-  private final Head.Persistence persistence;
+  private final ResponseHead.Persistence persistence;
 
   /** Writes the head. */
   ResponseStream(Connection connection, Channel channel, Exchange exchange, String contentType) {
     this.connection = connection;
     this.channel = channel;
     this.exchange = exchange;
-    persistence = exchange.takesChunks() ? exchange.persistence() : Head.Persistence.CLOSE;
+    persistence = exchange.takesChunks() ? exchange.persistence() : ResponseHead.Persistence.CLOSE;
     ByteBuf head = channel.alloc().ioBuffer();
     var _ =
         channel.write(
-            Head.of(200, contentType).writeStreamed(exchange.takesChunks(), persistence, head));
+            ResponseHead.of(200, contentType)
+                .writeStreamed(exchange.takesChunks(), persistence, head));
   }
 
   /** Whether the client is keeping up. Sending when it is not only fills memory. */

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
-import tessera.cluster.Caller;
+import tessera.cluster.api.Caller;
 import tessera.index.Json;
 import tessera.index.Refusal;
 

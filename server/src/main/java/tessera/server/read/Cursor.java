@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.zip.CRC32C;
 import tessera.index.Refusal;
-import tessera.store.Token;
+import tessera.store.id.Token;
 
 /**
  * Where a page or an export stopped, and in which snapshot. It is URL-safe Base64, unpadded, of:

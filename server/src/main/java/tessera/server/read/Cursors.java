@@ -7,8 +7,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.text.Analysis;
-import tessera.store.Formats;
-import tessera.store.Token;
+import tessera.store.config.Formats;
+import tessera.store.id.Token;
 
 /**
  * Makes and takes the cursors of one request in one snapshot. A cursor holds a hash of all that

@@ -7,14 +7,14 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
-import tessera.index.io.Visits;
+import tessera.index.io.GracePeriods;
 import tessera.index.listing.FieldVersions;
 import tessera.index.listing.MisfitFinder;
-import tessera.index.search.Export;
+import tessera.index.search.ExportScan;
 import tessera.index.search.request.ExportRequest;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.segment.IndexView;
-import tessera.index.segment.Reading;
+import tessera.index.segment.SegmentAccess;
 import tessera.server.read.ExportVersions.Tombstone;
 
 /** The text of one export response, produced a slice at a time. */
@@ -39,18 +39,18 @@ final class ExportLines {
 
   private final BytesRefBuilder id = new BytesRefBuilder();
   private final Cursors cursors;
-  private final HeavyShare share;
-  private final Answer slice = new Answer();
+  private final HeavyWorkLimiter share;
+  private final AnswerBuffer slice = new AnswerBuffer();
   private Progress sent;
   private Progress produced;
-  private @Nullable Export export;
+  private @Nullable ExportScan export;
   private @Nullable Tombstone tombstone;
   private long count;
   private long passedOver;
   private boolean done;
 
   /** That of the slice in the making. */
-  private Runnable checkpoint = () -> {};
+  private Runnable yieldPoint = () -> {};
 
   ExportLines(
       ExportRequest request,
@@ -58,7 +58,7 @@ final class ExportLines {
       @Nullable MisfitFinder misfits,
       byte @Nullable [] given,
       Cursors cursors,
-      HeavyShare share) {
+      HeavyWorkLimiter share) {
     this.share = share;
     this.request = request;
     this.cursors = cursors;
@@ -72,7 +72,7 @@ final class ExportLines {
   }
 
   /** The first line. */
-  Answer opening(long versionFloor) {
+  AnswerBuffer opening(long versionFloor) {
     boolean hasFloor = extras.deleted && versionFloor > 0;
     return slice
         .open(cursors.snapshot())
@@ -91,12 +91,12 @@ final class ExportLines {
    * @param check throws once the lines are not wanted
    * @param coverMemory run during long steps; throws if there is no room for {@link #heldBytes}
    */
-  Answer nextSlice(
+  AnswerBuffer nextSlice(
       IndexView view, ExportVersions.Rows versionRows, Runnable check, Runnable coverMemory) {
-    Visits.Visit visit =
-        Reading.visit(view.segments().isEmpty() ? versionRows.segments() : view.segments());
-    try (var turns = new Turns(share, check, System.nanoTime())) {
-      checkpoint =
+    GracePeriods.Visit visit =
+        SegmentAccess.visit(view.segments().isEmpty() ? versionRows.segments() : view.segments());
+    try (var turns = new HeavyWorkTurns(share, check, System.nanoTime())) {
+      yieldPoint =
           () -> {
             check.run();
             coverMemory.run();
@@ -108,9 +108,10 @@ final class ExportLines {
     }
   }
 
-  private Answer produce(IndexView view, ExportVersions.Rows versionRows, Turns turns) {
+  private AnswerBuffer produce(
+      IndexView view, ExportVersions.Rows versionRows, HeavyWorkTurns turns) {
     if (export == null) {
-      export = new Export(view, request, sent.place(), () -> checkpoint.run());
+      export = new ExportScan(view, request, sent.place(), () -> yieldPoint.run());
     }
     slice.clear();
     count = sent.count();
@@ -137,7 +138,7 @@ final class ExportLines {
     return slice;
   }
 
-  private void fill(Export export, ExportVersions versions, Turns turns) {
+  private void fill(ExportScan export, ExportVersions versions, HeavyWorkTurns turns) {
     turns.giveWay(System.nanoTime());
     long startNanos = System.nanoTime();
     for (long now = startNanos;
@@ -184,7 +185,7 @@ final class ExportLines {
     return done;
   }
 
-  private void appendListing(Export export, ExportVersions versions) {
+  private void appendListing(ExportScan export, ExportVersions versions) {
     FieldVersions own = null;
     if (extras.versions) {
       export.id(id);
@@ -244,7 +245,7 @@ final class ExportLines {
     openCursor(place).append("}\n");
   }
 
-  private Answer openCursor(byte[] place) {
+  private AnswerBuffer openCursor(byte[] place) {
     return slice.append("{\"cursor\":\"").append(cursors.at(place).encode()).append("\"");
   }
 

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.server.http.Problem;
 import tessera.server.http.ResponseStream;
-import tessera.store.manifest.Retention;
+import tessera.store.manifest.VersionRetention;
 
 /**
  * Sends one export at its client's pace. The event loop asks the pool for a slice whenever the
@@ -32,18 +32,22 @@ final class ExportStream {
   private record Running(ResponseStream stream, Future<?> watch, Runnable onEnd) {}
 
   private final ExportLines lines;
-  private final Pool pool;
+  private final WorkerPool pool;
   private final SearchMemory.Account memory;
   private final long requestBytes;
   private @Nullable Running running;
-  private Read read;
+  private PinnedRead read;
   private State state = State.BETWEEN_SLICES;
 
   /**
    * @param requestBytes what the parsed request takes of the heap
    */
   ExportStream(
-      Read read, ExportLines lines, Pool pool, SearchMemory.Account memory, long requestBytes) {
+      PinnedRead read,
+      ExportLines lines,
+      WorkerPool pool,
+      SearchMemory.Account memory,
+      long requestBytes) {
     this.read = read;
     this.lines = lines;
     this.pool = pool;
@@ -60,7 +64,7 @@ final class ExportStream {
     try {
       coverMemory();
       ResponseStream stream = read.exchange().stream("application/x-ndjson", this::proceed);
-      Answer opening = lines.opening(read.config().limits().floor().value());
+      AnswerBuffer opening = lines.opening(read.config().limits().floor().value());
       stream.send(opening.json().bytes(), opening.length());
       running = new Running(stream, read.exchange().repeat(WATCH_INTERVAL, this::proceed), onEnd);
     } catch (Throwable failure) {
@@ -110,12 +114,12 @@ final class ExportStream {
   private void produce() {
     Runnable next;
     try {
-      Answer slice =
+      AnswerBuffer slice =
           lines.nextSlice(
               read.index(),
               new ExportVersions.Rows(
                   read.versions(),
-                  new Retention(
+                  new VersionRetention(
                       read.config().limits().floor().value(), read.deletesKeptFromMillis())),
               read::check,
               this::coverMemory);
@@ -128,7 +132,7 @@ final class ExportStream {
     }
   }
 
-  private void deliver(Answer slice) {
+  private void deliver(AnswerBuffer slice) {
     state = State.BETWEEN_SLICES;
     if (cutIfKeyIsRevoked()) {
       return;
@@ -172,7 +176,7 @@ final class ExportStream {
     }
   }
 
-  private void resume(Read renewed) {
+  private void resume(PinnedRead renewed) {
     read = renewed;
     state = State.BETWEEN_SLICES;
     var _ = read.exchange().onLoop(this::proceed);
@@ -180,7 +184,7 @@ final class ExportStream {
 
   private void cut(Problem problem) {
     end();
-    var line = new Answer();
+    var line = new AnswerBuffer();
     byte[] error = Json.MAPPER.writeValueAsBytes(problem.toJson());
     line.append("{\"error\":").json().append(error, 0, error.length);
     stream().send(line.append("}\n").json().bytes(), line.length());

@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.listing.FieldVersions;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.Reading;
 import tessera.index.segment.Segment;
-import tessera.store.manifest.Retention;
+import tessera.index.segment.SegmentAccess;
+import tessera.store.manifest.VersionRetention;
 
 /**
  * Reads a snapshot's versions for one slice of an export. A row's rank is the time at which its
@@ -46,13 +46,13 @@ final class ExportVersions {
   }
 
   /** A snapshot's rows. Those that are forgotten only wait to be removed. */
-  record Rows(List<LiveSegment> segments, Retention retention) {
-    static final Rows NONE = new Rows(List.of(), new Retention(0, 0));
+  record Rows(List<LiveSegment> segments, VersionRetention retention) {
+    static final Rows NONE = new Rows(List.of(), new VersionRetention(0, 0));
   }
 
-  private final Reading rows;
-  private final Retention retention;
-  private final Reading listings;
+  private final SegmentAccess rows;
+  private final VersionRetention retention;
+  private final SegmentAccess listings;
   private final Schema schema;
   private final BytesRefBuilder stored = new BytesRefBuilder();
 
@@ -60,9 +60,9 @@ final class ExportVersions {
   private int @Nullable [] positions;
 
   ExportVersions(Rows rows, List<LiveSegment> listings, Schema schema) {
-    this.rows = new Reading(rows.segments);
+    this.rows = new SegmentAccess(rows.segments);
     this.retention = rows.retention;
-    this.listings = new Reading(listings);
+    this.listings = new SegmentAccess(listings);
     this.schema = schema;
   }
 
@@ -114,7 +114,7 @@ final class ExportVersions {
     return new Tombstone(segment.rank(positions[first]++), id.get());
   }
 
-  /** See {@link Reading#confirm}. */
+  /** See {@link SegmentAccess#confirm}. */
   void confirm() {
     rows.confirm();
     listings.confirm();

@@ -28,13 +28,13 @@ final class Pages {
     boolean isHeavy();
 
     /** Appends its members to the workspace's answer. */
-    void write(Read read, Workspace workspace, Runnable checkpoint);
+    void write(PinnedRead read, Workspace workspace, Runnable yieldPoint);
   }
 
   private record Hits(
       SearchRequest request, Cursors cursors, @Nullable Cursor cursor, @Nullable SearchAfter after)
       implements Page {
-    static Hits of(Search search, IndexView view, Read read) {
+    static Hits of(Search search, IndexView view, PinnedRead read) {
       SearchRequest request = SearchRequest.parse(search.members(), view.schema());
       var cursors =
           new Cursors(
@@ -53,18 +53,18 @@ final class Pages {
     }
 
     @Override
-    public void write(Read read, Workspace workspace, Runnable checkpoint) {
-      Answer answer = workspace.answer();
+    public void write(PinnedRead read, Workspace workspace, Runnable yieldPoint) {
+      AnswerBuffer answer = workspace.answer();
       boolean isScored = request.relevance.isPresent();
       BooleanSupplier matchesAsBefore =
           () ->
               workspace
                   .searcher()
                   .matchesAsPreviousRelease(
-                      read.index(), request.query, isScored, after, checkpoint);
+                      read.index(), request.query, isScored, after, yieldPoint);
       cursors.requireSameMatching(cursor, matchesAsBefore);
       Optional<SearchAfter> next =
-          workspace.searcher().search(read.index(), request, after, checkpoint, answer.json());
+          workspace.searcher().search(read.index(), request, after, yieldPoint, answer.json());
       if (next.isPresent()) {
         Cursor made =
             cursors
@@ -82,7 +82,7 @@ final class Pages {
     }
 
     @Override
-    public void write(Read read, Workspace workspace, Runnable checkpoint) {
+    public void write(PinnedRead read, Workspace workspace, Runnable yieldPoint) {
       workspace.searcher().getAll(read.index(), request, workspace.answer().json());
     }
   }
@@ -105,30 +105,30 @@ final class Pages {
     isHeavy = !parseWhileLight();
   }
 
-  static Pages one(Search search, Read read) {
+  static Pages one(Search search, PinnedRead read) {
     return new Pages(List.of(sourceOf(search, read.index(), read)), /* asList= */ false);
   }
 
-  static Pages all(List<Search> searches, Read read) {
+  static Pages all(List<Search> searches, PinnedRead read) {
     IndexView view = read.index();
     return new Pages(
         searches.stream().map(search -> sourceOf(search, view, read)).toList(), /* asList= */ true);
   }
 
-  static Pages gets(JsonNode members, Read read) {
+  static Pages gets(JsonNode members, PinnedRead read) {
     IndexView view = read.index();
     var source =
         new Source(
             members,
-            Parsing.mayBeSlow(members, view),
+            ParsePolicy.mayBeSlow(members, view),
             () -> new Listings(GetsRequest.parse(members, view.schema())));
     return new Pages(List.of(source), /* asList= */ false);
   }
 
-  private static Source sourceOf(Search search, IndexView view, Read read) {
+  private static Source sourceOf(Search search, IndexView view, PinnedRead read) {
     return new Source(
         search.members(),
-        Parsing.mayBeSlow(search.members(), view),
+        ParsePolicy.mayBeSlow(search.members(), view),
         () -> Hits.of(search, view, read));
   }
 
@@ -164,16 +164,17 @@ final class Pages {
     parsed.clear();
   }
 
-  /** Writes the whole answer into the workspace. The checkpoint cancels by throwing. */
-  Answer answer(Read read, Workspace workspace, SearchMemory.Account memory, Runnable checkpoint) {
+  /** Writes the whole answer into the workspace. The yield point cancels by throwing. */
+  AnswerBuffer answer(
+      PinnedRead read, Workspace workspace, SearchMemory.Account memory, Runnable yieldPoint) {
     while (asList && validCount < count()) {
-      checkpoint.run();
+      yieldPoint.run();
       var _ = parse(validCount++);
     }
-    Answer answer = workspace.answer().open(read.token());
+    AnswerBuffer answer = workspace.answer().open(read.token());
     answer.watch(
         bytes -> {
-          checkpoint.run();
+          yieldPoint.run();
           if (bytes > HeapBudget.LARGEST_ANSWER_BYTES && asList) {
             throw TOO_LARGE.because("searches: their answers together are too large");
           }
@@ -184,13 +185,13 @@ final class Pages {
       answer.append(",\"results\":[");
       for (int i = 0; i < count(); i++) {
         answer.append(i == 0 ? "{" : ",{");
-        page(i, checkpoint).write(read, workspace, checkpoint);
+        page(i, yieldPoint).write(read, workspace, yieldPoint);
         answer.append("}");
       }
       return answer.append("]}");
     }
     answer.append(",");
-    page(0, checkpoint).write(read, workspace, checkpoint);
+    page(0, yieldPoint).write(read, workspace, yieldPoint);
     return answer.append("}");
   }
 
@@ -213,11 +214,11 @@ final class Pages {
     return validCount == count();
   }
 
-  private Page page(int index, Runnable checkpoint) {
+  private Page page(int index, Runnable yieldPoint) {
     if (index < parsed.size()) {
       return parsed.get(index);
     }
-    checkpoint.run();
+    yieldPoint.run();
     return parse(index);
   }
 

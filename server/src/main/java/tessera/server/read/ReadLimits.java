@@ -9,7 +9,7 @@ import tessera.index.memory.HeapBudget;
  * @param loopSlice the least time that a search may hold its event loop before it starts again off
  *     the loop
  * @param deadline how long a search or a get may take in all, queueing included
- * @param threads for each level of {@link LongSearches}
+ * @param threads for each level of {@link LongSearchPool}
  * @param queuedSearches that may wait at each level
  * @param exports that may run at once
  */
@@ -20,7 +20,7 @@ public record ReadLimits(
 
   /** As many as may run, and as fit in the heap. */
   private static int threadsThatFit() {
-    int mayRun = HeavyShare.mostThreads(Runtime.getRuntime().availableProcessors());
+    int mayRun = HeavyWorkLimiter.mostThreads(Runtime.getRuntime().availableProcessors());
     return Math.clamp(mayRun, 2, HeapBudget.OF_THIS_JVM.searchThreads());
   }
 }

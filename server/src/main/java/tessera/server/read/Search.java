@@ -7,6 +7,7 @@ import tools.jackson.databind.JsonNode;
 /** One search as it was sent. Its other members mean nothing until a snapshot gives the schema. */
 record Search(@Nullable Cursor cursor, boolean newest, JsonNode members) {
   static Search take(Arguments arguments) {
-    return new Search(Terms.takeCursor(arguments), arguments.takeFlag("newest"), arguments.rest());
+    return new Search(
+        ConsistencyParser.takeCursor(arguments), arguments.takeFlag("newest"), arguments.rest());
   }
 }

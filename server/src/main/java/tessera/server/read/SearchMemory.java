@@ -5,7 +5,7 @@ import static tessera.index.Refusal.Code.OVERLOADED;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import tessera.index.memory.HeapBudget;
-import tessera.index.memory.HeapLedger;
+import tessera.index.memory.HeapPool;
 
 /**
  * The heap that running searches and exports take between them. Each is charged for all that it
@@ -40,7 +40,7 @@ public final class SearchMemory {
 
   /** What one search or export has been charged. One thread at a time uses it. */
   final class Account implements AutoCloseable {
-    private final HeapLedger.Account answer = HeapLedger.OF_THIS_JVM.open();
+    private final HeapPool.Account answer = HeapPool.OF_THIS_JVM.open();
     private long chargedBytes;
     private boolean isOnLoan;
     private long leastLiveBytes = Long.MAX_VALUE;

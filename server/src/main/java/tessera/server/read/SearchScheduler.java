@@ -4,14 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.function.LongPredicate;
 import tessera.index.memory.AllocationMeter;
-import tessera.index.search.answer.Gaps;
+import tessera.index.search.answer.DeferredHits;
 import tessera.index.segment.ColdListing;
 
 /**
  * Chooses the thread for a search. One that looks cheap is tried on the event loop. If it outlasts
- * its slice it starts again among {@link LongSearches}. Heavy ones go at once to others, so that
- * they fill no queue that a shopper needs. What needs the disk goes to {@link DiskWaits}: the hits
- * that are cold, or the whole search if segments are not loaded.
+ * its slice it starts again among {@link LongSearchPool}. Heavy ones go at once to others, so that
+ * they fill no queue that a shopper needs. What needs the disk goes to {@link DiskReadPool}: the
+ * hits that are cold, or the whole search if segments are not loaded.
  */
 final class SearchScheduler implements AutoCloseable {
   /** Unwinds a search that may not go on where it is. */
@@ -36,36 +36,36 @@ final class SearchScheduler implements AutoCloseable {
   private static final long METER_NANOS = 100_000;
 
   private final long leastSliceNanos;
-  private final HeavyShare share;
+  private final HeavyWorkLimiter share;
   private final SearchMemory memory;
-  private final Deadlines deadlines;
-  private final LongSearches overrun;
-  private final LongSearches heavy;
-  private final DiskWaits disk;
+  private final ReadDeadlines deadlines;
+  private final LongSearchPool overrun;
+  private final LongSearchPool heavy;
+  private final DiskReadPool disk;
   private final SlowLog slowLog = new SlowLog();
 
   SearchScheduler(
       ReadLimits limits,
-      HeavyShare share,
+      HeavyWorkLimiter share,
       SearchMemory memory,
-      Deadlines deadlines,
-      DiskWaits disk) {
+      ReadDeadlines deadlines,
+      DiskReadPool disk) {
     this.leastSliceNanos = limits.loopSlice().toNanos();
     this.share = share;
     this.memory = memory;
     this.deadlines = deadlines;
     this.disk = disk;
-    this.overrun = new LongSearches("long searches", limits.threads(), limits.queuedSearches());
-    this.heavy = new LongSearches("heavy searches", limits.threads(), limits.queuedSearches());
+    this.overrun = new LongSearchPool("long searches", limits.threads(), limits.queuedSearches());
+    this.heavy = new LongSearchPool("heavy searches", limits.threads(), limits.queuedSearches());
   }
 
-  /** Call it on an event loop, within {@link Read#run}. */
-  void answer(Read read, Pages pages) {
+  /** Call it on an event loop, within {@link PinnedRead#run}. */
+  void answer(PinnedRead read, Pages pages) {
     long startNanos = System.nanoTime();
     if (pages.isHeavy()) {
       new LongSearch(heavy, read, pages, startNanos, 0).submit(0);
     } else if (pages.needDisk(read.index())
-        || !DiskWaits.tryWithoutWaiting(() -> tryOnLoop(read, pages, startNanos))) {
+        || !DiskReadPool.tryWithoutWaiting(() -> tryOnLoop(read, pages, startNanos))) {
       pages.shrink();
       disk.run(read, _ -> tryFromDisk(read, pages, startNanos));
     }
@@ -77,15 +77,15 @@ final class SearchScheduler implements AutoCloseable {
   }
 
   /** This thread may wait for the hits too, so it leaves no gaps. */
-  private void tryFromDisk(Read read, Pages pages, long startNanos) {
+  private void tryFromDisk(PinnedRead read, Pages pages, long startNanos) {
     long endNanos = System.nanoTime() + DISK_SLICE_NANOS;
     if (!answerWhile(read, pages, /* leavesGaps= */ false, now -> now - endNanos < 0)) {
       new LongSearch(overrun, read, pages, startNanos, 0).submit(0);
     }
   }
 
-  private void tryOnLoop(Read read, Pages pages, long startNanos) {
-    Slice slice = Workspace.ofThisThread().slice();
+  private void tryOnLoop(PinnedRead read, Pages pages, long startNanos) {
+    TimeSlice slice = Workspace.ofThisThread().slice();
     long sliceNanos =
         slice.nanos(leastSliceNanos) * Math.ceilDiv(pages.count(), SEARCHES_PER_SLICE);
     boolean answered =
@@ -99,12 +99,13 @@ final class SearchScheduler implements AutoCloseable {
   }
 
   /** Answers the read, or returns false once it may not go on at the time given to the test. */
-  private boolean answerWhile(Read read, Pages pages, boolean leavesGaps, LongPredicate mayGoOn) {
+  private boolean answerWhile(
+      PinnedRead read, Pages pages, boolean leavesGaps, LongPredicate mayGoOn) {
     try (Workspace workspace = Workspace.ofThisThread();
         SearchMemory.Account account = memory.open()) {
-      Gaps gaps = leavesGaps ? workspace.leaveGaps() : new Gaps();
-      var checkpoint = new Checkpoint(read, workspace.answer(), account, mayGoOn);
-      disk.send(read, pages.answer(read, workspace, account, checkpoint), gaps);
+      DeferredHits deferred = leavesGaps ? workspace.leaveDeferred() : new DeferredHits();
+      var yieldPoint = new YieldPoint(read, workspace.answer(), account, mayGoOn);
+      disk.send(read, pages.answer(read, workspace, account, yieldPoint), deferred);
       return true;
     } catch (OutOfTime e) {
       read.exchange().reserveAnswer(0);
@@ -122,15 +123,16 @@ final class SearchScheduler implements AutoCloseable {
   }
 
   /** Ends one try of a search once nobody wants it, or it has no more time or memory. */
-  private static final class Checkpoint implements Runnable {
-    private final Read read;
-    private final Answer answer;
+  private static final class YieldPoint implements Runnable {
+    private final PinnedRead read;
+    private final AnswerBuffer answer;
     private final SearchMemory.Account account;
     private final LongPredicate mayGoOn;
     private final AllocationMeter meter = AllocationMeter.started();
     private long meteredNanos = System.nanoTime();
 
-    Checkpoint(Read read, Answer answer, SearchMemory.Account account, LongPredicate mayGoOn) {
+    YieldPoint(
+        PinnedRead read, AnswerBuffer answer, SearchMemory.Account account, LongPredicate mayGoOn) {
       this.answer = answer;
       this.read = read;
       this.account = account;
@@ -152,14 +154,15 @@ final class SearchScheduler implements AutoCloseable {
   }
 
   /** One try of a search off the loop. */
-  private final class LongSearch implements LongSearches.Job {
-    private final LongSearches threads;
-    private final Read read;
+  private final class LongSearch implements LongSearchPool.Job {
+    private final LongSearchPool threads;
+    private final PinnedRead read;
     private final Pages pages;
     private final long startNanos;
     private final long graceNanos;
 
-    LongSearch(LongSearches threads, Read read, Pages pages, long startNanos, long graceNanos) {
+    LongSearch(
+        LongSearchPool threads, PinnedRead read, Pages pages, long startNanos, long graceNanos) {
       this.threads = threads;
       this.read = read;
       this.pages = pages;
@@ -175,13 +178,14 @@ final class SearchScheduler implements AutoCloseable {
     }
 
     @Override
-    public void run(LongSearches.Slot slot) {
+    public void run(LongSearchPool.Slot slot) {
       read.run(_ -> answerOrRequeue(slot));
     }
 
-    private void answerOrRequeue(LongSearches.Slot slot) {
+    private void answerOrRequeue(LongSearchPool.Slot slot) {
       var turns =
-          Turns.ofSearch(share, read::check, System.nanoTime(), graceNanos, slot.level() == 0);
+          HeavyWorkTurns.ofSearch(
+              share, read::check, System.nanoTime(), graceNanos, slot.level() == 0);
       boolean answered = false;
       boolean requeued = false;
       try (turns) {
@@ -199,7 +203,7 @@ final class SearchScheduler implements AutoCloseable {
       }
     }
 
-    private boolean mayGoOn(LongSearches.Slot slot, Turns turns, long nowNanos) {
+    private boolean mayGoOn(LongSearchPool.Slot slot, HeavyWorkTurns turns, long nowNanos) {
       deadlines.check(nowNanos - startNanos);
       turns.giveWay(nowNanos);
       return slot.keep(turns.workedNanos(nowNanos));

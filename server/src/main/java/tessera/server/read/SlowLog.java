@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.store.Token;
+import tessera.store.id.Token;
 
 /** Logs the searches that ran for long, but never so many that they flood the log. Thread-safe. */
 final class SlowLog {

@@ -10,17 +10,17 @@ class AcceptQueueTest {
   private static final int CAPACITY = 128;
 
   private final AtomicLong clock = new AtomicLong();
-  private final AcceptQueue queue = new AcceptQueue(new Pauses(clock::get), CAPACITY);
+  private final AcceptQueue queue = new AcceptQueue(new PauseDetector(clock::get), CAPACITY);
 
   @Test
   void connectionsAreOldUntilTheQueueHasRunEmpty() {
     clock.addAndGet(Duration.ofSeconds(10).toNanos());
     for (int round = 0; round < 5; round++) {
       assertRound(AcceptQueue.ACCEPTS_PER_ROUND, 0);
-      run(Pauses.PERIOD);
+      run(PauseDetector.PERIOD);
     }
     assertRound(1, 0);
-    run(Pauses.PERIOD);
+    run(PauseDetector.PERIOD);
     assertRound(1, 1);
   }
 
@@ -42,8 +42,8 @@ class AcceptQueueTest {
   }
 
   private void run(Duration time) {
-    for (long looks = time.dividedBy(Pauses.PERIOD); looks > 0; looks--) {
-      clock.addAndGet(Pauses.PERIOD.toNanos());
+    for (long looks = time.dividedBy(PauseDetector.PERIOD); looks > 0; looks--) {
+      clock.addAndGet(PauseDetector.PERIOD.toNanos());
       queue.look();
     }
   }

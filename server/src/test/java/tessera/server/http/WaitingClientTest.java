@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.cluster.Caller;
+import tessera.cluster.api.Caller;
 import tessera.cluster.net.Encryption;
 import tessera.cluster.secrets.Certificates;
 import tessera.index.Json;
@@ -50,7 +50,7 @@ class WaitingClientTest {
   private final Semaphore stuck = new Semaphore(0);
   private final Semaphore unstuck = new Semaphore(0);
   private final List<Socket> many = new ArrayList<>();
-  private Listener listener;
+  private HttpListener listener;
 
   @BeforeEach
   void listen() throws IOException {
@@ -73,7 +73,8 @@ class WaitingClientTest {
           public void answered(String route, String code, long elapsedNanos) {}
         };
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    listener = new Listener(anyPort, encryption, application, HttpLimits.DEFAULT, 1, clock::get);
+    listener =
+        new HttpListener(anyPort, encryption, application, HttpLimits.DEFAULT, 1, clock::get);
   }
 
   @AfterEach
@@ -118,7 +119,7 @@ class WaitingClientTest {
       for (int i = 0; i < 2; i++) {
         Change change = changes.take();
         assertThat(change.atOnce().get()).contains("stood still");
-        Thread.sleep(Pauses.PERIOD.multipliedBy(4));
+        Thread.sleep(PauseDetector.PERIOD.multipliedBy(4));
         answer(change.exchange());
       }
       assertServedAgain(proxy);
@@ -174,7 +175,7 @@ class WaitingClientTest {
         send(client, "/change", "");
         Change change = changes.take();
         verdict = change.atOnce().get();
-        clock.addAndGet(Pauses.PERIOD.toNanos());
+        clock.addAndGet(PauseDetector.PERIOD.toNanos());
         answer(change.exchange());
       }
       assertThat(verdict).isEqualTo(WAITING);
@@ -264,7 +265,7 @@ class WaitingClientTest {
       for (int i = 0; i < 20; i++) {
         Change change = changes.take();
         assertThat(change.atOnce().get()).contains("stood still");
-        clock.addAndGet(Pauses.PERIOD.toNanos());
+        clock.addAndGet(PauseDetector.PERIOD.toNanos());
         answer(change.exchange());
       }
       send(client, "/change", "");
@@ -324,7 +325,7 @@ class WaitingClientTest {
   }
 
   private void assertServedAgain(Socket client) throws Exception {
-    for (String verdict = ""; !verdict.equals(WAITING); Thread.sleep(Pauses.PERIOD)) {
+    for (String verdict = ""; !verdict.equals(WAITING); Thread.sleep(PauseDetector.PERIOD)) {
       send(client, "/change", "");
       Change change = changes.take();
       verdict = change.atOnce().get();
@@ -342,7 +343,7 @@ class WaitingClientTest {
   /** Moves the clock, and leaves the listener time to notice. */
   private void pause() throws InterruptedException {
     clock.addAndGet(SECONDS.toNanos(2));
-    Thread.sleep(Pauses.PERIOD.multipliedBy(10));
+    Thread.sleep(PauseDetector.PERIOD.multipliedBy(10));
   }
 
   /** Stops the connection's loop, until it is unstuck. */

@@ -14,28 +14,30 @@ import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 import tessera.index.updates.Deletes;
-import tessera.index.write.Rows;
+import tessera.index.write.RowSegments;
 import tessera.server.read.ExportVersions.Tombstone;
-import tessera.store.manifest.Retention;
+import tessera.store.manifest.VersionRetention;
 
 class ExportVersionsTest {
   @Test
   void aForgottenDeleteIsNotGivenThoughItsRowIsStillThere() {
     byte[] bytes =
-        Rows.build(
+        RowSegments.build(
             LongStream.of(10, 20, 30, 40)
                 .mapToObj(
                     time ->
-                        new Rows.Row(("at" + time).getBytes(UTF_8), time, deletedWith(100 - time)))
+                        new RowSegments.Row(
+                            ("at" + time).getBytes(UTF_8), time, deletedWith(100 - time)))
                 .toList(),
             Segment.FORMAT);
     Arena arena = Arena.ofAuto();
     MemorySegment memory = arena.allocate(bytes.length).copyFrom(MemorySegment.ofArray(bytes));
     var rows =
-        new LiveSegment(Segment.open("rows", memory, Rows.SCHEMA), Deletes.allocate(3, arena), 0);
+        new LiveSegment(
+            Segment.open("rows", memory, RowSegments.SCHEMA), Deletes.allocate(3, arena), 0);
     var versions =
         new ExportVersions(
-            new ExportVersions.Rows(List.of(rows), new Retention(70, 20)),
+            new ExportVersions.Rows(List.of(rows), new VersionRetention(70, 20)),
             List.of(),
             Schema.listings());
 

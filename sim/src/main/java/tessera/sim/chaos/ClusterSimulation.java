@@ -3,8 +3,8 @@ package tessera.sim.chaos;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import tessera.cluster.ClusterStatus;
-import tessera.cluster.Service;
+import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.api.Service;
 import tessera.sim.client.Clients;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
@@ -178,7 +178,7 @@ public final class ClusterSimulation {
     }
     cluster.running().forEach(new LostPieces(cluster)::of);
     if (model.canHaveEvidence()) {
-      // A witness has been mended meanwhile.
+      // A witness has been repaired meanwhile.
       return recoversByItself();
     }
     world.coverage().count("waits for evidence");

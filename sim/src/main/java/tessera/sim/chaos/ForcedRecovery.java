@@ -9,17 +9,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import tessera.cluster.ReadTerms;
+import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.index.Refusal;
 import tessera.sim.client.Clients;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
-import tessera.store.Blob;
-import tessera.store.Token;
-import tessera.store.log.Epoch;
-import tessera.store.log.LogId;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+import tessera.store.id.Token;
+import tessera.store.part.Blob;
 import tessera.store.write.WriteOutcome.Saved;
 
 /**
@@ -182,9 +182,9 @@ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
 
   /** That node has the best log, and it is damaged, or the asked one is damaged or behind. */
   private Machine requireReasonToSend(Machine asked, Machine named, String advice) {
-    LogId end = named.store().soundEnd().last();
+    LogId end = named.store().validEnd().last();
     boolean isBest =
-        reachable().stream().allMatch(each -> each.store().soundEnd().last().compareTo(end) <= 0);
+        reachable().stream().allMatch(each -> each.store().validEnd().last().compareTo(end) <= 0);
     boolean isBehind = named.store().retainedAfter().isAfter(asked.store().committed().position());
     if (!isBest || (named.takesPart() && asked.takesPart() && !isBehind)) {
       throw cluster.stuck("%s wrongly says: %s".formatted(asked, advice));
@@ -232,7 +232,7 @@ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
 
   private Set<String> consent(Set<String> off) {
     boolean allAreEmpty =
-        reachable().stream().allMatch(each -> each.store().soundEnd().last().equals(LogId.START));
+        reachable().stream().allMatch(each -> each.store().validEnd().last().equals(LogId.START));
     Set<String> consent = new HashSet<>(off);
     if (allAreEmpty) {
       consent.add("catalogue");
@@ -243,7 +243,9 @@ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
   private boolean isHonoured(Machine machine, Token token) {
     try {
       cluster
-          .read(machine, new ReadTerms(List.of(token), OptionalLong.empty(), false, Duration.ZERO))
+          .read(
+              machine,
+              new ReadConsistency(List.of(token), OptionalLong.empty(), false, Duration.ZERO))
           .close();
       return true;
     } catch (Refusal refusal) {

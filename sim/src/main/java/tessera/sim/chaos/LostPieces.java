@@ -7,19 +7,19 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
-import tessera.store.Blob;
 import tessera.store.file.Checksums;
+import tessera.store.part.Blob;
 
 /** A node may wait for a piece only if no node that is up could give it a sound one. */
 record LostPieces(Cluster cluster) {
   /** Long enough for a node that has only now found the damage to ask every peer. */
-  private static final Duration MENDING = Duration.ofSeconds(8);
+  private static final Duration REPAIRING = Duration.ofSeconds(8);
 
   /** The pieces for which a node goes on waiting. Fails if any of them could be had. */
   List<Blob> of(Machine needy) {
     List<Blob> wanted = new ArrayList<>(needy.store().repairs().wanted());
     if (!wanted.isEmpty()) {
-      cluster.runFor(MENDING);
+      cluster.runFor(REPAIRING);
       wanted.retainAll(needy.store().repairs().wanted());
     }
     for (Blob piece : wanted) {

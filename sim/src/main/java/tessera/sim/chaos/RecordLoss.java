@@ -3,7 +3,7 @@ package tessera.sim.chaos;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Roster;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;

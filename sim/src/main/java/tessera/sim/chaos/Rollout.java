@@ -6,8 +6,8 @@ import java.time.Duration;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.Dice;
-import tessera.store.Config;
-import tessera.store.Formats;
+import tessera.store.config.Config;
+import tessera.store.config.Formats;
 
 /**
  * A cluster that starts on the last release's formats, and takes this release. A machine with the

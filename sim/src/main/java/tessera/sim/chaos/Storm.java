@@ -164,10 +164,10 @@ final class Storm {
     }
   }
 
-  /** Mostly the primary or claimant, and the group: faults elsewhere decide little. */
+  /** Mostly the primary or candidate, and the group: faults elsewhere decide little. */
   private Machine chooseVictim() {
     Roster roster = cluster.coordinator().roster();
-    Member owner = roster.primary().orElse(roster.claimant());
+    Member owner = roster.primary().orElse(roster.candidate());
     List<Member> group = roster.members();
     if (owner != null && dice.chance(0.35)) {
       return cluster.machine(owner);

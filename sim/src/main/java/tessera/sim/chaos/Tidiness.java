@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
 import tessera.sim.probe.Leftovers;
-import tessera.store.Image;
+import tessera.store.checkpoint.Image;
 
 /** An idle cluster lets all its old snapshots and files go, on every node. */
 record Tidiness(Cluster cluster) {

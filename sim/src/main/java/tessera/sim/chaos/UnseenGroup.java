@@ -16,7 +16,7 @@ import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedCoordinator.Kind;
 import tessera.sim.world.Tear;
 import tessera.sim.world.World;
-import tessera.store.Token;
+import tessera.store.id.Token;
 import tessera.store.write.WriteOutcome.Saved;
 
 /**

@@ -2,7 +2,7 @@ package tessera.sim.client;
 
 import java.util.Optional;
 import tessera.index.Refusal;
-import tessera.store.Token;
+import tessera.store.id.Token;
 import tessera.store.write.WriteOutcome;
 import tessera.verify.history.Answer;
 import tessera.verify.oracle.Json;

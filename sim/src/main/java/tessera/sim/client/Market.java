@@ -7,15 +7,15 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
-import tessera.cluster.ReadTerms;
+import tessera.cluster.api.ReadConsistency;
 import tessera.index.Refusal;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.Dice;
 import tessera.sim.world.World;
-import tessera.store.Token;
+import tessera.store.id.Token;
 import tessera.verify.history.History;
 import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomBatches;
@@ -76,7 +76,7 @@ final class Market {
     while (true) {
       byte[] batch = batches.invalidBatch();
       try {
-        Operations.parse(batch, cluster.layout().schema());
+        OperationReader.parse(batch, cluster.layout().schema());
       } catch (Refusal invalid) {
         return batch;
       }
@@ -117,35 +117,40 @@ final class Market {
   }
 
   /** Chooses which snapshot to ask for, and says so in the request too. */
-  ReadTerms drawTerms(ObjectNode request) {
+  ReadConsistency drawTerms(ObjectNode request) {
     return switch (dice.nextInt(5)) {
       case 0 -> fresh(request);
       case 1 ->
-          recent(acknowledged, 3).map(token -> after(token, request)).orElse(ReadTerms.NEWEST);
+          recent(acknowledged, 3)
+              .map(token -> after(token, request))
+              .orElse(ReadConsistency.NEWEST);
       case 2 ->
-          recent(snapshotsRead, 200).map(token -> at(token, request)).orElse(ReadTerms.NEWEST);
-      default -> ReadTerms.NEWEST;
+          recent(snapshotsRead, 200)
+              .map(token -> at(token, request))
+              .orElse(ReadConsistency.NEWEST);
+      default -> ReadConsistency.NEWEST;
     };
   }
 
-  static ReadTerms fresh(ObjectNode request) {
+  static ReadConsistency fresh(ObjectNode request) {
     request.put("fresh", true);
-    return new ReadTerms(List.of(), OptionalLong.empty(), true, READ_PATIENCE);
+    return new ReadConsistency(List.of(), OptionalLong.empty(), true, READ_PATIENCE);
   }
 
   /** The terms of a cursor into this snapshot. */
-  static ReadTerms within(Token snapshot) {
-    return new ReadTerms(List.of(snapshot), OptionalLong.of(snapshot.seq()), false, READ_PATIENCE);
+  static ReadConsistency within(Token snapshot) {
+    return new ReadConsistency(
+        List.of(snapshot), OptionalLong.of(snapshot.seq()), false, READ_PATIENCE);
   }
 
-  private static ReadTerms after(Token token, ObjectNode request) {
+  private static ReadConsistency after(Token token, ObjectNode request) {
     request.put("token", token.encode());
-    return new ReadTerms(List.of(token), OptionalLong.empty(), false, READ_PATIENCE);
+    return new ReadConsistency(List.of(token), OptionalLong.empty(), false, READ_PATIENCE);
   }
 
-  private static ReadTerms at(Token snapshot, ObjectNode request) {
+  private static ReadConsistency at(Token snapshot, ObjectNode request) {
     request.put("at", snapshot.seq());
-    return new ReadTerms(List.of(), OptionalLong.of(snapshot.seq()), false, READ_PATIENCE);
+    return new ReadConsistency(List.of(), OptionalLong.of(snapshot.seq()), false, READ_PATIENCE);
   }
 
   private Optional<Token> recent(List<Token> tokens, int most) {

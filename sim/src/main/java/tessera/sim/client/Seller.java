@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tessera.cluster.Caller;
+import tessera.cluster.api.Caller;
 import tessera.index.Refusal;
 import tessera.store.write.WriteOutcome;
 import tessera.verify.history.Answer;

@@ -4,7 +4,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import tessera.cluster.ReadTerms;
+import tessera.cluster.api.ReadConsistency;
 import tessera.index.Refusal;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
@@ -73,7 +73,7 @@ final class Shopper {
 
   private void read(
       Visit visit,
-      ReadTerms terms,
+      ReadConsistency terms,
       Function<Snapshot, Answer> work,
       BiFunction<Call, Answer, Read> entry) {
     Consumer<Answer> record =

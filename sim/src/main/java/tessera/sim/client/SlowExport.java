@@ -4,12 +4,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tessera.cluster.ReadTerms;
+import tessera.cluster.api.ReadConsistency;
 import tessera.index.Refusal;
-import tessera.index.search.Export;
+import tessera.index.search.ExportScan;
 import tessera.index.search.request.SearchAfter;
 import tessera.sim.probe.Reader;
-import tessera.store.Token;
+import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 import tessera.verify.history.Call;
 import tessera.verify.history.ExportTrace;
@@ -32,7 +32,7 @@ final class SlowExport {
   private final Duration pause;
   private ExportTrace trace = new ExportTrace();
   private @Nullable Snapshot pin;
-  private @Nullable Export export;
+  private @Nullable ExportScan export;
   private @Nullable Cursor cursor;
   private @Nullable Call opened;
   private boolean over;
@@ -89,7 +89,7 @@ final class SlowExport {
     return export;
   }
 
-  private void open(ReadTerms terms) {
+  private void open(ReadConsistency terms) {
     visit.ask(
         service -> service.read(terms),
         snapshot -> {

@@ -5,8 +5,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import tessera.cluster.ReadTerms;
-import tessera.cluster.Service;
+import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.api.Service;
 import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
 import tessera.sim.cluster.Machine;
@@ -60,7 +60,11 @@ final class Visit {
    * snapshot lives on: then the node is asked again, on these terms. The work owns the pin unless
    * it throws.
    */
-  void use(Snapshot snapshot, ReadTerms terms, Consumer<Snapshot> work, Consumer<Refusal> refused) {
+  void use(
+      Snapshot snapshot,
+      ReadConsistency terms,
+      Consumer<Snapshot> work,
+      Consumer<Refusal> refused) {
     if (snapshot.isRevoked()) {
       world.coverage().count("pins revoked");
       snapshot.close();

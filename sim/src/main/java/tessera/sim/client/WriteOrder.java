@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import tessera.cluster.Caller;
+import tessera.cluster.api.Caller;
 import tessera.sim.world.Violation;
 import tessera.sim.world.World;
 import tessera.verify.history.SentBatch;

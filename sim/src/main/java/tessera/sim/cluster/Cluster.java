@@ -15,9 +15,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import tessera.cluster.NodeSettings;
-import tessera.cluster.ReadTerms;
+import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.Message;
+import tessera.cluster.env.NodeSettings;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Group;
 import tessera.cluster.group.Member;
@@ -30,10 +30,10 @@ import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.Violation;
 import tessera.sim.world.World;
-import tessera.store.Config;
-import tessera.store.ConfigChange;
-import tessera.store.Limits;
-import tessera.store.Token;
+import tessera.store.config.Config;
+import tessera.store.config.ConfigChange;
+import tessera.store.config.Limits;
+import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
@@ -368,7 +368,7 @@ public final class Cluster {
   }
 
   /** Pins a snapshot, which the caller closes, or throws the {@link Refusal}. */
-  public Snapshot read(Machine machine, ReadTerms terms) {
+  public Snapshot read(Machine machine, ReadConsistency terms) {
     return await(machine.call(service -> service.read(terms)));
   }
 

@@ -7,7 +7,7 @@ import tessera.cluster.group.Group;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.store.Store;
-import tessera.store.log.LogId;
+import tessera.store.id.LogId;
 
 /**
  * Every committed record has been synced by the listed primary and by a listed standby: by those

@@ -6,8 +6,8 @@ import java.util.stream.Stream;
 import tessera.index.schema.Schema;
 import tessera.sim.world.Dice;
 import tessera.sim.world.Tunings;
-import tessera.store.Limits;
-import tessera.store.Tuning;
+import tessera.store.config.Limits;
+import tessera.store.config.Tuning;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 

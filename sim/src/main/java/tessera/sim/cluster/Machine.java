@@ -11,19 +11,19 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import tessera.cluster.Environment;
 import tessera.cluster.Node;
-import tessera.cluster.NodeSettings;
-import tessera.cluster.Service;
-import tessera.cluster.env.Coordinator;
+import tessera.cluster.api.Service;
+import tessera.cluster.env.Environment;
+import tessera.cluster.env.NodeSettings;
+import tessera.cluster.group.Coordinator;
 import tessera.cluster.group.Member;
 import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.SimulatedLoop;
 import tessera.sim.world.Tear;
 import tessera.sim.world.World;
-import tessera.store.Formats;
 import tessera.store.Store;
+import tessera.store.config.Formats;
 import tessera.store.env.DiskFullException;
 
 /**

@@ -7,7 +7,7 @@ import tessera.cluster.group.Roster;
 import tessera.sim.world.Coverage;
 import tessera.sim.world.SimulatedLoop;
 import tessera.store.Store;
-import tessera.store.log.LogId;
+import tessera.store.id.LogId;
 
 /** Counts what the cluster has been through, from how its stores and its roster change. */
 final class Milestones implements Invariant {
@@ -27,7 +27,7 @@ final class Milestones implements Invariant {
             packet -> {
               if (packet.message() instanceof Chunk chunk && chunk.bytes().length > 0) {
                 coverage.count(chunk.offset() == 0 ? "files copied" : "further chunks copied");
-                if (chunk.recipe() != null) {
+                if (chunk.delta() != null) {
                   coverage.count("chunks copied by recipe");
                 }
               }
@@ -79,7 +79,7 @@ final class Milestones implements Invariant {
       coverage.count("claims");
     } else if (roster.group() == null) {
       coverage.count("first elections");
-    } else if (roster.claimant() == null) {
+    } else if (roster.candidate() == null) {
       coverage.count("changes of standbys");
     } else {
       coverage.count(next.forcedIn().equals(next.epoch()) ? "forced recoveries" : "takeovers");

@@ -6,12 +6,12 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import tessera.cluster.group.Roster;
-import tessera.store.Config;
 import tessera.store.Store;
-import tessera.store.VersionFloor;
+import tessera.store.config.Config;
+import tessera.store.config.VersionFloor;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
-import tessera.store.log.Epoch;
-import tessera.store.log.Position;
 import tessera.verify.history.History.FloorChange;
 
 /**
@@ -21,7 +21,7 @@ import tessera.verify.history.History.FloorChange;
 final class OneFloor implements Invariant {
   private final Cluster cluster;
   private final NavigableMap<Long, Long> bySeq = new TreeMap<>(Map.of(0L, 0L));
-  private Position read = Position.START;
+  private LogPosition read = LogPosition.START;
   private boolean forced;
 
   OneFloor(Cluster cluster) {

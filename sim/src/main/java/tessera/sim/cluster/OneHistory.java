@@ -13,15 +13,15 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.group.Roster;
 import tessera.index.io.CorruptDataException;
-import tessera.store.Config;
-import tessera.store.Formats;
 import tessera.store.Store;
-import tessera.store.Token;
+import tessera.store.config.Config;
+import tessera.store.config.Formats;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.id.Token;
 import tessera.store.log.Edit;
-import tessera.store.log.Epoch;
-import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
-import tessera.store.log.Position;
 import tessera.store.part.Part;
 
 /**
@@ -38,7 +38,7 @@ final class OneHistory implements Invariant {
   private final Map<Machine, LogId> checked = new HashMap<>();
 
   /** The newest seq after each position at which some node's commit point has stood. */
-  private final NavigableMap<Position, Long> seqs;
+  private final NavigableMap<LogPosition, Long> seqs;
 
   private final NavigableSet<Long> lagSeqs = new TreeSet<>();
   private Epoch forcedIn = Epoch.NONE;
@@ -47,14 +47,14 @@ final class OneHistory implements Invariant {
   private long maybeKeptSeq;
 
   OneHistory(Cluster cluster) {
-    this(cluster, new ArrayList<>(), new HashMap<>(), new TreeMap<>(Map.of(Position.START, 0L)));
+    this(cluster, new ArrayList<>(), new HashMap<>(), new TreeMap<>(Map.of(LogPosition.START, 0L)));
   }
 
   private OneHistory(
       Cluster cluster,
       List<Entry> everCommitted,
       Map<LogId, Integer> checksums,
-      NavigableMap<Position, Long> seqs) {
+      NavigableMap<LogPosition, Long> seqs) {
     this.cluster = cluster;
     this.everCommitted = everCommitted;
     this.checksums = checksums;
@@ -100,7 +100,7 @@ final class OneHistory implements Invariant {
     // After a restart on an old disk the last record is enough: it names all before it.
     long first = Math.min(before.position().value() + 1, committed.position().value());
     for (long at = Math.max(1, first); at <= committed.position().value(); at++) {
-      Position position = new Position(at);
+      LogPosition position = new LogPosition(at);
       LogId id = new LogId(store.epochAt(position), position);
       checkPlace(machine, id);
       if (position.isAfter(store.retainedAfter()) && !machine.wasEverDamaged()) {
@@ -119,7 +119,7 @@ final class OneHistory implements Invariant {
 
   @Override
   public void afterRoster(Roster roster) {
-    if (roster.claimant() == null && roster.forcedIn().isAfter(judgedIn)) {
+    if (roster.candidate() == null && roster.forcedIn().isAfter(judgedIn)) {
       forcedIn = roster.forcedIn();
       entries.clear();
       if (roster.members().getFirst().peer().isEmpty()) {
@@ -135,7 +135,7 @@ final class OneHistory implements Invariant {
     }
   }
 
-  private static long seqOf(Map.@Nullable Entry<Position, Long> entry) {
+  private static long seqOf(Map.@Nullable Entry<LogPosition, Long> entry) {
     return entry == null ? 0 : entry.getValue();
   }
 
@@ -202,7 +202,7 @@ final class OneHistory implements Invariant {
     }
   }
 
-  private Entry entry(Position position) {
+  private Entry entry(LogPosition position) {
     return entries.get((int) position.value() - 1);
   }
 }

@@ -6,8 +6,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import tessera.cluster.group.Roster;
 import tessera.index.schema.Schema;
-import tessera.store.Config;
-import tessera.store.log.Epoch;
+import tessera.store.config.Config;
+import tessera.store.id.Epoch;
 
 /** Every node changes its schema at the same snapshot, until a forced recovery gives some up. */
 final class OneSchema implements Invariant {

@@ -2,8 +2,8 @@ package tessera.sim.cluster;
 
 import java.util.HashMap;
 import java.util.Map;
-import tessera.store.Token;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
+import tessera.store.id.Token;
 
 /**
  * A cluster id and a seq never name two states that nodes serve, whatever an operator has forced or

@@ -5,9 +5,9 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import tessera.cluster.group.Roster;
-import tessera.store.Config;
-import tessera.store.SynonymRules;
-import tessera.store.log.Epoch;
+import tessera.store.config.Config;
+import tessera.store.config.SynonymRules;
+import tessera.store.id.Epoch;
 
 /** Every node changes its synonyms at the same snapshot, until a forced recovery gives some up. */
 final class OneThesaurus implements Invariant {

@@ -4,8 +4,8 @@ import java.util.HashMap;
 import java.util.Map;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
-import tessera.store.log.Epoch;
-import tessera.store.log.LogId;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
 
 /** Once a forced recovery has listed its group, no earlier primary commits or vouches. */
 final class PassedPrimaryIsIdle implements Invariant {
@@ -20,7 +20,7 @@ final class PassedPrimaryIsIdle implements Invariant {
 
   @Override
   public void afterRoster(Roster roster) {
-    if (roster.claimant() == null && roster.forcedIn().equals(roster.epoch())) {
+    if (roster.candidate() == null && roster.forcedIn().equals(roster.epoch())) {
       cluster.machines().stream()
           .filter(each -> each.lagNanosAsPrimary().isPresent())
           .filter(each -> roster.epoch().isAfter(each.store().promised()))

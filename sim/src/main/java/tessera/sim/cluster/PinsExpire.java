@@ -4,7 +4,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.group.Member;
 import tessera.store.Store;
-import tessera.store.log.Position;
+import tessera.store.id.LogPosition;
 
 /**
  * Disk is bounded: whatever its readers and replicas do, a primary that has run for the age limit
@@ -25,7 +25,7 @@ final class PinsExpire implements Invariant {
   private long newestSeqThen;
 
   /** Once the limit has passed: the record by which the reclaim must have been logged. */
-  private @Nullable Position due;
+  private @Nullable LogPosition due;
 
   PinsExpire(Cluster cluster) {
     this.cluster = cluster;

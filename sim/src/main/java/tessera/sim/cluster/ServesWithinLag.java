@@ -8,8 +8,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import tessera.cluster.group.Roster;
 import tessera.store.Store;
-import tessera.store.log.Epoch;
-import tessera.store.log.LogId;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
 import tessera.verify.history.History.LagLimit;
 
 /**

@@ -4,8 +4,8 @@ import java.util.HashMap;
 import java.util.Map;
 import tessera.cluster.group.Member;
 import tessera.store.Store;
-import tessera.store.log.Epoch;
-import tessera.store.log.LogId;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
 
 /**
  * A node whose disk is sound never loses a promise, nor a committed record that it has synced:

@@ -8,10 +8,10 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import tessera.index.io.CorruptDataException;
 import tessera.sim.world.SimulatedDisk;
-import tessera.store.Blob;
-import tessera.store.Image;
 import tessera.store.Store;
-import tessera.store.log.Position;
+import tessera.store.checkpoint.Image;
+import tessera.store.id.LogPosition;
+import tessera.store.part.Blob;
 
 /** Finds what a store at rest, with every old snapshot reclaimed, has no reason to keep. */
 public final class Leftovers {
@@ -66,7 +66,7 @@ public final class Leftovers {
     try {
       return LongStream.rangeClosed(
               store.retainedAfter().value() + 1, store.committed().position().value())
-          .noneMatch(position -> store.read(new Position(position)).carriesData());
+          .noneMatch(position -> store.read(new LogPosition(position)).carriesData());
     } catch (CorruptDataException stillToBeRepaired) {
       return false;
     }

@@ -8,7 +8,7 @@ import java.util.Optional;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Projection;
-import tessera.index.search.Export;
+import tessera.index.search.ExportScan;
 import tessera.index.search.Searcher;
 import tessera.index.search.request.ExportRequest;
 import tessera.index.search.request.SearchAfter;
@@ -43,12 +43,12 @@ public final class Reader {
         : Optional.empty();
   }
 
-  public static Export export(IndexView view, JsonNode request, @Nullable SearchAfter after) {
-    return new Export(view, ExportRequest.parse(request, view.schema()), after, () -> {});
+  public static ExportScan export(IndexView view, JsonNode request, @Nullable SearchAfter after) {
+    return new ExportScan(view, ExportRequest.parse(request, view.schema()), after, () -> {});
   }
 
   /** The export's next listings: fewer than {@code most} only at its end. */
-  public static List<JsonNode> take(Export export, int most) {
+  public static List<JsonNode> take(ExportScan export, int most) {
     try {
       return takeUnconfirmed(export, most);
     } finally {
@@ -56,11 +56,11 @@ public final class Reader {
     }
   }
 
-  private static List<JsonNode> takeUnconfirmed(Export export, int most) {
+  private static List<JsonNode> takeUnconfirmed(ExportScan export, int most) {
     List<JsonNode> listings = new ArrayList<>();
-    for (Export.Step step;
-        listings.size() < most && (step = export.advance()) != Export.Step.DONE; ) {
-      if (step == Export.Step.LISTING) {
+    for (ExportScan.Step step;
+        listings.size() < most && (step = export.advance()) != ExportScan.Step.DONE; ) {
+      if (step == ExportScan.Step.LISTING) {
         BytesRefBuilder json = new BytesRefBuilder();
         export.write(json);
         listings.add(parse(json));

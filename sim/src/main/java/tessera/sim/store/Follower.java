@@ -6,11 +6,11 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.sim.world.World;
-import tessera.store.Blob;
-import tessera.store.Image;
 import tessera.store.Store;
+import tessera.store.checkpoint.Image;
+import tessera.store.id.LogPosition;
 import tessera.store.log.LogRecord;
-import tessera.store.log.Position;
+import tessera.store.part.Blob;
 
 /**
  * Keeps a store in step with the leader's, as a standby does: it takes records before they commit,
@@ -77,9 +77,9 @@ final class Follower {
   }
 
   private void dropConflicts(Store store, Store source) {
-    Position shared = store.last().position().min(source.last().position());
+    LogPosition shared = store.last().position().min(source.last().position());
     while (shared.value() > 0 && !store.epochAt(shared).equals(source.epochAt(shared))) {
-      shared = new Position(shared.value() - 1);
+      shared = new LogPosition(shared.value() - 1);
     }
     if (store.last().position().isAfter(shared)) {
       store.truncateAfter(shared);

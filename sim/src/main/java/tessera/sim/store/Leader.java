@@ -3,17 +3,17 @@ package tessera.sim.store;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tessera.sim.world.Dice;
-import tessera.store.Config;
 import tessera.store.Store;
-import tessera.store.log.Epoch;
-import tessera.store.log.Position;
-import tessera.store.write.Writer;
+import tessera.store.config.Config;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogPosition;
+import tessera.store.write.StoreWriter;
 
 /** Leads a store in a new epoch, and commits each record some time after it is durable there. */
 final class Leader {
   private final StoreProcess process;
   private final Dice dice;
-  private @Nullable Writer writer;
+  private @Nullable StoreWriter writer;
 
   Leader(StoreProcess process, Config config, Epoch epoch, Dice dice) {
     this.process = process;
@@ -29,14 +29,14 @@ final class Leader {
     return process.isUp() && writer != null;
   }
 
-  Writer writer() {
+  StoreWriter writer() {
     return Objects.requireNonNull(writer);
   }
 
   private void lead(Config config, Epoch epoch) {
     Store store = process.store();
     store.promise(epoch);
-    Writer next = store.lead(config, false, this::commitSoon);
+    StoreWriter next = store.lead(config, false, this::commitSoon);
     store.syncNow();
     store.commit(store.last().position());
     next.start();
@@ -45,7 +45,7 @@ final class Leader {
 
   private void commitSoon() {
     Store store = process.store();
-    Position appended = store.last().position();
+    LogPosition appended = store.last().position();
     store.sync(() -> process.loop().schedule(dice.millis(1, 20), () -> store.commit(appended)));
   }
 }

@@ -8,7 +8,7 @@ import tessera.sim.world.Tear;
 import tessera.sim.world.Violation;
 import tessera.sim.world.World;
 import tessera.store.Store;
-import tessera.store.Tuning;
+import tessera.store.config.Tuning;
 
 /** One run of one store on a simulated disk, which must never find that disk damaged. */
 public final class StoreProcess {

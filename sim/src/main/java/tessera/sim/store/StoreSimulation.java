@@ -14,14 +14,14 @@ import tessera.sim.world.Tear;
 import tessera.sim.world.Tunings;
 import tessera.sim.world.Violation;
 import tessera.sim.world.World;
-import tessera.store.Config;
-import tessera.store.Image;
-import tessera.store.Limits;
 import tessera.store.Store;
-import tessera.store.Tuning;
+import tessera.store.checkpoint.Image;
+import tessera.store.config.Config;
+import tessera.store.config.Limits;
+import tessera.store.config.Tuning;
 import tessera.store.env.Loop.Lane;
-import tessera.store.log.Epoch;
-import tessera.store.log.Position;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogPosition;
 import tessera.store.read.Snapshot;
 import tessera.verify.random.RandomBatches;
 import tessera.verify.random.RandomRequests;
@@ -152,7 +152,7 @@ public final class StoreSimulation {
   /** Usually spares the leader's readers. Otherwise it is as if their pins had expired. */
   private void reclaim() {
     Store store = leader.process().store();
-    Position unused = store.snapshots().takeOldestUsed();
+    LogPosition unused = store.snapshots().takeOldestUsed();
     leader.writer().reclaim(dice.chance(0.6) ? unused : store.committed().position());
   }
 

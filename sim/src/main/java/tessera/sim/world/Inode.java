@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import tessera.store.file.Sectors;
+import tessera.store.file.BadSectors;
 
 /** One file: what programs see, what the medium holds, and the changes between the two. */
 final class Inode {
@@ -46,36 +46,36 @@ final class Inode {
   }
 
   void spoil(int offset) {
-    int start = offset - offset % Sectors.BYTES;
-    int end = Math.min(start + Sectors.BYTES, visible.length());
+    int start = offset - offset % BadSectors.BYTES;
+    int end = Math.min(start + BadSectors.BYTES, visible.length());
     Change.Write lost = new Change.Write(start, new byte[end - start]);
     if (end <= durable.length()) {
       lost.applyTo(durable);
     }
     change(lost, start, end);
-    unreadable.set(offset / Sectors.BYTES);
+    unreadable.set(offset / BadSectors.BYTES);
   }
 
   boolean canRead(int from, int to) {
-    int bad = unreadable.nextSetBit(from / Sectors.BYTES);
-    return bad < 0 || from == to || bad * Sectors.BYTES >= to;
+    int bad = unreadable.nextSetBit(from / BadSectors.BYTES);
+    return bad < 0 || from == to || bad * BadSectors.BYTES >= to;
   }
 
   /** A write of part of a sector must read the rest. */
   boolean canWrite(int from, int to) {
-    return canRead(from - from % Sectors.BYTES, from)
-        && (to % Sectors.BYTES == 0 || canRead(to, to + 1));
+    return canRead(from - from % BadSectors.BYTES, from)
+        && (to % BadSectors.BYTES == 0 || canRead(to, to + 1));
   }
 
   void write(int offset, byte[] bytes) {
-    unreadable.clear(offset / Sectors.BYTES, (offset + bytes.length) / Sectors.BYTES);
+    unreadable.clear(offset / BadSectors.BYTES, (offset + bytes.length) / BadSectors.BYTES);
     change(new Change.Write(offset, bytes), offset, offset + bytes.length);
-    int endSector = Math.ceilDiv(offset + bytes.length, Sectors.BYTES);
-    for (int sector = offset / Sectors.BYTES; sector < endSector; sector++) {
+    int endSector = Math.ceilDiv(offset + bytes.length, BadSectors.BYTES);
+    for (int sector = offset / BadSectors.BYTES; sector < endSector; sector++) {
       if (stranded.get(sector)) {
         stranded.clear(sector);
-        int start = sector * Sectors.BYTES;
-        byte[] whole = new byte[Math.min(Sectors.BYTES, visible.length() - start)];
+        int start = sector * BadSectors.BYTES;
+        byte[] whole = new byte[Math.min(BadSectors.BYTES, visible.length() - start)];
         visible.read(start, MemorySegment.ofArray(whole));
         unsynced.add(new Change.Write(start, whole));
       }
@@ -122,7 +122,8 @@ final class Inode {
   void failSync() {
     for (Change change : unsynced) {
       if (change instanceof Change.Write(int offset, byte[] bytes)) {
-        stranded.set(offset / Sectors.BYTES, Math.ceilDiv(offset + bytes.length, Sectors.BYTES));
+        stranded.set(
+            offset / BadSectors.BYTES, Math.ceilDiv(offset + bytes.length, BadSectors.BYTES));
       }
     }
     unsynced.removeIf(Change.Write.class::isInstance);

@@ -12,14 +12,14 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tessera.cluster.env.Coordinator;
-import tessera.cluster.env.Coordinator.Sighting;
-import tessera.cluster.env.Coordinator.Versioned;
 import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.group.Coordinator;
+import tessera.cluster.group.Coordinator.Sighting;
+import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
-import tessera.store.Config;
-import tessera.store.Formats;
+import tessera.store.config.Config;
+import tessera.store.config.Formats;
 
 /**
  * The cluster's record and registry. Every fault is a {@link Rule} that gives chosen calls a {@link
@@ -157,7 +157,7 @@ public final class SimulatedCoordinator {
     return "epoch %s%s, group %s"
         .formatted(
             roster.epoch(),
-            roster.claimant() == null ? "" : " claimed by " + roster.claimant().name(),
+            roster.candidate() == null ? "" : " claimed by " + roster.candidate().name(),
             roster.members().stream().map(Member::name).toList());
   }
 

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import tessera.index.memory.HeapBudget;
-import tessera.index.memory.HeapLedger;
+import tessera.index.memory.HeapPool;
 import tessera.store.env.Loop;
 
 /**
@@ -35,7 +35,7 @@ public final class SimulatedLoop implements Loop {
   private final List<Runnable> waiting = new ArrayList<>();
   private final Set<Lane> stalled = EnumSet.noneOf(Lane.class);
   private final List<Arena> arenas = new ArrayList<>();
-  private final HeapLedger heap = new HeapLedger(new HeapBudget(HEAP_BYTES), Duration.ZERO);
+  private final HeapPool heap = new HeapPool(new HeapBudget(HEAP_BYTES), Duration.ZERO);
   private Runnable afterEachTask = () -> {};
   private Runnable onPowerCut = this::end;
   private Runnable onFailedSync = this::end;
@@ -61,7 +61,7 @@ public final class SimulatedLoop implements Loop {
   }
 
   @Override
-  public HeapLedger heap() {
+  public HeapPool heap() {
     return heap;
   }
 
@@ -97,7 +97,7 @@ public final class SimulatedLoop implements Loop {
   public <T> void offload(
       Lane lane, Callable<T> job, Consumer<T> done, Consumer<Exception> failed) {
     jobs++;
-    long usualNanos = lane == Lane.MERGE || lane == Lane.UPKEEP ? 20 * jobNanos : jobNanos;
+    long usualNanos = lane == Lane.MERGE || lane == Lane.MAINTENANCE ? 20 * jobNanos : jobNanos;
     Runnable work =
         () -> {
           Runnable callback = Loop.callbackAfter(job, done, failed);
@@ -154,7 +154,7 @@ public final class SimulatedLoop implements Loop {
     onFailedSync = handler;
   }
 
-  /** Sets the usual time of a job. Merges and upkeep take twenty times as long. */
+  /** Sets the usual time of a job. Merges and maintenance take twenty times as long. */
   public void setJobTime(Duration usual) {
     jobNanos = usual.toNanos();
   }

@@ -14,7 +14,7 @@ import tessera.cluster.env.Network.Door;
 import tessera.cluster.env.Network.Envelope;
 import tessera.cluster.group.Member;
 import tessera.store.env.Loop;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
 
 /**
  * Messages between addresses. Every fault is a {@link Rule} on chosen packets, which lasts until it
@@ -40,7 +40,7 @@ public final class SimulatedNetwork {
         case Message.Append append -> append.dataBytes();
         case Message.Forward batch -> batch.body().length;
         case Message.Chunk chunk ->
-            chunk.bytes().length + (chunk.recipe() == null ? 0 : chunk.recipe().steps().length);
+            chunk.bytes().length + (chunk.delta() == null ? 0 : chunk.delta().steps().length);
         default -> 0;
       };
     }
@@ -222,7 +222,8 @@ public final class SimulatedNetwork {
   /** A connection fails wherever a fault would meet a poll. */
   private Door door(String from, String to) {
     var poll =
-        new Envelope(0, new Member(from, 0, 0, from, from, ""), Epoch.NONE, new Message.Ask(0));
+        new Envelope(
+            0, new Member(from, 0, 0, from, from, ""), Epoch.NONE, new Message.AskNodeReport(0));
     for (Rule rule : rules) {
       if (rule.chosen.test(new Packet(from, to, poll, 0))) {
         return rule.door;

@@ -2,7 +2,7 @@ package tessera.sim.world;
 
 import java.time.Duration;
 import java.util.List;
-import tessera.store.Tuning;
+import tessera.store.config.Tuning;
 
 /** Tunings so small that a few dozen writes cause merges, checkpoints and new log files. */
 public final class Tunings {

@@ -11,13 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.Service;
+import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.AskChunk;
 import tessera.cluster.env.Message.Chunk;
 import tessera.cluster.env.Message.Decline;
-import tessera.cluster.env.Message.Imaged;
+import tessera.cluster.env.Message.ImageReply;
 import tessera.cluster.env.Network.Envelope;
 import tessera.sim.world.SimulatedCoordinator;
 import tessera.sim.world.SimulatedCoordinator.Fate;
@@ -25,10 +25,10 @@ import tessera.sim.world.SimulatedCoordinator.Kind;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.World;
-import tessera.store.Blob;
-import tessera.store.Tuning;
+import tessera.store.config.Tuning;
 import tessera.store.env.Loop.Lane;
-import tessera.store.log.LogId;
+import tessera.store.id.LogId;
+import tessera.store.part.Blob;
 
 /** Bugs that random seeds found, as scripts: any change to the code gives a seed another run. */
 class FoundBySimulationTest {
@@ -91,7 +91,7 @@ class FoundBySimulationTest {
     declineAsReclaimed(network, packets);
     cluster.runFor(ofSeconds(1));
 
-    assertThat(packets).anyMatch(sentTo(standby).and(carrying(Imaged.class)));
+    assertThat(packets).anyMatch(sentTo(standby).and(carrying(ImageReply.class)));
     assertThat(standby.store().last()).isEqualTo(second);
   }
 
@@ -147,12 +147,12 @@ class FoundBySimulationTest {
   }
 
   @Test
-  void aClaimantAdoptsTheOneOfTwoEqualLogsThatReachesBackFarEnough() {
+  void aCandidateAdoptsTheOneOfTwoEqualLogsThatReachesBackFarEnough() {
     Cluster cluster = Cluster.running(world, Layout.of(4));
     Machine primary = cluster.primary();
     Machine keeper = cluster.replicas().getFirst();
     Machine other = cluster.standbys().getLast();
-    keeper.loop().stall(Lane.UPKEEP);
+    keeper.loop().stall(Lane.MAINTENANCE);
     cluster.save("kettle");
     cluster.runFor(ofSeconds(10));
     assertThat(other.store().retainedAfter()).isGreaterThan(keeper.store().retainedAfter());

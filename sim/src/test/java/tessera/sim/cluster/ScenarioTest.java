@@ -12,12 +12,12 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.ReadTerms;
+import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.Message.Append;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.Violation;
 import tessera.sim.world.World;
-import tessera.store.Limits;
+import tessera.store.config.Limits;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
@@ -60,7 +60,7 @@ class ScenarioTest {
     long limitBytes = 256 << 10;
     Limits limits = new Limits(ofSeconds(5), ofSeconds(3), Duration.ofHours(1), limitBytes, 1);
     Cluster cluster = Cluster.running(world, Layout.of(4).with(limits));
-    try (Snapshot pin = cluster.read(cluster.replicas().getFirst(), ReadTerms.NEWEST)) {
+    try (Snapshot pin = cluster.read(cluster.replicas().getFirst(), ReadConsistency.NEWEST)) {
       for (int i = 0; i < 3_000; i++) {
         // A put that changes nothing would retire nothing.
         String title = i % 2 == 0 ? "red" : "tan";

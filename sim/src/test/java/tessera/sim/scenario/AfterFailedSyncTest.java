@@ -12,7 +12,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.Tear;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
 
 /**
  * A restarted process reads from the cache what a failed sync never wrote, and syncs pass it by.
@@ -69,7 +69,7 @@ class AfterFailedSyncTest extends Scenario {
   }
 
   @Test
-  void soIsAFileThatWasMended() {
+  void soIsAFileThatWasRepaired() {
     start(3);
     writeFor(ofSeconds(1));
     cluster.runFor(A_WHILE);

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.Caller;
+import tessera.cluster.api.Caller;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.AskChunk;
 import tessera.cluster.env.Message.Chunk;
@@ -19,9 +19,9 @@ import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.env.Loop.Lane;
+import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
 import tessera.store.log.LogRecord;
-import tessera.store.log.Position;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 
@@ -73,7 +73,7 @@ class BulkTest extends Scenario {
     awaitSent("its file is asked for", carrying(AskChunk.class));
     cluster.await("it is logged", this::hasLoggedAFile);
     drop(carrying(Ack.class));
-    Position position = p.store().last().position();
+    LogPosition position = p.store().last().position();
     cluster.await("the standbys have it", () -> hasSynced(s1, position) && hasSynced(s2, position));
 
     p.kill();

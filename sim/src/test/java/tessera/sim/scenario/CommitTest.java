@@ -9,7 +9,7 @@ import static tessera.sim.cluster.Cluster.sentBy;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.ReadTerms;
+import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.Message.Confirmed;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Cluster;
@@ -17,7 +17,7 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.store.env.Loop.Lane;
-import tessera.store.log.LogId;
+import tessera.store.id.LogId;
 
 /** A record is committed once the primary and the listed run of a standby have synced it. */
 class CommitTest extends Scenario {
@@ -108,7 +108,7 @@ class CommitTest extends Scenario {
     start(2);
     // Nothing but the log may sync the directory.
     for (Machine machine : cluster.machines()) {
-      machine.loop().stall(Lane.UPKEEP);
+      machine.loop().stall(Lane.MAINTENANCE);
       machine.loop().stall(Lane.MERGE);
     }
     List<String> files = p.disk().list();
@@ -143,7 +143,7 @@ class CommitTest extends Scenario {
       cluster.runFor(limits().maxLag());
 
       assertThat(refusalOf(cluster.await(cluster.put(left, W)))).isEqualTo(Code.UNAVAILABLE);
-      assertThat(refusalOf(left, ReadTerms.NEWEST)).contains(Code.LAGGING);
+      assertThat(refusalOf(left, ReadConsistency.NEWEST)).contains(Code.LAGGING);
       assertRecoversWithout(W);
     }
   }

@@ -12,11 +12,11 @@ import tessera.cluster.env.Message.Reconfigure;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
-import tessera.store.Formats;
-import tessera.store.Limits;
-import tessera.store.Token;
+import tessera.store.config.Formats;
+import tessera.store.config.Limits;
+import tessera.store.id.LogPosition;
+import tessera.store.id.Token;
 import tessera.store.log.Edit;
-import tessera.store.log.Position;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 
@@ -35,7 +35,7 @@ class ConfigTest extends Scenario {
     assertThat(cluster.await(cluster.setLimits(r, OTHER))).as("a repeat").isEqualTo(saved);
     assertThat(cluster.save("next").token().seq()).isEqualTo(seq + 2);
 
-    Position logged = p.store().last().position();
+    LogPosition logged = p.store().last().position();
     writeFor(ofSeconds(1));
     cluster.runFor(OTHER.maxPinAge());
     assertThat(p.store().retainedAfter()).isGreaterThan(logged);
@@ -120,7 +120,7 @@ class ConfigTest extends Scenario {
   void aChangeThatNoStandbyHasIsNotAnsweredAndDiesWithItsPrimary() {
     start(3);
     drop(around(p));
-    Position before = p.store().last().position();
+    LogPosition before = p.store().last().position();
     CompletableFuture<WriteOutcome> outcome = cluster.setLimits(p, OTHER);
     cluster.await(p + " logs it", () -> hasLoggedAfter(p, before, Edit.Configure.class));
     assertThat(limitsOf(p)).isEqualTo(limits());

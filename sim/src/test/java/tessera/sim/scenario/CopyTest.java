@@ -13,13 +13,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tessera.cluster.Service;
+import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.AskImage;
 import tessera.cluster.env.Message.Chunk;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
-import tessera.store.Inventory;
 import tessera.store.env.Loop.Lane;
+import tessera.store.read.StorageReport;
 
 /** A copy shares its source's link with all else that the source sends, such as its answers. */
 class CopyTest extends Scenario {
@@ -40,7 +40,7 @@ class CopyTest extends Scenario {
     if (trouble.equals("full")) {
       parent.disk().fill(0);
     } else {
-      parent.loop().stall(Lane.UPKEEP);
+      parent.loop().stall(Lane.MAINTENANCE);
     }
     question.lift();
 
@@ -57,7 +57,7 @@ class CopyTest extends Scenario {
     IntStream.range(0, 6).forEach(this::saveLongListings);
     cluster.runFor(ofSeconds(10));
     long indexBytes =
-        p.store().inventory().segments().stream().mapToLong(Inventory.Segment::bytes).sum();
+        p.store().storage().segments().stream().mapToLong(StorageReport.Segment::bytes).sum();
     Duration atFullSpeed = ofMillis(1000 * indexBytes / LINK_BYTES_PER_SECOND);
     List<Packet> chunks = watch(sentTo(r).and(carrying(Chunk.class)));
     r.start();

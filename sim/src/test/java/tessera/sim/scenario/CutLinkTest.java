@@ -10,7 +10,7 @@ import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.Caller;
+import tessera.cluster.api.Caller;
 import tessera.cluster.env.Message.Relay;
 import tessera.index.Refusal.Code;
 import tessera.store.env.Loop.Lane;

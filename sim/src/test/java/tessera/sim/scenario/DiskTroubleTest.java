@@ -7,7 +7,7 @@ import static tessera.sim.cluster.Cluster.sentBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.env.Message.AskListing;
+import tessera.cluster.env.Message.AskFileList;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.env.Loop.Lane;
@@ -45,7 +45,7 @@ class DiskTroubleTest extends Scenario {
     Machine relay = parentOf(leaf);
     cluster.save(W);
     cluster.runFor(limits().pinLease().plusSeconds(5));
-    List<Packet> copies = watch(carrying(AskListing.class));
+    List<Packet> copies = watch(carrying(AskFileList.class));
     // The leaf stays a little behind, within its lease, while the relay gets a newer image.
     var starved = drop(logTo(leaf));
     cluster.save("later");

@@ -1,10 +1,10 @@
 package tessera.sim.scenario;
 
 import java.time.Duration;
-import tessera.cluster.env.Front;
+import tessera.cluster.api.ServerHealth;
 
 /** The HTTP server that a simulated node lacks. */
-final class FakeFront implements Front {
+final class FakeFront implements ServerHealth {
   boolean warm = true;
   boolean sheds;
   Duration longestStuck = Duration.ZERO;

@@ -29,14 +29,14 @@ import tessera.cluster.env.Message.Channel;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
-import tessera.store.Blob;
-import tessera.store.Limits;
-import tessera.store.Tuning;
+import tessera.store.config.Limits;
+import tessera.store.config.Tuning;
 import tessera.store.env.Loop.Lane;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
-import tessera.store.log.LogId;
 import tessera.store.log.LogRecord;
-import tessera.store.log.Position;
+import tessera.store.part.Blob;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** A merge's file travels ahead of its record, and no log names a file that its node lacks. */
@@ -104,7 +104,7 @@ class FilesTest extends Scenario {
         packet -> packet.message() instanceof AskChunk ask && ask.blob().lengthBytes() > 24 << 20;
     List<Packet> asked = watch(sentBy(r).and(askingForALargeFile));
     drop(sentBy(r).and(askingForALargeFile));
-    Position before = p.store().last().position();
+    LogPosition before = p.store().last().position();
     for (int batch = 0; asked.isEmpty(); batch++) {
       saveLongListings(batch);
     }
@@ -135,7 +135,7 @@ class FilesTest extends Scenario {
     }
     List<Packet> asked = watch(sentBy(r).and(askingFor(16, 50)));
     drop(sentBy(r).and(askingFor(16, 50)));
-    Position before = p.store().last().position();
+    LogPosition before = p.store().last().position();
     while (asked.isEmpty()) {
       saveLongListings(batch++);
     }
@@ -197,7 +197,7 @@ class FilesTest extends Scenario {
             .collect(joining("\n"));
     cluster.await(p.call(node -> node.write(patches.getBytes(UTF_8), null)));
     s1.loop().stall(Lane.FLUSH);
-    Position before = p.store().last().position();
+    LogPosition before = p.store().last().position();
 
     copies.lift();
     cluster.await("the merge", () -> hasLoggedAfter(s1, before, Edit.Merge.class));
@@ -250,7 +250,7 @@ class FilesTest extends Scenario {
     IntStream.range(0, 4).forEach(i -> cluster.save("small" + i));
     cutFromCoordinator(p);
     drop(around(p));
-    Position committed = p.store().committed().position();
+    LogPosition committed = p.store().committed().position();
     p.loop().unstall(Lane.MERGE);
     cluster.await(
         "a merge and a reclaim are synced",
@@ -283,16 +283,16 @@ class FilesTest extends Scenario {
                     small.checkpointBytes())));
     r.kill();
     writeFor(ofSeconds(11));
-    List<Packet> listings = watch(sentTo(r).and(carrying(Message.Listing.class)));
+    List<Packet> listings = watch(sentTo(r).and(carrying(Message.FileList.class)));
     List<Packet> asked = watch(sentBy(r).and(carrying(AskChunk.class)));
     var slow = hold(sentBy(r).and(carrying(AskChunk.class)));
     r.start();
     writeFor(ofSeconds(15));
-    List<Blob> round = ((Message.Listing) listings.getLast().message()).blobs();
+    List<Blob> round = ((Message.FileList) listings.getLast().message()).blobs();
     assertThat(round).as("retired meanwhile").anyMatch(blob -> !p.store().blobs().holds(blob));
 
     slow.lift();
-    awaitSent("a second round", sentBy(r).and(carrying(Message.AskListing.class)));
+    awaitSent("a second round", sentBy(r).and(carrying(Message.AskFileList.class)));
 
     assertThat(asked.stream().map(packet -> ((AskChunk) packet.message()).blob()))
         .containsAll(round.stream().filter(blob -> !r.store().blobs().holds(blob)).toList());
@@ -304,15 +304,15 @@ class FilesTest extends Scenario {
     start(4);
     r.kill();
     writeFor(ofSeconds(24));
-    List<Packet> listings = watch(sentTo(r).and(carrying(Message.Listing.class)));
+    List<Packet> listings = watch(sentTo(r).and(carrying(Message.FileList.class)));
     r.start();
     cluster.await("a listing", () -> !listings.isEmpty());
-    var later = hold(sentBy(r).and(carrying(Message.AskListing.class)));
-    List<Blob> round = ((Message.Listing) listings.getFirst().message()).blobs();
+    var later = hold(sentBy(r).and(carrying(Message.AskFileList.class)));
+    List<Blob> round = ((Message.FileList) listings.getFirst().message()).blobs();
     cluster.await("the round", () -> round.stream().allMatch(r.store().blobs()::holds));
     writeFor(ofSeconds(15));
     List<Blob> retired = round.stream().filter(blob -> !p.store().blobs().holds(blob)).toList();
-    drop(sentTo(r).and(carrying(Message.Imaged.class)));
+    drop(sentTo(r).and(carrying(Message.ImageReply.class)));
 
     later.lift();
     cluster.runFor(ofSeconds(1));
@@ -332,7 +332,7 @@ class FilesTest extends Scenario {
 
   private LogRecord writeUntilAFileIsLogged() {
     for (int batch = 0; batch < 50; batch++) {
-      Position before = p.store().last().position();
+      LogPosition before = p.store().last().position();
       writeFor(ofMillis(200));
       Optional<LogRecord> merge =
           recordsAfter(p, before).filter(record -> !record.needs().isEmpty()).findFirst();

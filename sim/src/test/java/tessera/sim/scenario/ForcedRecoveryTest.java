@@ -14,17 +14,17 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.Caller;
-import tessera.cluster.Service;
+import tessera.cluster.api.Caller;
+import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.Fenced;
 import tessera.cluster.group.Roster;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedDisk.Backup;
-import tessera.store.Formats;
-import tessera.store.Token;
-import tessera.store.log.Epoch;
+import tessera.store.config.Formats;
+import tessera.store.id.Epoch;
+import tessera.store.id.Token;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** A forced recovery issues no seq that an earlier history issued, even one that no node knows. */
@@ -286,16 +286,16 @@ class ForcedRecoveryTest extends Scenario {
 
   @Test
   void aRecoveryThatFindsNoStandbyCostsTheReturningGroupNothing() {
-    Machine claimant = failToRecover();
+    Machine candidate = failToRecover();
 
     boot(p, s1, s2);
 
     assertRecoversWith(W);
-    assertThat(cluster.holds(claimant, W)).isTrue();
+    assertThat(cluster.holds(candidate, W)).isTrue();
   }
 
   @Test
-  void norDoesOneWhoseClaimantRestarts() {
+  void norDoesOneWhoseCandidateRestarts() {
     failToRecover().restart();
 
     assertRecoversWith(W);
@@ -303,47 +303,47 @@ class ForcedRecoveryTest extends Scenario {
 
   @Test
   void aRecoveryThatFindsNoStandbySaysSoAndCanBeRepeated() {
-    Machine claimant = failToRecover();
+    Machine candidate = failToRecover();
     assertThatExceptionOfType(Refusal.class).isThrownBy(() -> cluster.await(failing));
 
     boot(s1);
-    cluster.await(claimant.call(Service::forceRecovery));
+    cluster.await(candidate.call(Service::forceRecovery));
 
     assertRecoversWith(W);
   }
 
   @Test
   void aFailedRecoveryOutranksNoLogOnceTheRecordIsLost() {
-    Machine claimant = failToRecover();
-    claimant.kill();
+    Machine candidate = failToRecover();
+    candidate.kill();
     cluster.coordinator().loseAll();
     cluster.machines().forEach(Machine::start);
     p.wipe();
     p.start();
     cluster.runFor(A_WHILE);
 
-    goOnAsANewCluster(claimant);
+    goOnAsANewCluster(candidate);
 
     assertRecoversWith(W);
   }
 
   /**
-   * Only the primary and one standby have {@link #W}. The claimant opens its epoch, and its second
+   * Only the primary and one standby have {@link #W}. The candidate opens its epoch, and its second
    * node dies.
    */
   private Machine failToRecover() {
     start(4);
-    Machine claimant = r;
+    Machine candidate = r;
     saveOnlyOn(s1);
     List.of(p, s1).forEach(Machine::kill);
     cluster.heal();
     cluster.runFor(A_WHILE);
     Epoch before = roster().epoch();
-    failing = claimant.call(Service::forceRecovery);
-    cluster.await("the epoch is opened", () -> claimant.store().last().epoch().isAfter(before));
+    failing = candidate.call(Service::forceRecovery);
+    cluster.await("the epoch is opened", () -> candidate.store().last().epoch().isAfter(before));
     s2.kill();
     cluster.runFor(ofSeconds(1));
-    return claimant;
+    return candidate;
   }
 
   /** The primary is gone, and both standbys have restarted. A replica could be the new standby. */

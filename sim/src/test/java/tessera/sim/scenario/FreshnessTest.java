@@ -18,32 +18,32 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.ReadTerms;
-import tessera.cluster.Service;
+import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.Confirmed;
 import tessera.cluster.env.Message.Latest;
-import tessera.cluster.env.Message.Pulse;
+import tessera.cluster.env.Message.ProbeReply;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
-import tessera.store.ConfigChange;
-import tessera.store.Token;
+import tessera.store.config.ConfigChange;
+import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 
 /** A node serves only while it can show, by its own clock, that it is within the lag limit. */
 class FreshnessTest extends Scenario {
-  private static final ReadTerms FRESH =
-      new ReadTerms(List.of(), OptionalLong.empty(), true, ofSeconds(1));
+  private static final ReadConsistency FRESH =
+      new ReadConsistency(List.of(), OptionalLong.empty(), true, ofSeconds(1));
 
   @Test
-  void aReplicaThatHearsPulsesButNoRecordsStopsServing() {
+  void aReplicaThatHearsRepliesButNoRecordsStopsServing() {
     start(4);
     drop(logTo(r));
     saveAndOutwaitTheLimit();
-    awaitSent(r + " is still vouched for", sentTo(r).and(carrying(Pulse.class)));
+    awaitSent(r + " is still vouched for", sentTo(r).and(carrying(ProbeReply.class)));
 
     assertRefusesUntilItHasCaughtUp(r);
   }
@@ -51,7 +51,7 @@ class FreshnessTest extends Scenario {
   @Test
   void anAnsweredReadLeavesTheHeapLongBeforeItsPatienceEnds() {
     start(3);
-    var patient = new ReadTerms(List.of(), OptionalLong.empty(), true, ofSeconds(30));
+    var patient = new ReadConsistency(List.of(), OptionalLong.empty(), true, ofSeconds(30));
     WeakReference<Snapshot> answer = new WeakReference<>(answerTo(patient));
     cluster.runFor(ofSeconds(1));
     System.gc();
@@ -62,7 +62,7 @@ class FreshnessTest extends Scenario {
   @Test
   void aWithdrawnReadLeavesTheHeapLongBeforeItsPatienceEnds() {
     start(3);
-    var patient = new ReadTerms(List.of(), OptionalLong.of(1 << 20), false, ofSeconds(30));
+    var patient = new ReadConsistency(List.of(), OptionalLong.of(1 << 20), false, ofSeconds(30));
     WeakReference<?> waiting = withdrawn(patient);
     cluster.runFor(ofSeconds(1));
     System.gc();
@@ -70,7 +70,7 @@ class FreshnessTest extends Scenario {
     assertThat(waiting.get()).isNull();
   }
 
-  private WeakReference<?> withdrawn(ReadTerms terms) {
+  private WeakReference<?> withdrawn(ReadConsistency terms) {
     var waiting = s1.service().read(terms);
     cluster.runFor(ofMillis(100));
     s1.service().withdraw(waiting);
@@ -85,7 +85,7 @@ class FreshnessTest extends Scenario {
     long startNanos = world.nanos();
     Map<Long, Long> waitedMillis = new HashMap<>();
     for (long millis : new long[] {900, 30, 900, 0, 450}) {
-      var terms = new ReadTerms(List.of(), never, false, Duration.ofMillis(millis));
+      var terms = new ReadConsistency(List.of(), never, false, Duration.ofMillis(millis));
       var _ =
           s1.call(service -> service.read(terms))
               .whenComplete(
@@ -98,7 +98,7 @@ class FreshnessTest extends Scenario {
         .allSatisfy((millis, waited) -> assertThat(waited).isBetween(millis, millis + 20));
   }
 
-  private Snapshot answerTo(ReadTerms terms) {
+  private Snapshot answerTo(ReadConsistency terms) {
     try (Snapshot snapshot = cluster.read(s1, terms)) {
       return snapshot;
     }
@@ -129,17 +129,18 @@ class FreshnessTest extends Scenario {
   }
 
   @Test
-  void aPulseThatWaitedInASocketIsAsOldAsItsProbe() {
+  void aReplyThatWaitedInASocketIsAsOldAsItsProbe() {
     start(4);
     drop(logTo(r));
     long seq = r.store().snapshots().newestSeq();
-    // Or a later pulse could overtake the old ones, and make them moot.
+    // Or a later probe reply could overtake the old ones, and make them moot.
     drop(
         sentTo(r)
             .and(
                 packet ->
-                    packet.message() instanceof Pulse pulse && pulse.vouch().token().seq() > seq));
-    var socket = hold(sentTo(r).and(carrying(Pulse.class)));
+                    packet.message() instanceof ProbeReply probeReply
+                        && probeReply.proof().token().seq() > seq));
+    var socket = hold(sentTo(r).and(carrying(ProbeReply.class)));
     cluster.await("a pulse waits", () -> socket.caught() > 1);
     saveAndOutwaitTheLimit();
     socket.lift();
@@ -155,7 +156,7 @@ class FreshnessTest extends Scenario {
     drop(around(relay, leaf));
     saveAndOutwaitTheLimit();
     awaitSent(
-        "the relay still answers", sentBy(relay).and(sentTo(leaf)).and(carrying(Pulse.class)));
+        "the relay still answers", sentBy(relay).and(sentTo(leaf)).and(carrying(ProbeReply.class)));
 
     assertRefusesUntilItHasCaughtUp(leaf);
   }
@@ -215,12 +216,12 @@ class FreshnessTest extends Scenario {
   @Test
   void aFencedReplicaServesAgainOnlyWellInsideTheLimit() {
     start(4);
-    Predicate<Packet> pulses = sentTo(r).and(carrying(Pulse.class));
-    var silence = drop(pulses);
+    Predicate<Packet> replies = sentTo(r).and(carrying(ProbeReply.class));
+    var silence = drop(replies);
     cluster.await(r + " stops serving", () -> !r.isServing());
     cluster.runFor(ofMillis(100));
     silence.lift();
-    cluster.network().slow(pulses, limits().maxLag().multipliedBy(3).dividedBy(4));
+    cluster.network().slow(replies, limits().maxLag().multipliedBy(3).dividedBy(4));
     cluster.runFor(A_WHILE);
 
     assertThat(cluster.await(r.call(Service::status)).lagMillis().orElseThrow())
@@ -235,7 +236,7 @@ class FreshnessTest extends Scenario {
     var behind = hold(logTo(r));
     Token w = cluster.save(W).token();
 
-    assertThat(refusalOf(r, ReadTerms.NEWEST)).isEmpty();
+    assertThat(refusalOf(r, ReadConsistency.NEWEST)).isEmpty();
     assertThat(refusalOf(r, after(w))).as("a read ahead of its node").contains(Code.TOO_STALE);
     behind.lift();
     assertThat(refusalOf(r, after(w))).isEmpty();
@@ -284,7 +285,7 @@ class FreshnessTest extends Scenario {
     keepDeletesFor(ofSeconds(77));
 
     assertThat(refusalOf(r, FRESH)).isEmpty();
-    assertThat(refusalOf(r, ReadTerms.NEWEST.withChanges())).isEmpty();
+    assertThat(refusalOf(r, ReadConsistency.NEWEST.withChanges())).isEmpty();
     assertThat(refusalOf(r, after(w).withChanges())).contains(Code.TOO_STALE);
     var waiting = r.call(node -> node.read(FRESH.withChanges()));
     cluster.runFor(ofMillis(100));
@@ -311,7 +312,8 @@ class FreshnessTest extends Scenario {
       delay.lift();
     }
     var socket = hold(confirmations);
-    assertThat(refusalOf(p, new ReadTerms(List.of(), OptionalLong.empty(), true, ofMillis(200))))
+    assertThat(
+            refusalOf(p, new ReadConsistency(List.of(), OptionalLong.empty(), true, ofMillis(200))))
         .contains(Code.TOO_STALE);
     drop(around(p).and(carrying(Confirmed.class).negate()));
     takeOver(s1);
@@ -328,7 +330,9 @@ class FreshnessTest extends Scenario {
     cluster.runFor(ofMillis(100));
     for (Machine machine : stale) {
       assertThat(cluster.holds(machine, W)).isFalse();
-      assertThat(refusalOf(machine, ReadTerms.NEWEST)).as("a stale node").contains(Code.LAGGING);
+      assertThat(refusalOf(machine, ReadConsistency.NEWEST))
+          .as("a stale node")
+          .contains(Code.LAGGING);
     }
     assertRecoversWith(W);
   }

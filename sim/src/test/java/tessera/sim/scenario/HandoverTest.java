@@ -11,15 +11,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.Caller;
+import tessera.cluster.api.Caller;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Bounced;
-import tessera.cluster.env.Message.Succeed;
+import tessera.cluster.env.Message.TakeOver;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedCoordinator.Kind;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 
@@ -44,7 +44,7 @@ class HandoverTest extends Scenario {
     var slowListing = imposeOnListing(Fate.HELD, p);
     s2.start();
     cluster.await("the change is on its way", () -> slowListing.caught() > 0);
-    var requests = watch(carrying(Succeed.class));
+    var requests = watch(carrying(TakeOver.class));
     var _ = p.call(node -> node.handOver(s1.name(), Caller.PATIENT));
     cluster.runFor(ofMillis(200));
 
@@ -61,7 +61,7 @@ class HandoverTest extends Scenario {
     var records = hold(sentBy(s1).and(carrying(Append.class)));
     var _ = p.call(node -> node.handOver(s1.name(), Caller.PATIENT));
     writeEverywhereFor(ofMillis(2500));
-    assertThat(roster().claimant()).isNotNull();
+    assertThat(roster().candidate()).isNotNull();
     records.lift();
     assertAllAreSavedUnder(s1);
   }
@@ -90,7 +90,7 @@ class HandoverTest extends Scenario {
   @Test
   void theSuccessorNeverTakesOver() {
     start(5);
-    drop(carrying(Succeed.class));
+    drop(carrying(TakeOver.class));
     var _ = p.call(node -> node.handOver(s1.name(), Caller.PATIENT));
     assertAllAreSavedUnder(p);
   }

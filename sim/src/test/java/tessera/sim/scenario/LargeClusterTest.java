@@ -10,8 +10,8 @@ import static tessera.sim.cluster.Cluster.around;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.ClusterStatus;
-import tessera.cluster.Service;
+import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.api.Service;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;

@@ -20,10 +20,10 @@ import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
-import tessera.store.Formats;
-import tessera.store.Tuning;
+import tessera.store.config.Formats;
+import tessera.store.config.Tuning;
+import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
-import tessera.store.log.Position;
 
 /** One record needs longer on its links than any node waits for a message. */
 class LargeRecordTest extends Scenario {
@@ -34,7 +34,7 @@ class LargeRecordTest extends Scenario {
   /** The record then takes about 20 s. */
   private static final long BYTES_PER_SECOND = RECORD_BYTES / 20;
 
-  private Position record;
+  private LogPosition record;
   private long recordBytes;
 
   @ParameterizedTest
@@ -53,7 +53,7 @@ class LargeRecordTest extends Scenario {
   }
 
   @Test
-  void aClaimantAdoptsIt() {
+  void aCandidateAdoptsIt() {
     start(Layout.of(3).with(Tuning.DEFAULT));
     var loss = drop(logTo(s2));
     logIt();
@@ -153,7 +153,7 @@ class LargeRecordTest extends Scenario {
           "{\"put\":{\"id\":\"%s\",\"picture\":\"%s\"}}\n"
               .formatted(W + i, HexFormat.of().formatHex(picture)));
     }
-    Position before = p.store().last().position();
+    LogPosition before = p.store().last().position();
     var _ = p.call(node -> node.write(body.toString().getBytes(UTF_8), null));
     cluster.await(p + " logs it", () -> hasLoggedAfter(p, before, Edit.Commit.class));
     record = p.store().last().position();

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.Caller;
+import tessera.cluster.api.Caller;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
 import tessera.store.env.Loop.Lane;

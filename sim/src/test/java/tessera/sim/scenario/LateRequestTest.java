@@ -11,15 +11,15 @@ import static tessera.sim.cluster.Cluster.sentTo;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.Caller;
+import tessera.cluster.api.Caller;
 import tessera.cluster.env.Message.AskWanted;
 import tessera.cluster.env.Message.Forward;
 import tessera.cluster.env.Message.Reconfigure;
 import tessera.cluster.env.Message.Wanted;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
-import tessera.store.ConfigChange;
-import tessera.store.log.Epoch;
+import tessera.store.config.ConfigChange;
+import tessera.store.id.Epoch;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 

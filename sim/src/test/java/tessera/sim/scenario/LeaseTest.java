@@ -12,7 +12,7 @@ import static tessera.sim.cluster.Cluster.sentTo;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.Service;
+import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Confirmed;
 import tessera.cluster.env.Message.Fenced;

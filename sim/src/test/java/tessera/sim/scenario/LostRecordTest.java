@@ -7,11 +7,11 @@ import static tessera.sim.cluster.Cluster.around;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.Service;
+import tessera.cluster.api.Service;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
-import tessera.store.Token;
+import tessera.store.id.Token;
 
 /** The coordinators have lost their data, and {@code init --cluster-id} has been run. */
 class LostRecordTest extends Scenario {

@@ -11,7 +11,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.cluster.Service;
+import tessera.cluster.api.Service;
 import tessera.index.Refusal;
 import tessera.sim.cluster.Machine;
 import tessera.store.env.Disk;
@@ -22,7 +22,7 @@ class LostSectorTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 5, 8})
-  void twoNodesThatLackDifferentSectorsAreMendedAndRemainWitnesses(int sector) {
+  void twoNodesThatLackDifferentSectorsAreRepairedAndRemainWitnesses(int sector) {
     List<Long> diskIds = writeAndStop();
     zero(p, sector);
     zero(s1, sector + 3);
@@ -36,7 +36,7 @@ class LostSectorTest extends Scenario {
   }
 
   @Test
-  void theyMendEachOtherThoughNoOtherNodeHasTheLastWrites() {
+  void theyRepairEachOtherThoughNoOtherNodeHasTheLastWrites() {
     writeAndStop();
     s2.wipe();
     zero(p, 1);

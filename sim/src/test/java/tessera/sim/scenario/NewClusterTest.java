@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.ReadTerms;
+import tessera.cluster.api.ReadConsistency;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Cluster;
@@ -21,9 +21,9 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedCoordinator.Kind;
-import tessera.store.Ancestor;
-import tessera.store.Limits;
-import tessera.store.Token;
+import tessera.store.config.AncestorCluster;
+import tessera.store.config.Limits;
+import tessera.store.id.Token;
 
 /** What cannot be fenced goes on as another cluster, and neither erases the other. */
 class NewClusterTest extends Scenario {
@@ -100,7 +100,7 @@ class NewClusterTest extends Scenario {
     cluster.awaitHealthy();
     assertThat(p.store().snapshots().ancestors())
         .as("the ancestors of a copy")
-        .containsExactly(new Ancestor(kept.clusterId(), kept.seq()));
+        .containsExactly(new AncestorCluster(kept.clusterId(), kept.seq()));
     assertVerdicts(p);
     assertVerdicts(r);
   }
@@ -214,7 +214,7 @@ class NewClusterTest extends Scenario {
 
     assertThat(r.store().snapshots().ancestors())
         .hasSize(2)
-        .startsWith(new Ancestor(kept.clusterId(), kept.seq()));
+        .startsWith(new AncestorCluster(kept.clusterId(), kept.seq()));
     assertVerdicts(r);
   }
 
@@ -376,7 +376,8 @@ class NewClusterTest extends Scenario {
   }
 
   /** As a cursor asks, or a token in {@code at}. */
-  private static ReadTerms exactly(Token snapshot) {
-    return new ReadTerms(List.of(snapshot), OptionalLong.of(snapshot.seq()), false, ofMillis(100));
+  private static ReadConsistency exactly(Token snapshot) {
+    return new ReadConsistency(
+        List.of(snapshot), OptionalLong.of(snapshot.seq()), false, ofMillis(100));
   }
 }

@@ -8,9 +8,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.cluster.ClusterStatus;
-import tessera.cluster.ClusterStatus.Missing;
-import tessera.cluster.Service;
+import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.api.ClusterStatus.Missing;
+import tessera.cluster.api.Service;
 import tessera.sim.cluster.Machine;
 
 /** What is wrong with a cluster stays in an operator's view. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
-import tessera.store.ConfigChange;
+import tessera.store.config.ConfigChange;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 

@@ -20,7 +20,7 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.SimulatedNetwork.Rule;
-import tessera.store.Tuning;
+import tessera.store.config.Tuning;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 

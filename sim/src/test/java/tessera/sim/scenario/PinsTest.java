@@ -20,19 +20,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.env.Message.Channel;
-import tessera.cluster.env.Message.Imaged;
+import tessera.cluster.env.Message.ImageReply;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.probe.Reader;
 import tessera.sim.world.SimulatedNetwork.Packet;
-import tessera.store.Blob;
-import tessera.store.Limits;
 import tessera.store.StoreStats;
-import tessera.store.Token;
+import tessera.store.config.Limits;
 import tessera.store.env.Loop.Lane;
+import tessera.store.id.LogPosition;
+import tessera.store.id.Token;
 import tessera.store.log.Edit;
-import tessera.store.log.Position;
+import tessera.store.part.Blob;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome.Saved;
 import tessera.verify.oracle.Json;
@@ -391,7 +391,7 @@ class PinsTest extends Scenario {
     p.loop().stall(Lane.FLUSH);
     var outcomes = IntStream.range(0, 4).mapToObj(i -> cluster.put(p, "shared" + i)).toList();
     cluster.runFor(ofMillis(200));
-    Position before = p.store().last().position();
+    LogPosition before = p.store().last().position();
     p.loop().unstall(Lane.FLUSH);
     List<Token> tokens =
         outcomes.stream()
@@ -416,7 +416,7 @@ class PinsTest extends Scenario {
     writeFor(TWO_LEASES);
     try (Snapshot scan = cluster.read(s1, after(saveBatch()))) {
       writeFor(TWO_LEASES);
-      assertThat(r.store().retainedAfter()).isGreaterThan(Position.START);
+      assertThat(r.store().retainedAfter()).isGreaterThan(LogPosition.START);
       r.cutPower();
       recover();
 
@@ -431,7 +431,7 @@ class PinsTest extends Scenario {
     writeFor(TWO_LEASES);
     try (Snapshot scan = cluster.read(s1, after(saveBatch()))) {
       writeFor(ofSeconds(1));
-      List<Packet> images = watch(sentTo(r).and(carrying(Imaged.class)));
+      List<Packet> images = watch(sentTo(r).and(carrying(ImageReply.class)));
       recover();
 
       assertThat(images).isNotEmpty();
@@ -551,7 +551,7 @@ class PinsTest extends Scenario {
     start(4, FOR_EVER, 0);
     r.wipe();
     writeFor(TWO_LEASES);
-    List<Packet> images = watch(sentTo(r).and(carrying(Imaged.class)));
+    List<Packet> images = watch(sentTo(r).and(carrying(ImageReply.class)));
     var slowly = drop(sentTo(r).and(onChannel(Channel.BULK)));
     r.start();
     cluster.await(r + " is given an image", () -> !images.isEmpty());
@@ -560,7 +560,7 @@ class PinsTest extends Scenario {
 
     assertThat(cluster.machine(image.from()).store().retainedAfter())
         .as("the reclaim point during a copy")
-        .isLessThanOrEqualTo(((Imaged) image.message()).image().at().position());
+        .isLessThanOrEqualTo(((ImageReply) image.message()).image().at().position());
     slowly.lift();
     writeFor(TWO_LEASES.multipliedBy(2));
     assertThat(r.isServing()).isTrue();

@@ -8,8 +8,8 @@ import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.ClusterStatus;
-import tessera.cluster.Service;
+import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Fenced;
 import tessera.cluster.group.Roster;
@@ -17,7 +17,7 @@ import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedCoordinator.Kind;
 import tessera.store.env.Loop.Lane;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
 
 /** A node that answers and gets nothing done is passed over, and one that is slow is waited for. */
 class ProgressTest extends Scenario {

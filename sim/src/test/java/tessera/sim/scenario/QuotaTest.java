@@ -19,8 +19,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
-import tessera.store.Tuning;
-import tessera.store.log.Position;
+import tessera.store.config.Tuning;
+import tessera.store.id.LogPosition;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** A node learns of a quota only when some write meets it, and the cluster must get out then. */
@@ -72,7 +72,7 @@ class QuotaTest extends Scenario {
   void aRestartInTheMidstLosesNothing(First first, int kibibytes, int lines) {
     startUnder(first, kibibytes);
     int listings = fill(lines);
-    Position last = p.store().last().position();
+    LogPosition last = p.store().last().position();
     boolean fitNoStandby = first == First.STANDBYS && !hasLogged(s1, last) && !hasLogged(s2, last);
     cluster.machines().forEach(Machine::restart);
 

@@ -7,13 +7,13 @@ import static tessera.sim.cluster.Cluster.carrying;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.cluster.ReadTerms;
+import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.Message.Chunk;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Rule;
-import tessera.store.Token;
 import tessera.store.env.Loop.Lane;
+import tessera.store.id.Token;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Refused;
 import tessera.store.write.WriteOutcome.Saved;
@@ -68,8 +68,8 @@ class ReindexTest extends SchemaScenario {
     write("finer", "{'patch':{'id':'kept','price':9.999}}");
     cluster.awaitHealthy();
     for (Machine machine : cluster.machines()) {
-      assertThat(ids(machine, ReadTerms.NEWEST, JACKETS)).containsExactly("kept", "new");
-      assertThat(ids(machine, ReadTerms.NEWEST, CHEAP)).containsExactly("kept", "new");
+      assertThat(ids(machine, ReadConsistency.NEWEST, JACKETS)).containsExactly("kept", "new");
+      assertThat(ids(machine, ReadConsistency.NEWEST, CHEAP)).containsExactly("kept", "new");
     }
   }
 
@@ -84,7 +84,7 @@ class ReindexTest extends SchemaScenario {
     chunks.lift();
     cluster.await("the switch", () -> config().schemaSince() > 0);
 
-    assertThat(ids(p, ReadTerms.NEWEST, CHEAP)).containsExactly("b");
+    assertThat(ids(p, ReadConsistency.NEWEST, CHEAP)).containsExactly("b");
   }
 
   @Test
@@ -98,7 +98,7 @@ class ReindexTest extends SchemaScenario {
     recover();
 
     assertThat(config().schemaSince()).isZero();
-    assertThat(ids(s1, ReadTerms.NEWEST, JACKETS)).isEmpty();
+    assertThat(ids(s1, ReadConsistency.NEWEST, JACKETS)).isEmpty();
   }
 
   @Test

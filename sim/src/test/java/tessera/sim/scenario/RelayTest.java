@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Message.AskChunk;
 import tessera.cluster.env.Message.Chunk;
 import tessera.cluster.env.Message.Follow;
-import tessera.cluster.env.Message.Pulse;
+import tessera.cluster.env.Message.ProbeReply;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
@@ -34,7 +34,7 @@ class RelayTest extends Scenario {
     // Until the primary has stopped inviting them, they would not look for another parent.
     cluster.runFor(ofSeconds(4));
     drop(around(one, other));
-    var replies = hold(sentBy(one, other).and(carrying(Pulse.class)));
+    var replies = hold(sentBy(one, other).and(carrying(ProbeReply.class)));
     for (Machine each : List.of(one, other)) {
       cluster.network().hintDisconnected(each.name(), p.name());
     }
@@ -181,7 +181,7 @@ class RelayTest extends Scenario {
     assertThat(moves).hasSizeLessThan(10);
   }
 
-  /** Gives records and files a share of the rate that they need. Pulses stay on time. */
+  /** Gives records and files a share of the rate that they need. Probe replies stay on time. */
   private Rule throttleStream(Predicate<Packet> link, double share) {
     List<Packet> usual = watch(link);
     writeFor(ofSeconds(4));

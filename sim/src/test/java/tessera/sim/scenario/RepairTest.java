@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.Service;
+import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.AskChunk;
 import tessera.cluster.env.Message.Chunk;
 import tessera.index.Refusal;
@@ -22,9 +22,9 @@ import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.SimulatedNetwork.Packet;
-import tessera.store.Blob;
 import tessera.store.env.Disk;
-import tessera.store.log.Position;
+import tessera.store.id.LogPosition;
+import tessera.store.part.Blob;
 
 /** Damage costs a node the copying of what is damaged, and not its log. */
 class RepairTest extends Scenario {
@@ -38,7 +38,7 @@ class RepairTest extends Scenario {
     List<Packet> asked = watch(carrying(AskChunk.class));
     p.flipByte(file.name(), BODY);
     s1.flipByte(file.name(), BODY + 1);
-    // Neither may take the other's copy for sound, nor lose its place before it has been mended.
+    // Neither may take the other's copy for sound, nor lose its place before it has been repaired.
     var sound = drop(sentBy(s2, r).and(carrying(Chunk.class)));
     cutFromCoordinator(p, s1, s2, r);
 
@@ -49,7 +49,7 @@ class RepairTest extends Scenario {
     cluster.await("both are mended", () -> p.takesPart() && s1.takesPart());
 
     assertThat(asked).allMatch(packet -> ((AskChunk) packet.message()).blob().equals(file));
-    assertStaysMended(diskIds);
+    assertStaysRepaired(diskIds);
     assertRecoversWith("batch1-0");
   }
 
@@ -101,7 +101,7 @@ class RepairTest extends Scenario {
   }
 
   @Test
-  void twoCopiesThatAreDamagedInDifferentPlacesMendEachOther() {
+  void twoCopiesThatAreDamagedInDifferentPlacesRepairEachOther() {
     start(2);
     Blob file = largeFile();
     List<Long> diskIds = diskIds();
@@ -113,7 +113,7 @@ class RepairTest extends Scenario {
     cluster.runFor(A_WHILE);
 
     assertRecoversWith("batch1-0");
-    assertStaysMended(diskIds);
+    assertStaysRepaired(diskIds);
   }
 
   @Test
@@ -161,22 +161,22 @@ class RepairTest extends Scenario {
     saveOnlyOn(s1);
     cluster.save("later");
     p.rollBack(old);
-    Position first = s1.store().retainedAfter().next();
+    LogPosition first = s1.store().retainedAfter().next();
     flipRecordAtRest(s1, first);
     cluster.heal();
     var chunks = drop(carrying(Chunk.class));
     boot(p, s1);
 
-    assertThat(s1.store().isWrecked()).isTrue();
+    assertThat(s1.store().isDamaged()).isTrue();
     assertWaits(s2, s1);
     chunks.lift();
     assertRecoversWith(W);
   }
 
   @Test
-  void afterAPowerCutEveryMemberMendsADifferentRecordOfItsLog() {
+  void afterAPowerCutEveryMemberRepairsADifferentRecordOfItsLog() {
     start(3);
-    List<Position> positions = Stream.of("a", "b", W).map(id -> log(id).position()).toList();
+    List<LogPosition> positions = Stream.of("a", "b", W).map(id -> log(id).position()).toList();
     cluster.runFor(ofMillis(200));
     cluster.save("later");
     cluster.save("last");
@@ -186,10 +186,10 @@ class RepairTest extends Scenario {
     flipRecordAtRest(s2, positions.get(2));
 
     cluster.machines().forEach(Machine::start);
-    assertThat(cluster.machines()).allMatch(each -> each.store().isWrecked());
+    assertThat(cluster.machines()).allMatch(each -> each.store().isDamaged());
 
     assertRecoversWith(W);
-    assertStaysMended(diskIds);
+    assertStaysRepaired(diskIds);
   }
 
   @Test
@@ -203,7 +203,7 @@ class RepairTest extends Scenario {
     cluster.leaveFaultModel();
 
     assertRecoversWith("batch1-0");
-    assertStaysMended(diskIds);
+    assertStaysRepaired(diskIds);
   }
 
   @Test
@@ -217,7 +217,7 @@ class RepairTest extends Scenario {
     cluster.await("it is mended", s1::takesPart);
 
     s1.restart();
-    assertStaysMended(diskIds);
+    assertStaysRepaired(diskIds);
     assertRecoversWith("batch1-0");
   }
 
@@ -225,7 +225,7 @@ class RepairTest extends Scenario {
   void aNodeKeepsItsLogWhileNobodyCanDoWithoutIt() {
     start(3);
     long diskId = s1.store().diskId();
-    Position onlyCopy = saveOnlyOnAndLosePrimary();
+    LogPosition onlyCopy = saveOnlyOnAndLosePrimary();
     flipRecordAtRest(s1, onlyCopy);
     boot(s1);
 
@@ -237,7 +237,7 @@ class RepairTest extends Scenario {
   }
 
   @Test
-  void aForcedRecoveryGoesOnWithoutALogThatCannotBeMended() {
+  void aForcedRecoveryGoesOnWithoutALogThatCannotBeRepaired() {
     start(3);
     flipRecordAtRest(s1, saveOnlyOnAndLosePrimary());
     boot(s1);
@@ -429,16 +429,16 @@ class RepairTest extends Scenario {
     cluster.runFor(ofMillis(50));
   }
 
-  private Position saveOnlyOnAndLosePrimary() {
+  private LogPosition saveOnlyOnAndLosePrimary() {
     saveOnlyOn(s1);
-    Position position = s1.store().last().position();
+    LogPosition position = s1.store().last().position();
     p.cutPower();
     cluster.heal();
     return position;
   }
 
   /** Kills the process, and damages the body of one record of its log. */
-  private static void flipRecordAtRest(Machine machine, Position position) {
+  private static void flipRecordAtRest(Machine machine, LogPosition position) {
     byte[] record = machine.store().read(position).bytes();
     machine.kill();
     for (String file : machine.disk().list()) {
@@ -473,7 +473,7 @@ class RepairTest extends Scenario {
   }
 
   /** Two passes of the scrub find nothing, and no node has given up its log. */
-  private void assertStaysMended(List<Long> diskIds) {
+  private void assertStaysRepaired(List<Long> diskIds) {
     assertThat(
             world.runUntil(
                 () -> !cluster.machines().stream().allMatch(Machine::takesPart), A_WHILE))

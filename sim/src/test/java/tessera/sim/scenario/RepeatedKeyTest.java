@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Message.Ack;
 import tessera.index.Refusal.Code;
-import tessera.store.log.Position;
+import tessera.store.id.LogPosition;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 
@@ -69,7 +69,7 @@ class RepeatedKeyTest extends Scenario {
     start(3);
     s1.wipe();
     Saved first = cluster.save(W);
-    Position position = p.store().last().position();
+    LogPosition position = p.store().last().position();
     writeFor(ofSeconds(8));
     assertThat(p.store().retainedAfter()).isGreaterThan(position);
     recover();

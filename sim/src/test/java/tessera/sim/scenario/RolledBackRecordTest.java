@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.Service;
-import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.api.Service;
+import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Roster;
 import tessera.sim.cluster.Machine;
 

@@ -14,12 +14,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.cluster.Caller;
-import tessera.cluster.ClusterStatus;
-import tessera.cluster.Service;
-import tessera.cluster.env.Message.Opinion;
+import tessera.cluster.api.Caller;
+import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.api.Service;
+import tessera.cluster.env.Message.NodeReport;
 import tessera.sim.cluster.Machine;
-import tessera.store.Formats;
+import tessera.store.config.Formats;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** Nodes are stopped one at a time, and may come back as another release. */
@@ -140,7 +140,7 @@ class RolloutTest extends Scenario {
     s2.kill();
     s2.install(new Formats.Range(tooOld, tooOld));
     cluster.runFor(A_WHILE);
-    List<?> answers = watch(sentTo(s2).and(carrying(Opinion.class)));
+    List<?> answers = watch(sentTo(s2).and(carrying(NodeReport.class)));
     s2.start();
     cluster.runFor(A_WHILE);
     cluster.await(s2.call(Service::cluster));

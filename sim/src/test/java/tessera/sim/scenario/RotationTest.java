@@ -9,8 +9,8 @@ import static tessera.sim.cluster.Cluster.sentTo;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.ClusterStatus;
-import tessera.cluster.Service;
+import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.api.Service;
 import tessera.sim.cluster.Machine;
 
 /** A node that is doing worse than the others says that it is not ready, and no other does. */

@@ -15,18 +15,18 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Message.Chunk;
 import tessera.sim.world.SimulatedNetwork.Rule;
-import tessera.store.Blob;
+import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
 import tessera.store.log.LogRecord;
-import tessera.store.log.Position;
-import tessera.store.part.Round;
+import tessera.store.part.Blob;
+import tessera.store.segment.CatchUpRound;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** Patches pile up while a merge's output is held back, and follow it in rounds. */
 class RoundsTest extends Scenario {
   private final Random random = new Random(1);
-  private Position before;
+  private LogPosition before;
 
   @Test
   void aRoundWaitsForAReplicaThatIsSlowWithIt() {
@@ -34,7 +34,9 @@ class RoundsTest extends Scenario {
     Rule round =
         hold(
             sentTo(r)
-                .and(packet -> packet.message() instanceof Chunk chunk && Round.is(chunk.blob())));
+                .and(
+                    packet ->
+                        packet.message() instanceof Chunk chunk && CatchUpRound.is(chunk.blob())));
     output.lift();
     cluster.runFor(ofSeconds(1));
     assertThat(round.caught()).isPositive();
@@ -48,7 +50,7 @@ class RoundsTest extends Scenario {
   }
 
   @Test
-  void aClaimantFetchesTheRoundsOfTheRecordThatItAdopts() {
+  void aCandidateFetchesTheRoundsOfTheRecordThatItAdopts() {
     Rule output = pileUpPatches();
     cutFromCoordinator(p);
     drop(sentTo(s2).and(carrying(Chunk.class)));

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.cluster.Service;
+import tessera.cluster.api.Service;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.index.io.CorruptDataException;
@@ -28,18 +28,18 @@ import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.Tear;
-import tessera.store.Blob;
-import tessera.store.Inventory;
-import tessera.store.Token;
 import tessera.store.env.Disk;
-import tessera.store.log.LogId;
+import tessera.store.id.LogId;
+import tessera.store.id.Token;
+import tessera.store.part.Blob;
+import tessera.store.read.StorageReport;
 import tessera.store.write.WriteOutcome;
 
 /** A piece of which no node has a sound copy costs only what it held, and only once it is named. */
 class SalvageTest extends Scenario {
   private static final String LATEST = "latest";
 
-  private List<Inventory.Segment> files;
+  private List<StorageReport.Segment> files;
   private long listings;
   private Token last;
 
@@ -101,9 +101,9 @@ class SalvageTest extends Scenario {
     listings = p.store().stats().listings();
     cluster.awaitHealthy();
     long live =
-        p.store().inventory().segments().stream()
+        p.store().storage().segments().stream()
             .filter(segment -> segment.name().equals(lost))
-            .mapToLong(Inventory.Segment::listings)
+            .mapToLong(StorageReport.Segment::listings)
             .sum();
     assertThat(live).as("live listings").isPositive().isLessThan(files.getFirst().listings());
     for (Machine machine : cluster.machines()) {
@@ -157,7 +157,7 @@ class SalvageTest extends Scenario {
     boot(s1, s2);
     cluster.runFor(ofSeconds(2));
     var answer = s1.call(service -> service.forceRecovery(Set.of(lost)));
-    cluster.await("the salvage", () -> !s1.store().isWrecked());
+    cluster.await("the salvage", () -> !s1.store().isDamaged());
     s2.kill();
     assertThatExceptionOfType(Refusal.class).isThrownBy(() -> cluster.await(answer));
 
@@ -190,7 +190,7 @@ class SalvageTest extends Scenario {
     boot(p);
     cluster.runFor(A_WHILE);
 
-    assertThat(p.store().isWrecked()).as("whether it still has its damaged log").isTrue();
+    assertThat(p.store().isDamaged()).as("whether it still has its damaged log").isTrue();
     assertRefused(s1, Set.of(), "send the request to " + p);
     force(p, Set.of(lost));
     assertListings(listings - files.getLast().listings());
@@ -345,7 +345,7 @@ class SalvageTest extends Scenario {
     boot(s1, r);
     cluster.runFor(ofSeconds(2));
     var answer = s1.call(service -> service.forceRecovery(Set.of(lost)));
-    cluster.await("the salvage", () -> !s1.store().isWrecked());
+    cluster.await("the salvage", () -> !s1.store().isDamaged());
     return answer;
   }
 
@@ -376,7 +376,7 @@ class SalvageTest extends Scenario {
   }
 
   @Test
-  void aBackupsFileMendsEveryNodeUnderTheNameThatItHasThere() {
+  void aBackupsFileRepairsEveryNodeUnderTheNameThatItHasThere() {
     load();
     Blob lost = p.store().largeBlobs().getFirst();
     byte[] bytes = p.disk().bytes(lost.name());
@@ -425,9 +425,9 @@ class SalvageTest extends Scenario {
       writeFor(ofSeconds(1));
       cluster.runFor(A_WHILE);
       files =
-          p.store().inventory().segments().stream()
+          p.store().storage().segments().stream()
               .filter(segment -> p.disk().list().contains(segment.name()))
-              .sorted(Comparator.comparingLong(Inventory.Segment::bytes).reversed())
+              .sorted(Comparator.comparingLong(StorageReport.Segment::bytes).reversed())
               .toList();
     } while (files.size() < 2);
     last = cluster.save(W).token();

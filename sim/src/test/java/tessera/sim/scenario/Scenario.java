@@ -26,13 +26,13 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import tessera.cluster.ClusterStatus;
-import tessera.cluster.ReadTerms;
-import tessera.cluster.Service;
+import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Probe;
-import tessera.cluster.env.Message.Succeed;
+import tessera.cluster.env.Message.TakeOver;
 import tessera.cluster.env.Network.Envelope;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
@@ -48,15 +48,15 @@ import tessera.sim.world.SimulatedCoordinator.Kind;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.World;
-import tessera.store.Formats;
-import tessera.store.Limits;
 import tessera.store.Store;
-import tessera.store.Token;
+import tessera.store.config.Formats;
+import tessera.store.config.Limits;
 import tessera.store.env.Loop.Lane;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogPosition;
+import tessera.store.id.Token;
 import tessera.store.log.Edit;
-import tessera.store.log.Epoch;
 import tessera.store.log.LogRecord;
-import tessera.store.log.Position;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Refused;
 import tessera.store.write.WriteOutcome.Saved;
@@ -180,7 +180,7 @@ abstract class Scenario implements AutoCloseable {
   }
 
   /** Waits for a child to tell its parent that it has synced this much, and for that to arrive. */
-  void awaitAck(Machine child, Position position) {
+  void awaitAck(Machine child, LogPosition position) {
     awaitSent(
         child + " acknowledges " + position,
         sentBy(child)
@@ -242,7 +242,7 @@ abstract class Scenario implements AutoCloseable {
         .impose(
             fate,
             madeBy(caller)
-                .and(call -> call.proposed() != null && call.proposed().claimant() == null));
+                .and(call -> call.proposed() != null && call.proposed().candidate() == null));
   }
 
   private static Predicate<Call> madeBy(Machine... callers) {
@@ -261,7 +261,7 @@ abstract class Scenario implements AutoCloseable {
             node.store().clusterId(),
             node.self().orElseThrow(),
             node.store().promised(),
-            new Succeed());
+            new TakeOver());
     cluster.network().from(node.name()).send(node.name(), request);
   }
 
@@ -275,8 +275,8 @@ abstract class Scenario implements AutoCloseable {
         node + " claims an epoch",
         () ->
             roster().epoch().isAfter(before)
-                && roster().claimant() != null
-                && node.is(roster().claimant()));
+                && roster().candidate() != null
+                && node.is(roster().candidate()));
   }
 
   void awaitPrimary(Machine node) {
@@ -293,12 +293,12 @@ abstract class Scenario implements AutoCloseable {
   }
 
   /** Even when this node claims, nobody takes over, and it names the nodes that are missing. */
-  void assertWaits(Machine claimant, Machine... missing) {
+  void assertWaits(Machine candidate, Machine... missing) {
     List<Member> group = roster().members();
-    claim(claimant);
+    claim(candidate);
     cluster.runFor(A_WHILE);
     assertThat(roster().members()).as("the group, without evidence").isEqualTo(group);
-    assertThat(cluster.await(claimant.call(Service::cluster)).waitingFor())
+    assertThat(cluster.await(candidate.call(Service::cluster)).waitingFor())
         .containsExactlyInAnyOrderElementsOf(Stream.of(missing).map(Machine::name).toList());
   }
 
@@ -348,7 +348,7 @@ abstract class Scenario implements AutoCloseable {
   Token saveOnlyOn(Machine standby) {
     drop(carrying(Append.class).and(sentTo(standby).negate()));
     Token token = cluster.save(W).token();
-    Position position = p.store().last().position();
+    LogPosition position = p.store().last().position();
     assertThat(cluster.machines())
         .filteredOn(each -> each.isUp() && hasLogged(each, position))
         .containsExactlyInAnyOrder(p, standby);
@@ -356,35 +356,35 @@ abstract class Scenario implements AutoCloseable {
   }
 
   /** A write that the primary has logged, and may never answer. */
-  record Pending(Position position, CompletableFuture<WriteOutcome> outcome) {
+  record Pending(LogPosition position, CompletableFuture<WriteOutcome> outcome) {
     boolean isSaved() {
       return outcome.getNow(null) instanceof Saved;
     }
   }
 
   Pending log(String id) {
-    Position before = p.store().last().position();
+    LogPosition before = p.store().last().position();
     CompletableFuture<WriteOutcome> outcome = cluster.put(p, id);
     cluster.await(p + " logs " + id, () -> hasLoggedAfter(p, before, Edit.Commit.class));
     return new Pending(p.store().last().position(), outcome);
   }
 
-  static boolean hasLogged(Machine machine, Position position) {
+  static boolean hasLogged(Machine machine, LogPosition position) {
     return !position.isAfter(machine.store().last().position());
   }
 
-  static boolean hasSynced(Machine machine, Position position) {
+  static boolean hasSynced(Machine machine, LogPosition position) {
     return !position.isAfter(machine.store().durable());
   }
 
-  static boolean hasLoggedAfter(Machine machine, Position after, Class<? extends Edit> kind) {
+  static boolean hasLoggedAfter(Machine machine, LogPosition after, Class<? extends Edit> kind) {
     return recordsAfter(machine, after).anyMatch(record -> kind.isInstance(record.edit()));
   }
 
-  static Stream<LogRecord> recordsAfter(Machine machine, Position after) {
+  static Stream<LogRecord> recordsAfter(Machine machine, LogPosition after) {
     Store store = machine.store();
     return LongStream.rangeClosed(after.value() + 1, store.last().position().value())
-        .mapToObj(position -> store.read(new Position(position)));
+        .mapToObj(position -> store.read(new LogPosition(position)));
   }
 
   /** Saves a hundred new listings. A few such batches make a merge with a file of its own. */
@@ -437,16 +437,16 @@ abstract class Scenario implements AutoCloseable {
 
   // Reads.
 
-  static ReadTerms after(Token token) {
-    return new ReadTerms(List.of(token), OptionalLong.empty(), false, ofMillis(100));
+  static ReadConsistency after(Token token) {
+    return new ReadConsistency(List.of(token), OptionalLong.empty(), false, ofMillis(100));
   }
 
-  static ReadTerms at(Token snapshot) {
-    return new ReadTerms(List.of(), OptionalLong.of(snapshot.seq()), false, ofMillis(100));
+  static ReadConsistency at(Token snapshot) {
+    return new ReadConsistency(List.of(), OptionalLong.of(snapshot.seq()), false, ofMillis(100));
   }
 
   /** The code with which a node refuses a read, or nothing if it serves it. */
-  Optional<Code> refusalOf(Machine machine, ReadTerms terms) {
+  Optional<Code> refusalOf(Machine machine, ReadConsistency terms) {
     try {
       cluster.read(machine, terms).close();
       return Optional.empty();

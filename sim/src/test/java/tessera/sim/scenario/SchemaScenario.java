@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import tessera.cluster.ReadTerms;
+import tessera.cluster.api.ReadConsistency;
 import tessera.sim.cluster.Machine;
 import tessera.sim.probe.Reader;
-import tessera.store.Config;
-import tessera.store.ConfigChange;
+import tessera.store.config.Config;
+import tessera.store.config.ConfigChange;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 import tessera.verify.oracle.Json;
@@ -33,7 +33,7 @@ abstract class SchemaScenario extends Scenario {
     return cluster.await(send(key, lines));
   }
 
-  List<String> ids(Machine machine, ReadTerms terms, String query) {
+  List<String> ids(Machine machine, ReadConsistency terms, String query) {
     try (Snapshot snapshot = cluster.read(machine, terms)) {
       return new Reader()
           .search(snapshot.index(), Json.parse(query))

@@ -9,17 +9,17 @@ import static tessera.sim.cluster.Cluster.carrying;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.ReadTerms;
+import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Chunk;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
 import tessera.sim.probe.Reader;
 import tessera.sim.world.SimulatedNetwork.Rule;
-import tessera.store.Blob;
-import tessera.store.ConfigChange;
-import tessera.store.Token;
+import tessera.store.config.ConfigChange;
 import tessera.store.env.Loop.Lane;
+import tessera.store.id.Token;
+import tessera.store.part.Blob;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Refused;
@@ -50,7 +50,7 @@ class SchemaTest extends SchemaScenario {
     assertThat(config().schemaSince()).isEqualTo(before.seq() + 1);
     for (Machine machine : cluster.machines()) {
       assertThat(ids(machine, at(before), RED)).isEmpty();
-      assertThat(ids(machine, ReadTerms.NEWEST, RED)).containsExactly("new", "old");
+      assertThat(ids(machine, ReadConsistency.NEWEST, RED)).containsExactly("new", "old");
     }
   }
 
@@ -64,9 +64,9 @@ class SchemaTest extends SchemaScenario {
     write("patch", "{'patch':{'id':'a','title':'anvil'}}\n{'patch':{'id':'b','weight':8}}");
     cluster.awaitHealthy();
 
-    assertThat(ids(s1, ReadTerms.NEWEST, "{\"filter\":{\"weight\":{\"gt\":7}}}"))
+    assertThat(ids(s1, ReadConsistency.NEWEST, "{\"filter\":{\"weight\":{\"gt\":7}}}"))
         .containsExactly("b");
-    try (Snapshot newest = cluster.read(s1, ReadTerms.NEWEST)) {
+    try (Snapshot newest = cluster.read(s1, ReadConsistency.NEWEST)) {
       assertThat(new Reader().get(newest.index(), "a").orElseThrow().path("weight").stringValue())
           .isEqualTo("heavy");
     }
@@ -94,7 +94,7 @@ class SchemaTest extends SchemaScenario {
     recover();
     cluster.runFor(A_WHILE);
 
-    assertThat(ids(s1, ReadTerms.NEWEST, "{\"filter\":{\"weight\":8}}"))
+    assertThat(ids(s1, ReadConsistency.NEWEST, "{\"filter\":{\"weight\":8}}"))
         .as("the patched listings")
         .hasSize(8);
   }
@@ -190,7 +190,7 @@ class SchemaTest extends SchemaScenario {
 
     assertThat(cluster.await(fitting)).isInstanceOf(Saved.class);
     assertThat(refusalOf(cluster.await(misfit))).isEqualTo(Code.INVALID_REQUEST);
-    assertThat(ids(p, ReadTerms.NEWEST, "{\"filter\":{\"weight\":7}}")).containsExactly("a");
+    assertThat(ids(p, ReadConsistency.NEWEST, "{\"filter\":{\"weight\":7}}")).containsExactly("a");
   }
 
   @Test
@@ -208,7 +208,7 @@ class SchemaTest extends SchemaScenario {
     recover();
     cluster.runFor(A_WHILE);
 
-    assertThat(ids(s2, ReadTerms.NEWEST, RED)).containsExactly("new", "old");
+    assertThat(ids(s2, ReadConsistency.NEWEST, RED)).containsExactly("new", "old");
     assertThat(largeBytes()).isLessThan(bytes * 3 / 2);
   }
 
@@ -222,7 +222,7 @@ class SchemaTest extends SchemaScenario {
     cancelFields();
     recover();
 
-    assertThat(ids(s1, ReadTerms.NEWEST, RED)).isEmpty();
+    assertThat(ids(s1, ReadConsistency.NEWEST, RED)).isEmpty();
     assertThat(config().schemaSince()).isZero();
     assertThat(
             ((Refused) cluster.await(cluster.addFields(s1, "{\"stock\":{\"type\":\"text\"}}")))
@@ -244,8 +244,8 @@ class SchemaTest extends SchemaScenario {
   private void assertOnlyBlueIsFound() {
     cluster.await("the field comes", () -> config().schemaSince() > 0);
     cluster.awaitHealthy();
-    assertThat(ids(s1, ReadTerms.NEWEST, RED)).as("the red listings").isEmpty();
-    assertThat(ids(s1, ReadTerms.NEWEST, "{\"q\":\"blue\"}")).containsExactly("new");
+    assertThat(ids(s1, ReadConsistency.NEWEST, RED)).as("the red listings").isEmpty();
+    assertThat(ids(s1, ReadConsistency.NEWEST, "{\"q\":\"blue\"}")).containsExactly("new");
   }
 
   private long largeBytes() {

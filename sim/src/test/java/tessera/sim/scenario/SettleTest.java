@@ -13,14 +13,14 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.cluster.Caller;
+import tessera.cluster.api.Caller;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Forward;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
-import tessera.store.ConfigChange;
+import tessera.store.config.ConfigChange;
 import tessera.store.env.Loop.Lane;
-import tessera.store.log.Position;
+import tessera.store.id.LogPosition;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Refused;
 import tessera.store.write.WriteOutcome.Saved;
@@ -230,7 +230,7 @@ class SettleTest extends Scenario {
   }
 
   private void takeOverFromAnImage() {
-    Position position = p.store().last().position();
+    LogPosition position = p.store().last().position();
     writeFor(ofSeconds(8));
     assertThat(p.store().retainedAfter()).isGreaterThan(position);
     recover();

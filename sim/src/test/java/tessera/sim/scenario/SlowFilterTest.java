@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.Caller;
+import tessera.cluster.api.Caller;
 import tessera.index.Refusal.Code;
 import tessera.store.env.Loop.Lane;
 import tessera.store.write.WriteOutcome;

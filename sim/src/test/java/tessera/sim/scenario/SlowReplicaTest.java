@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Message.Channel;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
-import tessera.store.Tuning;
+import tessera.store.config.Tuning;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 

@@ -13,16 +13,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.cluster.Caller;
-import tessera.cluster.ClusterStatus;
-import tessera.cluster.Service;
+import tessera.cluster.api.Caller;
+import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.api.Service;
 import tessera.cluster.group.Roster;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
-import tessera.store.Inventory;
-import tessera.store.Limits;
-import tessera.store.Tuning;
+import tessera.store.config.Limits;
+import tessera.store.config.Tuning;
+import tessera.store.read.StorageReport;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 
@@ -287,7 +287,7 @@ class SmallDiskTest extends Scenario {
   }
 
   private long segmentBytes() {
-    return p.store().inventory().segments().stream().mapToLong(Inventory.Segment::bytes).sum();
+    return p.store().storage().segments().stream().mapToLong(StorageReport.Segment::bytes).sum();
   }
 
   private String put(int id) {

@@ -21,7 +21,7 @@ import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.Tunings;
 import tessera.store.env.Loop.Lane;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** However the group changes, every committed record is on the primary and on a listed standby. */

@@ -7,19 +7,19 @@ import static tessera.sim.cluster.Cluster.around;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.Service;
-import tessera.cluster.env.Coordinator.Versioned;
+import tessera.cluster.api.Service;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Probe;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Roster;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedDisk.Backup;
-import tessera.store.Token;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
+import tessera.store.id.Token;
 
 /** Nodes that have the cluster's id, and are not its own: those of a restore, and copies. */
 class StrangersTest extends Scenario {
@@ -122,7 +122,7 @@ class StrangersTest extends Scenario {
   }
 
   private static boolean isPoll(Message message) {
-    return message instanceof Message.Ask || message instanceof Message.Opinion;
+    return message instanceof Message.AskNodeReport || message instanceof Message.NodeReport;
   }
 
   private void copyTheGroupAndWrite() {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import tessera.sim.cluster.Machine;
-import tessera.store.SynonymRules;
+import tessera.store.config.SynonymRules;
 import tessera.store.write.WriteOutcome.Refused;
 import tessera.store.write.WriteOutcome.Saved;
 

@@ -15,13 +15,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Append;
-import tessera.cluster.env.Message.Ask;
+import tessera.cluster.env.Message.AskNodeReport;
 import tessera.cluster.env.Message.Fence;
 import tessera.cluster.env.Message.Fenced;
 import tessera.cluster.env.Message.Follow;
 import tessera.cluster.env.Message.Invite;
-import tessera.cluster.env.Message.Pulse;
-import tessera.cluster.env.Message.Succeed;
+import tessera.cluster.env.Message.ProbeReply;
+import tessera.cluster.env.Message.TakeOver;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
@@ -31,16 +31,16 @@ import tessera.sim.world.SimulatedCoordinator.Kind;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.env.Loop.Lane;
-import tessera.store.log.Epoch;
-import tessera.store.log.LogId;
-import tessera.store.log.Position;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
 
 /** Each step of a takeover: claim, fence, check the claim, adopt the best log, list a group. */
 class TakeoverTest extends Scenario {
   @Test
-  void aClaimantAdoptsAWriteThatOnlyOneStandbyHasAndDoesNotKnowCommitted() {
+  void aCandidateAdoptsAWriteThatOnlyOneStandbyHasAndDoesNotKnowCommitted() {
     start(3);
-    Position before = p.store().last().position();
+    LogPosition before = p.store().last().position();
     drop(packet -> packet.message() instanceof Append append && append.committed().isAfter(before));
     saveOnlyOn(s1);
     p.cutPower();
@@ -55,8 +55,8 @@ class TakeoverTest extends Scenario {
   void aNodeThatHearsNoPrimaryDefersToThoseThatDo() {
     start(3);
     Epoch epoch = roster().epoch();
-    List<Packet> polls = watch(sentBy(s1).and(carrying(Ask.class)));
-    drop(sentTo(s1).and(carrying(Pulse.class)));
+    List<Packet> polls = watch(sentBy(s1).and(carrying(AskNodeReport.class)));
+    drop(sentTo(s1).and(carrying(ProbeReply.class)));
     cluster.runFor(A_WHILE);
 
     assertThat(polls).isNotEmpty();
@@ -67,7 +67,7 @@ class TakeoverTest extends Scenario {
   void aNodeThatIsCutOffClaimsNothing() {
     start(3);
     Epoch epoch = roster().epoch();
-    List<Packet> polls = watch(sentBy(s1).and(carrying(Ask.class)));
+    List<Packet> polls = watch(sentBy(s1).and(carrying(AskNodeReport.class)));
     drop(around(s1));
     cluster.runFor(A_WHILE);
 
@@ -76,7 +76,7 @@ class TakeoverTest extends Scenario {
   }
 
   @Test
-  void ofTwoClaimantsToOneEpochOnlyTheNamedOneGoesOn() {
+  void ofTwoCandidatesToOneEpochOnlyTheNamedOneGoesOn() {
     start(4);
     cluster.save(W);
     p.cutPower();
@@ -88,7 +88,7 @@ class TakeoverTest extends Scenario {
     // The winner must not finish before the loser has read the record.
     var slowly = hold(carrying(Fenced.class));
     race.lift();
-    Machine winner = cluster.machine(roster().claimant());
+    Machine winner = cluster.machine(roster().candidate());
     cluster.runFor(ofSeconds(1));
 
     assertThat(fences).extracting(Packet::from).as("who fences").containsOnly(winner.name());
@@ -98,7 +98,7 @@ class TakeoverTest extends Scenario {
   }
 
   @Test
-  void aClaimantThatMissesItsAnswerFindsItsClaimAndGoesOn() {
+  void aCandidateThatMissesItsAnswerFindsItsClaimAndGoesOn() {
     start(3);
     p.cutPower();
     var lost = impose(Fate.UNANSWERED, Kind.COMPARE_AND_SET, s1);
@@ -156,7 +156,7 @@ class TakeoverTest extends Scenario {
     assertThat(hasSynced(s1, w.position())).isFalse();
 
     drop(around(p).and(sentBy(s1).and(carrying(Ack.class)).negate()));
-    var unfinished = hold(carrying(Invite.class).or(carrying(Pulse.class)).and(sentTo(s1)));
+    var unfinished = hold(carrying(Invite.class).or(carrying(ProbeReply.class)).and(sentTo(s1)));
     claim(s2);
     awaitSent(s1 + " answers the fence", sentBy(s1).and(carrying(Fenced.class)));
     s1.loop().unstall(Lane.SYNC);
@@ -174,7 +174,7 @@ class TakeoverTest extends Scenario {
     saveOnlyOn(s1);
     p.cutPower();
     cluster.heal();
-    drop(sentBy(s1).and(carrying(Pulse.class)));
+    drop(sentBy(s1).and(carrying(ProbeReply.class)));
     var copy = hold(packet -> packet.message() instanceof Follow follow && follow.tail());
     claim(s2);
     cluster.await(s2 + " asks for the best log", () -> copy.caught() > 0);
@@ -231,11 +231,11 @@ class TakeoverTest extends Scenario {
   }
 
   @Test
-  void aSupersededClaimantOpensNoEpochOnTheWordOfItsFormerGroup() {
+  void aSupersededCandidateOpensNoEpochOnTheWordOfItsFormerGroup() {
     startTwoListedAndThreeUnlisted();
     List<Backup> old = List.of(p.backup(), s1.backup());
     Machine successor = cluster.machine("n4");
-    var isolation = drop(around(r).and(carrying(Succeed.class).negate()));
+    var isolation = drop(around(r).and(carrying(TakeOver.class).negate()));
     cluster.save(W);
     claim(r);
     Epoch superseded = roster().epoch();
@@ -301,7 +301,7 @@ class TakeoverTest extends Scenario {
   }
 
   @Test
-  void aClaimantCommitsNothingBeforeItsGroupIsListed() {
+  void aCandidateCommitsNothingBeforeItsGroupIsListed() {
     start(4);
     drop(logTo(s2, r).and(sentBy(p)).or(sentTo(p).and(carrying(Ack.class))));
     Pending w = log(W);
@@ -319,7 +319,7 @@ class TakeoverTest extends Scenario {
   }
 
   @Test
-  void aClaimantThatFencesBothStandbysAndDiesIsSuperseded() {
+  void aCandidateThatFencesBothStandbysAndDiesIsSuperseded() {
     start(4);
     Epoch first = roster().epoch();
     drop(around(p).and(around(r)));

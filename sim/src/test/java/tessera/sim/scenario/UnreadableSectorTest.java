@@ -10,9 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.sim.cluster.Machine;
-import tessera.store.Blob;
 import tessera.store.env.Disk;
-import tessera.store.file.Sectors;
+import tessera.store.file.BadSectors;
+import tessera.store.part.Blob;
 
 /** A sector that the disk cannot read is damage like any other. */
 class UnreadableSectorTest extends Scenario {
@@ -24,7 +24,7 @@ class UnreadableSectorTest extends Scenario {
     List<Long> diskIds = diskIds();
     p.spoilSector(file.name(), (int) (where * (double) (file.lengthBytes() - 1)));
 
-    awaitMended(p);
+    awaitRepaired(p);
     assertThat(bytesOf(p, file.name())).isEqualTo(bytesOf(s1, file.name()));
     assertThat(diskIds()).isEqualTo(diskIds);
     assertRecoversWith("batch1-0");
@@ -47,12 +47,12 @@ class UnreadableSectorTest extends Scenario {
   }
 
   @Test
-  void twoCopiesThatAreUnreadableInDifferentPlacesMendEachOther() {
+  void twoCopiesThatAreUnreadableInDifferentPlacesRepairEachOther() {
     start(2);
     Blob file = largeFile();
     byte[] sound = bytesOf(p, file.name());
     p.spoilSector(file.name(), 0);
-    s1.spoilSector(file.name(), 2 * Sectors.BYTES);
+    s1.spoilSector(file.name(), 2 * BadSectors.BYTES);
     cluster.runFor(A_WHILE);
 
     assertThat(List.of(p, s1))
@@ -61,8 +61,8 @@ class UnreadableSectorTest extends Scenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, Sectors.BYTES})
-  void aSectorOfManySmallRecordsIsMendedWellEnoughForARestart(int offset) {
+  @ValueSource(ints = {0, BadSectors.BYTES})
+  void aSectorOfManySmallRecordsIsRepairedWellEnoughForARestart(int offset) {
     start(3);
     // The pin keeps these records from being reclaimed.
     try (var _ = cluster.read(s1, after(cluster.save(W).token()))) {
@@ -74,7 +74,7 @@ class UnreadableSectorTest extends Scenario {
           files(s1, "log-").stream().max(Comparator.comparingInt(s1.disk()::length)).orElseThrow();
       s1.spoilSector(log, offset);
 
-      awaitMended(s1);
+      awaitRepaired(s1);
       s1.kill();
       s1.start();
       assertRecoversWith("small19");
@@ -87,7 +87,7 @@ class UnreadableSectorTest extends Scenario {
     start(3);
     largeFile();
     for (String kind : List.of("identity", "checkpoint-", "log-", "ballast")) {
-      for (int offset : new int[] {0, Sectors.BYTES}) {
+      for (int offset : new int[] {0, BadSectors.BYTES}) {
         writeFor(ofSeconds(1));
         cluster.runFor(A_WHILE);
         s1.kill();
@@ -99,7 +99,7 @@ class UnreadableSectorTest extends Scenario {
     }
   }
 
-  private void awaitMended(Machine machine) {
+  private void awaitRepaired(Machine machine) {
     cluster.await(machine + " finds the damage", () -> !machine.takesPart());
     cluster.await(machine + " is mended", machine::takesPart);
     assertThat(world.runUntil(() -> !machine.takesPart(), A_WHILE)).as("found again").isFalse();

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.ReadTerms;
+import tessera.cluster.api.ReadConsistency;
 import tessera.index.Refusal.Code;
 import tessera.store.env.Loop.Lane;
 import tessera.store.write.WriteOutcome;
@@ -32,7 +32,7 @@ class WriteOrderTest extends SchemaScenario {
     p.loop().unstall(Lane.FLUSH);
 
     assertThat(seqs()).as("the seqs in order of admission").isSorted();
-    assertThat(ids(p, ReadTerms.NEWEST, "{\"filter\":{\"seller\":\"small\"}}"))
+    assertThat(ids(p, ReadConsistency.NEWEST, "{\"filter\":{\"seller\":\"small\"}}"))
         .containsExactly("later");
   }
 
@@ -62,7 +62,7 @@ class WriteOrderTest extends SchemaScenario {
 
     assertThat(seqs()).as("the seqs in order of admission").isSorted();
     assertThat(config().schemaSince()).isStrictlyBetween(seqs().get(0), seqs().get(1));
-    assertThat(ids(p, ReadTerms.NEWEST, "{\"filter\":{\"weight\":11}}")).containsExactly("w");
+    assertThat(ids(p, ReadConsistency.NEWEST, "{\"filter\":{\"weight\":11}}")).containsExactly("w");
   }
 
   @Test

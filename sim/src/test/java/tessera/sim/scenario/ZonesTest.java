@@ -20,7 +20,7 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
-import tessera.store.log.Position;
+import tessera.store.id.LogPosition;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** Where the standbys stand, and how the log travels, among near and far zones. */
@@ -136,7 +136,7 @@ class ZonesTest extends Scenario {
     List<Packet> log = watch(crossing);
 
     saveLongListings(1);
-    Position record = p.store().committed().position();
+    LogPosition record = p.store().committed().position();
     cluster.await(
         "every node has it",
         () -> cluster.machines().stream().allMatch(each -> hasLogged(each, record)));

@@ -10,11 +10,11 @@ import org.junit.jupiter.api.Test;
 import tessera.index.schema.Schema;
 import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.World;
-import tessera.store.Config;
-import tessera.store.Limits;
-import tessera.store.Tuning;
+import tessera.store.config.Config;
+import tessera.store.config.Limits;
+import tessera.store.config.Tuning;
 import tessera.store.env.Loop.Lane;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
 import tessera.store.write.Batch;
 
 class FailedSyncTest {

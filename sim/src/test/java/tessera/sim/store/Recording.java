@@ -14,15 +14,15 @@ import java.util.stream.IntStream;
 import tessera.index.schema.Schema;
 import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.World;
-import tessera.store.Blob;
-import tessera.store.Config;
-import tessera.store.Limits;
 import tessera.store.Store;
-import tessera.store.Tuning;
+import tessera.store.config.Config;
+import tessera.store.config.Limits;
+import tessera.store.config.Tuning;
 import tessera.store.env.Loop.Lane;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogPosition;
 import tessera.store.log.LogRecord;
-import tessera.store.log.Position;
+import tessera.store.part.Blob;
 import tessera.store.write.Batch;
 
 /**
@@ -49,11 +49,11 @@ record Recording(List<byte[]> records, byte[] output, List<byte[]> batches)
   }
 
   /** The last record of the old state. The merge and its reclaim follow. */
-  Position beforeMerge() {
-    return new Position(records.size() - 2);
+  LogPosition beforeMerge() {
+    return new LogPosition(records.size() - 2);
   }
 
-  LogRecord record(Position position) {
+  LogRecord record(LogPosition position) {
     return LogRecord.decode(records.get((int) position.value() - 1));
   }
 
@@ -87,7 +87,7 @@ record Recording(List<byte[]> records, byte[] output, List<byte[]> batches)
       byte[] output =
           leader.writer().offers().stream().findAny().map(this::log).orElse(new byte[0]);
       await(() -> store.stats().segments() == 1);
-      Position merge = store.committed().position();
+      LogPosition merge = store.committed().position();
       leader.writer().reclaim(merge);
       await(() -> store.committed().position().isAfter(merge));
       return new Recording(records, output, batches);
@@ -110,7 +110,7 @@ record Recording(List<byte[]> records, byte[] output, List<byte[]> batches)
     private void await(BooleanSupplier condition) {
       assertThat(world.runUntil(condition, Duration.ofSeconds(1))).isTrue();
       while (records.size() < store.last().position().value()) {
-        records.add(store.read(new Position(records.size() + 1)).bytes());
+        records.add(store.read(new LogPosition(records.size() + 1)).bytes());
       }
     }
 

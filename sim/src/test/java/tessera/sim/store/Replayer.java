@@ -4,13 +4,13 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import tessera.store.Blob;
 import tessera.store.Store;
 import tessera.store.env.Disk;
 import tessera.store.env.Loop;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogPosition;
 import tessera.store.log.LogRecord;
-import tessera.store.log.Position;
+import tessera.store.part.Blob;
 
 /** Replays a recording as a standby does, on any disk and loop. Belongs to that loop. */
 final class Replayer {
@@ -56,7 +56,7 @@ final class Replayer {
 
   private void step(Runnable then) {
     store.commit(store.last().position());
-    Position next = store.last().position().next();
+    LogPosition next = store.last().position().next();
     if (next.value() > recording.records().size()) {
       then.run();
       return;

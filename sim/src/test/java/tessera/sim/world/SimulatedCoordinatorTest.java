@@ -8,14 +8,14 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.env.Coordinator;
-import tessera.cluster.env.Coordinator.Versioned;
 import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.group.Coordinator;
+import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.sim.world.SimulatedCoordinator.Fate;
-import tessera.store.Config;
-import tessera.store.Limits;
+import tessera.store.config.Config;
+import tessera.store.config.Limits;
 
 class SimulatedCoordinatorTest {
   private static final Member MEMBER = new Member("a", 1, 1, "a", "a", "");

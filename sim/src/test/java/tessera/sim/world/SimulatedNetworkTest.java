@@ -9,11 +9,11 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.env.Message.Ask;
+import tessera.cluster.env.Message.AskNodeReport;
 import tessera.cluster.env.Network;
 import tessera.cluster.env.Network.Envelope;
 import tessera.cluster.group.Member;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
 
 class SimulatedNetworkTest implements Network.Listener {
   private static final List<Long> IDS = LongStream.range(0, 20).boxed().toList();
@@ -66,13 +66,16 @@ class SimulatedNetworkTest implements Network.Listener {
   private void sendAll(String from, String to) {
     Member sender = new Member(from, 1, 1, from, from, "");
     IDS.forEach(
-        id -> network.from(from).send(to, new Envelope(1, sender, Epoch.NONE, new Ask(id))));
+        id ->
+            network
+                .from(from)
+                .send(to, new Envelope(1, sender, Epoch.NONE, new AskNodeReport(id))));
     world.runFor(ofSeconds(2));
   }
 
   @Override
   public void received(Envelope envelope) {
-    received.add(((Ask) envelope.message()).id());
+    received.add(((AskNodeReport) envelope.message()).id());
   }
 
   @Override

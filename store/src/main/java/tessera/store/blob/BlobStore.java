@@ -19,21 +19,21 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.io.CorruptDataException;
-import tessera.store.Blob;
-import tessera.store.Blobs;
+import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
-import tessera.store.file.Host;
-import tessera.store.log.LogId;
-import tessera.store.log.Position;
-import tessera.store.part.Changes;
-import tessera.store.part.Journals;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.part.Blob;
+import tessera.store.part.Blobs;
+import tessera.store.part.MergeChanges;
 import tessera.store.part.PartId;
-import tessera.store.part.Piece;
-import tessera.store.part.Round;
-import tessera.store.part.Stored;
+import tessera.store.part.RepairUnit;
+import tessera.store.part.StoredPart;
+import tessera.store.segment.CatchUpRound;
+import tessera.store.segment.SegmentJournals;
 
 /**
  * The parts that have a file of their own.
@@ -45,8 +45,8 @@ public final class BlobStore implements Blobs {
   private static final Logger LOG = LoggerFactory.getLogger(BlobStore.class);
   private static final Duration SPARE_LIFETIME = Duration.ofMinutes(10);
 
-  private final Host host;
-  private final Recipes recipes;
+  private final StoreContext context;
+  private final DeltaCache deltas;
   private final Map<String, Held> held = new TreeMap<>();
   private final Map<String, Incoming> arriving = new TreeMap<>();
 
@@ -54,17 +54,17 @@ public final class BlobStore implements Blobs {
   private final Map<String, List<Runnable>> surveying = new HashMap<>();
 
   /** What the records need that are not yet committed. */
-  private final NavigableMap<Position, List<Blob>> uncommitted = new TreeMap<>();
+  private final NavigableMap<LogPosition, List<Blob>> uncommitted = new TreeMap<>();
 
   private Map<Blob, Extent> lent = Map.of();
   private LogId committed = LogId.START;
   private long progressNanos;
 
-  /** {@code committedParts} gives those of the newest state, from which recipes may copy. */
-  public BlobStore(Host host, Supplier<List<Stored>> committedParts) {
-    this.host = host;
-    this.recipes = new Recipes(host, this::extentOf, committedParts);
-    this.progressNanos = host.jobs().nanos();
+  /** {@code committedParts} gives those of the newest state, from which deltas may copy. */
+  public BlobStore(StoreContext context, Supplier<List<StoredPart>> committedParts) {
+    this.context = context;
+    this.deltas = new DeltaCache(context, this::extentOf, committedParts);
+    this.progressNanos = context.jobs().nanos();
   }
 
   @Override
@@ -72,8 +72,8 @@ public final class BlobStore implements Blobs {
     return find(blob) != null;
   }
 
-  public Recipes recipes() {
-    return recipes;
+  public DeltaCache deltas() {
+    return deltas;
   }
 
   public boolean isSurveying() {
@@ -94,19 +94,20 @@ public final class BlobStore implements Blobs {
         || offset < 0
         || length < 0
         || offset > extent.lengthBytes()) {
-      host.jobs().later(() -> done.accept(Optional.empty()));
+      context.jobs().later(() -> done.accept(Optional.empty()));
       return;
     }
     int available = (int) Math.min(length, extent.lengthBytes() - offset);
     // The receiver verifies it, and a peer with damage of its own may lack only what can be read.
-    host.jobs()
+    context
+        .jobs()
         .run(
             Lane.COPY,
             List.of(extent.file()),
             () -> Optional.of(extent.file().salvage(extent.offset() + offset, available)),
             done,
             failure -> {
-              host.absorb(failure);
+              context.absorb(failure);
               done.accept(Optional.empty());
             });
   }
@@ -114,7 +115,7 @@ public final class BlobStore implements Blobs {
   @Override
   public long received(Blob blob) {
     Incoming copy = arriving.get(blob.name());
-    return copy != null && copy.isOf(blob) ? copy.arrival.acceptedBytes() : 0;
+    return copy != null && copy.isOf(blob) ? copy.incoming.acceptedBytes() : 0;
   }
 
   @Override
@@ -126,28 +127,28 @@ public final class BlobStore implements Blobs {
     }
     Incoming copy = copyOf(blob);
     if (copy == null) {
-      host.jobs().later(done);
+      context.jobs().later(done);
       return;
     }
     copy.since = now();
-    copy.arrival.accept(bytes, done);
+    copy.incoming.accept(bytes, done);
   }
 
   /** Holds a file that was made here. */
   public void adopt(SealedFile finished) {
     Held own = new Held(finished.blob(), finished.extent(), finished.round(), now());
     held.put(own.blob.name(), own);
-    Journals journals = finished.journals();
+    SegmentJournals journals = finished.journals();
     if (journals != null) {
       PartId id = finished.part().id();
-      own.preparation =
-          new Preparation(host, own.extent.file(), journals, ordinal -> round(id, ordinal));
+      own.preparedJournals =
+          new PreparedJournals(context, own.extent.file(), journals, ordinal -> round(id, ordinal));
     }
     // A round may have been waiting for its output, or the output for a round.
     held.values().stream()
-        .map(each -> each.preparation)
+        .map(each -> each.preparedJournals)
         .filter(Objects::nonNull)
-        .forEach(Preparation::advance);
+        .forEach(PreparedJournals::advance);
   }
 
   /** Where a held blob is. */
@@ -161,7 +162,7 @@ public final class BlobStore implements Blobs {
   }
 
   /** Notes which blobs are needed by a record that has just been appended, and so is the last. */
-  public void expectCommit(Position record, List<Blob> needs) {
+  public void expectCommit(LogPosition record, List<Blob> needs) {
     uncommitted.tailMap(record, true).clear();
     if (!needs.isEmpty()) {
       uncommitted.put(record, needs);
@@ -180,7 +181,7 @@ public final class BlobStore implements Blobs {
 
   /** Holds and claims a blob that recovery found named. Its content is checked as it is used. */
   public Extent recover(Blob blob) {
-    DataFile file = host.directory().open(blob.name());
+    DataFile file = context.directory().open(blob.name());
     if (file.length() < blob.lengthBytes()) {
       throw new CorruptDataException(blob.name(), "it has been cut short");
     }
@@ -191,13 +192,13 @@ public final class BlobStore implements Blobs {
   }
 
   /** Hands over, once, the journals that were loaded when a segment was finished. */
-  public @Nullable Journals takeJournals(Blob blob) {
+  public @Nullable SegmentJournals takeJournals(Blob blob) {
     Held own = find(blob);
-    if (own == null || own.preparation == null) {
+    if (own == null || own.preparedJournals == null) {
       return null;
     }
-    Journals journals = own.preparation.take();
-    own.preparation = null;
+    SegmentJournals journals = own.preparedJournals.take();
+    own.preparedJournals = null;
     return journals;
   }
 
@@ -207,9 +208,11 @@ public final class BlobStore implements Blobs {
    *
    * @return false if nothing is left that is worth a job, and {@code done} will not run
    */
-  public boolean applyAhead(Blob blob, Changes changes, Runnable done) {
+  public boolean applyAhead(Blob blob, MergeChanges changes, Runnable done) {
     Held own = find(blob);
-    return own != null && own.preparation != null && own.preparation.finishWith(changes, done);
+    return own != null
+        && own.preparedJournals != null
+        && own.preparedJournals.finishWith(changes, done);
   }
 
   /** Whether {@link #read} would find it. */
@@ -223,8 +226,8 @@ public final class BlobStore implements Blobs {
   }
 
   /** The blobs that are held. */
-  public List<Piece> pieces() {
-    return held.values().stream().map(own -> new Piece(own.blob, own.extent)).toList();
+  public List<RepairUnit> pieces() {
+    return held.values().stream().map(own -> new RepairUnit(own.blob, own.extent)).toList();
   }
 
   @Override
@@ -241,7 +244,7 @@ public final class BlobStore implements Blobs {
     held.values().removeIf(own -> !own.claimed && chosen.test(own.blob));
     arriving
         .values()
-        .removeIf(copy -> !copy.arrival.isWriting() && chosen.test(copy.arrival.blob()));
+        .removeIf(copy -> !copy.incoming.isWriting() && chosen.test(copy.incoming.blob()));
   }
 
   /** Tells it how far the log has been applied, by which it judges spare blobs. */
@@ -259,17 +262,18 @@ public final class BlobStore implements Blobs {
 
   /** Checks the files that are not held, and holds each as whatever it proves to be. */
   public void survey() {
-    for (String name : host.directory().names()) {
+    for (String name : context.directory().names()) {
       if (PartId.parse(name).isPresent()
           && !held.containsKey(name)
           && !arriving.containsKey(name)
           && surveying.putIfAbsent(name, new ArrayList<>()) == null) {
-        DataFile file = host.directory().open(name);
-        host.jobs()
+        DataFile file = context.directory().open(name);
+        context
+            .jobs()
             .run(
                 Lane.COPY,
                 List.of(file),
-                () -> SealedFile.sealUnnamed(file, host.directory()),
+                () -> SealedFile.sealUnnamed(file, context.directory()),
                 finished -> {
                   adopt(finished);
                   surveyed(name);
@@ -296,10 +300,10 @@ public final class BlobStore implements Blobs {
     arriving
         .values()
         .removeIf(
-            copy -> !copy.arrival.isWriting() && isAbandoned(copy.arrival.blob(), copy.since));
-    recipes.prune(blob -> holds(blob) || arriving.containsKey(blob.name()));
+            copy -> !copy.incoming.isWriting() && isAbandoned(copy.incoming.blob(), copy.since));
+    deltas.prune(blob -> holds(blob) || arriving.containsKey(blob.name()));
     held.values().forEach(own -> needed.add(own.extent.file()));
-    arriving.values().forEach(copy -> needed.add(copy.arrival.file()));
+    arriving.values().forEach(copy -> needed.add(copy.incoming.file()));
   }
 
   /**
@@ -307,7 +311,7 @@ public final class BlobStore implements Blobs {
    * which no record names once its epoch is over. One that gathers keeps all while it progresses.
    */
   private boolean isAbandoned(Blob blob, Moment since) {
-    long now = host.jobs().nanos();
+    long now = context.jobs().nanos();
     if (!committed.position().isAfter(since.committed.position())) {
       return now - Math.max(progressNanos, since.nanos) > SPARE_LIFETIME.toNanos();
     }
@@ -323,18 +327,18 @@ public final class BlobStore implements Blobs {
     }
     Held namesake = held.get(blob.name());
     if (PartId.parse(blob.name()).isEmpty()
-        || (copy != null && copy.arrival.isWriting())
+        || (copy != null && copy.incoming.isWriting())
         || (namesake != null && (namesake.claimed || namesake.blob.equals(blob)))) {
       return null;
     }
     try {
-      host.room().requireBallast(blob.name());
-      host.room().requireRoomForCopy(blob.name(), blob.lengthBytes());
+      context.space().requireBallast(blob.name());
+      context.space().requireRoomForCopy(blob.name(), blob.lengthBytes());
       held.remove(blob.name());
       arriving.remove(blob.name());
-      copy = new Incoming(blob, host.directory().create(blob.name()));
+      copy = new Incoming(blob, context.directory().create(blob.name()));
     } catch (DiskFullException full) {
-      host.absorb(full);
+      context.absorb(full);
       return null;
     }
     arriving.put(blob.name(), copy);
@@ -346,7 +350,7 @@ public final class BlobStore implements Blobs {
     if (failure instanceof CorruptDataException) {
       LOG.info("Discarding {}: {}", name, failure.getMessage());
     } else {
-      host.absorb(failure);
+      context.absorb(failure);
     }
   }
 
@@ -358,7 +362,7 @@ public final class BlobStore implements Blobs {
   }
 
   private Optional<Extent> round(PartId output, int ordinal) {
-    Round wanted = new Round(output.number(), ordinal);
+    CatchUpRound wanted = new CatchUpRound(output.number(), ordinal);
     return held.values().stream()
         .filter(own -> wanted.equals(own.round) && idOf(own.blob).epoch().equals(output.epoch()))
         .map(own -> own.extent)
@@ -387,7 +391,7 @@ public final class BlobStore implements Blobs {
   }
 
   private Moment now() {
-    return new Moment(host.jobs().nanos(), committed);
+    return new Moment(context.jobs().nanos(), committed);
   }
 
   private record Moment(long nanos, LogId committed) {}
@@ -396,11 +400,11 @@ public final class BlobStore implements Blobs {
     final Blob blob;
     final Extent extent;
     final Moment since;
-    final @Nullable Round round;
-    @Nullable Preparation preparation;
+    final @Nullable CatchUpRound round;
+    @Nullable PreparedJournals preparedJournals;
     boolean claimed;
 
-    Held(Blob blob, Extent extent, @Nullable Round round, Moment since) {
+    Held(Blob blob, Extent extent, @Nullable CatchUpRound round, Moment since) {
       this.blob = blob;
       this.extent = extent;
       this.round = round;
@@ -409,33 +413,33 @@ public final class BlobStore implements Blobs {
   }
 
   /** An arrival, and when it was last fed. */
-  private final class Incoming implements Arrival.Listener {
-    final Arrival arrival;
+  private final class Incoming implements IncomingBlob.Listener {
+    final IncomingBlob incoming;
     Moment since = now();
 
     Incoming(Blob blob, DataFile file) {
-      arrival = new Arrival(host, blob, file, this);
+      incoming = new IncomingBlob(context, blob, file, this);
     }
 
     boolean isOf(Blob blob) {
-      return arrival.blob().equals(blob);
+      return incoming.blob().equals(blob);
     }
 
     @Override
     public void progressed() {
-      progressNanos = host.jobs().nanos();
+      progressNanos = context.jobs().nanos();
     }
 
     @Override
     public void sealed(SealedFile file) {
       adopt(file);
-      arriving.remove(arrival.blob().name());
+      arriving.remove(incoming.blob().name());
     }
 
     @Override
     public void failed(Exception failure) {
-      discard(arrival.blob().name(), failure);
-      arriving.remove(arrival.blob().name());
+      discard(incoming.blob().name(), failure);
+      arriving.remove(incoming.blob().name());
     }
   }
 }

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import tessera.index.io.SlabArena;
-import tessera.index.memory.HeapLedger;
+import tessera.index.memory.HeapPool;
 
 /**
  * The one thread that owns a node's mutable state, with its clocks and the workers that it hands
@@ -62,8 +62,8 @@ public interface Loop {
   }
 
   /** What this node's work draws its heap from. Any thread. */
-  default HeapLedger heap() {
-    return HeapLedger.OF_THIS_JVM;
+  default HeapPool heap() {
+    return HeapPool.OF_THIS_JVM;
   }
 
   /** Kinds of slow job. Each has its own workers, so that none waits behind another kind. */
@@ -79,7 +79,7 @@ public interface Loop {
     /** Reading and writing files for peers. */
     COPY,
     /** Checkpoints, scrubbing, unmapping and deleting. */
-    UPKEEP,
+    MAINTENANCE,
     /** The draft of a large write by filter. */
     DRAFT
   }

@@ -72,7 +72,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private static int workers(Lane lane) {
     int cores = Runtime.getRuntime().availableProcessors();
     return switch (lane) {
-      case SYNC, COPY, UPKEEP, DRAFT -> 4;
+      case SYNC, COPY, MAINTENANCE, DRAFT -> 4;
       case PARSE -> Math.max(2, Math.min(cores, HeapBudget.OF_THIS_JVM.parserThreads()));
       case FLUSH -> Math.max(2, cores);
       case MERGE -> 16;

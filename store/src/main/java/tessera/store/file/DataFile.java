@@ -7,18 +7,20 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CorruptDataException;
-import tessera.index.io.Unmapping;
+import tessera.index.io.Unmapper;
 import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
+import tessera.store.memory.FileMemory;
+import tessera.store.memory.MemoryBudget;
 
 /**
- * An open file of the {@link Directory}, with the arena that holds its mapping and whatever is
- * derived from it. A job may use it only under a {@link Lease}.
+ * An open file of the {@link DataDirectory}, with the arena that holds its mapping and whatever is
+ * derived from it. A job may use it only under a {@link FileLease}.
  */
 public final class DataFile {
   private final String name;
   private final Disk.File file;
-  private final Syncs syncs;
+  private final FileSyncer syncer;
   private final Supplier<Arena> newArena;
   private final MemoryBudget budget;
   private volatile @Nullable FileMemory memory;
@@ -27,7 +29,7 @@ public final class DataFile {
   private boolean unmapped;
   private final AtomicLong usedBytes;
   private volatile long failedWriteEnd;
-  private final AtomicInteger mendings = new AtomicInteger();
+  private final AtomicInteger repairMarkers = new AtomicInteger();
 
   // These two belong to the loop.
   int leases;
@@ -36,7 +38,7 @@ public final class DataFile {
   DataFile(String name, Disk.File file, Supplier<Arena> newArena, MemoryBudget budget) {
     this.name = name;
     this.file = file;
-    this.syncs = new Syncs(file::sync);
+    this.syncer = new FileSyncer(file::sync);
     this.newArena = newArena;
     this.budget = budget;
     this.usedBytes = new AtomicLong(file.length());
@@ -97,24 +99,24 @@ public final class DataFile {
   }
 
   /** Puts right bytes that readers may have seen wrong. */
-  public void mend(long offset, byte[] bytes) {
-    mendings.incrementAndGet();
+  public void repair(long offset, byte[] bytes) {
+    repairMarkers.incrementAndGet();
     overwrite(offset, bytes);
   }
 
-  /** As {@link #write}, even beside bytes that can no longer be read. See {@link Sectors}. */
+  /** As {@link #write}, even beside bytes that can no longer be read. See {@link BadSectors}. */
   public void overwrite(long offset, byte[] bytes) {
-    Sectors.overwrite(file, offset, bytes);
+    BadSectors.overwrite(file, offset, bytes);
     usedBytes.accumulateAndGet(offset + bytes.length, Math::max);
   }
 
   /** As {@link #read}, with zeros for the sectors that cannot be read. */
   public byte[] salvage(long offset, int length) {
-    return Sectors.salvage(file, offset, length);
+    return BadSectors.salvage(file, offset, length);
   }
 
-  public int mendings() {
-    return mendings.get();
+  public int repairMarkers() {
+    return repairMarkers.get();
   }
 
   public byte[] read(long offset, int length) {
@@ -138,7 +140,7 @@ public final class DataFile {
   }
 
   public void sync() {
-    syncs.run();
+    syncer.run();
   }
 
   /** See {@link Disk.File#writeAgain}. */
@@ -195,8 +197,8 @@ public final class DataFile {
   }
 
   /** Has a file that is unmapped closed in time. */
-  void leaveTo(Disposal disposal) {
-    disposal.add(file, usedBytes());
+  void leaveTo(FileDeleter deleter) {
+    deleter.add(file, usedBytes());
   }
 
   /** Frees its memory, and leaves it open. Safe to repeat. */
@@ -206,7 +208,7 @@ public final class DataFile {
     }
     unmapped = true;
     if (mapping != null) {
-      Unmapping.prepare(mapping);
+      Unmapper.prepare(mapping);
     }
     if (memory != null) {
       memory.close();

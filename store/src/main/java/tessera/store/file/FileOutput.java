@@ -27,7 +27,7 @@ public final class FileOutput extends OutputStream {
     this(file, cancelled, () -> {});
   }
 
-  FileOutput(DataFile file, BooleanSupplier cancelled, Runnable beforeWrite) {
+  public FileOutput(DataFile file, BooleanSupplier cancelled, Runnable beforeWrite) {
     this.file = file;
     this.cancelled = cancelled;
     this.beforeWrite = beforeWrite;

@@ -16,7 +16,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import tessera.index.io.CorruptDataException;
 import tessera.index.io.MappedReads;
-import tessera.index.memory.HeapLedger;
+import tessera.index.memory.HeapPool;
 import tessera.store.env.Loop;
 import tessera.store.env.Loop.Lane;
 
@@ -45,7 +45,7 @@ public final class Jobs {
   }
 
   /** Any thread. */
-  public HeapLedger heap() {
+  public HeapPool heap() {
     return loop.heap();
   }
 
@@ -74,7 +74,7 @@ public final class Jobs {
       Callable<T> job,
       Consumer<T> done,
       Consumer<Exception> failed) {
-    Lease lease = new Lease(uses);
+    FileLease lease = new FileLease(uses);
     Long started = lane == Lane.SYNC ? nanos() : null;
     if (started != null) {
       syncStarts.add(started);

@@ -1,6 +1,6 @@
 package tessera.store.keys;
 
-import static tessera.store.file.Layouts.LONG;
+import static tessera.store.file.ValueLayouts.LONG;
 
 import java.lang.foreign.MemorySegment;
 
@@ -35,7 +35,7 @@ final class KeyFilter {
   }
 
   /** The memory must have started as zeros. */
-  void add(RequestKey key) {
+  void add(IdempotencyKey key) {
     long index = indexOf(key);
     words.setAtIndex(LONG, index, words.getAtIndex(LONG, index) | bitsOf(key));
   }
@@ -49,7 +49,7 @@ final class KeyFilter {
     return words;
   }
 
-  Answer test(RequestKey key) {
+  Answer test(IdempotencyKey key) {
     long word = words.getAtIndex(LONG, indexOf(key));
     if (word >>> BITS != check(word)) {
       return Answer.DAMAGED;
@@ -58,11 +58,11 @@ final class KeyFilter {
   }
 
   /** Ascends with the key, so that a merge fills the words in order. */
-  private long indexOf(RequestKey key) {
+  private long indexOf(IdempotencyKey key) {
     return Math.unsignedMultiplyHigh(key.high() ^ Long.MIN_VALUE, wordCount);
   }
 
-  private static long bitsOf(RequestKey key) {
+  private static long bitsOf(IdempotencyKey key) {
     return bit(key.low()) | bit(key.low() >>> 16) | bit(key.low() >>> 32);
   }
 

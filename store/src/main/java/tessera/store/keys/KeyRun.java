@@ -1,8 +1,8 @@
 package tessera.store.keys;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static tessera.store.file.Layouts.INT;
-import static tessera.store.file.Layouts.LONG;
+import static tessera.store.file.ValueLayouts.INT;
+import static tessera.store.file.ValueLayouts.LONG;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,25 +14,25 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.jspecify.annotations.Nullable;
-import tessera.index.Prefixed;
+import tessera.index.LengthPrefixed;
 import tessera.index.io.CorruptDataException;
 import tessera.store.file.Checksums;
 import tessera.store.file.Extent;
-import tessera.store.file.Layouts;
-import tessera.store.file.Stamp;
+import tessera.store.file.HeaderFormat;
+import tessera.store.file.ValueLayouts;
 import tessera.store.part.Part;
-import tessera.store.part.Stored;
+import tessera.store.part.StoredPart;
 
 /**
  * Idempotency keys of about one age with their receipts, sorted. The loop looks keys up too, and
- * could not survive a fault in a mapping, so they are read with system calls. {@link KeyRuns}
+ * could not survive a fault in a mapping, so they are read with system calls. {@link KeyRunWriter}
  * writes them and gives the format. Thread-safe.
  */
-public final class KeyRun implements Stored {
+public final class KeyRun implements StoredPart {
   /** The promised ten minutes, and one for the time between a flush and its answer. */
   public static final Duration LIFETIME = Duration.ofMinutes(11);
 
-  static final Stamp FOOTER = new Stamp(0x594b5354, 1, 3); // "TSKY"
+  static final HeaderFormat FOOTER = new HeaderFormat(0x594b5354, 1, 3); // "TSKY"
   static final int ENTRY_BYTES = 40;
   static final int LIST_HEADER_BYTES = 2 * Integer.BYTES;
   static final int NO_LIST = -1;
@@ -89,12 +89,12 @@ public final class KeyRun implements Stored {
     return servedMillis - newestMillis > LIFETIME.toMillis();
   }
 
-  public Optional<Receipt> find(RequestKey key) {
+  public Optional<Receipt> find(IdempotencyKey key) {
     return switch (filter().test(key)) {
       case ABSENT -> Optional.empty();
       case PERHAPS -> search(key);
       case DAMAGED -> {
-        filter = null; // It is copied again once the file has been mended.
+        filter = null; // It is copied again once the file has been repaired.
         throw damaged("its filter has changed");
       }
     };
@@ -111,7 +111,7 @@ public final class KeyRun implements Stored {
     return copy;
   }
 
-  private Optional<Receipt> search(RequestKey key) {
+  private Optional<Receipt> search(IdempotencyKey key) {
     long from = 0;
     long to = size - 1;
     double fromHash = Long.MIN_VALUE;
@@ -135,7 +135,7 @@ public final class KeyRun implements Stored {
     return Optional.empty();
   }
 
-  private Optional<Receipt> receiptAmong(List<Entry> entries, RequestKey key) {
+  private Optional<Receipt> receiptAmong(List<Entry> entries, IdempotencyKey key) {
     for (Entry entry : entries) {
       if (entry.key().equals(key)) {
         return Optional.of(Receipt.of(entry.digest, entry.seq, listAt(entry.listOffset)));
@@ -188,7 +188,7 @@ public final class KeyRun implements Stored {
     List<String> ids = new ArrayList<>();
     try {
       while (!in.eof()) {
-        ids.add(Prefixed.text(in));
+        ids.add(LengthPrefixed.text(in));
       }
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
@@ -213,7 +213,7 @@ public final class KeyRun implements Stored {
 
     /** The encoded ids of the list at this offset. Offsets must rise from call to call. */
     byte[] checkedAt(long offset) {
-      ByteBuffer header = Layouts.wrap(read(offset, LIST_HEADER_BYTES));
+      ByteBuffer header = ValueLayouts.wrap(read(offset, LIST_HEADER_BYTES));
       long start = offset + LIST_HEADER_BYTES;
       int length = header.getInt();
       if (length <= 0 || length > listsBytes() - start) {
@@ -239,8 +239,8 @@ public final class KeyRun implements Stored {
   record Entry(long high, long low, long digest, long seq, int listOffset) {
     private static final long ODD = 0x9e3779b97f4a7c15L;
 
-    RequestKey key() {
-      return new RequestKey(high, low);
+    IdempotencyKey key() {
+      return new IdempotencyKey(high, low);
     }
 
     int check(long index) {

@@ -4,9 +4,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import tessera.index.updates.PatchSet;
-import tessera.store.Config;
-import tessera.store.Formats;
-import tessera.store.part.Changes;
+import tessera.store.config.Config;
+import tessera.store.config.Formats;
+import tessera.store.id.LogPosition;
+import tessera.store.part.MergeChanges;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 
@@ -96,8 +97,8 @@ public sealed interface Edit {
       return patches.hasOverlays() ? Formats.SECOND_LOG : Formats.FIRST_LOG;
     }
 
-    public Changes changes() {
-      return new Changes(deleted, patches);
+    public MergeChanges changes() {
+      return new MergeChanges(deleted, patches);
     }
 
     public PartId.Kind kind() {
@@ -106,7 +107,7 @@ public sealed interface Edit {
   }
 
   /** Names the oldest state that stays readable. A primary that lacks it gives an earlier seq. */
-  record Reclaim(Position position, long seq) implements Edit {}
+  record Reclaim(LogPosition position, long seq) implements Edit {}
 
   /**
    * Sets the configuration.
@@ -132,7 +133,7 @@ public sealed interface Edit {
   }
 
   /** Opens an epoch. If seq jumps, committed writes may have been given up. */
-  record Lead(Jump jump) implements Edit {
+  record Lead(SeqJump jump) implements Edit {
     @Override
     public int logFormat() {
       return jump.logFormat();

@@ -10,14 +10,15 @@ import java.util.Optional;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.jspecify.annotations.Nullable;
-import tessera.index.Prefixed;
+import tessera.index.LengthPrefixed;
 import tessera.index.updates.PatchSet;
-import tessera.store.Config;
-import tessera.store.Formats;
-import tessera.store.Limits;
-import tessera.store.PendingLag;
-import tessera.store.SynonymRules;
-import tessera.store.VersionFloor;
+import tessera.store.config.Config;
+import tessera.store.config.Formats;
+import tessera.store.config.Limits;
+import tessera.store.config.PendingLag;
+import tessera.store.config.SynonymRules;
+import tessera.store.config.VersionFloor;
+import tessera.store.id.LogPosition;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 
@@ -68,7 +69,7 @@ public final class EditCodec {
     switch (edit) {
       case Edit.Commit commit -> writeCommit(out, commit);
       case Edit.Merge merge -> writeMerge(out, merge);
-      case Edit.Reclaim(Position position, long seq) -> {
+      case Edit.Reclaim(LogPosition position, long seq) -> {
         out.writeByte(RECLAIM);
         out.writeVLong(position.value());
         out.writeVLong(seq);
@@ -80,7 +81,7 @@ public final class EditCodec {
         }
         writeConfig(out, config);
       }
-      case Edit.Lead(Jump jump) -> {
+      case Edit.Lead(SeqJump jump) -> {
         out.writeByte(EPOCH);
         jump.write(out);
       }
@@ -104,15 +105,15 @@ public final class EditCodec {
     return switch (type) {
       case COMMIT -> readCommit(in);
       case MERGE, MERGE_WITH_ROUNDS -> readMerge(in, type == MERGE_WITH_ROUNDS);
-      case RECLAIM -> new Edit.Reclaim(new Position(in.readVLong()), in.readVLong());
+      case RECLAIM -> new Edit.Reclaim(new LogPosition(in.readVLong()), in.readVLong());
       case CONFIG, CONFIG_PAST_SECOND_RELEASE -> new Edit.Configure(readConfig(in, type != CONFIG));
-      case EPOCH -> new Edit.Lead(Jump.read(in));
+      case EPOCH -> new Edit.Lead(SeqJump.read(in));
       case ANCESTORS -> readAncestors(in);
       case CONFIG_WITH_KEY -> {
         Optional<Part> keys = Optional.of(Part.read(in));
         yield new Edit.Configure(readConfig(in, in.readByte() != CONFIG), keys);
       }
-      case GROUP -> new Edit.Group(Prefixed.bytes(in));
+      case GROUP -> new Edit.Group(LengthPrefixed.bytes(in));
       default -> throw new IOException("unknown record type " + type);
     };
   }
@@ -236,15 +237,15 @@ public final class EditCodec {
   }
 
   private static Config readConfig(DataInput in, boolean skippedSecondRelease) throws IOException {
-    String schema = Prefixed.text(in);
+    String schema = LengthPrefixed.text(in);
     long schemaSince = in.readVLong();
-    String nextSchema = Prefixed.text(in);
+    String nextSchema = LengthPrefixed.text(in);
     Config config =
         new Config(
             schema,
             schemaSince,
             nextSchema.isEmpty() ? null : nextSchema,
-            new SynonymRules(Prefixed.text(in), in.readVLong()),
+            new SynonymRules(LengthPrefixed.text(in), in.readVLong()),
             new Limits(
                 Duration.ofNanos(in.readVLong()),
                 Duration.ofNanos(in.readVLong()),
@@ -299,12 +300,12 @@ public final class EditCodec {
   }
 
   public static int[] readPositions(DataInput in) throws IOException {
-    int count = Prefixed.length(in);
+    int count = LengthPrefixed.length(in);
     int[] positions = {};
     int position = 0;
     for (int i = 0; i < count; i++) {
       if (i == positions.length) {
-        positions = Arrays.copyOf(positions, Prefixed.nextCapacity(i, count));
+        positions = Arrays.copyOf(positions, LengthPrefixed.nextCapacity(i, count));
       }
       position += in.readVInt();
       positions[i] = position;

@@ -8,13 +8,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
-import tessera.store.Blob;
+import tessera.store.context.StoreContext;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
-import tessera.store.file.Host;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.part.Blob;
 import tessera.store.part.Part;
-import tessera.store.part.Piece;
+import tessera.store.part.RepairUnit;
 
 /** The records after the checkpoint, in a chain of files. It does not know which are committed. */
 public final class Log {
@@ -23,28 +26,33 @@ public final class Log {
 
   private static final int MAX_CACHED_RECORDS = 1024;
 
-  private final Host host;
+  private final StoreContext context;
   private final long diskId;
 
   /** Told, on the thread that synced it, the number of the newest file that has a record. */
   private final LongConsumer onSynced;
 
   private final List<LogFile> files = new ArrayList<>();
-  private final NavigableMap<Position, Epoch> epochStarts = new TreeMap<>();
-  private final NavigableMap<Position, List<Blob>> needs = new TreeMap<>();
-  private final NavigableMap<Position, LogRecord> cache = new TreeMap<>();
+  private final NavigableMap<LogPosition, Epoch> epochStarts = new TreeMap<>();
+  private final NavigableMap<LogPosition, List<Blob>> needs = new TreeMap<>();
+  private final NavigableMap<LogPosition, LogRecord> cache = new TreeMap<>();
   private long cachedBytes;
   private long nextFileNumber;
-  private Position retainedAfter;
+  private LogPosition retainedAfter;
   private LogId last;
-  private Position durable;
+  private LogPosition durable;
   private List<Runnable> awaitingSync = new ArrayList<>();
   private boolean syncing;
   private long truncations;
 
-  Log(Host host, long diskId, LogId checkpoint, long nextFileNumber, LongConsumer onSynced) {
+  Log(
+      StoreContext context,
+      long diskId,
+      LogId checkpoint,
+      long nextFileNumber,
+      LongConsumer onSynced) {
     this.onSynced = onSynced;
-    this.host = host;
+    this.context = context;
     this.diskId = diskId;
     this.nextFileNumber = nextFileNumber;
     this.retainedAfter = checkpoint.position();
@@ -54,41 +62,41 @@ public final class Log {
   }
 
   /** Durably creates the empty log of a new disk id, for {@link LogRecovery} to find. */
-  public static void create(Host host, long diskId, LogId after) {
-    Log log = new Log(host, diskId, after, 1, _ -> {});
+  public static void create(StoreContext context, long diskId, LogId after) {
+    Log log = new Log(context, diskId, after, 1, _ -> {});
     log.startFile(after.position().next());
     log.syncNow();
   }
 
   /** A log with no records and no file, which can take none. */
-  public static Log none(Host host) {
-    return new Log(host, 0, LogId.START, 1, _ -> {});
+  public static Log none(StoreContext context) {
+    return new Log(context, 0, LogId.START, 1, _ -> {});
   }
 
   public LogId last() {
     return last;
   }
 
-  public Position durable() {
+  public LogPosition durable() {
     return durable;
   }
 
-  public Position retainedAfter() {
+  public LogPosition retainedAfter() {
     return retainedAfter;
   }
 
   /** The epoch of a record from {@link #retainedAfter} on. */
-  public Epoch epochAt(Position position) {
+  public Epoch epochAt(LogPosition position) {
     return Objects.requireNonNull(epochStarts.floorEntry(position)).getValue();
   }
 
-  public LogRecord read(Position position) {
+  public LogRecord read(LogPosition position) {
     LogFile file = fileOf(position);
     LogRecord cached = cache.get(position);
     return cached != null ? cached : file.read(position.value());
   }
 
-  public RecordReader reader(Position position) {
+  public RecordReader reader(LogPosition position) {
     return new RecordReader(this, position);
   }
 
@@ -105,7 +113,7 @@ public final class Log {
     if (!files.getLast().hasRoomFor(record)) {
       startFile(record.id().position());
     }
-    files.getLast().append(record, host.tuning().logFileBytes());
+    files.getLast().append(record, context.tuning().logFileBytes());
     advanceTo(record);
     cache.put(record.id().position(), record);
     cachedBytes += record.bytes().length;
@@ -132,8 +140,8 @@ public final class Log {
   }
 
   /** One atomic step, the creation of a file, drops the records. Jobs may go on reading them. */
-  public void truncateAfter(Position position) {
-    Position first = position.next();
+  public void truncateAfter(LogPosition position) {
+    LogPosition first = position.next();
     syncNow();
     LogFile successor = createFile(first);
     files.removeIf(file -> file.first() >= first.value());
@@ -152,7 +160,7 @@ public final class Log {
   }
 
   /** Lets go of the records that a durable checkpoint has made needless. */
-  public void release(Position checkpoint) {
+  public void release(LogPosition checkpoint) {
     retainedAfter = checkpoint;
     needs.headMap(checkpoint, true).clear();
     while (files.size() > 1
@@ -174,15 +182,15 @@ public final class Log {
 
   /** The blobs that its records name. */
   public Collection<Blob> needs() {
-    return needsAfter(Position.START);
+    return needsAfter(LogPosition.START);
   }
 
-  public Collection<Blob> needsAfter(Position position) {
+  public Collection<Blob> needsAfter(LogPosition position) {
     return needs.tailMap(position, false).values().stream().flatMap(List::stream).toList();
   }
 
   /** Those after a position that its files still hold, which may be some that it has released. */
-  public List<Piece> recordsAfter(Position position) {
+  public List<RepairUnit> recordsAfter(LogPosition position) {
     return files.stream()
         .flatMap(
             file ->
@@ -191,14 +199,14 @@ public final class Log {
   }
 
   /** The record that a piece's name stands for, if its files still hold it. */
-  public Optional<Piece> record(String name) {
+  public Optional<RepairUnit> record(String name) {
     return LogFile.positionOfRecord(name)
         .flatMap(
             position ->
                 files.stream()
                     .filter(file -> file.first() <= position && position < file.end())
                     .findFirst()
-                    .map(file -> Piece.of(name, file.extentOf(position))));
+                    .map(file -> RepairUnit.of(name, file.extentOf(position))));
   }
 
   /** Syncs off the loop. Calls that arrive during one sync share the next. */
@@ -211,13 +219,13 @@ public final class Log {
 
   public void syncNow() {
     Sync sync = planSync();
-    sync.run(host, onSynced);
+    sync.run(context, onSynced);
     finish(sync);
   }
 
   /** Stops syncing, once another log has replaced this one. Those who wait are let go. */
   public void abandon() {
-    awaitingSync.forEach(host.jobs()::later);
+    awaitingSync.forEach(context.jobs()::later);
     awaitingSync.clear();
     truncations++;
   }
@@ -228,7 +236,7 @@ public final class Log {
   }
 
   void advanceTo(LogRecord record) {
-    Position position = record.id().position();
+    LogPosition position = record.id().position();
     if (record.id().epoch().isAfter(last.epoch())) {
       epochStarts.put(position, record.id().epoch());
     }
@@ -239,15 +247,15 @@ public final class Log {
   }
 
   /** Where a record lies, less its trailer. */
-  Extent extentOf(Position position) {
+  Extent extentOf(LogPosition position) {
     return fileOf(position).extentOf(position.value());
   }
 
-  Optional<LogRecord> cached(Position position) {
+  Optional<LogRecord> cached(LogPosition position) {
     return Optional.ofNullable(cache.get(position));
   }
 
-  boolean needsFiles(Position position) {
+  boolean needsFiles(LogPosition position) {
     return needs.containsKey(position);
   }
 
@@ -256,11 +264,12 @@ public final class Log {
     awaitingSync = new ArrayList<>();
     Sync sync = planSync();
     syncing = true;
-    host.jobs()
+    context
+        .jobs()
         .runOrDie(
             Lane.SYNC,
             sync.files.stream().map(LogFile::file).toList(),
-            () -> sync.run(host, onSynced),
+            () -> sync.run(context, onSynced),
             () -> {
               syncing = false;
               finish(sync);
@@ -292,18 +301,18 @@ public final class Log {
     }
   }
 
-  private void startFile(Position first) {
+  private void startFile(LogPosition first) {
     files.add(createFile(first));
   }
 
-  private LogFile createFile(Position first) {
+  private LogFile createFile(LogPosition first) {
     LogFile.Name name = new LogFile.Name(diskId, nextFileNumber++, first.value());
-    LogFile file = LogFile.create(host.directory(), name);
-    file.markSynced(durable.min(new Position(first.value() - 1)));
+    LogFile file = LogFile.create(context.directory(), name);
+    file.markSynced(durable.min(new LogPosition(first.value() - 1)));
     return file;
   }
 
-  private LogFile fileOf(Position position) {
+  private LogFile fileOf(LogPosition position) {
     if (!position.isAfter(retainedAfter) || position.isAfter(last.position())) {
       throw new IllegalArgumentException(
           "record " + position + " is not after " + retainedAfter + " and up to " + last);
@@ -316,11 +325,11 @@ public final class Log {
   }
 
   private record Sync(
-      List<LogFile> files, boolean directory, long newestFile, Position upTo, long truncations) {
-    void run(Host host, LongConsumer onSynced) {
+      List<LogFile> files, boolean directory, long newestFile, LogPosition upTo, long truncations) {
+    void run(StoreContext context, LongConsumer onSynced) {
       files.forEach(file -> file.file().sync());
       if (directory) {
-        host.directory().sync();
+        context.directory().sync();
       }
       onSynced.accept(newestFile);
     }

@@ -12,14 +12,15 @@ import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.io.CorruptDataException;
-import tessera.store.SizeLimits;
+import tessera.store.config.SizeLimits;
 import tessera.store.env.DiskFullException;
+import tessera.store.file.DataDirectory;
 import tessera.store.file.DataFile;
-import tessera.store.file.Directory;
 import tessera.store.file.Extent;
-import tessera.store.file.Layouts;
-import tessera.store.file.Stamp;
-import tessera.store.part.Piece;
+import tessera.store.file.HeaderFormat;
+import tessera.store.file.ValueLayouts;
+import tessera.store.id.LogPosition;
+import tessera.store.part.RepairUnit;
 
 /**
  * One file of the log. No byte of a record is ever changed or cut off: a file ends where the name
@@ -38,7 +39,7 @@ import tessera.store.part.Piece;
 final class LogFile {
   private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
   private static final Pattern RECORD_NAME = Pattern.compile("record-(\\d{1,18})");
-  private static final Stamp HEADER = new Stamp(0x474c5354, 1, 1); // "TSLG"
+  private static final HeaderFormat HEADER = new HeaderFormat(0x474c5354, 1, 1); // "TSLG"
   static final int FRAME_BYTES = 2 * Integer.BYTES;
   private static final int BLOCK_BYTES = 4096;
   private static final int SEARCH_BYTES = 64 << 10;
@@ -81,7 +82,7 @@ final class LogFile {
   }
 
   /** Creates a file that takes no room until it is written. */
-  static LogFile create(Directory directory, Name name) {
+  static LogFile create(DataDirectory directory, Name name) {
     return new LogFile(name, directory.create(name.text()));
   }
 
@@ -89,10 +90,10 @@ final class LogFile {
    * Opens a file for reading, and puts right the frames of sound records. What follows its last
    * record is unknown, so it takes no more.
    */
-  static LogFile open(Directory directory, Name name) {
+  static LogFile open(DataDirectory directory, Name name) {
     LogFile found = new LogFile(name, directory.open(name.text()));
     long offset = found.endOffset;
-    for (int length; (length = found.mendedFrameLength(offset)) > 0; ) {
+    for (int length; (length = found.repairedFrameLength(offset)) > 0; ) {
       offset += FRAME_BYTES + length;
     }
     found.file.usedUpTo(Math.min(offset, found.file.length()));
@@ -118,12 +119,12 @@ final class LogFile {
   }
 
   /** Each record that was accepted, less its trailer. */
-  List<Piece> records() {
+  List<RepairUnit> records() {
     return pieces(records);
   }
 
   /** What its frames say that it holds, whether or not that is sound. */
-  List<Piece> framed() {
+  List<RepairUnit> framed() {
     List<Extent> framed = new ArrayList<>();
     long offset = HEADER.sizeBytes();
     for (int length; (length = readableFrameLength(offset)) > 0; offset += FRAME_BYTES + length) {
@@ -225,19 +226,20 @@ final class LogFile {
    * During recovery: the gap that follows the records accepted so far, if the next has lost its
    * frame or its trailer and a sound one lies further on, before this position. Reads that far.
    */
-  Optional<Gap> gap(long limit) {
+  Optional<LogGap> gap(long limit) {
     int length = readableFrameLength(endOffset);
     long magicOffset = endOffset + FRAME_BYTES + length - Integer.BYTES;
     if (length > 0
-        && Layouts.wrap(file.salvage(magicOffset, Integer.BYTES)).getInt() == LogRecord.MAGIC) {
+        && ValueLayouts.wrap(file.salvage(magicOffset, Integer.BYTES)).getInt()
+            == LogRecord.MAGIC) {
       return Optional.empty();
     }
     return soundRecordFrom(endOffset + 1)
         .flatMap(
             next ->
-                Gap.Span.of(end(), next.record.previous())
+                LogGap.Span.of(end(), next.record.previous())
                     .filter(span -> span.last().position().value() < limit)
-                    .map(span -> new Gap(this, span, endOffset, next.frameOffset)));
+                    .map(span -> new LogGap(this, span, endOffset, next.frameOffset)));
   }
 
   /**
@@ -269,7 +271,7 @@ final class LogFile {
     for (long at = from; found.isEmpty() && at + FRAME_BYTES <= file.length(); at += SEARCH_BYTES) {
       byte[] bytes =
           file.salvage(at, (int) Math.min(SEARCH_BYTES + FRAME_BYTES - 1, file.length() - at));
-      ByteBuffer words = Layouts.wrap(bytes);
+      ByteBuffer words = ValueLayouts.wrap(bytes);
       for (int i = 0; found.isEmpty() && i + FRAME_BYTES <= bytes.length; i++) {
         if (words.getInt(i + Integer.BYTES) == check(at + i, words.getInt(i))) {
           found = soundRecordAt(at + i);
@@ -358,7 +360,7 @@ final class LogFile {
     return HEADER.decode(file.read(0, HEADER.sizeBytes())).map(values -> values[0]).orElse(0L);
   }
 
-  void markSynced(Position synced) {
+  void markSynced(LogPosition synced) {
     try {
       file.overwrite(0, HEADER.encode(synced.value()));
     } catch (DiskFullException full) {
@@ -366,9 +368,9 @@ final class LogFile {
     }
   }
 
-  private List<Piece> pieces(List<Extent> extents) {
+  private List<RepairUnit> pieces(List<Extent> extents) {
     return IntStream.range(0, extents.size())
-        .mapToObj(i -> Piece.of(recordName(name.first + i), extents.get(i)))
+        .mapToObj(i -> RepairUnit.of(recordName(name.first + i), extents.get(i)))
         .toList();
   }
 
@@ -376,7 +378,7 @@ final class LogFile {
   private Extent unread(long frameOffset, int length) {
     long offset = frameOffset + FRAME_BYTES;
     int checkedBytes = length - LogRecord.TRAILER_BYTES;
-    int checksum = Layouts.wrap(file.salvage(offset + checkedBytes, Integer.BYTES)).getInt();
+    int checksum = ValueLayouts.wrap(file.salvage(offset + checkedBytes, Integer.BYTES)).getInt();
     return new Extent(file, offset, checkedBytes, checksum);
   }
 
@@ -388,10 +390,13 @@ final class LogFile {
   }
 
   private byte[] frame(long offset, int length) {
-    return Layouts.wrap(new byte[FRAME_BYTES]).putInt(length).putInt(check(offset, length)).array();
+    return ValueLayouts.wrap(new byte[FRAME_BYTES])
+        .putInt(length)
+        .putInt(check(offset, length))
+        .array();
   }
 
-  private int mendedFrameLength(long offset) {
+  private int repairedFrameLength(long offset) {
     int framed = readableFrameLength(offset);
     int length = framed > 0 ? 0 : lengthOfSoundRecord(offset + FRAME_BYTES);
     if (length > 0) {
@@ -415,7 +420,7 @@ final class LogFile {
     for (long at = start; at + LogRecord.TRAILER_BYTES <= end; at += SEARCH_BYTES) {
       byte[] bytes =
           file.salvage(at, (int) Math.min(SEARCH_BYTES + LogRecord.TRAILER_BYTES - 1, end - at));
-      ByteBuffer words = Layouts.wrap(bytes);
+      ByteBuffer words = ValueLayouts.wrap(bytes);
       for (int i = 0; i + LogRecord.TRAILER_BYTES <= bytes.length; i++) {
         if (words.getInt(i + Integer.BYTES) == LogRecord.MAGIC
             && words.getInt(i) == (int) crc.getValue()) {
@@ -442,7 +447,7 @@ final class LogFile {
     if (left <= 0) {
       return 0;
     }
-    ByteBuffer frame = Layouts.wrap(file.read(offset, FRAME_BYTES));
+    ByteBuffer frame = ValueLayouts.wrap(file.read(offset, FRAME_BYTES));
     int length = frame.getInt();
     return length > LogRecord.TRAILER_BYTES
             && length <= left

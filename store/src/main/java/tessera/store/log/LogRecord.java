@@ -7,11 +7,14 @@ import java.util.List;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import tessera.index.io.CorruptDataException;
-import tessera.store.Blob;
-import tessera.store.Formats;
+import tessera.store.config.Formats;
 import tessera.store.file.Checksums;
-import tessera.store.file.Layouts;
 import tessera.store.file.UnknownFormatException;
+import tessera.store.file.ValueLayouts;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.part.Blob;
 import tessera.store.part.Part;
 
 /**
@@ -32,7 +35,7 @@ public final class LogRecord {
   private final byte[] bytes;
   private final LogId id;
   private final Epoch previousEpoch;
-  private final Position knownCommitted;
+  private final LogPosition knownCommitted;
   private final Edit edit;
   private final int partsOffset;
 
@@ -43,9 +46,9 @@ public final class LogRecord {
       throw new UnknownFormatException("a log record", version, Formats.LOG);
     }
     this.bytes = bytes;
-    this.id = new LogId(new Epoch(in.readVLong()), new Position(in.readVLong()));
+    this.id = new LogId(new Epoch(in.readVLong()), new LogPosition(in.readVLong()));
     this.previousEpoch = new Epoch(in.readVLong());
-    this.knownCommitted = new Position(in.readVLong());
+    this.knownCommitted = new LogPosition(in.readVLong());
     this.edit = EditCodec.read(in);
     this.partsOffset = in.getPosition();
     long partsBytes = edit.parts().stream().filter(Part::inline).mapToLong(Part::lengthBytes).sum();
@@ -60,7 +63,7 @@ public final class LogRecord {
    */
   public static LogRecord decode(byte[] bytes) {
     int checked = bytes.length - TRAILER_BYTES;
-    ByteBuffer in = Layouts.wrap(bytes);
+    ByteBuffer in = ValueLayouts.wrap(bytes);
     if (checked <= 0
         || in.getInt(checked + Integer.BYTES) != MAGIC
         || in.getInt(checked) != Checksums.of(bytes, checked)) {
@@ -75,7 +78,7 @@ public final class LogRecord {
 
   /** Encodes the record after {@code previous}, with the bytes of the edit's inline parts. */
   public static LogRecord of(
-      LogId previous, Epoch epoch, Position knownCommitted, Edit edit, List<byte[]> parts) {
+      LogId previous, Epoch epoch, LogPosition knownCommitted, Edit edit, List<byte[]> parts) {
     try {
       ByteBuffersDataOutput head = new ByteBuffersDataOutput();
       head.writeByte((byte) edit.logFormat());
@@ -86,7 +89,7 @@ public final class LogRecord {
       EditCodec.write(head, edit);
       long partsBytes = parts.stream().mapToLong(part -> part.length).sum();
       byte[] bytes = new byte[Math.toIntExact(head.size() + partsBytes + TRAILER_BYTES)];
-      ByteBuffer out = Layouts.wrap(bytes);
+      ByteBuffer out = ValueLayouts.wrap(bytes);
       head.toBufferList().forEach(out::put);
       parts.forEach(out::put);
       out.putInt(Checksums.of(bytes, out.position())).putInt(MAGIC);
@@ -107,7 +110,7 @@ public final class LogRecord {
 
   /** The id of the record before it. */
   public LogId previous() {
-    return new LogId(previousEpoch, new Position(id.position().value() - 1));
+    return new LogId(previousEpoch, new LogPosition(id.position().value() - 1));
   }
 
   /** The files that a node must hold before it appends this record. */
@@ -116,7 +119,7 @@ public final class LogRecord {
   }
 
   /** What its primary knew to be committed when it wrote it. */
-  public Position knownCommitted() {
+  public LogPosition knownCommitted() {
     return knownCommitted;
   }
 
@@ -135,12 +138,12 @@ public final class LogRecord {
 
   /** How a record with this checksum ends. */
   static byte[] trailer(int checksum) {
-    return Layouts.wrap(new byte[TRAILER_BYTES]).putInt(checksum).putInt(MAGIC).array();
+    return ValueLayouts.wrap(new byte[TRAILER_BYTES]).putInt(checksum).putInt(MAGIC).array();
   }
 
   /** The checksum of all but its trailer. */
   int checksum() {
-    return Layouts.wrap(bytes).getInt(bytes.length - TRAILER_BYTES);
+    return ValueLayouts.wrap(bytes).getInt(bytes.length - TRAILER_BYTES);
   }
 
   /** Where one of its inline parts starts. */

@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.io.CorruptDataException;
+import tessera.store.context.StoreContext;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
-import tessera.store.file.Host;
-import tessera.store.file.LogNote;
-import tessera.store.part.Piece;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.identity.LogMarker;
+import tessera.store.part.RepairUnit;
 
 /** Finds the log that a disk holds: the longest chain of sound records after the checkpoint. */
 public final class LogRecovery {
@@ -27,7 +29,7 @@ public final class LogRecovery {
   /** What is damaged when records have gone from before a file that is still there. */
   public static final String HOLE = "log";
 
-  private final Host host;
+  private final StoreContext context;
   private final long diskId;
   private final Map<String, DataFile> filesByName = new LinkedHashMap<>();
 
@@ -35,27 +37,27 @@ public final class LogRecovery {
   private final List<LogFile> chain = new ArrayList<>();
 
   private final long nextFileNumber;
-  private final LogNote note;
+  private final LogMarker note;
   private final boolean lacksNewestFile;
-  private Position knownCommitted = Position.START;
+  private LogPosition knownCommitted = LogPosition.START;
   private long knownSynced;
   private boolean hasLostRecords;
   private boolean hasHole;
-  private @Nullable Gap gap;
+  private @Nullable LogGap gap;
 
-  public LogRecovery(Host host, long diskId, LogNote note) {
+  public LogRecovery(StoreContext context, long diskId, LogMarker note) {
     this.note = note;
-    this.host = host;
+    this.context = context;
     this.diskId = diskId;
     List<LogFile.Name> names =
-        host.directory().names().stream()
+        context.directory().names().stream()
             .flatMap(name -> LogFile.Name.parse(name).stream())
             .filter(name -> name.diskId() == diskId)
             .sorted(Comparator.comparingLong(LogFile.Name::number))
             .toList();
     for (LogFile.Name name : names) {
       chain.removeIf(earlier -> earlier.first() >= name.first());
-      LogFile file = LogFile.open(host.directory(), name);
+      LogFile file = LogFile.open(context.directory(), name);
       chain.add(file);
       filesByName.put(name.text(), file.file());
     }
@@ -67,11 +69,11 @@ public final class LogRecovery {
   }
 
   /** The disk id of the log in the directory that goes furthest, unless all are new and empty. */
-  public static Optional<Long> findDiskId(Host host) {
-    return host.directory().names().stream()
+  public static Optional<Long> findDiskId(StoreContext context) {
+    return context.directory().names().stream()
         .flatMap(name -> LogFile.Name.parse(name).stream())
         .filter(
-            name -> name.first() > 1 || !LogFile.open(host.directory(), name).framed().isEmpty())
+            name -> name.first() > 1 || !LogFile.open(context.directory(), name).framed().isEmpty())
         .max(Comparator.comparingLong(LogFile.Name::first))
         .map(LogFile.Name::diskId);
   }
@@ -87,14 +89,14 @@ public final class LogRecovery {
 
   /**
    * Reads and syncs the records after a checkpoint. A torn tail is left behind. If a synced record
-   * is damaged, so that a peer's copy can mend it, this throws {@link CorruptDataException}. If
+   * is damaged, so that a peer's copy can repair it, this throws {@link CorruptDataException}. If
    * synced records have gone with their file, or with their frames and all after them, it notes the
    * loss and keeps those before, unless a later file would be lost by that.
    *
    * @param passedOver where a later checkpoint that is not sound was made. Records before that may
    *     have been deleted on purpose, and all later ones are then still of use with it.
    */
-  public Log recover(LogId checkpoint, Position passedOver) {
+  public Log recover(LogId checkpoint, LogPosition passedOver) {
     Log log = read(checkpoint, Set.of());
     if (hasLostRecords && passedOver.isAfter(log.last().position())) {
       throw new CorruptDataException("the checkpoint at " + passedOver, "wrong checksum");
@@ -113,7 +115,7 @@ public final class LogRecovery {
   }
 
   /**
-   * Only reads, and stops short of a damaged record or a {@link Gap} that it may give up. A sync
+   * Only reads, and stops short of a damaged record or a {@link LogGap} that it may give up. A sync
    * would mark that as the end, and the damage would pass for a torn tail ever after.
    */
   public Log read(LogId checkpoint, Set<String> mayGiveUp) {
@@ -125,7 +127,8 @@ public final class LogRecovery {
       throw new CorruptDataException("the log", "no file holds record " + wanted);
     }
     Log log =
-        new Log(host, diskId, checkpoint, nextFileNumber, number -> note.noteFile(diskId, number));
+        new Log(
+            context, diskId, checkpoint, nextFileNumber, number -> note.noteFile(diskId, number));
     long reached = chain.getFirst().first();
     long synced = checkpoint.position().value();
     boolean framed = false;
@@ -163,8 +166,8 @@ public final class LogRecovery {
     if ((reached <= synced || lacksNewestFile) && failAtGap(lastScanned, mayGiveUp)) {
       framed = false;
     }
-    boolean mendable = framed && !mayGiveUp.contains(LogFile.recordName(reached));
-    if (reached <= synced && (mendable || reached < wanted)) {
+    boolean repairable = framed && !mayGiveUp.contains(LogFile.recordName(reached));
+    if (reached <= synced && (repairable || reached < wanted)) {
       throw new CorruptDataException(LogFile.recordName(reached), "it was synced and is lost");
     }
     knownSynced = synced;
@@ -190,18 +193,18 @@ public final class LogRecovery {
   }
 
   /** The gap at which {@link #recover} has stopped, if it has. */
-  public Optional<Gap> gap() {
+  public Optional<LogGap> gap() {
     return Optional.ofNullable(gap);
   }
 
   /** The greatest position that a recovered record says was committed. */
-  public Position knownCommitted() {
+  public LogPosition knownCommitted() {
     return knownCommitted;
   }
 
   /** The records that the files seem to hold, sound or not. */
-  public List<Piece> framed() {
-    List<Piece> framed = new ArrayList<>();
+  public List<RepairUnit> framed() {
+    List<RepairUnit> framed = new ArrayList<>();
     for (int i = 0; i < chain.size(); i++) {
       LogFile file = chain.get(i);
       file.framed().stream().limit(limitOf(i) - file.first()).forEach(framed::add);
@@ -210,10 +213,10 @@ public final class LogRecovery {
   }
 
   /** How far the records that follow a checkpoint are sound. */
-  public SoundEnd soundEnd(LogId checkpoint) {
+  public ValidLogEnd soundEnd(LogId checkpoint) {
     long floor = checkpoint.position().value();
     NavigableMap<Long, Extent> sound = new TreeMap<>();
-    for (Piece record : framed()) {
+    for (RepairUnit record : framed()) {
       long position = LogFile.positionOfRecord(record.blob().name()).orElseThrow();
       if (position > floor) {
         if (position != floor + sound.size() + 1 || !record.extent().isSound()) {
@@ -222,7 +225,7 @@ public final class LogRecovery {
         sound.put(position, record.extent());
       }
     }
-    return SoundEnd.of(
+    return ValidLogEnd.of(
         sound.isEmpty() ? checkpoint : LogFile.decode(sound.lastEntry().getValue()).id(),
         checkpoint.position(),
         position -> LogFile.decode(Objects.requireNonNull(sound.get(position.value()))));

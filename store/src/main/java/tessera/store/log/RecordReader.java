@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 import tessera.index.io.CorruptDataException;
 import tessera.store.file.Extent;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
 
 /**
  * Gives the bytes of one record in pieces, and holds none of them. The log must still have that
@@ -17,7 +19,7 @@ public final class RecordReader {
   private int offset;
   private boolean skipped;
 
-  RecordReader(Log log, Position position) {
+  RecordReader(Log log, LogPosition position) {
     this.log = log;
     this.lengthBytes = (int) log.extentOf(position).lengthBytes() + LogRecord.TRAILER_BYTES;
     this.id = new LogId(log.epochAt(position), position);

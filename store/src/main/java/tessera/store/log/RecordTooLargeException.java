@@ -1,6 +1,6 @@
 package tessera.store.log;
 
-import tessera.store.SizeLimits;
+import tessera.store.config.SizeLimits;
 
 /** An edit was not logged, because its record could not have been shipped. */
 public final class RecordTooLargeException extends RuntimeException {

@@ -9,19 +9,19 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Schema;
 import tessera.index.text.Synonyms;
-import tessera.store.Config;
-import tessera.store.Token;
+import tessera.store.config.Config;
 import tessera.store.file.DataFile;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.id.Token;
+import tessera.store.keys.IdempotencyKey;
 import tessera.store.keys.KeyRun;
 import tessera.store.keys.Receipt;
-import tessera.store.keys.RequestKey;
 import tessera.store.log.Edit;
-import tessera.store.log.Epoch;
-import tessera.store.log.LogId;
-import tessera.store.log.Position;
 import tessera.store.part.PartId;
-import tessera.store.part.Stored;
-import tessera.store.part.StoredSegment;
+import tessera.store.part.StoredPart;
+import tessera.store.segment.StoredSegment;
 
 /**
  * The whole state after one record. Immutable, and the same on every node but for where parts lie.
@@ -42,7 +42,7 @@ public record Manifest(
     long servedMillis,
     long deletesKeptFromMillis,
     Edit.Reclaim reclaimed,
-    History history,
+    EpochHistory history,
     @Nullable Settings settings,
     Optional<Edit.Group> group,
     List<StoredSegment> segments,
@@ -56,8 +56,8 @@ public record Manifest(
           0,
           0,
           0,
-          new Edit.Reclaim(Position.START, 0),
-          History.EMPTY,
+          new Edit.Reclaim(LogPosition.START, 0),
+          EpochHistory.EMPTY,
           null,
           Optional.empty(),
           List.of(),
@@ -75,9 +75,9 @@ public record Manifest(
       Schema schema,
       @Nullable Schema nextSchema,
       Synonyms synonyms,
-      Position nextSchemaGivenUpAt) {
+      LogPosition nextSchemaGivenUpAt) {
     /** Synonyms may be many, so those that have not changed are not parsed again. */
-    static Settings of(Config config, @Nullable Settings before, Position at) {
+    public static Settings of(Config config, @Nullable Settings before, LogPosition at) {
       Schema schema = Schema.parse(config.schema());
       Schema next = config.nextSchema() == null ? null : Schema.parse(config.nextSchema());
       return new Settings(
@@ -89,10 +89,10 @@ public record Manifest(
                   && before.schema.analysis().equals(schema.analysis())
               ? before.synonyms
               : Synonyms.of(config.synonyms().json(), schema.analysis()),
-          before == null ? Position.START : before.givenUpAt(schema, next, at));
+          before == null ? LogPosition.START : before.givenUpAt(schema, next, at));
     }
 
-    private Position givenUpAt(Schema inForce, @Nullable Schema next, Position change) {
+    private LogPosition givenUpAt(Schema inForce, @Nullable Schema next, LogPosition change) {
       boolean kept = nextSchema == null || nextSchema.equals(next) || nextSchema.equals(inForce);
       return kept ? nextSchemaGivenUpAt : change;
     }
@@ -104,7 +104,7 @@ public record Manifest(
     keyRuns = List.copyOf(keyRuns);
   }
 
-  public Position position() {
+  public LogPosition position() {
     return id.position();
   }
 
@@ -137,7 +137,7 @@ public record Manifest(
    * Of a readable manifest. Once a next schema is given up, overlays may change its fields. So an
    * edition that was begun before this is useless, even if that schema is asked for again.
    */
-  public Position nextSchemaGivenUpAt() {
+  public LogPosition nextSchemaGivenUpAt() {
     return Objects.requireNonNull(settings).nextSchemaGivenUpAt;
   }
 
@@ -178,16 +178,16 @@ public record Manifest(
   }
 
   /** What was answered to the batch that had this key. */
-  public Optional<Receipt> receipt(RequestKey key) {
+  public Optional<Receipt> receipt(IdempotencyKey key) {
     return Optional.ofNullable(receipts(List.of(key)).get(key));
   }
 
   /** The receipts of those keys that are known. */
-  public Map<RequestKey, Receipt> receipts(List<RequestKey> keys) {
-    Map<RequestKey, Receipt> known = new HashMap<>();
+  public Map<IdempotencyKey, Receipt> receipts(List<IdempotencyKey> keys) {
+    Map<IdempotencyKey, Receipt> known = new HashMap<>();
     // Run by run, so that the cache misses in a large filter overlap.
     for (KeyRun run : keyRuns) {
-      for (RequestKey key : keys) {
+      for (IdempotencyKey key : keys) {
         if (!known.containsKey(key)) {
           run.find(key).ifPresent(receipt -> known.put(key, receipt));
         }
@@ -196,8 +196,8 @@ public record Manifest(
     return known;
   }
 
-  public List<Stored> parts() {
-    return Stream.<Stored>concat(allSegments().stream(), keyRuns.stream()).toList();
+  public List<StoredPart> parts() {
+    return Stream.<StoredPart>concat(allSegments().stream(), keyRuns.stream()).toList();
   }
 
   /** The files in which its parts lie, with repeats. */

@@ -8,21 +8,21 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import tessera.index.segment.Derived;
 import tessera.index.segment.LegacyPatches;
 import tessera.index.segment.LiveSegment;
-import tessera.store.Config;
-import tessera.store.Formats;
+import tessera.index.segment.SegmentCache;
+import tessera.store.config.Config;
+import tessera.store.config.Formats;
 import tessera.store.file.Extent;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
 import tessera.store.log.LogRecord;
-import tessera.store.part.Changes;
-import tessera.store.part.Journals;
+import tessera.store.part.MergeChanges;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
-import tessera.store.part.Stored;
-import tessera.store.part.StoredSegment;
+import tessera.store.part.StoredPart;
+import tessera.store.segment.SegmentJournals;
+import tessera.store.segment.StoredSegment;
 
 /**
  * The one function from a manifest and a record to the next manifest, for primary, replica and
@@ -31,18 +31,18 @@ import tessera.store.part.StoredSegment;
  * <p>Its only effect is to append to journals of deletes and patches, which the older manifest does
  * not see. It opens new parts first, so if one is damaged it has changed nothing.
  */
-final class Replay {
+public final class Replay {
   private static final Comparator<StoredSegment> LARGEST_FIRST =
       Comparator.comparingInt(segment -> -segment.live().segment().size());
 
   /** Finds the parts that a record introduces. */
-  interface Parts {
+  public interface Parts {
     Extent locate(LogRecord record, Part part);
 
-    @Nullable Journals loadedJournals(Part part);
+    @Nullable SegmentJournals loadedJournals(Part part);
 
-    default Losses losses() {
-      return Losses.NONE;
+    default LostParts lostParts() {
+      return LostParts.NONE;
     }
   }
 
@@ -56,7 +56,7 @@ final class Replay {
   private long servedMillis;
   private long deletesKeptFromMillis;
   private Edit.Reclaim reclaimed;
-  private History history;
+  private EpochHistory history;
   private Manifest.@Nullable Settings settings;
   private Optional<Edit.Group> group;
 
@@ -76,7 +76,7 @@ final class Replay {
     group = before.group();
   }
 
-  static Manifest apply(Manifest before, LogRecord record, Parts parts) {
+  public static Manifest apply(Manifest before, LogRecord record, Parts parts) {
     Replay replay = new Replay(before, record, parts);
     replay.require(record.previous().equals(before.id()), "does not follow " + before.id());
     return replay.run();
@@ -122,11 +122,11 @@ final class Replay {
     commit.keys().filter(part -> !isLost(part)).ifPresent(part -> keyRuns.add(openKeys(part)));
     List<Edit.Patching> patchings =
         commit.patchings().stream()
-            .filter(patching -> !parts.losses().has(patching.segment()))
+            .filter(patching -> !parts.lostParts().has(patching.segment()))
             .map(this::upgraded)
             .toList();
     for (Edit.Removal removal : commit.removals()) {
-      if (!parts.losses().has(removal.segment())) {
+      if (!parts.lostParts().has(removal.segment())) {
         change(removal.segment(), segment -> segment.delete(removal.positions()));
       }
     }
@@ -145,8 +145,8 @@ final class Replay {
   }
 
   private void merge(Edit.Merge merge) {
-    Predicate<Stored> isInput = part -> merge.inputs().contains(part.id());
-    if (merge.inputs().stream().anyMatch(parts.losses()::has)
+    Predicate<StoredPart> isInput = part -> merge.inputs().contains(part.id());
+    if (merge.inputs().stream().anyMatch(parts.lostParts()::has)
         || merge.parts().stream().anyMatch(this::isLost)) {
       mergeWithLosses(merge, isInput);
     } else if (merge.kind().isSegment()) {
@@ -165,14 +165,14 @@ final class Replay {
   }
 
   /** An output has all that a lost input had. One without its later changes is of no use. */
-  private void mergeWithLosses(Edit.Merge merge, Predicate<Stored> isInput) {
+  private void mergeWithLosses(Edit.Merge merge, Predicate<StoredPart> isInput) {
     List.of(segments, versions, keyRuns).forEach(family -> family.removeIf(isInput));
     Part output = merge.output().orElse(null);
     if (output == null) {
       return;
     }
     if (merge.parts().stream().anyMatch(this::isLost)) {
-      parts.losses().add(output.id());
+      parts.lostParts().add(output.id());
     } else if (merge.kind().isSegment()) {
       segmentsOf(merge.kind()).add(openMerged(output, merge, List.of()));
     } else {
@@ -181,7 +181,7 @@ final class Replay {
   }
 
   private boolean isLost(Part part) {
-    return parts.losses().claims(part, () -> parts.locate(record, part));
+    return parts.lostParts().claims(part, () -> parts.locate(record, part));
   }
 
   private void configure(Edit.Configure configure) {
@@ -201,14 +201,14 @@ final class Replay {
   }
 
   private void lead(Edit.Lead lead) {
-    History.Term term = new History.Term(record.id(), seq, lead.jump());
+    EpochHistory.Term term = new EpochHistory.Term(record.id(), seq, lead.jump());
     history = history.with(term);
     seq = term.openingSeq();
   }
 
   /** Removes parts, and returns how many. Inline ones were counted as log when they came. */
-  private <T extends Stored> int retire(List<T> from, Predicate<? super T> retired) {
-    List<Part> gone = from.stream().filter(retired).map(Stored::part).toList();
+  private <T extends StoredPart> int retire(List<T> from, Predicate<? super T> retired) {
+    List<Part> gone = from.stream().filter(retired).map(StoredPart::part).toList();
     turnoverBytes +=
         gone.stream().filter(part -> !part.inline()).mapToLong(Part::lengthBytes).sum();
     from.removeIf(retired);
@@ -218,27 +218,27 @@ final class Replay {
   /** Journals that were made ready for some other record are left for those in the file. */
   private StoredSegment openMerged(Part part, Edit.Merge merge, List<StoredSegment> inputs) {
     List<Part> rounds = merge.rounds();
-    Journals loaded = parts.loadedJournals(part);
-    Optional<Changes> rest =
+    SegmentJournals loaded = parts.loadedJournals(part);
+    Optional<MergeChanges> rest =
         loaded == null ? Optional.empty() : loaded.lackOf(rounds.size(), merge.changes());
-    Journals usable = rest.isPresent() ? loaded : null;
-    Changes due = rest.orElse(merge.changes());
+    SegmentJournals usable = rest.isPresent() ? loaded : null;
+    MergeChanges due = rest.orElse(merge.changes());
     StoredSegment output = openSegment(part, usable);
     for (Part round : rounds.subList(usable == null ? 0 : usable.rounds(), rounds.size())) {
       output = output.withRound(parts.locate(record, round));
     }
     // A second edition was analysed afresh, and may have other terms than the inputs.
     if (output.editions() == null) {
-      derivedOf(output).inherit(inputs.stream().map(Replay::derivedOf).toList());
+      cacheOf(output).inherit(inputs.stream().map(Replay::cacheOf).toList());
     }
     return output.delete(due.deleted()).patch(due.patches());
   }
 
-  private static Derived derivedOf(StoredSegment stored) {
-    return stored.live().segment().derived();
+  private static SegmentCache cacheOf(StoredSegment stored) {
+    return stored.live().segment().cache();
   }
 
-  private StoredSegment openSegment(Part part, @Nullable Journals loaded) {
+  private StoredSegment openSegment(Part part, @Nullable SegmentJournals loaded) {
     StoredSegment opened =
         StoredSegment.open(
             part, parts.locate(record, part), loaded, Objects.requireNonNull(settings).schema());

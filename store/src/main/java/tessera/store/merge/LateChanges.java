@@ -6,7 +6,7 @@ import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
 import tessera.index.segment.LiveSegment;
 import tessera.index.updates.PatchSet;
-import tessera.store.part.Changes;
+import tessera.store.part.MergeChanges;
 
 /**
  * What reached a merge's inputs between two states, as changes to its output. It is taken out once,
@@ -44,12 +44,12 @@ final class LateChanges {
   }
 
   /** Empty at the end. */
-  Changes nextPiece() {
+  MergeChanges nextPiece() {
     return next(PIECE_DELETES, PatchSet.PIECE_BYTES);
   }
 
   /** For a caller that has looked at the size. */
-  Changes rest() {
+  MergeChanges rest() {
     return next(Integer.MAX_VALUE, Integer.MAX_VALUE);
   }
 
@@ -76,12 +76,12 @@ final class LateChanges {
     return patches.build();
   }
 
-  private Changes next(int mostDeletes, int aboutPatchBytes) {
+  private MergeChanges next(int mostDeletes, int aboutPatchBytes) {
     IntStream.Builder deleted = IntStream.builder();
     for (int n = 0, position; n < mostDeletes && (position = nextDelete()) >= 0; n++) {
       deleted.add(position);
     }
-    return new Changes(deleted.build().sorted().toArray(), nextPatches(aboutPatchBytes));
+    return new MergeChanges(deleted.build().sorted().toArray(), nextPatches(aboutPatchBytes));
   }
 
   /** Or -1. */

@@ -12,24 +12,24 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tessera.store.Blob;
-import tessera.store.Recipe;
 import tessera.store.blob.BlobStore;
+import tessera.store.blob.MergeDelta;
 import tessera.store.blob.SealedFile;
+import tessera.store.context.StoreContext;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
+import tessera.store.file.FileLease;
 import tessera.store.file.FileOutput;
-import tessera.store.file.Host;
-import tessera.store.file.Lease;
-import tessera.store.file.Room.Reservation;
+import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
-import tessera.store.log.Position;
 import tessera.store.manifest.Manifest;
-import tessera.store.part.Changes;
+import tessera.store.part.Blob;
+import tessera.store.part.MergeChanges;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
-import tessera.store.part.Round;
-import tessera.store.part.Stored;
+import tessera.store.part.StoredPart;
+import tessera.store.segment.CatchUpRound;
+import tessera.store.space.DiskSpace.Reservation;
 
 /** One merge, from its start until it is logged or given up. */
 final class Merge {
@@ -44,28 +44,28 @@ final class Merge {
     READY
   }
 
-  private record Written(SealedFile file, Map<Long, Recipe> recipes) {}
+  private record Written(SealedFile file, Map<Long, MergeDelta> deltas) {}
 
-  private final Host host;
-  private final Rewrite rewrite;
+  private final StoreContext context;
+  private final MergeJob mergeJob;
   private final PartId outputId;
   private final int tier;
 
   /** The state from which it makes an edition for the next schema, if it makes one. */
-  private final @Nullable Position reindexesFrom;
+  private final @Nullable LogPosition reindexesFrom;
 
   private final List<Runnable> cleanups = new ArrayList<>();
   private final List<Part> rounds = new ArrayList<>();
-  private final Pursuit pursuit = new Pursuit();
+  private final MergeCatchUp catchUp = new MergeCatchUp();
   private final List<DataFile> written = new ArrayList<>();
   private Stage stage = Stage.RUNNING;
   private Optional<Part> output = Optional.empty();
   private List<byte[]> payload = List.of();
 
-  Merge(Host host, Rewrite rewrite, PartId outputId, int tier, Manifest base) {
+  Merge(StoreContext context, MergeJob mergeJob, PartId outputId, int tier, Manifest base) {
     this.reindexesFrom = base.nextSchema() == null ? null : base.position();
-    this.host = host;
-    this.rewrite = rewrite;
+    this.context = context;
+    this.mergeJob = mergeJob;
     this.outputId = outputId;
     this.tier = tier;
   }
@@ -79,11 +79,11 @@ final class Merge {
   }
 
   boolean isRunningAlone() {
-    return stage == Stage.RUNNING && rewrite.inputs().size() == 1;
+    return stage == Stage.RUNNING && mergeJob.inputs().size() == 1;
   }
 
   List<PartId> inputs() {
-    return rewrite.inputs().stream().map(Stored::id).toList();
+    return mergeJob.inputs().stream().map(StoredPart::id).toList();
   }
 
   /** Its output and its rounds, all of which a node needs for its record. */
@@ -98,21 +98,21 @@ final class Merge {
     return stage == Stage.OFFERED && files().getLast().equals(offer);
   }
 
-  /** See {@link Rewrite#lateBytes}. */
+  /** See {@link MergeJob#lateBytes}. */
   long lateBytes(Manifest state) {
-    return rewrite.lateBytes(state);
+    return mergeJob.lateBytes(state);
   }
 
   /** Whether its inputs change faster than its rounds can be copied. */
   boolean holdsUpWrites(Manifest staged) {
-    return pursuit.isPacing()
+    return catchUp.isPacing()
         && stage == Stage.OFFERED
-        && pursuit.holdsUpWrites(lateBytes(staged), host.jobs().nanos());
+        && catchUp.holdsUpWrites(lateBytes(staged), context.jobs().nanos());
   }
 
   /** What its files and its scratch files have come to. */
   long writtenBytes() {
-    return Stream.concat(written.stream(), rewrite.spills().stream())
+    return Stream.concat(written.stream(), mergeJob.spills().stream())
         .mapToLong(DataFile::usedBytes)
         .sum();
   }
@@ -136,7 +136,7 @@ final class Merge {
     run(
         Lane.FLUSH,
         List.of(),
-        () -> rewrite.catchUp(committed),
+        () -> mergeJob.catchUp(committed),
         changes -> {
           if (!blobs.applyAhead(blob, changes, ready)) {
             ready.run();
@@ -156,15 +156,15 @@ final class Merge {
       Consumer<Exception> failed) {
     DataFile file = createFile(id);
     room.isFor(file);
-    Round round = new Round(outputId.number(), rounds.size());
+    CatchUpRound round = new CatchUpRound(outputId.number(), rounds.size());
     stage = Stage.CATCHING_UP;
-    pursuit.beginRound(lateBytes(committed), host.jobs().nanos());
+    catchUp.beginRound(lateBytes(committed), context.jobs().nanos());
     run(
         Lane.MERGE,
         List.of(file),
         () -> {
           FileOutput out = new FileOutput(file, cancelled);
-          rewrite.writeRound(out, round, committed);
+          mergeJob.writeRound(out, round, committed);
           return seal(id, file, out);
         },
         finished -> {
@@ -182,7 +182,7 @@ final class Merge {
   void runInline(long mostLateBytes, Runnable done, Consumer<Exception> failed) {
     run(
         Lane.MERGE,
-        rewrite.spills(),
+        mergeJob.spills(),
         () -> writeInline(mostLateBytes),
         bytes -> {
           if (bytes.length > 0) {
@@ -204,28 +204,28 @@ final class Merge {
       Consumer<Exception> failed) {
     DataFile file = createFile(outputId);
     FileOutput out;
-    if (rewrite.spills().isEmpty()) {
+    if (mergeJob.spills().isEmpty()) {
       // Its size is known, and it may be the merge that frees a full disk.
       room.isFor(file);
       out = new FileOutput(file, cancelled);
     } else {
       out = room.outputTo(file, cancelled);
     }
-    Arena scratch = host.directory().newScratch();
-    cleanups.add(() -> host.directory().free(scratch));
+    Arena scratch = context.directory().newScratch();
+    cleanups.add(() -> context.directory().free(scratch));
     run(
         Lane.MERGE,
-        Stream.concat(Stream.of(file), rewrite.spills().stream()).toList(),
+        Stream.concat(Stream.of(file), mergeJob.spills().stream()).toList(),
         () -> {
-          rewrite.write(out, scratch, Long.MAX_VALUE);
+          mergeJob.write(out, scratch, Long.MAX_VALUE);
           SealedFile sealed = seal(outputId, file, out);
-          return new Written(sealed, rewrite.recipesOf(sealed));
+          return new Written(sealed, mergeJob.deltasOf(sealed));
         },
         finished -> {
           if (!cancelled.getAsBoolean()) {
             blobs.adopt(finished.file);
             Blob blob = finished.file.blob();
-            finished.recipes.forEach((at, recipe) -> blobs.recipes().keep(blob, at, recipe));
+            finished.deltas.forEach((at, delta) -> blobs.deltas().keep(blob, at, delta));
           }
           output = Optional.of(finished.file.part());
           stage = Stage.OFFERED;
@@ -235,15 +235,15 @@ final class Merge {
   }
 
   boolean suits(Manifest staged) {
-    return rewrite.suits(staged);
+    return mergeJob.suits(staged);
   }
 
-  boolean beganReindexingBefore(Position position) {
+  boolean beganReindexingBefore(LogPosition position) {
     return reindexesFrom != null && position.isAfter(reindexesFrom);
   }
 
   Edit.Merge edit(Manifest staged) {
-    Changes rest = rewrite.changesUpTo(staged);
+    MergeChanges rest = mergeJob.changesUpTo(staged);
     return new Edit.Merge(inputs(), output, List.copyOf(rounds), rest.deleted(), rest.patches());
   }
 
@@ -259,23 +259,23 @@ final class Merge {
   }
 
   private DataFile createFile(PartId id) {
-    DataFile file = host.directory().create(id.name());
+    DataFile file = context.directory().create(id.name());
     written.add(file);
-    cleanups.add(new Lease(List.of(file))::release);
+    cleanups.add(new FileLease(List.of(file))::release);
     return file;
   }
 
   private SealedFile seal(PartId id, DataFile file, FileOutput out) {
     Blob written = Part.filling(id, out.written()).blob();
-    return SealedFile.seal(file, host.directory()).expect(written);
+    return SealedFile.seal(file, context.directory()).expect(written);
   }
 
   /** A confined arena closes without stopping other threads, which matters many times a second. */
   private byte[] writeInline(long mostLateBytes) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try (Arena scratch = Arena.ofConfined()) {
-      rewrite.write(out, scratch, mostLateBytes);
-      rewrite.leaveScratch();
+      mergeJob.write(out, scratch, mostLateBytes);
+      mergeJob.leaveScratch();
     }
     return out.toByteArray();
   }
@@ -287,7 +287,7 @@ final class Merge {
       Consumer<T> done,
       Consumer<Exception> failed) {
     List<DataFile> uses = new ArrayList<>(outputs);
-    rewrite.inputs().forEach(input -> uses.add(input.extent().file()));
-    host.jobs().run(lane, uses, job, done, failed);
+    mergeJob.inputs().forEach(input -> uses.add(input.extent().file()));
+    context.jobs().run(lane, uses, job, done, failed);
   }
 }

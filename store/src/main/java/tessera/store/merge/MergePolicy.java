@@ -8,10 +8,10 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tessera.index.segment.LiveSegment;
-import tessera.store.file.Room;
 import tessera.store.part.PartId;
-import tessera.store.part.Stored;
-import tessera.store.part.StoredSegment;
+import tessera.store.part.StoredPart;
+import tessera.store.segment.StoredSegment;
+import tessera.store.space.DiskSpace;
 
 /**
  * Chooses what to merge, as a pure function. A part is merged with the smaller ones near its size
@@ -80,7 +80,7 @@ record MergePolicy(
     /** A journal of about two patches a listing is worth a rewrite of its segment. */
     private static final long PATCH_BYTES_PER_LISTING = 128;
 
-    static Candidate of(Stored part, DeadWeights weights, Room room, boolean busy) {
+    static Candidate of(StoredPart part, DeletedBytes weights, DiskSpace space, boolean busy) {
       long sizeBytes = part.part().lengthBytes();
       long liveBytes = sizeBytes;
       long excessPatchBytes = 0;
@@ -89,7 +89,7 @@ record MergePolicy(
         liveBytes = weights.liveBytes(segment);
         excessPatchBytes = live.journalBytes() - PATCH_BYTES_PER_LISTING * live.segment().size();
       }
-      long outputBytes = liveBytes == 0 ? 0 : liveBytes + room.mergedBytesOf(part.journalBytes());
+      long outputBytes = liveBytes == 0 ? 0 : liveBytes + space.mergedBytesOf(part.journalBytes());
       return new Candidate(part.id(), sizeBytes, liveBytes, outputBytes, excessPatchBytes, busy);
     }
 
@@ -117,7 +117,7 @@ record MergePolicy(
   /**
    * Merges large parts sooner: a listing is written more times, and searches meet fewer parts.
    *
-   * @param strain see {@link Strain}. A heavier stream is rewritten fewer times.
+   * @param strain see {@link FlushLoad}. A heavier stream is rewritten fewer times.
    */
   MergePolicy forSearches(double strain) {
     return reshaped(

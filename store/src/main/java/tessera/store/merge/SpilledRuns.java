@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import tessera.index.listing.Listing;
 import tessera.index.memory.HeapBudget;
-import tessera.index.memory.HeapLedger;
+import tessera.index.memory.HeapPool;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
@@ -32,7 +32,7 @@ public final class SpilledRuns implements AutoCloseable {
   /** So all the jobs that share the heap index one such listing at a time. */
   private static final Object LARGE_LISTING_TURN = new Object();
 
-  private final HeapLedger.Account heap;
+  private final HeapPool.Account heap;
   private final Schema schema;
   private final int format;
   private final DataFile spill;
@@ -43,7 +43,7 @@ public final class SpilledRuns implements AutoCloseable {
   private long builtListings;
   private long builtBytes;
 
-  public SpilledRuns(Schema schema, int format, FileOutput out, HeapLedger ledger) {
+  public SpilledRuns(Schema schema, int format, FileOutput out, HeapPool ledger) {
     this.heap = ledger.open(LEAST_RUN_BYTES);
     this.schema = schema;
     this.format = format;

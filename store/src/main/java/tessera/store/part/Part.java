@@ -3,7 +3,6 @@ package tessera.store.part;
 import java.io.IOException;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
-import tessera.store.Blob;
 import tessera.store.file.Checksums;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;

@@ -7,7 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
 
 /** Names a part for good: only one primary makes parts in an epoch, and it counts them. */
 public record PartId(Kind kind, Epoch epoch, long number) {
@@ -20,7 +20,10 @@ public record PartId(Kind kind, Epoch epoch, long number) {
     KEYS,
     /** A segment of rows, which hold the versions of ids. */
     VERSIONS,
-    /** One {@link Round} of what changed in a merge's inputs while its output was copied. */
+    /**
+     * One {@link tessera.store.segment.CatchUpRound} of what changed in a merge's inputs while its
+     * output was copied.
+     */
     CHANGES,
     /** A checkpoint for another node. Its epoch and number are those of its last record. */
     IMAGE;

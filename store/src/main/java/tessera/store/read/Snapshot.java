@@ -3,8 +3,8 @@ package tessera.store.read;
 import java.util.List;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
-import tessera.store.Config;
-import tessera.store.Token;
+import tessera.store.config.Config;
+import tessera.store.id.Token;
 
 /**
  * One reader's pin on one committed state. Its memory stays mapped until it is closed. Any thread.

@@ -3,9 +3,9 @@ package tessera.store.read;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import tessera.store.Ancestor;
-import tessera.store.Token;
-import tessera.store.log.Position;
+import tessera.store.config.AncestorCluster;
+import tessera.store.id.LogPosition;
+import tessera.store.id.Token;
 
 /** The committed states that a node keeps, from its reclaim point on. Thread-safe; never blocks. */
 public interface Snapshots {
@@ -39,10 +39,10 @@ public interface Snapshots {
   boolean reached(Token token);
 
   /** The clusters that this one descends from, oldest first. */
-  List<Ancestor> ancestors();
+  List<AncestorCluster> ancestors();
 
   /** The oldest position that is pinned now, or was pinned or the newest since the last call. */
-  Position takeOldestUsed();
+  LogPosition takeOldestUsed();
 
   /** The numbers of the snapshots that are pinned now, or were since the last call. */
   List<Long> takeRead();
@@ -51,9 +51,9 @@ public interface Snapshots {
   void noteRead(Collection<Long> seqs);
 
   /** The lease of the states before this one has ended, unless news of a use is on its way. */
-  Position closingBefore();
+  LogPosition closingBefore();
 
-  void setClosingBefore(Position position);
+  void setClosingBefore(LogPosition position);
 
   /** Whether a snapshot is one of those. A read that began now might not renew it in time. */
   boolean isClosing(long seq);

@@ -7,17 +7,17 @@ import tessera.index.Refusal;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Overlay;
 import tessera.index.memory.HeapBudget;
-import tessera.index.memory.HeapLedger;
+import tessera.index.memory.HeapPool;
 import tessera.index.schema.Schema;
 import tessera.index.search.request.ListingFilter;
 import tessera.index.write.Document;
-import tessera.store.keys.RequestKey;
+import tessera.store.keys.IdempotencyKey;
 
 /** One write request, analysed, or with the reason why it could not be. */
 public final class Batch {
   final List<Line> lines;
 
-  /** Whether any line has a {@link Rule}. */
+  /** Whether any line has a {@link DependentOperation}. */
   final boolean hasRules;
 
   private final boolean isBulk;
@@ -26,7 +26,7 @@ public final class Batch {
   /** By line. A flush shares its lines out by them, without a cache miss on each. */
   final int[] idHashes;
 
-  final @Nullable RequestKey key;
+  final @Nullable IdempotencyKey key;
   final long digest;
   final int sizeBytes;
   final Schema schema;
@@ -36,7 +36,7 @@ public final class Batch {
   /** What its account holds for its lines, and for indexing those that are puts. */
   final long heapBytes;
 
-  private final HeapLedger.Account heap;
+  private final HeapPool.Account heap;
 
   /**
    * An operation, prepared.
@@ -47,13 +47,13 @@ public final class Batch {
    * @param rule all that makes it more than its operation, which is a plain one
    */
   record Line(
-      Id id,
+      ListingId id,
       Operation operation,
       @Nullable Document document,
       @Nullable Overlay overlay,
-      @Nullable Rule rule) {
+      @Nullable DependentOperation rule) {
     Line(Operation operation, @Nullable Document document, @Nullable Overlay overlay) {
-      this(new Id(operation.id()), operation, document, overlay, null);
+      this(new ListingId(operation.id()), operation, document, overlay, null);
     }
 
     boolean isRewrite() {
@@ -75,22 +75,22 @@ public final class Batch {
     }
 
     /** The same line for one of the listings that its filter selects. */
-    Line of(Id listing) {
+    Line of(ListingId listing) {
       return new Line(listing, operation, document, overlay, rule);
     }
 
-    Line with(@Nullable Document otherDocument, @Nullable Rule otherRule) {
+    Line with(@Nullable Document otherDocument, @Nullable DependentOperation otherRule) {
       return new Line(id, operation, otherDocument, overlay, otherRule);
     }
   }
 
   private Batch(
       byte[] ndjson,
-      @Nullable RequestKey key,
+      @Nullable IdempotencyKey key,
       long digest,
       Schema schema,
       List<Line> read,
-      HeapLedger.Account heap,
+      HeapPool.Account heap,
       long heapBytes,
       @Nullable Refusal refusal) {
     this.heap = heap;
@@ -116,30 +116,32 @@ public final class Batch {
    * @param heap is charged for it. The caller closes that when the batch has its outcome.
    */
   public static Batch parse(
-      byte[] ndjson, @Nullable String idempotencyKey, Schema schema, HeapLedger.Account heap) {
+      byte[] ndjson, @Nullable String idempotencyKey, Schema schema, HeapPool.Account heap) {
     return idempotencyKey == null
         ? read(ndjson, null, 0, schema, heap)
-        : read(ndjson, RequestKey.of(idempotencyKey), RequestKey.digest(ndjson), schema, heap);
+        : read(
+            ndjson, IdempotencyKey.of(idempotencyKey), IdempotencyKey.digest(ndjson), schema, heap);
   }
 
   /** For a store without a node, whose caller bounds how many batches are under way. */
   public static Batch parse(byte[] ndjson, @Nullable String idempotencyKey, Schema schema) {
-    return parse(ndjson, idempotencyKey, schema, new HeapLedger(HeapBudget.OF_THIS_JVM).open());
+    return parse(ndjson, idempotencyKey, schema, new HeapPool(HeapBudget.OF_THIS_JVM).open());
   }
 
   private static Batch read(
       byte[] ndjson,
-      @Nullable RequestKey key,
+      @Nullable IdempotencyKey key,
       long digest,
       Schema schema,
-      HeapLedger.Account heap) {
+      HeapPool.Account heap) {
     try {
       BatchReader reader = new BatchReader(schema, heap);
       List<Line> lines = reader.read(ndjson);
       return new Batch(ndjson, key, digest, schema, lines, heap, reader.heapBytes(), null);
     } catch (RuntimeException failure) {
       var _ = heap.resize(0);
-      Refusal why = failure instanceof Refusal refusal ? refusal : Faults.refusalFor(failure);
+      Refusal why =
+          failure instanceof Refusal refusal ? refusal : InternalErrors.refusalFor(failure);
       return new Batch(ndjson, key, digest, schema, List.of(), heap, 0, why);
     }
   }
@@ -176,7 +178,7 @@ public final class Batch {
       case Operation.Delete delete -> new Line(delete, null, null);
       case Operation.Dependent dependent -> {
         Line plain = line(dependent.plain(), schema);
-        yield plain.with(plain.document, Rule.of(dependent, schema));
+        yield plain.with(plain.document, DependentOperation.of(dependent, schema));
       }
     };
   }

@@ -6,9 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.memory.HeapBudget;
-import tessera.index.memory.HeapLedger;
+import tessera.index.memory.HeapPool;
 import tessera.index.schema.Schema;
 import tessera.index.write.Document;
 
@@ -31,15 +31,15 @@ final class BatchReader {
   private static final long READING_GROWTH = 80;
 
   private final Schema schema;
-  private final HeapLedger.Account heap;
+  private final HeapPool.Account heap;
   private final List<Batch.Line> lines = new ArrayList<>();
-  private final Effort effort = new Effort();
+  private final WorkLimit work = new WorkLimit();
   private long buildBytes;
   private long otherBytes;
   private int filterValues;
   private int selectingLines;
 
-  BatchReader(Schema schema, HeapLedger.Account heap) {
+  BatchReader(Schema schema, HeapPool.Account heap) {
     this.schema = schema;
     this.heap = heap;
   }
@@ -47,7 +47,7 @@ final class BatchReader {
   /** Throws the batch's refusal, which is {@code overloaded} if the heap has no room for it. */
   List<Batch.Line> read(byte[] ndjson) {
     try {
-      Operations.parse(ndjson, schema, this::expect, this::add);
+      OperationReader.parse(ndjson, schema, this::expect, this::add);
     } finally {
       heap.stopGrowing();
     }
@@ -61,7 +61,7 @@ final class BatchReader {
 
   /** Less than half of what indexing will take is in use yet. */
   private void expect(int lineBytes) {
-    long readingBytes = READING_GROWTH * Math.min(lineBytes, Operations.MAX_LISTING_BYTES);
+    long readingBytes = READING_GROWTH * Math.min(lineBytes, OperationReader.MAX_LISTING_BYTES);
     heap.await(Math.min(heapBytes() / 2 + readingBytes, HeapBudget.OF_THIS_JVM.batchBytes()));
   }
 
@@ -73,7 +73,7 @@ final class BatchReader {
       otherBytes += PATCH_COPIES * length(dependent.restored());
     }
     if (plain instanceof Operation.Put put) {
-      effort.analyse(put.listing(), schema);
+      work.analyse(put.listing(), schema);
     } else if (plain instanceof Operation.Patch patch) {
       otherBytes += PATCH_COPIES * length(patch.changes());
     }
@@ -81,7 +81,7 @@ final class BatchReader {
     Document document = line.document();
     buildBytes += document == null ? 0 : document.buildBytes();
     FlushMemory.require(buildBytes);
-    Rule rule = line.rule();
+    DependentOperation rule = line.rule();
     if (rule != null) {
       filterValues += rule.valueCount();
       selectingLines += line.where() == null ? 0 : 1;

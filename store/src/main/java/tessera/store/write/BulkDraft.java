@@ -1,7 +1,7 @@
 package tessera.store.write;
 
-import static tessera.store.write.Selection.docOf;
-import static tessera.store.write.Selection.segmentOf;
+import static tessera.store.write.FilterSelection.docOf;
+import static tessera.store.write.FilterSelection.segmentOf;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,12 +15,12 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.LiveSegment;
-import tessera.index.write.Rows;
+import tessera.index.write.RowSegments;
 import tessera.store.log.Edit;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
-import tessera.store.part.StoredSegment;
+import tessera.store.segment.StoredSegment;
 import tessera.store.write.BulkFlush.Made;
 
 /**
@@ -38,7 +38,7 @@ final class BulkDraft {
    * @param rows those of its part of versions, if it has one, by position
    * @param toIndex the listings that it has left to the flush
    */
-  record Piece(Made made, List<Rows.Row> rows, List<Id> toIndex) {}
+  record Piece(Made made, List<RowSegments.Row> rows, List<ListingId> toIndex) {}
 
   /** What the flush must do itself, and the jobs that give what is still right of the draft. */
   record Rest(Targets targets, List<Callable<Made>> kept) {}
@@ -46,12 +46,12 @@ final class BulkDraft {
   private final PinnedState pinned;
   private final Manifest base;
   private final Targets targets;
-  private final @Nullable Prebuilt prebuilt;
+  private final @Nullable PrebuiltSegment prebuilt;
   private final Set<PartId> parts;
   private @Nullable List<Piece> pieces;
 
   /** Takes targets with none that is named. */
-  BulkDraft(PinnedState pinned, Targets targets, @Nullable Prebuilt prebuilt) {
+  BulkDraft(PinnedState pinned, Targets targets, @Nullable PrebuiltSegment prebuilt) {
     this.pinned = pinned;
     this.targets = targets;
     this.prebuilt = prebuilt;
@@ -64,7 +64,7 @@ final class BulkDraft {
     return parts;
   }
 
-  Selection selection() {
+  FilterSelection selection() {
     return targets.selection();
   }
 
@@ -77,19 +77,19 @@ final class BulkDraft {
     return pinned.knowsChanges() && state.config().equals(base.config());
   }
 
-  /** For a job, once it is finished. Throws as making a {@link Selection} does. */
+  /** For a job, once it is finished. Throws as making a {@link FilterSelection} does. */
   Rest restIn(Manifest state, Runnable checkpoint) {
-    List<Id> ids = pinned.changed();
+    List<ListingId> ids = pinned.changed();
     Map<PartId, BitSet> outdated = new HashMap<>();
     for (StoredSegment segment : base.allSegments()) {
       outdated.put(segment.id(), new BitSet());
     }
     int[] unmatched = new int[targets.selectingLines()];
-    for (long place : Selection.placesOf(ids, base.segments())) {
+    for (long place : FilterSelection.placesOf(ids, base.segments())) {
       docsOf(outdated, base.segments().get(segmentOf(place)).id()).set(docOf(place));
       targets.forEachMatch(place, filter -> unmatched[filter]--);
     }
-    for (long place : Selection.placesOf(ids, base.versions())) {
+    for (long place : FilterSelection.placesOf(ids, base.versions())) {
       docsOf(outdated, base.versions().get(segmentOf(place)).id()).set(docOf(place));
     }
     BitSet ofPrebuilt = new BitSet();
@@ -116,7 +116,7 @@ final class BulkDraft {
       removals.add(new Edit.Removal(removal.segment(), docs));
     }
     for (Part ownRows : made.parts().keySet()) {
-      IntPredicate isOutdated = row -> pinned.hasChanged(new Id(piece.rows.get(row).id()));
+      IntPredicate isOutdated = row -> pinned.hasChanged(new ListingId(piece.rows.get(row).id()));
       int[] rows = IntStream.range(0, piece.rows.size()).filter(isOutdated).toArray();
       removals.add(new Edit.Removal(ownRows.id(), rows));
     }

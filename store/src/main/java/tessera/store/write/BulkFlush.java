@@ -17,11 +17,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.memory.HeapBudget;
-import tessera.index.segment.Reading;
+import tessera.index.segment.SegmentAccess;
 import tessera.index.write.Document;
-import tessera.index.write.Rows;
-import tessera.store.Tuning;
-import tessera.store.keys.KeyRuns;
+import tessera.index.write.RowSegments;
+import tessera.store.config.Tuning;
+import tessera.store.keys.KeyRunWriter;
 import tessera.store.keys.Receipt;
 import tessera.store.log.Edit;
 import tessera.store.manifest.Manifest;
@@ -34,7 +34,9 @@ import tessera.store.part.PartId;
  * nothing outside itself.
  */
 final class BulkFlush {
-  /** What is left beside a {@link Prebuilt} may be so much more, or it might never be enough. */
+  /**
+   * What is left beside a {@link PrebuiltSegment} may be so much more, or it might never be enough.
+   */
   private static final int REMAINDER_FACTOR = 8;
 
   /** Thrown when so much must be indexed that other writes should not wait for it. */
@@ -49,7 +51,7 @@ final class BulkFlush {
   /**
    * What one job made of its share.
    *
-   * @param prebuiltDocs those of the {@link Prebuilt} that it keeps
+   * @param prebuiltDocs those of the {@link PrebuiltSegment} that it keeps
    * @param matched for each line with a filter, what it adds to the count
    * @param missing by line, the ids that the answer lists
    */
@@ -75,7 +77,7 @@ final class BulkFlush {
 
   private final Manifest base;
   private final Batch batch;
-  private final @Nullable Prebuilt prebuilt;
+  private final @Nullable PrebuiltSegment prebuilt;
   private final Tuning tuning;
   private final long servedMillis;
 
@@ -85,7 +87,11 @@ final class BulkFlush {
   private final AtomicLong indexingBytes = new AtomicLong();
 
   BulkFlush(
-      Manifest base, Batch batch, @Nullable Prebuilt prebuilt, Tuning tuning, long servedMillis) {
+      Manifest base,
+      Batch batch,
+      @Nullable PrebuiltSegment prebuilt,
+      Tuning tuning,
+      long servedMillis) {
     this.base = base;
     this.batch = batch;
     this.prebuilt = prebuilt;
@@ -118,12 +124,13 @@ final class BulkFlush {
   /** The same for a {@link BulkDraft}. They index nothing. */
   List<Callable<BulkDraft.Piece>> draftJobs(Targets targets, Function<PartId.Kind, PartId> newId) {
     List<Callable<BulkDraft.Piece>> jobs = new ArrayList<>();
-    for (BulkShare share : BulkShare.of(targets, Prebuild.MAX_JOBS, tuning)) {
+    for (BulkShare share : BulkShare.of(targets, BulkSegmentBuilder.MAX_JOBS, tuning)) {
       PartId versionsId = newId.apply(PartId.Kind.VERSIONS);
       jobs.add(
           () -> {
-            List<Id> toIndex = new ArrayList<>();
-            Made made = run(share, each -> toIndex.add(new Id(each.listing().id())), versionsId);
+            List<ListingId> toIndex = new ArrayList<>();
+            Made made =
+                run(share, each -> toIndex.add(new ListingId(each.listing().id())), versionsId);
             return new BulkDraft.Piece(made, share.rows, toIndex);
           });
     }
@@ -149,7 +156,7 @@ final class BulkFlush {
     Receipt receipt = receipt(made);
     Optional<Part> keys = Optional.empty();
     if (batch.key != null) {
-      payload.add(KeyRuns.build(new TreeMap<>(Map.of(batch.key, receipt)), servedMillis));
+      payload.add(KeyRunWriter.build(new TreeMap<>(Map.of(batch.key, receipt)), servedMillis));
       keys = Optional.of(Part.inline(keysId, payload.getLast()));
     }
     long seq = receipt.seq();
@@ -175,11 +182,11 @@ final class BulkFlush {
     if (prebuilt == null) {
       share.run(inline);
     } else {
-      Prebuilt.Reuse reuse =
-          Reading.of(
+      PrebuiltSegment.Reuse reuse =
+          SegmentAccess.of(
               List.of(prebuilt.live()),
               readers -> {
-                var own = new Prebuilt.Reuse(prebuilt, readers.getFirst(), base, inline);
+                var own = new PrebuiltSegment.Reuse(prebuilt, readers.getFirst(), base, inline);
                 share.run(own);
                 return own;
               });
@@ -189,7 +196,7 @@ final class BulkFlush {
     patchings.addAll(share.patchings.edits());
     Map<Part, byte[]> parts = new LinkedHashMap<>();
     if (!share.rows.isEmpty()) {
-      share.rows.sort(Rows.RANK_ORDER);
+      share.rows.sort(RowSegments.RANK_ORDER);
       byte[] rows = Versioning.build(share.rows, base.config().formats().segment());
       parts.put(Part.inline(versionsId, rows), rows);
     }

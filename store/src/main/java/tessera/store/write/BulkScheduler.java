@@ -30,7 +30,7 @@ final class BulkScheduler {
 
   private final Jobs jobs;
   private final WriteQueue queue;
-  private final Answers answers;
+  private final PendingAnswers answers;
   private final Predicate<BulkTask> wantsTurn;
   private final Consumer<BulkTask> end;
   private final Runnable onGap;
@@ -44,7 +44,7 @@ final class BulkScheduler {
   BulkScheduler(
       Jobs jobs,
       WriteQueue queue,
-      Answers answers,
+      PendingAnswers answers,
       Predicate<BulkTask> wantsTurn,
       Consumer<BulkTask> end,
       Runnable onGap) {
@@ -57,7 +57,7 @@ final class BulkScheduler {
   }
 
   /** Takes a request whose client has just been seen. */
-  void add(Request request) {
+  void add(WriteRequest request) {
     if (tasks.stream().mapToInt(task -> 1 + task.repeats.size()).sum() >= MAX_TRIES) {
       answers.refuse(request, OVERLOADED, "too many batches with filters are queued");
       return;
@@ -155,7 +155,7 @@ final class BulkScheduler {
   }
 
   private void dropLatestTry(BulkTask task) {
-    Request request = task.latestTry();
+    WriteRequest request = task.latestTry();
     if (task.repeats.pollLast() == null) {
       end.accept(task);
     }
@@ -164,7 +164,7 @@ final class BulkScheduler {
 
   /** The answer is ignored if the task has meanwhile been repeated, or come to another stage. */
   private void ask(BulkTask task, Duration grace, Runnable waiting, Runnable gone) {
-    Request asked = task.latestTry();
+    WriteRequest asked = task.latestTry();
     if (!(asked.done() instanceof Requester requester)) {
       waiting.run();
       return;

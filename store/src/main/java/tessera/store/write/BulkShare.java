@@ -16,9 +16,9 @@ import tessera.index.schema.Schema;
 import tessera.index.search.request.ListingFilter;
 import tessera.index.segment.IdFinder;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.Reading;
-import tessera.index.write.Rows;
-import tessera.store.Tuning;
+import tessera.index.segment.SegmentAccess;
+import tessera.index.write.RowSegments;
+import tessera.store.config.Tuning;
 import tessera.store.manifest.Manifest;
 import tessera.store.write.Targets.Target;
 
@@ -38,7 +38,7 @@ final class BulkShare {
     void add(Listing listing);
 
     /** Takes a doc without reading it, if it has what the batch made of the doc as it is now. */
-    default boolean addIfKnown(Id id, LiveSegment live, int doc) {
+    default boolean addIfKnown(ListingId id, LiveSegment live, int doc) {
       return false;
     }
   }
@@ -51,10 +51,10 @@ final class BulkShare {
   /** For each line with a filter, how many of these listings it selected. */
   final int[] matched;
 
-  final Removals removals;
-  final Removals rowRemovals;
-  final Patchings patchings;
-  final List<Rows.Row> rows = new ArrayList<>();
+  final DeleteCollector removals;
+  final DeleteCollector rowRemovals;
+  final OverlayCollector patchings;
+  final List<RowSegments.Row> rows = new ArrayList<>();
 
   private final Targets targets;
   private final Manifest base;
@@ -62,7 +62,7 @@ final class BulkShare {
   private final int to;
   private final int stepSize;
   private final long maxRowBytes;
-  private final Effort effort = new Effort();
+  private final WorkLimit work = new WorkLimit();
   private long rowBytes;
 
   private BulkShare(Targets targets, int index, int count, int stepSize) {
@@ -73,9 +73,9 @@ final class BulkShare {
     to = (int) ((long) targets.size() * (index + 1) / count);
     maxRowBytes = Flush.MAX_BATCH_RESULT_BYTES / count;
     matched = new int[targets.selectingLines()];
-    removals = new Removals(base.segments());
-    rowRemovals = new Removals(base.versions());
-    patchings = new Patchings(base.segments());
+    removals = new DeleteCollector(base.segments());
+    rowRemovals = new DeleteCollector(base.versions());
+    patchings = new OverlayCollector(base.segments());
   }
 
   /** At least one share, and no more than so many. */
@@ -94,7 +94,7 @@ final class BulkShare {
    */
   BulkShare run(Indexer indexer) {
     Versioning.requireFiltersAboveFloor(targets.batch(), base);
-    return Reading.of(
+    return SegmentAccess.of(
         Targets.segmentsOf(base),
         readers -> {
           for (int first = from; first < to; first += stepSize) {
@@ -135,7 +135,7 @@ final class BulkShare {
 
     void run(Indexer indexer) {
       if (!base.versions().isEmpty()) {
-        List<Id> ids = own.stream().filter(Step::needsVersions).map(Target::id).toList();
+        List<ListingId> ids = own.stream().filter(Step::needsVersions).map(Target::id).toList();
         versioning.begin(Stream.of(versioning.lookUpAll(ids)));
       }
       for (Target target : own) {
@@ -161,7 +161,7 @@ final class BulkShare {
 
     /** With one line and no versions, a listing alone decides what the batch makes of it. */
     private boolean isKnown(Target target, Indexer indexer) {
-      Change original = target.original();
+      ListingChange original = target.original();
       if (target.lines().size() > 1
           || needsVersions(target)
           || !indexer.addIfKnown(target.id(), readers.get(original.segment()), original.doc())) {
@@ -177,8 +177,8 @@ final class BulkShare {
       targets.noteMatch(target, filter);
     }
 
-    private Change apply(Target target) {
-      Change now = target.original();
+    private ListingChange apply(Target target) {
+      ListingChange now = target.original();
       int filter = -1;
       linesRun = 0;
       for (Batch.Line line : target.lines()) {
@@ -194,25 +194,25 @@ final class BulkShare {
     }
 
     /** The index has the answer for a listing that no line has changed. */
-    private boolean selects(int filter, ListingFilter where, Target target, Change now) {
+    private boolean selects(int filter, ListingFilter where, Target target, ListingChange now) {
       if (!now.exists() || now.equals(target.original())) {
         return now.exists() && targets.selects(filter, now);
       }
-      effort.test(Math.max(0, where.conditionCount() - FREE_CONDITIONS));
-      return where.holdsFor(effortOfNextLine().read(updater.listingOf(now)));
+      work.test(Math.max(0, where.conditionCount() - FREE_CONDITIONS));
+      return where.holdsFor(workOfNextLine().read(updater.listingOf(now)));
     }
 
-    private Effort effortOfNextLine() {
-      return ++linesRun > FREE_LINES ? effort : new Effort();
+    private WorkLimit workOfNextLine() {
+      return ++linesRun > FREE_LINES ? work : new WorkLimit();
     }
 
-    private Change apply(Batch.Line sent, Change now, boolean isNamed) {
-      Effort own = effortOfNextLine();
-      own.spend(Effort.ofApplying(sent, now, readers));
-      Rule rule = sent.rule();
+    private ListingChange apply(Batch.Line sent, ListingChange now, boolean isNamed) {
+      WorkLimit own = workOfNextLine();
+      own.spend(WorkLimit.ofApplying(sent, now, readers));
+      DependentOperation rule = sent.rule();
       Batch.Line line = sent;
       if (rule != null && rule.readsListing()) {
-        effort.test(Math.max(0, rule.conditionCount() - FREE_CONDITIONS));
+        work.test(Math.max(0, rule.conditionCount() - FREE_CONDITIONS));
         Listing listing = now.exists() ? own.read(updater.listingOf(now)) : null;
         line = rule.resolve(sent, listing, base.schema());
       }
@@ -232,11 +232,11 @@ final class BulkShare {
       if (admitted.equals(operation)) {
         return updater.apply(line, now);
       }
-      effort.amend(operation, admitted, base.schema());
+      work.amend(operation, admitted, base.schema());
       return updater.apply(Batch.line(admitted, base.schema()), now);
     }
 
-    private void keep(Change change, Indexer indexer) {
+    private void keep(ListingChange change, Indexer indexer) {
       if (change.inPlace() && change.sizeBytes() <= targets.mostOverlayBytes()) {
         patchings.add(change);
         overlayBytes += change.sizeBytes();
@@ -247,10 +247,10 @@ final class BulkShare {
       }
       if (change.exists()) {
         Listing listing = updater.listingOf(change);
-        effort.analyse(listing, base.schema());
+        work.analyse(listing, base.schema());
         Schema next = base.nextSchema();
         if (next != null) {
-          effort.analyse(listing.under(next), next);
+          work.analyse(listing.under(next), next);
         }
         indexer.add(listing);
       }

@@ -4,10 +4,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tessera.index.memory.HeapLedger;
+import tessera.index.memory.HeapPool;
 import tessera.store.file.DataFile;
-import tessera.store.file.Lease;
-import tessera.store.log.Position;
+import tessera.store.file.FileLease;
+import tessera.store.id.LogPosition;
 import tessera.store.manifest.Manifest;
 
 /** A batch with a filter, and what has been prepared for it. Belongs to the loop. */
@@ -39,10 +39,10 @@ final class BulkTask {
     UNAVOIDABLE
   }
 
-  final Request request;
+  final WriteRequest request;
 
   /** Later tries of the same batch. They wait for this one to end. */
-  final Deque<Request> repeats = new ArrayDeque<>();
+  final Deque<WriteRequest> repeats = new ArrayDeque<>();
 
   /** Jobs read it too. */
   volatile Stage stage = Stage.READY;
@@ -50,15 +50,15 @@ final class BulkTask {
   Overlays overlays = Overlays.FEW;
 
   /** That of its draft and its flush. */
-  HeapLedger.@Nullable Account heap;
+  HeapPool.@Nullable Account heap;
 
   /** How often its listings have been selected beside the flushes, since its last build. */
   int rounds;
 
   int builds;
-  Position lastTurnAt = Position.START;
-  @Nullable Prebuilt prebuilt;
-  @Nullable Lease lease;
+  LogPosition lastTurnAt = LogPosition.START;
+  @Nullable PrebuiltSegment prebuilt;
+  @Nullable FileLease lease;
 
   /** When its client is next asked for, if it is being prepared then. */
   long checkDueNanos;
@@ -66,7 +66,7 @@ final class BulkTask {
   /** Nobody waited for it at the last such check, and no repeat has come since. */
   boolean unattended;
 
-  BulkTask(Request request) {
+  BulkTask(WriteRequest request) {
     this.request = request;
   }
 
@@ -87,7 +87,7 @@ final class BulkTask {
   }
 
   /** It speaks for the others, or a batch that outlasts each try would never commit. */
-  Request latestTry() {
+  WriteRequest latestTry() {
     return repeats.isEmpty() ? request : repeats.getLast();
   }
 

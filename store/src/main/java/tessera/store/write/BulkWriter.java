@@ -14,19 +14,19 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
-import tessera.index.memory.HeapLedger;
-import tessera.index.segment.Derived;
-import tessera.store.Blob;
+import tessera.index.memory.HeapPool;
+import tessera.index.segment.SegmentCache;
 import tessera.store.blob.BlobStore;
+import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
-import tessera.store.file.Host;
-import tessera.store.file.Lease;
+import tessera.store.file.FileLease;
 import tessera.store.keys.Receipt;
 import tessera.store.log.RecordTooLargeException;
+import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Manifest;
-import tessera.store.manifest.Tail;
+import tessera.store.part.Blob;
 import tessera.store.part.PartId;
 import tessera.store.write.BulkTask.Overlays;
 import tessera.store.write.BulkTask.Stage;
@@ -36,10 +36,10 @@ import tessera.store.write.BulkTask.Stage;
  *
  * <p>Other writes wait only for a short one. A flush whose filters are slow, or find many listings,
  * gives up its turn. A {@link BulkDraft} is made beside the other flushes, and the next turn only
- * brings that up to date. One that finds much to index gives up its turn too: a {@link Prebuild}
- * does that work, its file is copied ahead as a merge's is, and the batch is then flushed again
- * with its help. Nothing is logged before that one record, so a takeover finds the batch whole or
- * not at all.
+ * brings that up to date. One that finds much to index gives up its turn too: a {@link
+ * BulkSegmentBuilder} does that work, its file is copied ahead as a merge's is, and the batch is
+ * then flushed again with its help. Nothing is logged before that one record, so a takeover finds
+ * the batch whole or not at all.
  */
 final class BulkWriter {
   private static final int MAX_AWAITING_BUILD = 16;
@@ -50,16 +50,16 @@ final class BulkWriter {
   /** After so many rounds of selection that could not be used, a batch gets no draft. */
   private static final int MAX_ROUNDS = 10;
 
-  private final Host host;
-  private final Tail tail;
+  private final StoreContext context;
+  private final LogTail tail;
   private final BlobStore blobs;
   private final WriteQueue queue;
-  private final Answers answers;
+  private final PendingAnswers answers;
   private final LongSupplier servedMillis;
   private final Runnable onGap;
-  private final Derived caches = new Derived();
+  private final SegmentCache caches = new SegmentCache();
   private final BulkScheduler scheduler;
-  private final Drafts drafts;
+  private final BulkDrafter drafts;
   private boolean isFlushing;
 
   /** The one task that has the right to build. */
@@ -67,25 +67,26 @@ final class BulkWriter {
 
   /** {@code onGap} runs when a flush has ended, and when one has come due. */
   BulkWriter(
-      Host host,
-      Tail tail,
+      StoreContext context,
+      LogTail tail,
       BlobStore blobs,
       WriteQueue queue,
-      Answers answers,
+      PendingAnswers answers,
       LongSupplier servedMillis,
       Runnable onGap) {
-    this.host = host;
+    this.context = context;
     this.tail = tail;
     this.blobs = blobs;
     this.queue = queue;
     this.answers = answers;
     this.servedMillis = servedMillis;
     this.onGap = onGap;
-    scheduler = new BulkScheduler(host.jobs(), queue, answers, this::wantsTurn, this::end, onGap);
-    drafts = new Drafts(host, tail, caches, this::prepared, this::preparationFailed);
+    scheduler =
+        new BulkScheduler(context.jobs(), queue, answers, this::wantsTurn, this::end, onGap);
+    drafts = new BulkDrafter(context, tail, caches, this::prepared, this::preparationFailed);
   }
 
-  void add(Request request) {
+  void add(WriteRequest request) {
     scheduler.add(request);
   }
 
@@ -125,7 +126,7 @@ final class BulkWriter {
   void approve(Blob copied) {
     if (builder != null && offer().equals(Optional.of(copied))) {
       builder.stage = Stage.READY;
-      host.jobs().later(onGap);
+      context.jobs().later(onGap);
     }
   }
 
@@ -159,7 +160,7 @@ final class BulkWriter {
     } else {
       end(task);
       queue.putBack(new WriteQueue.Outdated(task.request));
-      host.jobs().later(onGap);
+      context.jobs().later(onGap);
     }
   }
 
@@ -220,14 +221,14 @@ final class BulkWriter {
     }
     task.stage = Stage.BUILDING;
     task.builds++;
-    new Prebuild(
-            host,
+    new BulkSegmentBuilder(
+            context,
             tail.committed(),
             tail.newPartId(PartId.Kind.SEGMENT),
-            () -> task.hasEnded() || host.jobs().isStopped(),
-            new Prebuild.Listener() {
+            () -> task.hasEnded() || context.jobs().isStopped(),
+            new BulkSegmentBuilder.Listener() {
               @Override
-              public void built(@Nullable Prebuilt prebuilt) {
+              public void built(@Nullable PrebuiltSegment prebuilt) {
                 if (!task.hasEnded()) {
                   offer(task, prebuilt);
                 }
@@ -243,13 +244,13 @@ final class BulkWriter {
         .start(task.batch(), task.overlays == Overlays.AVOIDED, caches);
   }
 
-  private void offer(BulkTask task, @Nullable Prebuilt prebuilt) {
+  private void offer(BulkTask task, @Nullable PrebuiltSegment prebuilt) {
     if (prebuilt == null) {
       prepared(task);
     } else {
       task.stage = Stage.OFFERED;
       task.prebuilt = prebuilt;
-      task.lease = new Lease(List.of(prebuilt.file().extent().file()));
+      task.lease = new FileLease(List.of(prebuilt.file().extent().file()));
       blobs.adopt(prebuilt.file());
     }
   }
@@ -276,14 +277,15 @@ final class BulkWriter {
       return;
     }
     switch (failure) {
-      case Drafts.NeedsRound _ -> needsRound(task);
+      case BulkDrafter.NeedsRound _ -> needsRound(task);
       case BulkFlush.TooMuchToIndex _ -> needsBuild(task);
       case Refusal refusal -> refuse(task, refusal);
       case RecordTooLargeException tooLarge ->
           refuse(task, TOO_LARGE.because("this batch's record comes to " + tooLarge.getMessage()));
-      case Exception bug when Host.isBug(bug) -> refuse(task, Faults.refusalFor(bug));
+      case Exception bug when StoreContext.isBug(bug) ->
+          refuse(task, InternalErrors.refusalFor(bug));
       default -> {
-        host.absorb(failure);
+        context.absorb(failure);
         boolean isFull = failure instanceof DiskFullException;
         refuse(
             task,
@@ -338,19 +340,19 @@ final class BulkWriter {
     private final Manifest base = tail.staged();
     private final List<DataFile> uses;
     private final BulkFlush flush;
-    private final HeapLedger.Account heap;
+    private final HeapPool.Account heap;
 
     Run(BulkTask task) {
       this.task = task;
       batch = task.batch();
-      heap = task.heap != null ? task.heap : host.jobs().heap().open(batch.heapBytes);
+      heap = task.heap != null ? task.heap : context.jobs().heap().open(batch.heapBytes);
       task.heap = heap;
       uses = new ArrayList<>(task.filesWith(base));
       BulkDraft draft = drafts.of(task);
       if (draft != null) {
         uses.addAll(draft.selection().base.files());
       }
-      flush = new BulkFlush(base, batch, task.prebuilt, host.tuning(), servedMillis.getAsLong());
+      flush = new BulkFlush(base, batch, task.prebuilt, context.tuning(), servedMillis.getAsLong());
     }
 
     void start() {
@@ -361,11 +363,11 @@ final class BulkWriter {
 
     private void select() {
       BulkDraft draft = drafts.of(task);
-      Runnable limit = new TurnLimit(host, task.rounds);
+      Runnable limit = new TurnLimit(context, task.rounds);
       if (draft != null && draft.suits(base)) {
         step(() -> draft.restIn(base, limit), rest -> apply(rest.targets(), rest.kept()));
       } else if (drafts.hasBegun(task) && task.rounds < MAX_ROUNDS) {
-        giveUp(new Drafts.NeedsRound());
+        giveUp(new BulkDrafter.NeedsRound());
       } else {
         step(() -> selectFew(limit), this::plan);
       }
@@ -373,15 +375,16 @@ final class BulkWriter {
 
     /** For a job. */
     private Targets selectFew(Runnable limit) {
-      Selection selection = Selection.find(base, batch, caches, heap, limit);
-      if (task.rounds < MAX_ROUNDS && selection.hasMoreThan(host.tuning().bulkInlineListings())) {
-        throw new Drafts.NeedsRound();
+      FilterSelection selection = FilterSelection.find(base, batch, caches, heap, limit);
+      if (task.rounds < MAX_ROUNDS
+          && selection.hasMoreThan(context.tuning().bulkInlineListings())) {
+        throw new BulkDrafter.NeedsRound();
       }
       return new Targets(selection);
     }
 
     private void plan(Targets targets) {
-      task.plan(targets, host.tuning().bulkOverlayListings());
+      task.plan(targets, context.tuning().bulkOverlayListings());
       apply(targets, List.of());
     }
 
@@ -389,7 +392,7 @@ final class BulkWriter {
       List<Callable<BulkFlush.Made>> jobs = new ArrayList<>(flush.jobs(targets, tail::newPartId));
       jobs.addAll(drafted);
       Collection<PinnedState> others = drafts.statesBeside(task);
-      if (others.isEmpty() || targets.wholeSize() > host.tuning().bulkOverlayListings()) {
+      if (others.isEmpty() || targets.wholeSize() > context.tuning().bulkOverlayListings()) {
         others.forEach(PinnedState::loseTrack);
         steps(jobs, this::assemble);
       } else {
@@ -437,7 +440,8 @@ final class BulkWriter {
     }
 
     private <T> void steps(List<Callable<T>> jobs, Consumer<List<T>> next) {
-      host.jobs()
+      context
+          .jobs()
           .runAll(
               Lane.FLUSH,
               uses,

@@ -6,23 +6,23 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
 import tessera.index.Refusal;
-import tessera.store.file.Host;
+import tessera.store.context.StoreContext;
+import tessera.store.id.LogPosition;
 import tessera.store.keys.Receipt;
-import tessera.store.log.Position;
-import tessera.store.manifest.Tail;
+import tessera.store.manifest.LogTail;
 
 /** Holds answers back until all that was staged when they were decided is committed. */
 final class CommitWaiters {
   private record Waiter(
-      Position position, Receipt receipt, boolean isRemembered, Consumer<WriteOutcome> done) {}
+      LogPosition position, Receipt receipt, boolean isRemembered, Consumer<WriteOutcome> done) {}
 
-  private final Host host;
-  private final Tail tail;
+  private final StoreContext context;
+  private final LogTail tail;
   private final long clusterId;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
 
-  CommitWaiters(Host host, Tail tail, long clusterId) {
-    this.host = host;
+  CommitWaiters(StoreContext context, LogTail tail, long clusterId) {
+    this.context = context;
     this.tail = tail;
     this.clusterId = clusterId;
   }
@@ -37,7 +37,7 @@ final class CommitWaiters {
   }
 
   void release() {
-    Position committed = tail.committed().position();
+    LogPosition committed = tail.committed().position();
     while (!waiters.isEmpty() && !waiters.element().position.isAfter(committed)) {
       Waiter waiter = waiters.remove();
       send(waiter, outcomeOf(waiter));
@@ -69,6 +69,6 @@ final class CommitWaiters {
   }
 
   private void send(Waiter waiter, WriteOutcome outcome) {
-    host.jobs().later(() -> waiter.done.accept(outcome));
+    context.jobs().later(() -> waiter.done.accept(outcome));
   }
 }

@@ -13,22 +13,22 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.store.Blob;
-import tessera.store.ConfigChange;
 import tessera.store.blob.BlobStore;
+import tessera.store.config.ConfigChange;
+import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
-import tessera.store.file.Host;
-import tessera.store.keys.RequestKey;
+import tessera.store.id.LogPosition;
+import tessera.store.keys.IdempotencyKey;
 import tessera.store.log.Edit;
-import tessera.store.log.Position;
+import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Manifest;
-import tessera.store.manifest.Tail;
-import tessera.store.merge.Merges;
+import tessera.store.merge.MergeScheduler;
+import tessera.store.part.Blob;
 import tessera.store.part.PartId;
-import tessera.store.read.KeptStates;
+import tessera.store.read.SnapshotRegistry;
 
 /** Admits requests, and orders the flushes, merges and control records of one epoch. */
-public final class EpochWriter implements Writer {
+public final class EpochWriter implements StoreWriter {
   private static final Logger LOG = LoggerFactory.getLogger(EpochWriter.class);
   private static final Duration TICK = Duration.ofMillis(250);
 
@@ -43,20 +43,20 @@ public final class EpochWriter implements Writer {
     CLOSED
   }
 
-  private final Host host;
-  private final Tail tail;
-  private final KeptStates kept;
+  private final StoreContext context;
+  private final LogTail tail;
+  private final SnapshotRegistry kept;
   private final BlobStore blobs;
   private final WriteQueue queue = new WriteQueue();
-  private final Answers answers;
+  private final PendingAnswers answers;
   private final Flusher flusher;
   private final BulkWriter bulk;
-  private final Merges merges;
+  private final MergeScheduler merges;
   private final Reconfigurer reconfigurer;
-  private final Settlements settlements;
-  private final Rereading rereading;
+  private final KeySettlements settlements;
+  private final BatchReparser reparser;
   private final VersionSweeper sweeper;
-  private final FloorKeeper floorKeeper;
+  private final VersionFloorKeeper floorKeeper;
   private boolean forcingReclaims;
   private Phase phase = Phase.WAITING;
   private Edit.@Nullable Group unloggedGroup;
@@ -67,50 +67,52 @@ public final class EpochWriter implements Writer {
   private long lastRequestNanos;
   private long offersFittedNanos;
 
-  public EpochWriter(Host host, Tail tail, KeptStates kept, BlobStore blobs, long clusterId) {
-    this.host = host;
+  public EpochWriter(
+      StoreContext context, LogTail tail, SnapshotRegistry kept, BlobStore blobs, long clusterId) {
+    this.context = context;
     this.tail = tail;
     this.kept = kept;
     this.blobs = blobs;
     this.servedMillis = tail.staged().servedMillis();
-    this.answers = new Answers(host, tail, clusterId);
+    this.answers = new PendingAnswers(context, tail, clusterId);
     this.flusher =
-        new Flusher(host, tail, queue, answers, () -> servedMillis, this::logged, this::advance);
-    this.merges = new Merges(host, tail, blobs, this::advance);
+        new Flusher(context, tail, queue, answers, () -> servedMillis, this::logged, this::advance);
+    this.merges = new MergeScheduler(context, tail, blobs, this::advance);
     this.reconfigurer =
         new Reconfigurer(
-            host, tail, queue, clusterId, () -> servedMillis, merges::nextSchemaLacksRoom);
-    this.settlements = new Settlements(host, tail, clusterId);
-    this.rereading = new Rereading(host, tail, queue, answers, this::admit, this::advance);
+            context, tail, queue, clusterId, () -> servedMillis, merges::nextSchemaLacksRoom);
+    this.settlements = new KeySettlements(context, tail, clusterId);
+    this.reparser = new BatchReparser(context, tail, queue, answers, this::admit, this::advance);
     this.bulk =
-        new BulkWriter(host, tail, blobs, queue, answers, () -> servedMillis, this::advance);
-    this.sweeper = new VersionSweeper(host, tail, this::advance);
+        new BulkWriter(context, tail, blobs, queue, answers, () -> servedMillis, this::advance);
+    this.sweeper = new VersionSweeper(context, tail, this::advance);
     this.floorKeeper =
-        new FloorKeeper(host, sweeper, (change, done) -> reconfigurer.add(change, null, done));
-    host.jobs().after(TICK, this::tick);
+        new VersionFloorKeeper(
+            context, sweeper, (change, done) -> reconfigurer.add(change, null, done));
+    context.jobs().after(TICK, this::tick);
   }
 
   @Override
   public void start() {
     if (phase == Phase.WAITING) {
       phase = Phase.SERVING;
-      lastRequestNanos = host.jobs().nanos();
+      lastRequestNanos = context.jobs().nanos();
       planMerges();
     }
   }
 
   @Override
   public void submit(Batch batch, Consumer<WriteOutcome> done) {
-    admit(new Request(batch, done));
+    admit(new WriteRequest(batch, done));
     advance();
   }
 
   /** Queues a request or refuses it, and starts nothing. */
-  private void admit(Request request) {
+  private void admit(WriteRequest request) {
     Batch batch = request.batch();
     if (phase == Phase.CLOSED) {
       var refusal = new WriteOutcome.Refused(UNAVAILABLE, "the primary has changed");
-      host.jobs().later(() -> request.done().accept(refusal));
+      context.jobs().later(() -> request.done().accept(refusal));
     } else if (batch.schema.fingerprint() != tail.staged().schema().fingerprint()) {
       queue.add(new WriteQueue.Outdated(request));
     } else if (batch.refusal != null) {
@@ -118,11 +120,11 @@ public final class EpochWriter implements Writer {
 
     } else if (phase == Phase.WAITING) {
       answers.refuse(request, UNAVAILABLE, "the primary is still taking over");
-    } else if (host.room().takesOnlyDeletes() && !batch.onlyDeletes()) {
+    } else if (context.space().takesOnlyDeletes() && !batch.onlyDeletes()) {
       answers.refuse(
           request,
           UNAVAILABLE,
-          host.room().isShort()
+          context.space().isShort()
               ? "the primary's disk is nearly full; it takes only deletes"
               : "the standbys' disks are nearly full; only deletes are taken");
     } else if (tail.isFull()) {
@@ -132,7 +134,7 @@ public final class EpochWriter implements Writer {
     } else if (queue.isFull()) {
       answers.refuse(request, OVERLOADED, "too many writes are queued");
     } else {
-      lastRequestNanos = host.jobs().nanos();
+      lastRequestNanos = context.jobs().nanos();
       if (batch.isBulk()) {
         bulk.add(request);
       } else {
@@ -144,7 +146,7 @@ public final class EpochWriter implements Writer {
   @Override
   public void settle(String key, Consumer<WriteOutcome> done) {
     if (phase == Phase.SERVING) {
-      settlements.add(RequestKey.of(key), done);
+      settlements.add(IdempotencyKey.of(key), done);
       advance();
     } else {
       settlements.leaveOpen(done, "the primary is changing");
@@ -154,7 +156,7 @@ public final class EpochWriter implements Writer {
   @Override
   public void reconfigure(ConfigChange change, @Nullable String key, Consumer<WriteOutcome> done) {
     if (phase == Phase.SERVING) {
-      reconfigurer.add(change, key == null ? null : RequestKey.of(key), done);
+      reconfigurer.add(change, key == null ? null : IdempotencyKey.of(key), done);
       advance();
     } else {
       reconfigurer.refuse(done, UNAVAILABLE, "the primary is changing");
@@ -206,12 +208,12 @@ public final class EpochWriter implements Writer {
 
   @Override
   public void fitRoomTo(OptionalLong standbyBytes) {
-    host.room().fitTo(standbyBytes);
+    context.space().fitTo(standbyBytes);
   }
 
   @Override
   public boolean wouldFitIn(long standbyBytes) {
-    return host.room().wouldFitIn(standbyBytes);
+    return context.space().wouldFitIn(standbyBytes);
   }
 
   @Override
@@ -221,14 +223,15 @@ public final class EpochWriter implements Writer {
   }
 
   @Override
-  public void reclaim(Position unused) {
+  public void reclaim(LogPosition unused) {
     if (phase == Phase.CLOSED || !tail.committed().isReadable()) {
       return;
     }
     ReclaimPolicy policy = reclaimPolicy();
     Edit.Reclaim last = tail.staged().reclaimed();
     Optional<Manifest> chosen =
-        policy.choose(kept.states(), tail.committed(), unused, host.jobs().nanos(), servedMillis);
+        policy.choose(
+            kept.states(), tail.committed(), unused, context.jobs().nanos(), servedMillis);
     if (chosen.isEmpty() && unused.isAfter(last.position())) {
       // It lies before all of this node's states. The nodes that have it know its seq.
       tryToLog(new Edit.Reclaim(unused, last.seq()));
@@ -243,7 +246,7 @@ public final class EpochWriter implements Writer {
   }
 
   @Override
-  public Position reclaimPoint() {
+  public LogPosition reclaimPoint() {
     return tail.staged().reclaimed().position();
   }
 
@@ -253,7 +256,7 @@ public final class EpochWriter implements Writer {
   }
 
   /** A limit that binds does so at every tick, so only the first reclaim of a spell is logged. */
-  private void explainIfForced(Manifest point, Position unused, ReclaimPolicy policy) {
+  private void explainIfForced(Manifest point, LogPosition unused, ReclaimPolicy policy) {
     boolean forced = point.position().isAfter(unused);
     if (forced && !forcingReclaims) {
       boolean tooLarge = kept.pinnedBytes() > policy.maxSnapshotBytes();
@@ -325,7 +328,7 @@ public final class EpochWriter implements Writer {
     switch (queue.first()) {
       case WriteQueue.Plain _ -> flusher.flushIfDue();
       case WriteQueue.Bulk(BulkTask task) -> bulk.flush(task);
-      case WriteQueue.Outdated _ -> rereading.start();
+      case WriteQueue.Outdated _ -> reparser.start();
       case WriteQueue.Configure _ -> {} // Those that came first have been logged.
       case null -> {}
     }
@@ -338,8 +341,10 @@ public final class EpochWriter implements Writer {
     queue.drain(
         entry -> {
           switch (entry) {
-            case WriteQueue.Plain(Request request) -> answers.refuse(request, UNAVAILABLE, why);
-            case WriteQueue.Outdated(Request request) -> answers.refuse(request, UNAVAILABLE, why);
+            case WriteQueue.Plain(WriteRequest request) ->
+                answers.refuse(request, UNAVAILABLE, why);
+            case WriteQueue.Outdated(WriteRequest request) ->
+                answers.refuse(request, UNAVAILABLE, why);
             case WriteQueue.Configure change ->
                 reconfigurer.refuse(change.done(), UNAVAILABLE, why);
             case WriteQueue.Bulk _ -> {}
@@ -367,7 +372,7 @@ public final class EpochWriter implements Writer {
     reviewVersions();
     planMerges();
     advance();
-    host.jobs().after(TICK, this::tick);
+    context.jobs().after(TICK, this::tick);
   }
 
   /**
@@ -375,9 +380,9 @@ public final class EpochWriter implements Writer {
    * file would wait for ever, and keep the room and the parts that smaller merges need.
    */
   private void giveUpOffersThatCannotFit() {
-    long now = host.jobs().nanos();
+    long now = context.jobs().nanos();
     long offeredBytes = offers().stream().mapToLong(Blob::lengthBytes).sum();
-    if (offeredBytes == 0 || host.room().standbyCouldHold(offeredBytes)) {
+    if (offeredBytes == 0 || context.space().standbyCouldHold(offeredBytes)) {
       offersFittedNanos = now;
     } else if (now - offersFittedNanos >= UNFIT_OFFERS_WAIT.toNanos()) {
       offersFittedNanos = now;
@@ -399,7 +404,7 @@ public final class EpochWriter implements Writer {
   /** Keys go with the next commit, but they may be what keeps every batch out. */
   private void dropKeysOnShortDisk() {
     Manifest staged = tail.staged();
-    if (host.room().takesOnlyDeletes()
+    if (context.space().takesOnlyDeletes()
         && tail.isSound()
         && staged.keyRuns().stream().anyMatch(run -> run.isExpired(servedMillis))) {
       tryToLog(VersionSweeper.withoutBatch(staged, servedMillis, List.of()));
@@ -408,14 +413,14 @@ public final class EpochWriter implements Writer {
 
   private void planMerges() {
     if (phase == Phase.SERVING && tail.committed().isReadable()) {
-      boolean idle = host.jobs().nanos() - lastRequestNanos >= IDLE_AFTER.toNanos();
+      boolean idle = context.jobs().nanos() - lastRequestNanos >= IDLE_AFTER.toNanos();
       merges.plan(reclaimPolicy().maxPinnedBytes(), idle && isDrained());
     }
   }
 
   private ReclaimPolicy reclaimPolicy() {
     return ReclaimPolicy.of(
-        tail.committed().config().limits(), host.room().spareBytes(), kept.pinnedBytes());
+        tail.committed().config().limits(), context.space().spareBytes(), kept.pinnedBytes());
   }
 
   private void logPendingGroup() {

@@ -19,10 +19,10 @@ import tessera.index.Refusal;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
 import tessera.index.memory.HeapBudget;
-import tessera.index.memory.HeapLedger;
-import tessera.store.keys.KeyRuns;
+import tessera.index.memory.HeapPool;
+import tessera.store.keys.IdempotencyKey;
+import tessera.store.keys.KeyRunWriter;
 import tessera.store.keys.Receipt;
-import tessera.store.keys.RequestKey;
 import tessera.store.log.Edit;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Part;
@@ -61,7 +61,7 @@ final class Flush {
   }
 
   /** What one job found in the base: a share of the lines' versions, or of the keys' receipts. */
-  record Found(Map<Id, VersionTable.Found> versions, Map<RequestKey, Receipt> receipts) {
+  record Found(Map<ListingId, VersionTable.Found> versions, Map<IdempotencyKey, Receipt> receipts) {
     /** Of a job that has given its results to {@link ListingChanges}. */
     static final Found NOTHING = new Found(Map.of(), Map.of());
   }
@@ -86,14 +86,14 @@ final class Flush {
   private final FlushMemory memory;
   private final List<Batch.Line> lines = new ArrayList<>();
   private final ListingChanges listings;
-  private final SortedMap<RequestKey, Receipt> receipts = new TreeMap<>();
-  private final Map<RequestKey, Receipt> receiptsInBase = new HashMap<>();
+  private final SortedMap<IdempotencyKey, Receipt> receipts = new TreeMap<>();
+  private final Map<IdempotencyKey, Receipt> receiptsInBase = new HashMap<>();
   private final List<Verdict> verdicts = new ArrayList<>();
-  private List<Change> live = List.of();
+  private List<ListingChange> live = List.of();
   private long seq;
   private long effortSpent;
 
-  Flush(Manifest base, List<Batch> batches, Versioning versioning, HeapLedger.Account heap) {
+  Flush(Manifest base, List<Batch> batches, Versioning versioning, HeapPool.Account heap) {
     this.memory = new FlushMemory(heap);
     this.versioning = versioning;
     this.base = base;
@@ -156,7 +156,7 @@ final class Flush {
   private boolean isFull() {
     return listings.sizeBytes() + versioning.sizeBytes() >= FULL_BYTES
         || listings.isFull()
-        || effortSpent > Effort.LIMIT / 4;
+        || effortSpent > WorkLimit.LIMIT / 4;
   }
 
   List<Verdict> verdicts() {
@@ -176,7 +176,7 @@ final class Flush {
   /** The jobs that make its commit, which may overlap. */
   List<Callable<Made>> builds(Function<PartId.Kind, PartId> newId, long servedMillis) {
     List<Callable<Made>> builds = new ArrayList<>();
-    for (List<Change> share : shares(live, segmentCount())) {
+    for (List<ListingChange> share : shares(live, segmentCount())) {
       PartId id = newId.apply(PartId.Kind.SEGMENT);
       builds.add(() -> new Built(id, listings.build(share)));
     }
@@ -186,7 +186,7 @@ final class Flush {
     }
     if (!receipts.isEmpty()) {
       PartId id = newId.apply(PartId.Kind.KEYS);
-      builds.add(() -> new Built(id, KeyRuns.build(receipts, servedMillis)));
+      builds.add(() -> new Built(id, KeyRunWriter.build(receipts, servedMillis)));
     }
     builds.add(this::amendments);
     return builds;
@@ -240,12 +240,12 @@ final class Flush {
         .toList();
   }
 
-  private Map<RequestKey, Receipt> lookUpKeys(List<Batch> share) {
+  private Map<IdempotencyKey, Receipt> lookUpKeys(List<Batch> share) {
     return base.receipts(share.stream().map(batch -> batch.key).filter(Objects::nonNull).toList());
   }
 
   private Verdict judge(Batch batch, int firstLine) {
-    RequestKey key = batch.key;
+    IdempotencyKey key = batch.key;
     if (key != null) {
       Receipt first = receipts.getOrDefault(key, receiptsInBase.get(key));
       if (first != null) {
@@ -264,7 +264,7 @@ final class Flush {
     } catch (Refusal refusal) {
       return refuse(batch, refusal);
     } finally {
-      effortSpent += draft.effort.spent();
+      effortSpent += draft.work.spent();
     }
     draft.versions.accept();
     Receipt receipt =
@@ -290,8 +290,8 @@ final class Flush {
 
   /** One batch as it is applied: its pending changes, and what its answer will list. */
   private final class Draft {
-    final Effort effort = new Effort();
-    final ListingChanges.Pending changes = listings.new Pending(effort);
+    final WorkLimit work = new WorkLimit();
+    final ListingChanges.Pending changes = listings.new Pending(work);
     final List<String> missing = new ArrayList<>();
     final List<String> stale = new ArrayList<>();
     final Versioning.Pending versions = versioning.new Pending();
@@ -299,17 +299,17 @@ final class Flush {
 
     void apply(int index) {
       Batch.Line line = lines.get(index);
-      Change now = changes.find(index);
-      Rule rule = line.rule();
+      ListingChange now = changes.find(index);
+      DependentOperation rule = line.rule();
       if (rule != null && rule.readsListing()) {
-        effort.test(rule.conditionCount());
+        work.test(rule.conditionCount());
         line =
             rule.resolve(
-                line, now.exists() ? effort.read(listings.listingOf(now)) : null, base.schema());
+                line, now.exists() ? work.read(listings.listingOf(now)) : null, base.schema());
       }
       Operation sent = line.operation();
       Operation admitted = versions.admit(line, now.exists() ? () -> listingFor(sent, now) : null);
-      effort.handleVersions(versions.takeRowBytes());
+      work.handleVersions(versions.takeRowBytes());
       hasVersions |= line.hasVersions();
       if (admitted == null) {
         stale.add(new String(sent.id(), UTF_8));
@@ -327,9 +327,9 @@ final class Flush {
       memory.expect(changes.sizeBytes() + versions.sizeBytes());
     }
 
-    private Listing listingFor(Operation operation, Change now) {
+    private Listing listingFor(Operation operation, ListingChange now) {
       Listing listing = listings.listingOf(now);
-      return operation instanceof Operation.Delete ? effort.readToDelete(listing) : listing;
+      return operation instanceof Operation.Delete ? work.readToDelete(listing) : listing;
     }
   }
 }

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Listing;
 import tessera.index.memory.HeapBudget;
-import tessera.index.memory.HeapLedger;
+import tessera.index.memory.HeapPool;
 import tessera.index.schema.Schema;
 import tessera.index.write.Document;
 
@@ -28,11 +28,11 @@ final class FlushMemory {
   /** A look-up asks for room in steps of this size. */
   private static final long STEP_BYTES = 256 << 10;
 
-  private final HeapLedger.Account heap;
+  private final HeapPool.Account heap;
   private long takenBytes;
   private long unseenBytes;
 
-  FlushMemory(HeapLedger.Account heap) {
+  FlushMemory(HeapPool.Account heap) {
     this.heap = heap;
   }
 
@@ -72,14 +72,14 @@ final class FlushMemory {
    * Counts one batch's pending changes, analysing those that it must, or throws {@code too_large}
    * or {@code overloaded}. With a {@code next} schema each is indexed twice.
    */
-  void take(List<Slot> changes, Schema schema, @Nullable Schema next, Effort effort) {
+  void take(List<ListingSlot> changes, Schema schema, @Nullable Schema next, WorkLimit work) {
     long buildBytes = 0;
     long unseen = unseenBytes;
-    for (Slot slot : changes) {
+    for (ListingSlot slot : changes) {
       Listing listing = slot.pending.listing();
       Document document = slot.pending.document();
       if (listing != null && document == null) {
-        effort.analyse(listing, schema);
+        work.analyse(listing, schema);
         if (mayStayUnseen(unseen + listing.stored().length, buildBytes)) {
           unseen += listing.stored().length;
         } else {
@@ -90,7 +90,7 @@ final class FlushMemory {
       buildBytes += document == null ? 0 : document.buildBytes();
       if (listing != null && next != null) {
         Listing again = listing.under(next);
-        effort.analyse(again, next);
+        work.analyse(again, next);
         if (mayStayUnseen(unseen + listing.stored().length, buildBytes)) {
           unseen += listing.stored().length;
         } else {

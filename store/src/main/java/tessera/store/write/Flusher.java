@@ -13,23 +13,23 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
-import tessera.index.memory.HeapLedger;
+import tessera.index.memory.HeapPool;
+import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
-import tessera.store.file.Host;
 import tessera.store.keys.Receipt;
 import tessera.store.log.RecordTooLargeException;
-import tessera.store.manifest.Tail;
+import tessera.store.manifest.LogTail;
 
 /** Group commit: runs one {@link Flush} at a time, of the plain batches that are first in order. */
 final class Flusher {
   /** No further batch joins a flush of this many lines. */
   private static final int FULL_LINES = 16_384;
 
-  private final Host host;
-  private final Tail tail;
-  private final Answers answers;
+  private final StoreContext context;
+  private final LogTail tail;
+  private final PendingAnswers answers;
   private final LongSupplier servedMillis;
   private final Consumer<Batch> onLogged;
   private final Runnable onGap;
@@ -45,21 +45,21 @@ final class Flusher {
 
   /** {@code onGap} runs when a flush has ended, and when the next has come due. */
   Flusher(
-      Host host,
-      Tail tail,
+      StoreContext context,
+      LogTail tail,
       WriteQueue queue,
-      Answers answers,
+      PendingAnswers answers,
       LongSupplier servedMillis,
       Consumer<Batch> onLogged,
       Runnable onGap) {
     this.onLogged = onLogged;
-    this.host = host;
+    this.context = context;
     this.tail = tail;
     this.queue = queue;
     this.answers = answers;
     this.servedMillis = servedMillis;
     this.onGap = onGap;
-    this.dueNanos = host.jobs().nanos();
+    this.dueNanos = context.jobs().nanos();
     answers.rememberRefusalsBy(this::addRefused);
   }
 
@@ -67,12 +67,12 @@ final class Flusher {
     return running != null;
   }
 
-  private void addRefused(Request request) {
+  private void addRefused(WriteRequest request) {
     if (queue.isFull()) {
       answers.refuse(request, OVERLOADED, "too many writes are queued");
     } else {
       queue.add(new WriteQueue.Plain(request));
-      host.jobs().later(onGap);
+      context.jobs().later(onGap);
     }
   }
 
@@ -85,16 +85,16 @@ final class Flusher {
     if (tail.isFull()) {
       return;
     }
-    long now = host.jobs().nanos();
+    long now = context.jobs().nanos();
     boolean idle = lastWasAlone && answers.isEmpty();
     if (idle || now - dueNanos >= 0 || queue.plainLines() >= FULL_LINES || !queue.isAllPlain()) {
-      dueNanos = now + host.tuning().flushInterval().toNanos();
+      dueNanos = now + context.tuning().flushInterval().toNanos();
       Run run = new Run(take());
       running = run;
       run.resolve();
     } else if (!timerSet) {
       timerSet = true;
-      host.jobs().after(Duration.ofNanos(dueNanos - now), this::onTimer);
+      context.jobs().after(Duration.ofNanos(dueNanos - now), this::onTimer);
     }
   }
 
@@ -110,10 +110,10 @@ final class Flusher {
     onGap.run();
   }
 
-  private List<Request> take() {
-    List<Request> taken = new ArrayList<>();
+  private List<WriteRequest> take() {
+    List<WriteRequest> taken = new ArrayList<>();
     for (int lines = 0;
-        lines < FULL_LINES && queue.first() instanceof WriteQueue.Plain(Request request); ) {
+        lines < FULL_LINES && queue.first() instanceof WriteQueue.Plain(WriteRequest request); ) {
       queue.removeFirst();
       taken.add(request);
       lines += request.batch().lines.size();
@@ -128,21 +128,22 @@ final class Flusher {
 
   /** One flush on its way through the lanes. Once it is not the running one, it is ignored. */
   private final class Run {
-    private final List<Request> requests;
+    private final List<WriteRequest> requests;
     private final List<DataFile> files = tail.staged().files();
-    private final HeapLedger.Account heap;
+    private final HeapPool.Account heap;
     private final Flush flush;
 
-    Run(List<Request> requests) {
+    Run(List<WriteRequest> requests) {
       this.requests = requests;
       this.heap =
-          host.jobs()
+          context
+              .jobs()
               .heap()
               .open(requests.stream().mapToLong(each -> each.batch().heapBytes).sum());
       this.flush =
           new Flush(
               tail.staged(),
-              requests.stream().map(Request::batch).toList(),
+              requests.stream().map(WriteRequest::batch).toList(),
               new Versioning(tail.staged()),
               heap);
     }
@@ -198,7 +199,7 @@ final class Flusher {
 
     private void answer() {
       for (int i = 0; i < requests.size(); i++) {
-        Request request = requests.get(i);
+        WriteRequest request = requests.get(i);
         switch (flush.verdicts().get(i)) {
           case Flush.Verdict.Logged(Receipt receipt) -> answers.await(request, receipt);
           case Flush.Verdict.Refused(Refusal refusal) -> answers.refuseJudged(request, refusal);
@@ -220,7 +221,8 @@ final class Flusher {
 
     /** Runs jobs at once, and goes on with their results, in their order. */
     private <T> void steps(List<DataFile> uses, List<Callable<T>> jobs, Consumer<List<T>> next) {
-      host.jobs()
+      context
+          .jobs()
           .runAll(
               Lane.FLUSH,
               uses,
@@ -238,10 +240,10 @@ final class Flusher {
     }
 
     private void fail(Exception failure) {
-      if (Host.isBug(failure)) {
-        splitOrRefuse(() -> Faults.refusalFor(failure));
+      if (StoreContext.isBug(failure)) {
+        splitOrRefuse(() -> InternalErrors.refusalFor(failure));
       } else {
-        host.absorb(failure);
+        context.absorb(failure);
         refuse("the primary found damaged data");
         onGap.run();
       }

@@ -11,15 +11,15 @@ import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.Reading;
+import tessera.index.segment.SegmentAccess;
 import tessera.index.updates.PatchSet;
 import tessera.index.write.Document;
 import tessera.index.write.SegmentBuilder;
 import tessera.store.log.Edit;
 import tessera.store.manifest.Manifest;
-import tessera.store.part.Editions;
-import tessera.store.part.StoredSegment;
-import tessera.store.write.LookUp.Forecast;
+import tessera.store.segment.SchemaEditions;
+import tessera.store.segment.StoredSegment;
+import tessera.store.write.FlushShare.Forecast;
 
 /**
  * The listings of one flush: what each id has come to, and the deletes, patches and segments that
@@ -34,7 +34,7 @@ final class ListingChanges {
   private final Forecast[] forecasts;
 
   /** The ids that accepted batches have named, in order. */
-  private final List<Slot> changed = new ArrayList<>();
+  private final List<ListingSlot> changed = new ArrayList<>();
 
   private final FlushMemory memory;
   private List<LiveSegment> readers = List.of();
@@ -50,7 +50,7 @@ final class ListingChanges {
     this.updater = new Updater(base, List.of());
   }
 
-  /** Runs the {@link LookUp} of one of so many shares of the ids. Calls may overlap. */
+  /** Runs the {@link FlushShare} of one of so many shares of the ids. Calls may overlap. */
   void lookUp(int share, int shares) {
     int[] own =
         IntStream.range(0, idHashes.length)
@@ -58,9 +58,9 @@ final class ListingChanges {
             .toArray();
     List<Batch.Line> ownLines = IntStream.of(own).mapToObj(lines::get).toList();
     Forecast[] made =
-        Reading.briefly(
+        SegmentAccess.briefly(
             liveSegments(),
-            readers -> new LookUp(base, ownLines, readers, memory.new Ahead()).run());
+            readers -> new FlushShare(base, ownLines, readers, memory.new Ahead()).run());
     for (int i = 0; i < own.length; i++) {
       forecasts[own[i]] = made[i];
     }
@@ -72,7 +72,7 @@ final class ListingChanges {
 
   /** Runs what may read the base's listings: {@link Pending} and {@link #listingOf}. */
   <T> T whileReading(Supplier<T> action) {
-    return Reading.briefly(
+    return SegmentAccess.briefly(
         liveSegments(),
         readers -> {
           this.readers = readers;
@@ -92,14 +92,14 @@ final class ListingChanges {
   }
 
   /** Those that have a listing to be indexed. */
-  List<Change> toIndex() {
+  List<ListingChange> toIndex() {
     return changes().stream().filter(change -> change.listing() != null).toList();
   }
 
   /** The base's listings that are replaced or deleted. */
-  Removals removals() {
-    Removals removals = new Removals(base.segments());
-    for (Change change : changes()) {
+  DeleteCollector removals() {
+    DeleteCollector removals = new DeleteCollector(base.segments());
+    for (ListingChange change : changes()) {
       if (change.removesOriginal()) {
         removals.add(change.segment(), change.doc());
       }
@@ -108,13 +108,13 @@ final class ListingChanges {
   }
 
   List<Edit.Patching> patchings() {
-    Patchings patchings = new Patchings(base.segments());
+    OverlayCollector patchings = new OverlayCollector(base.segments());
     changes().forEach(patchings::add);
     return patchings.edits();
   }
 
   /** The part that holds a share of {@link #toIndex}. Calls may overlap. */
-  byte[] build(List<Change> share) throws IOException {
+  byte[] build(List<ListingChange> share) throws IOException {
     return build(share.stream().map(this::documentOf).toList(), base);
   }
 
@@ -133,24 +133,24 @@ final class ListingChanges {
                   .toList(),
               next,
               format));
-      Editions.finish(part, segment.length, base.schema(), next);
+      SchemaEditions.finish(part, segment.length, base.schema(), next);
     }
     StoredSegment.writeTrailer(part, documents.size(), IntStream.empty(), PatchSet.EMPTY);
     return part.toByteArray();
   }
 
-  private List<Change> changes() {
+  private List<ListingChange> changes() {
     return changed.stream().map(slot -> slot.accepted).toList();
   }
 
-  private Document documentOf(Change change) {
+  private Document documentOf(ListingChange change) {
     return change.document() != null
         ? change.document()
         : Document.of(Objects.requireNonNull(change.listing()), base.schema());
   }
 
   /** The listing as it is now. It must exist. */
-  Listing listingOf(Change change) {
+  Listing listingOf(ListingChange change) {
     return updater.listingOf(change);
   }
 
@@ -160,33 +160,33 @@ final class ListingChanges {
 
   /** One batch's changes, kept apart until all its lines have succeeded. */
   final class Pending {
-    private final List<Slot> own = new ArrayList<>();
-    private final Effort effort;
+    private final List<ListingSlot> own = new ArrayList<>();
+    private final WorkLimit work;
     private long ownBytes;
 
-    Pending(Effort effort) {
-      this.effort = effort;
+    Pending(WorkLimit work) {
+      this.work = work;
     }
 
     /** What a line's id has come to, after the lines so far. Lines are numbered in the flush. */
-    Change find(int line) {
-      Slot slot = forecasts[line].slot();
+    ListingChange find(int line) {
+      ListingSlot slot = forecasts[line].slot();
       return this.equals(slot.owner) ? slot.pending : slot.accepted;
     }
 
     /** The forecast is for the line as it was sent, which is not so if it lost stale fields. */
     void apply(int line, Operation admitted) {
       Forecast forecast = forecasts[line];
-      Change now = find(line);
-      Change next = forecast.outcome();
-      effort.spend(Effort.ofApplying(lines.get(line), now, readers));
+      ListingChange now = find(line);
+      ListingChange next = forecast.outcome();
+      work.spend(WorkLimit.ofApplying(lines.get(line), now, readers));
       if (!admitted.equals(lines.get(line).operation())) {
-        effort.amend(lines.get(line).operation(), admitted, base.schema());
+        work.amend(lines.get(line).operation(), admitted, base.schema());
         next = updater.apply(Batch.line(admitted, base.schema()), now);
       } else if (next == null || !now.equals(forecast.assumed())) {
         next = updater.apply(lines.get(line), now);
       }
-      Slot slot = forecast.slot();
+      ListingSlot slot = forecast.slot();
       if (this.equals(slot.owner)) {
         ownBytes -= now.sizeBytes();
       } else {
@@ -203,8 +203,8 @@ final class ListingChanges {
 
     /** Throws {@code too_large}, and accepts nothing, if indexing them would not fit the heap. */
     void accept() {
-      memory.take(own, base.schema(), base.nextSchema(), effort);
-      for (Slot slot : own) {
+      memory.take(own, base.schema(), base.nextSchema(), work);
+      for (ListingSlot slot : own) {
         slot.accepted = slot.pending;
         if (!slot.changed) {
           slot.changed = true;

@@ -5,8 +5,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import tessera.index.memory.HeapBudget;
-import tessera.index.memory.HeapLedger;
-import tessera.store.file.Lease;
+import tessera.index.memory.HeapPool;
+import tessera.store.file.FileLease;
 import tessera.store.manifest.Manifest;
 
 /**
@@ -20,19 +20,19 @@ final class PinnedState {
   private static final long MAX_NOTED = HeapBudget.OF_THIS_JVM.batchBytes() / 8 / NOTED_ID_BYTES;
 
   final Manifest base;
-  private final Lease lease;
-  private final HeapLedger.Account heap;
-  private Set<Id> changed = new HashSet<>();
+  private final FileLease lease;
+  private final HeapPool.Account heap;
+  private Set<ListingId> changed = new HashSet<>();
   private volatile boolean knowsChanges = true;
 
-  PinnedState(Manifest base, HeapLedger ledger) {
+  PinnedState(Manifest base, HeapPool pool) {
     this.base = base;
-    lease = new Lease(base.files());
-    heap = ledger.open();
+    lease = new FileLease(base.files());
+    heap = pool.open();
   }
 
   /** Hears of every id that a later commit may have changed. */
-  void note(Collection<Id> ids) {
+  void note(Collection<ListingId> ids) {
     if (knowsChanges) {
       changed.addAll(ids);
       if (changed.size() > MAX_NOTED || !heap.tryCover((long) NOTED_ID_BYTES * changed.size())) {
@@ -53,11 +53,11 @@ final class PinnedState {
     return knowsChanges;
   }
 
-  boolean hasChanged(Id id) {
+  boolean hasChanged(ListingId id) {
     return changed.contains(id);
   }
 
-  List<Id> changed() {
+  List<ListingId> changed() {
     return List.copyOf(changed);
   }
 

@@ -2,11 +2,11 @@ package tessera.store.write;
 
 import java.time.Duration;
 import java.util.Optional;
-import tessera.store.Limits;
-import tessera.store.log.Position;
+import tessera.store.config.Limits;
+import tessera.store.id.LogPosition;
 import tessera.store.manifest.Manifest;
-import tessera.store.read.KeptStates;
-import tessera.store.read.State;
+import tessera.store.read.SnapshotRegistry;
+import tessera.store.read.SnapshotState;
 
 /** Chooses the reclaim point: as late as readers allow, or later if a limit demands it. */
 public record ReclaimPolicy(Duration maxAge, long maxPinnedBytes) {
@@ -26,7 +26,8 @@ public record ReclaimPolicy(Duration maxAge, long maxPinnedBytes) {
    * was copied. The automatic limit on bytes differs between nodes, so what it drops has not
    * expired.
    */
-  public static void enforce(KeptStates kept, Manifest newest, long freeBytes, long nowNanos) {
+  public static void enforce(
+      SnapshotRegistry kept, Manifest newest, long freeBytes, long nowNanos) {
     Limits limits = newest.config().limits();
     of(limits, Long.MAX_VALUE, 0).due(kept, newest, nowNanos).ifPresent(kept::expireBefore);
     of(limits, freeBytes, kept.pinnedBytes())
@@ -39,8 +40,8 @@ public record ReclaimPolicy(Duration maxAge, long maxPinnedBytes) {
     return maxPinnedBytes - maxPinnedBytes / 8;
   }
 
-  private Optional<Manifest> due(KeptStates kept, Manifest newest, long nowNanos) {
-    return choose(kept.states(), newest, Position.START, nowNanos, newest.servedMillis());
+  private Optional<Manifest> due(SnapshotRegistry kept, Manifest newest, long nowNanos) {
+    return choose(kept.states(), newest, LogPosition.START, nowNanos, newest.servedMillis());
   }
 
   /**
@@ -50,11 +51,15 @@ public record ReclaimPolicy(Duration maxAge, long maxPinnedBytes) {
    * @param kept oldest first, ending with {@code newest}
    */
   Optional<Manifest> choose(
-      Iterable<State> kept, Manifest newest, Position unused, long nowNanos, long servedMillis) {
-    Position aged = agedByTheLog(kept, servedMillis);
+      Iterable<SnapshotState> kept,
+      Manifest newest,
+      LogPosition unused,
+      long nowNanos,
+      long servedMillis) {
+    LogPosition aged = agedByTheLog(kept, servedMillis);
     Manifest chosen = null;
     boolean overLimit = false;
-    for (State state : kept) {
+    for (SnapshotState state : kept) {
       Manifest manifest = state.manifest();
       boolean olderAreUnused = !manifest.position().isAfter(unused);
       boolean olderAreTooOld =
@@ -78,11 +83,11 @@ public record ReclaimPolicy(Duration maxAge, long maxPinnedBytes) {
    * The last commit whose own time shows it to be past the age limit. A restart publishes every
    * state anew, so going by that alone, a run of takeovers would keep them all young.
    */
-  private Position agedByTheLog(Iterable<State> kept, long servedMillis) {
+  private LogPosition agedByTheLog(Iterable<SnapshotState> kept, long servedMillis) {
     long limitMillis = servedMillis - maxAge.plus(SERVED_TIME_ERROR).toMillis();
-    Position aged = Position.START;
+    LogPosition aged = LogPosition.START;
     long beforeMillis = Long.MAX_VALUE;
-    for (State state : kept) {
+    for (SnapshotState state : kept) {
       Manifest manifest = state.manifest();
       if (manifest.servedMillis() > limitMillis) {
         break;

@@ -20,18 +20,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
-import tessera.store.Config;
-import tessera.store.ConfigChange;
-import tessera.store.PendingLag;
+import tessera.store.config.Config;
+import tessera.store.config.ConfigChange;
+import tessera.store.config.PendingLag;
+import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
-import tessera.store.file.Host;
-import tessera.store.keys.KeyRuns;
+import tessera.store.keys.IdempotencyKey;
+import tessera.store.keys.KeyRunWriter;
 import tessera.store.keys.Receipt;
-import tessera.store.keys.RequestKey;
 import tessera.store.log.Edit;
+import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Manifest;
-import tessera.store.manifest.Tail;
-import tessera.store.merge.ReindexRoom;
+import tessera.store.merge.ReindexCapacity;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 
@@ -45,8 +45,8 @@ final class Reconfigurer {
   /** Longer than merges take to give back room that is only passing. */
   private static final Duration EXHAUSTED = Duration.ofSeconds(5);
 
-  private final Host host;
-  private final Tail tail;
+  private final StoreContext context;
+  private final LogTail tail;
 
   private final LongSupplier servedMillis;
   private final BooleanSupplier nextSchemaLacksRoom;
@@ -57,21 +57,21 @@ final class Reconfigurer {
   private long awaitedSinceNanos;
 
   Reconfigurer(
-      Host host,
-      Tail tail,
+      StoreContext context,
+      LogTail tail,
       WriteQueue queue,
       long clusterId,
       LongSupplier servedMillis,
       BooleanSupplier nextSchemaLacksRoom) {
     this.servedMillis = servedMillis;
     this.nextSchemaLacksRoom = nextSchemaLacksRoom;
-    this.host = host;
+    this.context = context;
     this.tail = tail;
     this.queue = queue;
-    this.logged = new CommitWaiters(host, tail, clusterId);
+    this.logged = new CommitWaiters(context, tail, clusterId);
   }
 
-  void add(ConfigChange change, @Nullable RequestKey key, Consumer<WriteOutcome> done) {
+  void add(ConfigChange change, @Nullable IdempotencyKey key, Consumer<WriteOutcome> done) {
     if (queue.all(WriteQueue.Configure.class).size() + logged.size() < MAX_UNANSWERED) {
       queue.add(new WriteQueue.Configure(change, key, done));
     } else {
@@ -130,7 +130,7 @@ final class Reconfigurer {
   }
 
   void refuse(Consumer<WriteOutcome> done, Refusal.Code code, String detail) {
-    host.jobs().later(() -> done.accept(new WriteOutcome.Refused(code, detail)));
+    context.jobs().later(() -> done.accept(new WriteOutcome.Refused(code, detail)));
   }
 
   /**
@@ -147,10 +147,10 @@ final class Reconfigurer {
     }
     if (!pending.equals(awaitedLag)) {
       awaitedLag = pending;
-      awaitedSinceNanos = host.jobs().nanos();
+      awaitedSinceNanos = context.jobs().nanos();
     }
     long oldNanos = config.limits().maxLag().toNanos();
-    if (host.jobs().nanos() - awaitedSinceNanos > oldNanos + oldNanos / 100) {
+    if (context.jobs().nanos() - awaitedSinceNanos > oldNanos + oldNanos / 100) {
       Config next =
           config.withPendingLag(null).withLimits(config.limits().withMaxLag(pending.maxLag()));
       try {
@@ -168,7 +168,7 @@ final class Reconfigurer {
       exhaustedSince = OptionalLong.empty();
       return;
     }
-    long now = host.jobs().nanos();
+    long now = context.jobs().nanos();
     exhaustedSince = OptionalLong.of(exhaustedSince.orElse(now));
     if (now - exhaustedSince.getAsLong() >= EXHAUSTED.toNanos() && tail.isSound()) {
       LOG.error(
@@ -180,14 +180,15 @@ final class Reconfigurer {
 
   /** A repeat gets the first answer. The previous release could not read a change's key. */
   private void logOnce(WriteQueue.Configure next) {
-    RequestKey key = tail.staged().config().formats().mayHavePreviousRelease() ? null : next.key();
-    long digest = RequestKey.digest(next.change().toString().getBytes(UTF_8));
+    IdempotencyKey key =
+        tail.staged().config().formats().mayHavePreviousRelease() ? null : next.key();
+    long digest = IdempotencyKey.digest(next.change().toString().getBytes(UTF_8));
     Receipt first;
     try {
       first = key == null ? null : tail.staged().receipt(key).orElse(null);
     } catch (CorruptDataException damage) {
       refuse(next.done(), OUTCOME_UNKNOWN, "the primary could not look up the idempotency key");
-      host.onDamage().accept(damage);
+      context.onDamage().accept(damage);
       return;
     }
     if (first == null) {
@@ -204,16 +205,16 @@ final class Reconfigurer {
    * A change that changes nothing, or is refused, is logged all the same: only its commit shows
    * that this node is still the primary, and that no later one has set something else.
    */
-  private void log(WriteQueue.Configure next, @Nullable RequestKey key, long digest) {
+  private void log(WriteQueue.Configure next, @Nullable IdempotencyKey key, long digest) {
     Config config = tail.staged().config();
     Refusal refusal = null;
     try {
       Config changed = next.change().applyTo(config, tail.staged().seq() + 1);
       if (changed.nextSchema() != null && !changed.nextSchema().equals(config.nextSchema())) {
-        ReindexRoom.require(tail.staged(), host.room());
+        ReindexCapacity.require(tail.staged(), context.space());
       }
-      FloorKeeper.requireNotAhead(
-          config.limits().floor(), changed.limits().floor(), host.jobs().wallMillis());
+      VersionFloorKeeper.requireNotAhead(
+          config.limits().floor(), changed.limits().floor(), context.jobs().wallMillis());
       config = changed;
     } catch (Refusal why) {
       refusal = why;
@@ -221,7 +222,7 @@ final class Reconfigurer {
     long seq = tail.staged().seq() + (config.takesSeqAfter(tail.staged().config()) ? 1 : 0);
     Receipt receipt =
         refusal == null ? new Receipt(digest, seq, List.of(), null) : Receipt.of(digest, refusal);
-    SortedMap<RequestKey, Receipt> remembered = new TreeMap<>();
+    SortedMap<IdempotencyKey, Receipt> remembered = new TreeMap<>();
     if (key != null && (refusal == null || !refusal.code().retryable())) {
       remembered.put(key, receipt);
     }
@@ -240,11 +241,11 @@ final class Reconfigurer {
     logged.add(receipt, !remembered.isEmpty(), next.done());
   }
 
-  private void append(Config config, SortedMap<RequestKey, Receipt> remembered) {
+  private void append(Config config, SortedMap<IdempotencyKey, Receipt> remembered) {
     List<byte[]> runs =
         remembered.isEmpty()
             ? List.of()
-            : List.of(KeyRuns.build(remembered, servedMillis.getAsLong()));
+            : List.of(KeyRunWriter.build(remembered, servedMillis.getAsLong()));
     Optional<Part> keys =
         runs.stream().findAny().map(run -> Part.inline(tail.newPartId(PartId.Kind.KEYS), run));
     tail.append(new Edit.Configure(config, keys), runs);

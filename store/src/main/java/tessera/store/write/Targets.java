@@ -1,9 +1,9 @@
 package tessera.store.write;
 
-import static tessera.store.write.Selection.contains;
-import static tessera.store.write.Selection.countBefore;
-import static tessera.store.write.Selection.docOf;
-import static tessera.store.write.Selection.segmentOf;
+import static tessera.store.write.FilterSelection.contains;
+import static tessera.store.write.FilterSelection.countBefore;
+import static tessera.store.write.FilterSelection.docOf;
+import static tessera.store.write.FilterSelection.segmentOf;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Operation;
 import tessera.index.segment.IdFinder;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.Reading;
 import tessera.index.segment.Segment;
+import tessera.index.segment.SegmentAccess;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.PartId;
-import tessera.store.part.StoredSegment;
+import tessera.store.segment.StoredSegment;
 
 /**
  * The listings that a bulk batch may change in one manifest: those that it names, and then those
@@ -36,14 +36,14 @@ final class Targets {
   private static final int OVERLAY_BYTES = 32 << 20;
 
   /** One listing, and the lines that may concern it, in order. */
-  record Target(int index, Id id, Change original, List<Batch.Line> lines) {}
+  record Target(int index, ListingId id, ListingChange original, List<Batch.Line> lines) {}
 
-  private final Selection selection;
+  private final FilterSelection selection;
   private final Manifest base;
   private final AtomicLong madeBytes = new AtomicLong();
   private final List<Target> named = new ArrayList<>();
 
-  /** Their {@linkplain Selection places}, ascending. */
+  /** Their {@linkplain FilterSelection places}, ascending. */
   private final long[] unnamed;
 
   /** By index, a bit for each filter that has selected the listing when its turn came. */
@@ -55,7 +55,7 @@ final class Targets {
   private boolean indexesAll;
 
   /** For a job. */
-  Targets(Selection selection) {
+  Targets(FilterSelection selection) {
     this.selection = selection;
     base = selection.base;
     findNamed();
@@ -72,8 +72,8 @@ final class Targets {
   }
 
   /** The batch's targets in a later state, but of the unnamed only these, which have changed. */
-  Targets among(List<Id> ids, Manifest later, Runnable checkpoint) {
-    List<Id> ofLines =
+  Targets among(List<ListingId> ids, Manifest later, Runnable checkpoint) {
+    List<ListingId> ofLines =
         batch().lines.stream()
             .filter(line -> line.where() == null)
             .map(Batch.Line::id)
@@ -84,7 +84,7 @@ final class Targets {
     return some;
   }
 
-  Selection selection() {
+  FilterSelection selection() {
     return selection;
   }
 
@@ -184,9 +184,9 @@ final class Targets {
   }
 
   /** With those of its draft. For a job. */
-  List<Id> ids() {
-    List<Id> ids = drafted == null ? new ArrayList<>() : drafted.ids();
-    return Reading.of(
+  List<ListingId> ids() {
+    List<ListingId> ids = drafted == null ? new ArrayList<>() : drafted.ids();
+    return SegmentAccess.of(
         segmentsOf(base),
         readers -> {
           IntStream.range(0, size()).forEach(index -> ids.add(get(index, readers).id));
@@ -200,35 +200,36 @@ final class Targets {
       return named.get(index);
     }
     long place = unnamed[index - named.size()];
-    Change original = Change.untouched(segmentOf(place), docOf(place));
-    return new Target(index, Selection.idAt(place, readers), original, selection.lines);
+    ListingChange original = ListingChange.untouched(segmentOf(place), docOf(place));
+    return new Target(index, FilterSelection.idAt(place, readers), original, selection.lines);
   }
 
   /**
    * Whether the filter with this index, among the batch's, selects a listing as the base has it.
    */
-  boolean selects(int filter, Change original) {
+  boolean selects(int filter, ListingChange original) {
     return selection.selects(filter, placeOf(original));
   }
 
   private void findNamed() {
-    Map<Id, List<Batch.Line>> byId = new LinkedHashMap<>();
+    Map<ListingId, List<Batch.Line>> byId = new LinkedHashMap<>();
     for (Batch.Line line : batch().lines) {
       if (line.where() == null) {
         byId.computeIfAbsent(line.id(), _ -> new ArrayList<>(selection.lines)).add(line);
       }
     }
-    List<byte[]> ids = byId.keySet().stream().map(Id::bytes).toList();
-    IdFinder found = Reading.of(segmentsOf(base), readers -> new IdFinder(readers, ids));
+    List<byte[]> ids = byId.keySet().stream().map(ListingId::bytes).toList();
+    IdFinder found = SegmentAccess.of(segmentsOf(base), readers -> new IdFinder(readers, ids));
     byId.forEach(
         (id, lines) -> {
           int i = named.size();
           lines.sort(Comparator.comparingInt(line -> line.operation().line()));
-          named.add(new Target(i, id, Change.untouched(found.segment(i), found.doc(i)), lines));
+          named.add(
+              new Target(i, id, ListingChange.untouched(found.segment(i), found.doc(i)), lines));
         });
   }
 
-  private static long placeOf(Change original) {
-    return Selection.place(original.segment(), original.doc());
+  private static long placeOf(ListingChange original) {
+    return FilterSelection.place(original.segment(), original.doc());
   }
 }

@@ -1,7 +1,7 @@
 package tessera.store.write;
 
 import java.time.Duration;
-import tessera.store.file.Host;
+import tessera.store.context.StoreContext;
 import tessera.store.file.Jobs;
 
 /**
@@ -20,9 +20,9 @@ final class TurnLimit implements Runnable {
   private long startNanos;
 
   /** Each round that a batch has had doubles it, so that a busy machine refuses no usual batch. */
-  TurnLimit(Host host, int rounds) {
-    jobs = host.jobs();
-    mostSteps = (long) host.tuning().bulkInlineListings() << rounds;
+  TurnLimit(StoreContext context, int rounds) {
+    jobs = context.jobs();
+    mostSteps = (long) context.tuning().bulkInlineListings() << rounds;
     mostNanos = Math.min(FIRST.toNanos() << rounds, LONGEST.toNanos());
   }
 
@@ -31,7 +31,7 @@ final class TurnLimit implements Runnable {
     if (steps++ == 0) {
       startNanos = jobs.nanos();
     } else if (steps > mostSteps || jobs.nanos() - startNanos > mostNanos) {
-      throw new Drafts.NeedsRound();
+      throw new BulkDrafter.NeedsRound();
     }
   }
 }

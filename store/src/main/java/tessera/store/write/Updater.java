@@ -14,8 +14,8 @@ import tessera.index.segment.LiveSegment;
 import tessera.index.segment.PatchPolicy;
 import tessera.index.write.Document;
 import tessera.store.manifest.Manifest;
-import tessera.store.part.Editions;
-import tessera.store.part.Retyped;
+import tessera.store.segment.RetypedFields;
+import tessera.store.segment.SchemaEditions;
 
 /**
  * Works out what an operation makes of a listing, at the least cost. What counts is what it
@@ -54,7 +54,7 @@ final class Updater {
   }
 
   /** A patch needs a listing that exists. Throws {@code too_large} if it would grow too much. */
-  Change apply(Batch.Line line, Change now) {
+  ListingChange apply(Batch.Line line, ListingChange now) {
     return switch (line.operation()) {
       case Operation.Put put -> put(put, line.document(), now);
       case Operation.Patch patch -> patch(patch, line.overlay(), now);
@@ -64,23 +64,23 @@ final class Updater {
   }
 
   /** The listing as it is now. It must exist. */
-  Listing listingOf(Change change) {
+  Listing listingOf(ListingChange change) {
     return change.listing() != null ? change.listing() : unpack(read(change));
   }
 
-  private Change put(Operation.Put put, @Nullable Document document, Change now) {
-    Change overlaid =
+  private ListingChange put(Operation.Put put, @Nullable Document document, ListingChange now) {
+    ListingChange overlaid =
         now.inPlace() && document != null
             ? overlaid(now, Overlay.between(read(now), document.packed(), schema))
             : null;
     return overlaid != null ? overlaid : now.rewritten(put.listing(), document);
   }
 
-  private Change patch(Operation.Patch patch, @Nullable Overlay asSent, Change now) {
+  private ListingChange patch(Operation.Patch patch, @Nullable Overlay asSent, ListingChange now) {
     if (!now.inPlace()) {
       return now.rewritten(listingOf(now).patched(patch), null);
     }
-    Change overlaid = overlaid(now, asSent);
+    ListingChange overlaid = overlaid(now, asSent);
     if (overlaid != null) {
       return overlaid;
     }
@@ -90,7 +90,7 @@ final class Updater {
   }
 
   /** Null if there is no overlay, or the listing cannot take it. */
-  private @Nullable Change overlaid(Change now, @Nullable Overlay overlay) {
+  private @Nullable ListingChange overlaid(ListingChange now, @Nullable Overlay overlay) {
     if (overlay == null || overlay.isEmpty()) {
       return overlay == null ? null : now;
     }
@@ -105,11 +105,11 @@ final class Updater {
    * Whether it may change a member that a second edition of the segment indexes otherwise, or will.
    * An edition of a schema that was given up counts too, since that schema may be asked for again.
    */
-  static boolean isOfNextSchema(Overlay overlay, Manifest base, @Nullable Editions editions) {
+  static boolean isOfNextSchema(Overlay overlay, Manifest base, @Nullable SchemaEditions editions) {
     Schema schema = base.schema();
     Schema next = base.nextSchema();
     if ((editions != null && editions.retyped().isChangedBy(overlay))
-        || (next != null && Retyped.between(schema, next).isChangedBy(overlay))) {
+        || (next != null && RetypedFields.between(schema, next).isChangedBy(overlay))) {
       return true;
     }
     if (editions != null
@@ -121,7 +121,7 @@ final class Updater {
   }
 
   /** The packed listing of a change that is in place, until the next call. */
-  private BytesRef read(Change change) {
+  private BytesRef read(ListingChange change) {
     LiveSegment live = segments.get(change.segment());
     live.segment().expectStored(change.doc());
     live.stored(change.doc(), stored);

@@ -15,21 +15,21 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.listing.FieldVersions;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.Reading;
-import tessera.store.VersionFloor;
+import tessera.index.segment.SegmentAccess;
+import tessera.store.config.VersionFloor;
+import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop.Lane;
-import tessera.store.file.Host;
 import tessera.store.log.Edit;
+import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Manifest;
-import tessera.store.manifest.Retention;
-import tessera.store.manifest.Tail;
+import tessera.store.manifest.VersionRetention;
 import tessera.store.part.PartId;
-import tessera.store.part.StoredSegment;
+import tessera.store.segment.StoredSegment;
 
 /**
- * Removes the rows that are {@linkplain Retention forgotten}, so that merges free their room. A job
- * finds them, and a commit with no batch removes them, which a full disk allows.
+ * Removes the rows that are {@linkplain VersionRetention forgotten}, so that merges free their
+ * room. A job finds them, and a commit with no batch removes them, which a full disk allows.
  *
  * <p>Rows lie in the order of their deletes, which is only roughly that of their versions. So it
  * notes a sample of the versions in each block of rows, and reads a block again when the floor
@@ -58,8 +58,8 @@ final class VersionSweeper {
   private record Scan(
       PartId part, int block, int[] forgotten, VersionSample remembered, boolean isLast) {}
 
-  private final Host host;
-  private final Tail tail;
+  private final StoreContext context;
+  private final LogTail tail;
   private final Runnable onReady;
   private final Map<PartId, VersionSample[]> samples = new HashMap<>();
   private List<Scan> unlogged = List.of();
@@ -69,8 +69,8 @@ final class VersionSweeper {
   private boolean hasMore;
 
   /** {@code onReady} runs when rows have come to wait for {@link #logReady}. */
-  VersionSweeper(Host host, Tail tail, Runnable onReady) {
-    this.host = host;
+  VersionSweeper(StoreContext context, LogTail tail, Runnable onReady) {
+    this.context = context;
     this.tail = tail;
     this.onReady = onReady;
   }
@@ -90,7 +90,8 @@ final class VersionSweeper {
       return;
     }
     scanning = true;
-    host.jobs()
+    context
+        .jobs()
         .run(
             Lane.MERGE,
             due.stream().map(block -> block.part.extent().file()).distinct().toList(),
@@ -102,7 +103,7 @@ final class VersionSweeper {
             },
             failure -> {
               scanning = false;
-              host.absorb(failure);
+              context.absorb(failure);
             });
   }
 
@@ -147,7 +148,7 @@ final class VersionSweeper {
   }
 
   private List<Block> dueBlocks(Manifest state) {
-    long floor = Retention.of(state).floor();
+    long floor = VersionRetention.of(state).floor();
     List<Block> due = new ArrayList<>();
     int rows = 0;
     for (StoredSegment part : state.versions()) {
@@ -172,7 +173,7 @@ final class VersionSweeper {
 
   /** A part that was merged meanwhile is passed over. Its output is unread. */
   private List<Edit.Removal> removalsIn(List<StoredSegment> parts) {
-    Removals removals = new Removals(parts);
+    DeleteCollector removals = new DeleteCollector(parts);
     List<PartId> ids = parts.stream().map(StoredSegment::id).toList();
     for (Scan scan : unlogged) {
       int index = ids.indexOf(scan.part);
@@ -186,11 +187,12 @@ final class VersionSweeper {
   }
 
   private static Scan scan(Block block, Manifest state) {
-    return Reading.of(List.of(block.part.live()), read -> scan(block, read.getFirst(), state));
+    return SegmentAccess.of(
+        List.of(block.part.live()), read -> scan(block, read.getFirst(), state));
   }
 
   private static Scan scan(Block block, LiveSegment rows, Manifest state) {
-    Retention retention = Retention.of(state);
+    VersionRetention retention = VersionRetention.of(state);
     IntStream.Builder forgotten = IntStream.builder();
     LongStream.Builder remembered = LongStream.builder();
     BytesRefBuilder row = new BytesRefBuilder();

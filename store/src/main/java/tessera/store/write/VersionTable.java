@@ -9,16 +9,17 @@ import tessera.index.listing.FieldVersions;
 import tessera.index.schema.Schema;
 import tessera.index.segment.IdFinder;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.Reading;
 import tessera.index.segment.Segment;
-import tessera.index.write.Rows;
+import tessera.index.segment.SegmentAccess;
+import tessera.index.write.RowSegments;
 import tessera.store.manifest.Manifest;
-import tessera.store.manifest.Retention;
-import tessera.store.part.StoredSegment;
+import tessera.store.manifest.VersionRetention;
+import tessera.store.segment.StoredSegment;
 
 /**
- * One manifest's versions: a {@linkplain Rows row} for each id that has any, in segments of their
- * own, which no search reads. A row's rank is the served time at which its listing was deleted.
+ * One manifest's versions: a {@linkplain RowSegments row} for each id that has any, in segments of
+ * their own, which no search reads. A row's rank is the served time at which its listing was
+ * deleted.
  */
 final class VersionTable {
   /** The rank of a row whose listing exists. Served time is never negative. */
@@ -51,12 +52,12 @@ final class VersionTable {
 
   private final List<LiveSegment> segments;
   private final Schema schema;
-  private final Retention retention;
+  private final VersionRetention retention;
 
   VersionTable(Manifest manifest) {
     segments = manifest.versions().stream().map(StoredSegment::live).toList();
     schema = manifest.schema();
-    retention = Retention.of(manifest);
+    retention = VersionRetention.of(manifest);
   }
 
   long floor() {
@@ -69,8 +70,8 @@ final class VersionTable {
   }
 
   /** The entries of those ids that have a row. */
-  Map<Id, Found> find(List<Id> ids) {
-    return Reading.briefly(segments, readers -> find(ids, readers));
+  Map<ListingId, Found> find(List<ListingId> ids) {
+    return SegmentAccess.briefly(segments, readers -> find(ids, readers));
   }
 
   /** The whole entry. */
@@ -79,7 +80,7 @@ final class VersionTable {
     if (found.unreadBytes == 0) {
       return entry;
     }
-    return Reading.briefly(
+    return SegmentAccess.briefly(
         List.of(segments.get(entry.segment)),
         readers -> {
           BytesRefBuilder row = new BytesRefBuilder();
@@ -89,9 +90,9 @@ final class VersionTable {
         });
   }
 
-  private Map<Id, Found> find(List<Id> ids, List<LiveSegment> readers) {
-    IdFinder found = new IdFinder(readers, ids.stream().map(Id::bytes).toList());
-    Map<Id, Found> entries = HashMap.newHashMap(ids.size());
+  private Map<ListingId, Found> find(List<ListingId> ids, List<LiveSegment> readers) {
+    IdFinder found = new IdFinder(readers, ids.stream().map(ListingId::bytes).toList());
+    Map<ListingId, Found> entries = HashMap.newHashMap(ids.size());
     BytesRefBuilder row = new BytesRefBuilder();
     for (int i = 0; i < ids.size(); i++) {
       if (found.segment(i) != IdFinder.NOWHERE && !entries.containsKey(ids.get(i))) {

@@ -21,14 +21,14 @@ import tessera.index.Refusal;
 import tessera.index.listing.FieldVersions;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
 import tessera.index.segment.IdFinder;
 import tessera.index.updates.PatchSet;
-import tessera.index.write.Rows;
-import tessera.store.Limits;
+import tessera.index.write.RowSegments;
+import tessera.store.config.Limits;
 import tessera.store.manifest.Manifest;
-import tessera.store.part.StoredSegment;
+import tessera.store.segment.StoredSegment;
 import tessera.store.write.VersionTable.Entry;
 import tessera.store.write.VersionTable.Found;
 
@@ -51,8 +51,8 @@ final class Versioning {
   /** The time that its deletes get. */
   private final long deletedMillis;
 
-  private final Map<Id, Found> inBase = new HashMap<>();
-  private final Map<Id, Written> changes = new LinkedHashMap<>();
+  private final Map<ListingId, Found> inBase = new HashMap<>();
+  private final Map<ListingId, Written> changes = new LinkedHashMap<>();
   private long acceptedBytes;
 
   Versioning(Manifest base) {
@@ -82,27 +82,27 @@ final class Versioning {
   }
 
   /** What the base has for those of the lines that need it. Calls may overlap. */
-  Map<Id, Found> lookUp(List<Batch.Line> lines) {
+  Map<ListingId, Found> lookUp(List<Batch.Line> lines) {
     return lookUpAll(lines.stream().filter(Versioning::needsEntry).map(Batch.Line::id).toList());
   }
 
-  Map<Id, Found> lookUpAll(List<Id> ids) {
+  Map<ListingId, Found> lookUpAll(List<ListingId> ids) {
     return table.find(ids);
   }
 
   /** Takes in what {@link #lookUp} gave. */
-  void begin(Stream<Map<Id, Found>> found) {
+  void begin(Stream<Map<ListingId, Found>> found) {
     found.forEach(inBase::putAll);
   }
 
   /** The base's rows that are replaced. */
-  Removals removals(List<StoredSegment> segments) {
-    Removals removals = new Removals(segments);
+  DeleteCollector removals(List<StoredSegment> segments) {
+    DeleteCollector removals = new DeleteCollector(segments);
     addRemovalsTo(removals);
     return removals;
   }
 
-  void addRemovalsTo(Removals removals) {
+  void addRemovalsTo(DeleteCollector removals) {
     for (Written written : changes.values()) {
       Entry entry = written.entry;
       if (entry.segment() != IdFinder.NOWHERE) {
@@ -125,19 +125,19 @@ final class Versioning {
     return build(rows(), format);
   }
 
-  static byte[] build(List<Rows.Row> rows, int format) throws IOException {
+  static byte[] build(List<RowSegments.Row> rows, int format) throws IOException {
     ByteArrayOutputStream part = new ByteArrayOutputStream();
-    part.write(Rows.build(rows, format));
+    part.write(RowSegments.build(rows, format));
     StoredSegment.writeTrailer(part, rows.size(), IntStream.empty(), PatchSet.EMPTY);
     return part.toByteArray();
   }
 
-  List<Rows.Row> rows() {
+  List<RowSegments.Row> rows() {
     return changes.entrySet().stream()
         .filter(each -> needsRow(each.getValue()))
         .map(
             each ->
-                new Rows.Row(
+                new RowSegments.Row(
                     each.getKey().bytes(),
                     each.getValue().entry.deletedMillis(),
                     each.getValue().bytes))
@@ -155,7 +155,7 @@ final class Versioning {
 
   /** One batch's changes, kept apart until all its lines have succeeded. */
   final class Pending {
-    private final Map<Id, Written> own = new LinkedHashMap<>();
+    private final Map<ListingId, Written> own = new LinkedHashMap<>();
     private long sizeBytes;
     private long rowBytes;
 
@@ -290,10 +290,10 @@ final class Versioning {
 
     /** Keeps a patch that may have overtaken its put. */
     private void hold(Batch.Line line, Entry now, FieldVersions next) {
-      if (next.heldAsListingBytes(line.id().bytes().length) > Operations.MAX_LISTING_BYTES) {
+      if (next.heldAsListingBytes(line.id().bytes().length) > OperationReader.MAX_LISTING_BYTES) {
         throw Refusal.Code.TOO_LARGE.because(
             "line %d: the patches that wait for this listing's put would pass %d bytes"
-                .formatted(line.operation().line(), Operations.MAX_LISTING_BYTES));
+                .formatted(line.operation().line(), OperationReader.MAX_LISTING_BYTES));
       }
       write(line, now.with(next, deletedMillis));
     }
@@ -319,7 +319,7 @@ final class Versioning {
           : versions;
     }
 
-    private Entry entryOf(Id id) {
+    private Entry entryOf(ListingId id) {
       if (own.isEmpty() && changes.isEmpty() && inBase.isEmpty()) {
         return Entry.NONE;
       }
@@ -337,12 +337,12 @@ final class Versioning {
       byte[] bytes = entry.versions().encode(schema);
       rowBytes += bytes.length;
       // A delete is never too large: all that it adds is values, and a listing's are bounded.
-      if (bytes.length > Operations.MAX_VERSIONS_BYTES
+      if (bytes.length > OperationReader.MAX_VERSIONS_BYTES
           && !(line.operation() instanceof Operation.Delete && line.restored() == null)
-          && bytes.length - entry.versions().heldBytes() > Operations.MAX_VERSIONS_BYTES) {
+          && bytes.length - entry.versions().heldBytes() > OperationReader.MAX_VERSIONS_BYTES) {
         throw Refusal.Code.TOO_LARGE.because(
             "line %d: the names and versions of the listing's patched fields would pass %d bytes; put it whole, with a newer version"
-                .formatted(line.operation().line(), Operations.MAX_VERSIONS_BYTES));
+                .formatted(line.operation().line(), OperationReader.MAX_VERSIONS_BYTES));
       }
       Written before = own.put(line.id(), new Written(entry, bytes));
       sizeBytes += bytes.length - (before == null ? 0 : before.bytes.length);

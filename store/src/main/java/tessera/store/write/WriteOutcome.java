@@ -3,7 +3,7 @@ package tessera.store.write;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
-import tessera.store.Token;
+import tessera.store.id.Token;
 
 /** How one try of a batch ended. */
 public sealed interface WriteOutcome {

@@ -5,9 +5,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tessera.store.ConfigChange;
-import tessera.store.SizeLimits;
-import tessera.store.keys.RequestKey;
+import tessera.store.config.ConfigChange;
+import tessera.store.config.SizeLimits;
+import tessera.store.keys.IdempotencyKey;
 
 /**
  * The one order of an epoch's writes, of every kind. It is what keeps an old request from undoing a
@@ -25,15 +25,15 @@ final class WriteQueue {
   sealed interface Entry {}
 
   /** A batch that may share a flush with its neighbours. */
-  record Plain(Request request) implements Entry {}
+  record Plain(WriteRequest request) implements Entry {}
 
   /** A batch with a filter. */
   record Bulk(BulkTask task) implements Entry {}
 
   /** A batch that was parsed for a schema which the log has since left. */
-  record Outdated(Request request) implements Entry {}
+  record Outdated(WriteRequest request) implements Entry {}
 
-  record Configure(ConfigChange change, @Nullable RequestKey key, Consumer<WriteOutcome> done)
+  record Configure(ConfigChange change, @Nullable IdempotencyKey key, Consumer<WriteOutcome> done)
       implements Entry {}
 
   private final Deque<Entry> entries = new ArrayDeque<>();
@@ -74,7 +74,7 @@ final class WriteQueue {
     drain(
         entry ->
             add(
-                entry instanceof Plain(Request request) && request.batch().refusal == null
+                entry instanceof Plain(WriteRequest request) && request.batch().refusal == null
                     ? new Outdated(request)
                     : entry));
   }
@@ -100,7 +100,7 @@ final class WriteQueue {
   }
 
   private void count(Entry entry, int sign) {
-    if (entry instanceof Plain(Request request)) {
+    if (entry instanceof Plain(WriteRequest request)) {
       plainCount += sign;
       plainLines += (long) sign * request.batch().lines.size();
       plainBytes += (long) sign * request.batch().sizeBytes;

@@ -18,27 +18,27 @@ import tessera.index.io.CorruptDataException;
 import tessera.index.updates.PatchSet;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
+import tessera.store.file.DataDirectory;
 import tessera.store.file.DataFile;
-import tessera.store.file.Directory;
 import tessera.store.file.Jobs;
-import tessera.store.part.Changes;
-import tessera.store.part.Round;
+import tessera.store.part.MergeChanges;
+import tessera.store.segment.CatchUpRound;
 
 /** A round that a start finds is applied before any record has given its checksum. */
 class SealedFileTest {
-  private static final Round ROUND = new Round(7, 0);
+  private static final CatchUpRound ROUND = new CatchUpRound(7, 0);
 
   private final ThreadLoop loop = new ThreadLoop("rounds");
   private FileDisk disk;
-  private Directory directory;
+  private DataDirectory directory;
   private byte[] round;
   private int made;
 
   @BeforeEach
   void open(@TempDir Path path) throws IOException {
     disk = FileDisk.open(path);
-    directory = new Directory(disk, new Jobs(loop));
-    Iterator<Changes> pieces = List.of(deletes(1), deletes(2), Changes.NONE).iterator();
+    directory = new DataDirectory(disk, new Jobs(loop));
+    Iterator<MergeChanges> pieces = List.of(deletes(1), deletes(2), MergeChanges.NONE).iterator();
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     ROUND.write(bytes, pieces::next);
     round = bytes.toByteArray();
@@ -81,8 +81,8 @@ class SealedFileTest {
     return SealedFile.sealUnnamed(file, directory);
   }
 
-  private static Changes deletes(long seed) {
+  private static MergeChanges deletes(long seed) {
     int[] docs = new Random(seed).ints(1000, 0, 1_000_000).distinct().sorted().toArray();
-    return new Changes(docs, PatchSet.EMPTY);
+    return new MergeChanges(docs, PatchSet.EMPTY);
   }
 }

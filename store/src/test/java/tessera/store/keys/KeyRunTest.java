@@ -18,23 +18,23 @@ import org.junit.jupiter.api.io.TempDir;
 import tessera.index.io.CorruptDataException;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
+import tessera.store.file.DataDirectory;
 import tessera.store.file.DataFile;
-import tessera.store.file.Directory;
 import tessera.store.file.Jobs;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 
 class KeyRunTest {
   private final ThreadLoop loop = new ThreadLoop("keys");
   private FileDisk disk;
-  private Directory directory;
+  private DataDirectory directory;
   private long made;
 
   @BeforeEach
   void open(@TempDir Path path) {
     disk = FileDisk.open(path);
-    directory = new Directory(disk, new Jobs(loop));
+    directory = new DataDirectory(disk, new Jobs(loop));
   }
 
   @AfterEach
@@ -48,11 +48,11 @@ class KeyRunTest {
   void aMergedRunHasEveryReceiptAndNoOther() throws IOException {
     List<KeyRun> runs =
         List.of(
-            run(KeyRuns.build(receipts(0, 5000), 10)),
-            run(KeyRuns.build(receipts(5000, 5001), 30)),
-            run(KeyRuns.build(receipts(5001, 9000), 20)));
+            run(KeyRunWriter.build(receipts(0, 5000), 10)),
+            run(KeyRunWriter.build(receipts(5000, 5001), 30)),
+            run(KeyRunWriter.build(receipts(5001, 9000), 20)));
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    KeyRuns.merge(runs, out, Arena.ofAuto());
+    KeyRunWriter.merge(runs, out, Arena.ofAuto());
     KeyRun merged = run(out.toByteArray());
 
     receipts(0, 9000).forEach((key, receipt) -> assertThat(merged.find(key)).contains(receipt));
@@ -63,32 +63,32 @@ class KeyRunTest {
 
   @Test
   void aMergeCopiesListsThatCrossOrExceedItsReads() throws IOException {
-    SortedMap<RequestKey, Receipt> receipts = receipts(0, 30_000);
+    SortedMap<IdempotencyKey, Receipt> receipts = receipts(0, 30_000);
     receipts.put(
-        RequestKey.of("long"),
+        IdempotencyKey.of("long"),
         new Receipt(0, 0, Collections.nCopies(10_000, "a missing id"), null));
-    byte[] bytes = KeyRuns.build(receipts, 0);
+    byte[] bytes = KeyRunWriter.build(receipts, 0);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    KeyRuns.merge(List.of(run(bytes)), out, Arena.ofAuto());
+    KeyRunWriter.merge(List.of(run(bytes)), out, Arena.ofAuto());
 
     assertThat(out.toByteArray()).isEqualTo(bytes);
   }
 
   @Test
   void keysThatShareTheirFirstHalfAreStillFound() throws IOException {
-    SortedMap<RequestKey, Receipt> receipts = new TreeMap<>();
+    SortedMap<IdempotencyKey, Receipt> receipts = new TreeMap<>();
     for (int i = 0; i < 1000; i++) {
-      receipts.put(new RequestKey(Long.MAX_VALUE, i), new Receipt(0, i, List.of(), null));
+      receipts.put(new IdempotencyKey(Long.MAX_VALUE, i), new Receipt(0, i, List.of(), null));
     }
-    KeyRun run = run(KeyRuns.build(receipts, 0));
+    KeyRun run = run(KeyRunWriter.build(receipts, 0));
 
     receipts.forEach((key, receipt) -> assertThat(run.find(key)).contains(receipt));
   }
 
   @Test
   void noFlippedBitHidesAKeyOrChangesAnAnswer() throws IOException {
-    SortedMap<RequestKey, Receipt> receipts = receipts(0, 4);
-    byte[] sound = KeyRuns.build(receipts, 0);
+    SortedMap<IdempotencyKey, Receipt> receipts = receipts(0, 4);
+    byte[] sound = KeyRunWriter.build(receipts, 0);
     for (int at = 0; at < sound.length; at++) {
       byte[] bytes = sound.clone();
       bytes[at] ^= (byte) (1 << (at % 8));
@@ -103,7 +103,7 @@ class KeyRunTest {
 
   @Test
   void aMergeDoesNotPassOnAFlippedBitOfAList() throws IOException {
-    byte[] sound = KeyRuns.build(receipts(0, 4), 0);
+    byte[] sound = KeyRunWriter.build(receipts(0, 4), 0);
     int end = sound.length - KeyRun.FOOTER.sizeBytes();
     long listsBytes = run(sound).listsBytes();
     assertThat(listsBytes).isPositive();
@@ -111,17 +111,18 @@ class KeyRunTest {
       byte[] bytes = sound.clone();
       bytes[at] ^= (byte) (1 << (at % 8));
       List<KeyRun> damaged = List.of(run(bytes));
-      assertThatThrownBy(() -> KeyRuns.merge(damaged, new ByteArrayOutputStream(), Arena.ofAuto()))
+      assertThatThrownBy(
+              () -> KeyRunWriter.merge(damaged, new ByteArrayOutputStream(), Arena.ofAuto()))
           .isInstanceOf(CorruptDataException.class);
     }
   }
 
-  private static SortedMap<RequestKey, Receipt> receipts(int from, int to) {
-    SortedMap<RequestKey, Receipt> receipts = new TreeMap<>();
+  private static SortedMap<IdempotencyKey, Receipt> receipts(int from, int to) {
+    SortedMap<IdempotencyKey, Receipt> receipts = new TreeMap<>();
     for (int i = from; i < to; i++) {
       List<String> missing = i % 3 == 0 ? List.of("é" + i, "b") : List.of();
       receipts.put(
-          RequestKey.of("key " + i),
+          IdempotencyKey.of("key " + i),
           new Receipt(
               -i, i, missing, i % 3 == 0 ? null : Collections.nCopies(i % 3 - 1, "late" + i)));
     }

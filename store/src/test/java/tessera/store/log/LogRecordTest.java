@@ -9,14 +9,17 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tessera.index.io.CorruptDataException;
 import tessera.index.updates.PatchSet;
-import tessera.store.Config;
-import tessera.store.Formats;
-import tessera.store.Limits;
+import tessera.store.config.Config;
+import tessera.store.config.Formats;
+import tessera.store.config.Limits;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 
 class LogRecordTest {
-  private static final LogId PREVIOUS = new LogId(new Epoch(2), new Position(300));
+  private static final LogId PREVIOUS = new LogId(new Epoch(2), new LogPosition(300));
   private static final PartId SEGMENT = new PartId(PartId.Kind.SEGMENT, new Epoch(3), 1);
   private static final PatchSet PATCHES = new PatchSet(new byte[] {9, 0, -1});
   private static final Part LARGE = new Part(SEGMENT, 5L << 30, -1, false);
@@ -34,18 +37,18 @@ class LogRecordTest {
                 List.of(new Edit.Removal(SEGMENT, new int[] {0, 7, 1 << 29})),
                 List.of(new Edit.Patching(SEGMENT, PATCHES))),
             new Edit.Merge(List.of(SEGMENT), Optional.of(LARGE), new int[] {4, 5}, PATCHES),
-            new Edit.Reclaim(new Position(8), 3),
+            new Edit.Reclaim(new LogPosition(8), 3),
             new Edit.Configure(new Config("{\"é\":1}", Limits.DEFAULT)),
-            new Edit.Lead(Jump.FIXED),
-            new Edit.Lead(Jump.BY_EPOCH),
+            new Edit.Lead(SeqJump.FIXED),
+            new Edit.Lead(SeqJump.BY_EPOCH),
             new Edit.Group(new byte[] {1, 2}));
     for (Edit edit : edits) {
       LogRecord record = LogRecord.decode(encode(edit, List.of()).bytes());
 
       assertThat(record.edit()).usingRecursiveComparison().isEqualTo(edit);
       assertThat(record.previous()).isEqualTo(PREVIOUS);
-      assertThat(record.id()).isEqualTo(new LogId(new Epoch(3), new Position(301)));
-      assertThat(record.knownCommitted()).isEqualTo(new Position(299));
+      assertThat(record.id()).isEqualTo(new LogId(new Epoch(3), new LogPosition(301)));
+      assertThat(record.knownCommitted()).isEqualTo(new LogPosition(299));
       assertThat(record.needs())
           .isEqualTo(edit instanceof Edit.Merge ? List.of(LARGE.blob()) : List.of());
     }
@@ -53,8 +56,8 @@ class LogRecordTest {
 
   @Test
   void aRecordHasTheFirstVersionThatCanExpressIt() {
-    assertThat(encode(new Edit.Lead(Jump.NONE), List.of()).bytes()).startsWith(1);
-    assertThat(encode(new Edit.Lead(Jump.BY_EPOCH), List.of()).bytes()).startsWith(2);
+    assertThat(encode(new Edit.Lead(SeqJump.NONE), List.of()).bytes()).startsWith(1);
+    assertThat(encode(new Edit.Lead(SeqJump.BY_EPOCH), List.of()).bytes()).startsWith(2);
   }
 
   @Test
@@ -85,6 +88,6 @@ class LogRecordTest {
   }
 
   private static LogRecord encode(Edit edit, List<byte[]> parts) {
-    return LogRecord.of(PREVIOUS, new Epoch(3), new Position(299), edit, parts);
+    return LogRecord.of(PREVIOUS, new Epoch(3), new LogPosition(299), edit, parts);
   }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import tessera.store.log.Epoch;
+import tessera.store.id.Epoch;
 import tessera.store.merge.MergePolicy.Candidate;
 import tessera.store.part.PartId;
 
@@ -51,12 +51,12 @@ class MergePolicyTest {
     MergePolicy base = new MergePolicy(8, 16 << 10, 6L << 30);
     List<Candidate> large = parts(5, 100 << 20);
     List<Candidate> wasteful = List.of(part(100 << 20, 75 << 20, false));
-    Strain strain = new Strain();
+    FlushLoad flushLoad = new FlushLoad();
     double heavy = 1;
     for (long second = 1; second <= 60; second++) {
-      heavy = strain.of(second * (48 << 20), false, second * 1_000_000_000);
+      heavy = flushLoad.of(second * (48 << 20), false, second * 1_000_000_000);
     }
-    double eased = strain.of(60L * (48 << 20), false, 90_000_000_000L);
+    double eased = flushLoad.of(60L * (48 << 20), false, 90_000_000_000L);
 
     assertThat(base.forSearches(heavy).choose(large)).isEmpty();
     assertThat(base.forSearches(heavy).choose(wasteful)).isEmpty();

@@ -13,10 +13,10 @@ import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.text.Alternative;
 import tessera.index.text.Analysis;
-import tessera.index.text.Guesses;
 import tessera.index.text.ParsedQuery;
 import tessera.index.text.QueryWord;
 import tessera.index.text.Synonym;
+import tessera.index.text.WordGuesses;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -148,14 +148,14 @@ final class Wording {
       words.subList(other.from(), other.to()).forEach(word -> word.addAlternative(termsOf(other)));
     }
     for (Alternative guess :
-        guesses ? Guesses.of(text, analysis, Guesses.Sieve.NONE) : List.<Alternative>of()) {
+        guesses ? WordGuesses.of(text, analysis, WordGuesses.Sieve.NONE) : List.<Alternative>of()) {
       words.subList(guess.from(), guess.to()).forEach(word -> word.addGuess(termsOf(guess)));
     }
   }
 
   /** Any neighbours may be joined, but only an unknown word changes. Any field will do. */
   private void addLastResorts() {
-    for (Alternative guess : Guesses.of(query, analysis, Guesses.Sieve.NONE)) {
+    for (Alternative guess : WordGuesses.of(query, analysis, WordGuesses.Sieve.NONE)) {
       List<Wanted> words = inPlace.subList(guess.from(), guess.to());
       if (words.size() > 1
           || query.fallbacks().contains(guess)

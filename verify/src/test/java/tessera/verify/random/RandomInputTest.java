@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.index.Refusal;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
 import tessera.verify.oracle.Oracle;
 import tessera.verify.oracle.Page;
@@ -19,8 +19,8 @@ class RandomInputTest {
   @Test
   void theProductTakesTheValidBatchesAndNoOthers() {
     for (int i = 0; i < 500; i++) {
-      assertThat(Operations.parse(batches.batch(20), schema)).isNotEmpty();
-      assertThatThrownBy(() -> Operations.parse(batches.invalidBatch(), schema))
+      assertThat(OperationReader.parse(batches.batch(20), schema)).isNotEmpty();
+      assertThatThrownBy(() -> OperationReader.parse(batches.invalidBatch(), schema))
           .isInstanceOf(Refusal.class);
     }
   }

@@ -16,19 +16,19 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.index.Refusal;
 import tessera.index.schema.Schema;
-import tessera.store.Config;
-import tessera.store.ConfigChange;
-import tessera.store.Formats;
-import tessera.store.Inventory;
-import tessera.store.Limits;
 import tessera.store.SteppedLoop;
 import tessera.store.Store;
-import tessera.store.Tuning;
+import tessera.store.config.Config;
+import tessera.store.config.ConfigChange;
+import tessera.store.config.Formats;
+import tessera.store.config.Limits;
+import tessera.store.config.Tuning;
 import tessera.store.env.FileDisk;
 import tessera.store.read.Snapshot;
+import tessera.store.read.StorageReport;
 import tessera.store.write.Batch;
+import tessera.store.write.StoreWriter;
 import tessera.store.write.WriteOutcome;
-import tessera.store.write.Writer;
 import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
 import tools.jackson.databind.JsonNode;
@@ -62,7 +62,7 @@ final class Catalogue implements AutoCloseable {
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Snapshot> held = new ArrayList<>();
   private volatile Store store;
-  private Writer writer;
+  private StoreWriter writer;
 
   /** One of the default schema, all of it in memory. */
   Catalogue(Path directory) {
@@ -115,8 +115,8 @@ final class Catalogue implements AutoCloseable {
   }
 
   /** The newest snapshot's segments, largest first. */
-  List<Inventory.Segment> segments() {
-    return store.inventory().segments();
+  List<StorageReport.Segment> segments() {
+    return store.storage().segments();
   }
 
   void apply(Stream<? extends JsonNode> operations) {

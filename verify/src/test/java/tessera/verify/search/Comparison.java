@@ -84,8 +84,8 @@ final class Comparison {
   }
 
   /** See {@link Reader#abandon}. This thread's next read has whatever that leaves behind. */
-  boolean abandon(JsonNode body, Snapshot snapshot, int atCheckpoint, int atByte) {
-    return readers.get().abandon(snapshot, body, atCheckpoint, atByte);
+  boolean abandon(JsonNode body, Snapshot snapshot, int atYieldPoint, int atByte) {
+    return readers.get().abandon(snapshot, body, atYieldPoint, atByte);
   }
 
   void get(String id, Snapshot snapshot) {

@@ -13,7 +13,7 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Several large segments, whose words, sellers and prices go with rank, so that a stretch of docs
  * has far more members of a list than its size suggests. Several threads search them, and each cuts
- * other searches short in between, at any checkpoint or byte.
+ * other searches short in between, at any yield point or byte.
  */
 class RankedWordsTest extends CatalogueFixture {
   private static final int LISTINGS = 150_000;
@@ -48,9 +48,9 @@ class RankedWordsTest extends CatalogueFixture {
     for (int i = 0; i < SEARCHES_EACH; i++) {
       comparison.search(search(random), 2, () -> snapshot);
       if (random.nextBoolean()) {
-        int atCheckpoint = 1 + random.nextInt(1 << random.nextInt(9));
+        int atYieldPoint = 1 + random.nextInt(1 << random.nextInt(9));
         int atByte = random.nextInt(1 << random.nextInt(12));
-        cutShort += comparison.abandon(search(random), snapshot, atCheckpoint, atByte) ? 1 : 0;
+        cutShort += comparison.abandon(search(random), snapshot, atYieldPoint, atByte) ? 1 : 0;
       }
     }
     return cutShort;

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Projection;
-import tessera.index.search.Export;
+import tessera.index.search.ExportScan;
 import tessera.index.search.Searcher;
 import tessera.index.search.request.ExportRequest;
 import tessera.index.search.request.GetsRequest;
@@ -51,20 +51,20 @@ final class Reader {
   }
 
   /**
-   * Begins a search and cuts it short, unless it ends first. Fails if a checkpoint finds a monitor
+   * Begins a search and cuts it short, unless it ends first. Fails if a yield point finds a monitor
    * held.
    *
    * @return whether it was cut short
    */
-  boolean abandon(Snapshot snapshot, JsonNode body, int atCheckpoint, int atByte) {
+  boolean abandon(Snapshot snapshot, JsonNode body, int atYieldPoint, int atByte) {
     SearchRequest request = SearchRequest.parse(body, snapshot.index().schema());
     AtomicInteger passed = new AtomicInteger();
-    Runnable checkpoint =
+    Runnable yieldPoint =
         () -> {
           long[] self = {Thread.currentThread().threadId()};
           ThreadInfo info = ManagementFactory.getThreadMXBean().getThreadInfo(self, true, false)[0];
           assertThat(info.getLockedMonitors()).as("monitors held in %s", body).isEmpty();
-          if (passed.incrementAndGet() == atCheckpoint) {
+          if (passed.incrementAndGet() == atYieldPoint) {
             throw new CancellationException();
           }
         };
@@ -79,7 +79,7 @@ final class Reader {
           }
         };
     try {
-      var _ = searcher.search(snapshot.index(), request, null, checkpoint, json);
+      var _ = searcher.search(snapshot.index(), request, null, yieldPoint, json);
       return false;
     } catch (CancellationException asked) {
       return true;
@@ -104,14 +104,14 @@ final class Reader {
     ExportRequest request = ExportRequest.parse(body, snapshots.get().index().schema());
     BytesRefBuilder lines = new BytesRefBuilder();
     int count = 0;
-    Export export = new Export(snapshots.get().index(), request, null, () -> {});
-    for (Export.Step step; (step = export.advance()) != Export.Step.DONE; ) {
-      if (step == Export.Step.LISTING) {
+    ExportScan export = new ExportScan(snapshots.get().index(), request, null, () -> {});
+    for (ExportScan.Step step; (step = export.advance()) != ExportScan.Step.DONE; ) {
+      if (step == ExportScan.Step.LISTING) {
         export.write(lines);
         lines.append((byte) '\n');
         if (++count % stretch == 0) {
           SearchAfter cursor = request.place(export.place().orElseThrow().encode());
-          export = new Export(snapshots.get().index(), request, cursor, () -> {});
+          export = new ExportScan(snapshots.get().index(), request, cursor, () -> {});
         } else if (count % LINES_PER_CONFIRMATION == 0) {
           export.confirm();
         }

@@ -13,11 +13,11 @@ import tessera.index.segment.LiveSegment;
  */
 public final class HitWriter {
   private final ListingReader listings = new ListingReader();
-  private @Nullable Gaps gaps;
+  private @Nullable DeferredHits deferred;
 
   /** From now on leaves out the hits that are on the disk; or, given null, waits for them. */
-  public void leaveGaps(@Nullable Gaps into) {
-    gaps = into;
+  public void leaveDeferred(@Nullable DeferredHits into) {
+    deferred = into;
   }
 
   /** Adds a hit to the page. */
@@ -48,8 +48,8 @@ public final class HitWriter {
   private void writePresent(Projection fields, BytesRefBuilder json) {
     ColdListing cold = listings.cold();
     if (cold == null
-        || gaps == null
-        || !gaps.leave(json.length(), cold, listings.overlay(), fields)) {
+        || deferred == null
+        || !deferred.leave(json.length(), cold, listings.overlay(), fields)) {
       fields.write(listings.written(), listings.overlay(), json);
     }
   }

@@ -13,11 +13,11 @@ import tessera.index.search.request.SearchAfter;
  * longer get onto the page.
  */
 public final class GradedPage {
-  private final BestHits best;
+  private final TopHits best;
   private final DocBatch batch;
 
   public GradedPage(int limit, DocBatch batch) {
-    best = new BestHits(limit);
+    best = new TopHits(limit);
     this.batch = batch;
   }
 

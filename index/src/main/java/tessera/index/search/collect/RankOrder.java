@@ -13,7 +13,7 @@ import tessera.index.segment.Segment;
  * Finds the first matches of a search in rank order. They come in disjoint parts, each within one
  * segment. It belongs to one search.
  *
- * <p>All parts are read down to one rung of a {@link Ladder}, and then to a deeper one, until
+ * <p>All parts are read down to one pivot of a {@link RankPivots}, and then to a deeper one, until
  * enough matches lie before it. So no segment is searched much beyond the rank of the last match
  * that is needed, and only the few around that one are compared with each other.
  */
@@ -31,16 +31,16 @@ public final class RankOrder {
   /** From this share on, a round reads all there is. */
   private static final double NEARLY_ALL = 0.7;
 
-  /** Stands for the ladder's top, whichever rung that is. */
+  /** Stands for the last pivot, whichever that is. */
   static final int TOP = Integer.MAX_VALUE;
 
   private final IndexView view;
   private final DocBatch batch;
-  private @Nullable Ladder ladder;
+  private @Nullable RankPivots pivots;
 
   // The last survey's, which is where the facets' cut will be.
   private int surveyed = -1;
-  private int surveyedRung;
+  private int surveyedPivot;
 
   public RankOrder(IndexView view, DocBatch batch) {
     this.view = view;
@@ -53,7 +53,7 @@ public final class RankOrder {
    */
   public void survey(List<Matches> parts, long count) {
     surveyed = (int) Math.min(count, Matches.MAX_SWEPT - 1);
-    surveyedRung = reach(parts, surveyed + 1, -1, true, new int[parts.size()]);
+    surveyedPivot = reach(parts, surveyed + 1, -1, true, new int[parts.size()]);
   }
 
   /**
@@ -99,63 +99,63 @@ public final class RankOrder {
   int[] startsAfter(List<Matches> parts, SearchAfter place) {
     int[] starts = new int[parts.size()];
     if (!parts.isEmpty()) {
-      Ladder rungs = ladder();
-      int rung = rungs.rungBefore(place.firstAfter(rungs.source()));
+      RankPivots rankPivots = pivots();
+      int pivot = rankPivots.pivotBefore(place.firstAfter(rankPivots.source()));
       for (int i = 0; i < starts.length; i++) {
         Segment segment = parts.get(i).segment();
-        int[] bounds = rungs.boundsOf(segment);
+        int[] bounds = rankPivots.boundsOf(segment);
         starts[i] =
             place.firstAfter(
                 segment,
-                rungs.bound(segment, bounds, rung),
-                rungs.bound(segment, bounds, rung + 1));
+                rankPivots.bound(segment, bounds, pivot),
+                rankPivots.bound(segment, bounds, pivot + 1));
       }
     }
     return starts;
   }
 
-  Ladder ladder() {
-    if (ladder == null) {
-      ladder = new Ladder(view.segments());
+  RankPivots pivots() {
+    if (pivots == null) {
+      pivots = new RankPivots(view.segments());
     }
-    return ladder;
+    return pivots;
   }
 
-  private Window window(List<Matches> parts, int wanted, boolean forPage) {
+  private MatchWindow window(List<Matches> parts, int wanted, boolean forPage) {
     int[] counts = new int[parts.size()];
-    int rung = reach(parts, wanted, wanted == surveyed ? surveyedRung : -1, false, counts);
-    return new Window(this, parts, wanted, rung, counts, forPage);
+    int pivot = reach(parts, wanted, wanted == surveyed ? surveyedPivot : -1, false, counts);
+    return new MatchWindow(this, parts, wanted, pivot, counts, forPage);
   }
 
   /**
-   * Reads on until the first so many matches are among the known ones, and returns a rung before
+   * Reads on until the first so many matches are among the known ones, and returns a pivot before
    * which they lie.
    *
-   * @param firstRung how deep to read at first, or -1 to guess
+   * @param firstPivot how deep to read at first, or -1 to guess
    * @param anyWillDo whether to stop once so many are known, wherever they lie
-   * @param counts is given each part's known matches before that rung
+   * @param counts is given each part's known matches before that pivot
    */
   private int reach(
-      List<Matches> parts, int wanted, int firstRung, boolean anyWillDo, int[] counts) {
-    int rung = TOP;
+      List<Matches> parts, int wanted, int firstPivot, boolean anyWillDo, int[] counts) {
+    int pivot = TOP;
     double start = 0;
     if (!areComplete(parts)) {
       start = startShare(parts);
-      rung = firstRung >= 0 ? firstRung : rungAt(start + firstShare(parts, wanted));
+      pivot = firstPivot >= 0 ? firstPivot : pivotAt(start + firstShare(parts, wanted));
     }
     while (true) {
-      long found = readTo(rung, parts, wanted, anyWillDo, counts);
-      if (found >= wanted || rung == TOP) {
-        return rung;
+      long found = readTo(pivot, parts, wanted, anyWillDo, counts);
+      if (found >= wanted || pivot == TOP) {
+        return pivot;
       }
-      double covered = Math.max(0, ladder().share(rung) - start);
-      rung = Math.max(rungAt(start + covered * growth(found, wanted)), rung + 1);
-      rung = rung >= ladder().top() ? TOP : rung;
+      double covered = Math.max(0, pivots().share(pivot) - start);
+      pivot = Math.max(pivotAt(start + covered * growth(found, wanted)), pivot + 1);
+      pivot = pivot >= pivots().top() ? TOP : pivot;
     }
   }
 
   /** One round. Returns the sum of the counts. */
-  private long readTo(int rung, List<Matches> parts, int wanted, boolean anyWillDo, int[] counts) {
+  private long readTo(int pivot, List<Matches> parts, int wanted, boolean anyWillDo, int[] counts) {
     int[] bounds = new int[counts.length];
     int[] ends = new int[counts.length];
     boolean isKnown = true;
@@ -165,7 +165,7 @@ public final class RankOrder {
           part.isComplete()
               || (part.plan.lead().size() <= SMALL_PART && !part.plan.hasListsToFind());
       boolean needsBound = !isSmall || !(anyWillDo || part.isKnownEmpty());
-      bounds[i] = needsBound ? bound(part.segment(), rung) : 0;
+      bounds[i] = needsBound ? bound(part.segment(), pivot) : 0;
       ends[i] = isSmall ? part.plan.end() : Math.min(part.plan.end(), bounds[i]);
       isKnown &= part.frontier() >= ends[i];
     }
@@ -182,13 +182,15 @@ public final class RankOrder {
     return found;
   }
 
-  private int bound(Segment segment, int rung) {
-    return rung == TOP ? segment.size() : ladder().bound(segment, ladder().boundsOf(segment), rung);
+  private int bound(Segment segment, int pivot) {
+    return pivot == TOP
+        ? segment.size()
+        : pivots().bound(segment, pivots().boundsOf(segment), pivot);
   }
 
-  private int rungAt(double share) {
-    int rung = share >= NEARLY_ALL ? TOP : ladder().rungAt(share);
-    return rung != TOP && rung >= ladder().top() ? TOP : rung;
+  private int pivotAt(double share) {
+    int pivot = share >= NEARLY_ALL ? TOP : pivots().pivotAt(share);
+    return pivot != TOP && pivot >= pivots().top() ? TOP : pivot;
   }
 
   /** At the rate seen so far, with about two standard deviations to spare. */

@@ -1,7 +1,7 @@
 package tessera.index.search.collect;
 
 import java.util.List;
-import tessera.index.io.Loads;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.search.plan.Matches;
 import tessera.index.segment.Segment;
 
@@ -63,7 +63,7 @@ final class RankedDocs {
     for (int i = 0; i < docs.length; i++) {
       sum += segments[partOf[i]].loadRank(docs[i]);
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
     for (int i = 0; i < docs.length; i++) {
       ranks[i] = segments[partOf[i]].rank(docs[i]);
     }
@@ -101,7 +101,7 @@ final class RankedDocs {
         sum += segments[partOf[indexes[i]]].loadId(docs[indexes[i]], link);
       }
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
   }
 
   /** A stable merge sort of some places, at which the parts ascend and each is in order already. */

@@ -8,7 +8,7 @@ import java.util.Map;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.fuzzy.MatchTiers;
 import tessera.index.search.plan.DocBatch;
-import tessera.index.search.plan.Membership;
+import tessera.index.search.plan.ListingMatcher;
 import tessera.index.search.request.Explain;
 import tessera.index.search.request.Query;
 import tessera.index.segment.IdFinder;
@@ -16,7 +16,7 @@ import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 
 /** Says, of chosen listings, which words they lack and which entries keep them out. */
-public record Explainer(IndexView view, MatchTiers matches, DocBatch batch, Runnable checkpoint) {
+public record Explainer(IndexView view, MatchTiers matches, DocBatch batch, Runnable yieldPoint) {
   /** Appends {@code ,"explanations":[...]}. */
   public void write(Explain asked, JsonOutput out) {
     List<String> ids = asked.ids();
@@ -38,9 +38,9 @@ public record Explainer(IndexView view, MatchTiers matches, DocBatch batch, Runn
   private void writeReasons(Explain asked, int segment, int doc, JsonOutput out) {
     LiveSegment live = view.segments().get(segment);
     boolean isMatch =
-        matches.all().stream().anyMatch(part -> Membership.isIn(part.plan, live, doc, batch));
+        matches.all().stream().anyMatch(part -> ListingMatcher.isIn(part.plan, live, doc, batch));
     out.raw(",\"exists\":true,\"matches\":" + isMatch);
-    out.raw(",\"missing_words\":").strings(matches.soughtWords().lackedBy(segment, doc));
+    out.raw(",\"missing_words\":").strings(matches.queryTerms().lackedBy(segment, doc));
     out.raw(",\"failed_filters\":").strings(entries(asked.filter(), false, live, doc));
     out.raw(",\"excluded_by\":").strings(entries(asked.exclude(), true, live, doc));
   }
@@ -50,7 +50,7 @@ public record Explainer(IndexView view, MatchTiers matches, DocBatch batch, Runn
     List<String> names = new ArrayList<>();
     all.forEach(
         (name, entry) -> {
-          if (new Membership(view, entry, batch, checkpoint).includes(live, doc) == holding) {
+          if (new ListingMatcher(view, entry, batch, yieldPoint).includes(live, doc) == holding) {
             names.add(name);
           }
         });

@@ -8,7 +8,7 @@ import tessera.index.listing.StoredText;
 import tessera.index.schema.Field;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.collect.Hit;
-import tessera.index.search.fuzzy.SoughtWords;
+import tessera.index.search.fuzzy.QueryTerms;
 import tessera.index.segment.ListingReader;
 import tessera.index.text.Analysis;
 import tessera.index.text.Plurals;
@@ -29,14 +29,14 @@ public final class Highlighter {
   private static final int MAX_WORK = 10_000_000;
 
   private final Analysis analysis;
-  private final SoughtWords sought;
-  private final Runnable checkpoint;
+  private final QueryTerms sought;
+  private final Runnable yieldPoint;
   private long work;
 
-  public Highlighter(Analysis analysis, SoughtWords sought, Runnable checkpoint) {
+  public Highlighter(Analysis analysis, QueryTerms sought, Runnable yieldPoint) {
     this.analysis = analysis;
     this.sought = sought;
-    this.checkpoint = checkpoint;
+    this.yieldPoint = yieldPoint;
   }
 
   /** Appends {@code ,"highlights":[...]}, with an object for each hit. */
@@ -73,10 +73,10 @@ public final class Highlighter {
     for (int left = MAX_MARKED_CHARS; left > 0 && end < text.length(); left--) {
       end += Character.charCount(text.codePointAt(end));
     }
-    checkpoint.run();
+    yieldPoint.run();
     var offsets = new WordOffsets(text, end + CONTEXT_CHARS, field.language(), analysis);
     work += offsets.work();
-    return Occurrences.in(
+    return WordOccurrences.in(
         offsets,
         sought.formsAmong(offsets.words(), hit.segment(), hit.doc()),
         word -> hasItsPlus(word, hit),

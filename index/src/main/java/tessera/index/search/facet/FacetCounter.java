@@ -19,16 +19,16 @@ public final class FacetCounter {
   private static final int MAX_SPARE_IDS = 1 << 17;
 
   /** The answers of some facets, in their order, and how many matches they cover. */
-  record Result(List<Counted> facets, long matchCount) {}
+  record Result(List<FacetResult> facets, long matchCount) {}
 
   private final HeapBudget budget;
   private final DocBatch batch;
   private final long[] values;
-  private final Runs runs = new Runs();
+  private final DocRuns runs = new DocRuns();
   private final ValueCounts valueCounts = new ValueCounts();
   private final IdReader idReader = new IdReader();
   private final RunCounter runCounter = new RunCounter(valueCounts, idReader);
-  private final LargeParts largeParts;
+  private final LargeSegmentCounter largeSegmentCounter;
 
   /** For each facet of a pass, the ids that it has met. */
   private final List<IntsRefBuilder> met = new ArrayList<>();
@@ -38,10 +38,10 @@ public final class FacetCounter {
     this.batch = batch;
     this.values = values;
     this.budget = budget;
-    largeParts = new LargeParts(batch, values, budget);
+    largeSegmentCounter = new LargeSegmentCounter(batch, values, budget);
   }
 
-  Result count(List<Facet> facets, int limit, Scope scope) {
+  Result count(List<Facet> facets, int limit, FacetScope scope) {
     ValueTable table = ValueTable.shared(scope.view(), budget);
     try {
       return new Pass(facets, scope, table).run(limit);
@@ -49,7 +49,7 @@ public final class FacetCounter {
       table.retire(scope.view(), budget);
     }
     // Whether a facet has too many values must not depend on what else has been counted.
-    List<Counted> counted = new ArrayList<>();
+    List<FacetResult> counted = new ArrayList<>();
     long matchCount = 0;
     for (Facet facet : facets) {
       Result alone = countAlone(facet, limit, scope);
@@ -59,7 +59,7 @@ public final class FacetCounter {
     return new Result(counted, matchCount);
   }
 
-  private Result countAlone(Facet facet, int limit, Scope scope) {
+  private Result countAlone(Facet facet, int limit, FacetScope scope) {
     try {
       ValueTable table = ValueTable.forOneSearch(budget);
       return new Pass(List.of(facet), scope, table).run(limit);
@@ -76,7 +76,7 @@ public final class FacetCounter {
   /** One reading of the matches, with one table. */
   private final class Pass {
     private final List<Facet> facets;
-    private final Scope scope;
+    private final FacetScope scope;
     private final ValueTable table;
 
     /** For each facet, the count of each of its ranges. */
@@ -84,7 +84,7 @@ public final class FacetCounter {
 
     private long matchCount;
 
-    Pass(List<Facet> facets, Scope scope, ValueTable table) {
+    Pass(List<Facet> facets, FacetScope scope, ValueTable table) {
       this.facets = facets;
       this.scope = scope;
       this.table = table;
@@ -101,8 +101,8 @@ public final class FacetCounter {
       try {
         for (int i = 0; i < scope.parts().size(); i++) {
           Matches part = scope.parts().get(i);
-          if (largeParts.suits(facets, part, scope.ends()[i])) {
-            add(part.segment(), largeParts.count(facets, scope, part, scope.ends()[i]));
+          if (largeSegmentCounter.suits(facets, part, scope.ends()[i])) {
+            add(part.segment(), largeSegmentCounter.count(facets, scope, part, scope.ends()[i]));
           } else {
             addEach(part, scope.ends()[i]);
           }
@@ -121,13 +121,13 @@ public final class FacetCounter {
     }
 
     private Result answer(int limit) {
-      List<Counted> counted = new ArrayList<>(facets.size());
+      List<FacetResult> counted = new ArrayList<>(facets.size());
       for (int i = 0; i < facets.size(); i++) {
         Facet facet = facets.get(i);
         counted.add(
             facet.ranges().isEmpty()
-                ? Counted.Values.of(facet, valueCounts.take(met.get(i), limit, table))
-                : Counted.Ranges.of(facet, inRanges[i], limit));
+                ? FacetResult.Values.of(facet, valueCounts.take(met.get(i), limit, table))
+                : FacetResult.Ranges.of(facet, inRanges[i], limit));
       }
       return new Result(counted, matchCount);
     }
@@ -166,7 +166,7 @@ public final class FacetCounter {
         SlotCounts.Slice slice = counts.slice(base, end);
         if (inRanges[i].length == 0) {
           for (int from = 0; from < slice.length(); from += DocBatch.CAPACITY) {
-            scope.checkpoint().run();
+            scope.yieldPoint().run();
             SlotCounts.Slice piece = slice.piece(from, DocBatch.CAPACITY);
             idReader.read(facets.get(i).field(), segment, piece, table);
             valueCounts.add(idReader.ids, piece, table, met.get(i));

@@ -17,7 +17,7 @@ final class IdReader {
   /** So many values are fetched from a dictionary together. */
   private static final int FETCHED_TOGETHER = 64;
 
-  /** Where the values of each doc of the last {@link Runs} are. */
+  /** Where the values of each doc of the last {@link DocRuns} are. */
   final long[] places = new long[DocBatch.CAPACITY];
 
   /** What the last call read. */
@@ -40,7 +40,7 @@ final class IdReader {
   private int[] ends = {};
 
   /** Reads the ids of each doc in turn. */
-  void read(Field field, Runs runs, ValueTable table) {
+  void read(Field field, DocRuns runs, ValueTable table) {
     for (int run = 0; run < runs.count(); run++) {
       runs.segment(run).keywords(field).locate(runs.docs, runs.start(run), runs.end(run), places);
     }

@@ -4,10 +4,10 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import tessera.index.io.Ints;
+import tessera.index.io.OffHeapInts;
 import tessera.index.schema.Field;
-import tessera.index.segment.Derived;
 import tessera.index.segment.Segment;
+import tessera.index.segment.SegmentCache;
 
 /**
  * Remembers the {@link ValueTable}'s id for those ordinals of one segment's field that facets have
@@ -17,7 +17,7 @@ import tessera.index.segment.Segment;
  * replaced, and a search that still uses the old one misleads nobody by what it writes.
  */
 final class OrdinalMap {
-  private static final Derived.Key<Shelf> KEY = new Derived.Key<>();
+  private static final SegmentCache.Key<Shelf> KEY = new SegmentCache.Key<>();
   private static final int MAX_TAG = -1 >>> ValueTable.ID_BITS;
   private static final int UNKNOWN = -1;
 
@@ -44,7 +44,7 @@ final class OrdinalMap {
       if (memory == null) {
         return NONE;
       }
-      map = new OrdinalMap(new Ints(memory), serial);
+      map = new OrdinalMap(new OffHeapInts(memory), serial);
       @Nullable OrdinalMap[] more = Arrays.copyOf(maps, Math.max(maps.length, field.ordinal() + 1));
       more[field.ordinal()] = map;
       maps = more;
@@ -52,12 +52,12 @@ final class OrdinalMap {
     }
   }
 
-  private final @Nullable Ints entries;
+  private final @Nullable OffHeapInts entries;
 
   /** The serial of the table whose tag is 1. */
   private final long firstSerial;
 
-  private OrdinalMap(@Nullable Ints entries, long firstSerial) {
+  private OrdinalMap(@Nullable OffHeapInts entries, long firstSerial) {
     this.entries = entries;
     this.firstSerial = firstSerial;
   }
@@ -67,7 +67,7 @@ final class OrdinalMap {
     if (!table.isShared() || !segment.bytes().isLasting()) {
       return NONE;
     }
-    Shelf shelf = segment.derived().get(KEY, Shelf::new);
+    Shelf shelf = segment.cache().get(KEY, Shelf::new);
     OrdinalMap map = shelf.find(field, table.serial);
     map = map == null ? shelf.add(segment, field, table.serial) : map;
     return table.serial >= map.firstSerial ? map : NONE;

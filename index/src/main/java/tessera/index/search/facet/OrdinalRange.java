@@ -8,8 +8,8 @@ import tessera.index.columns.KeywordColumn;
 import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
-import tessera.index.segment.Derived;
 import tessera.index.segment.Segment;
+import tessera.index.segment.SegmentCache;
 import tessera.index.terms.Term;
 
 /**
@@ -17,7 +17,7 @@ import tessera.index.terms.Term;
  * all of them for a keyword field, and a run of them for one of many {@link Attributes}.
  */
 record OrdinalRange(int first, int end) {
-  private static final Derived.Key<Map<Field, OrdinalRange>> KEY = new Derived.Key<>();
+  private static final SegmentCache.Key<Map<Field, OrdinalRange>> KEY = new SegmentCache.Key<>();
 
   /** A segment remembers the ranges of no more attributes than this. */
   private static final int MAX_KEPT = 256;
@@ -27,7 +27,7 @@ record OrdinalRange(int first, int end) {
     if (field.type() != FieldType.ATTRIBUTES) {
       return new OrdinalRange(0, column.valueCount());
     }
-    Map<Field, OrdinalRange> kept = segment.derived().get(KEY, ConcurrentHashMap::new);
+    Map<Field, OrdinalRange> kept = segment.cache().get(KEY, ConcurrentHashMap::new);
     OrdinalRange range = kept.get(field);
     if (range == null) {
       range = find(column, field);

@@ -29,7 +29,7 @@ final class Recount {
   }
 
   /** Finds the docs that may differ, or returns false if the journals have more entries between. */
-  boolean findChanges(KeptCounts.Entry kept, LiveSegment live, boolean withPatches, int most) {
+  boolean findChanges(FacetCountCache.Entry kept, LiveSegment live, boolean withPatches, int most) {
     int limit = Math.min(most, MAX_CHANGES);
     int deletes = Math.abs(live.deleted() - kept.deleted());
     if (deletes > limit) {
@@ -56,10 +56,10 @@ final class Recount {
   }
 
   /** Corrects a counter that holds the kept counts, for the docs that were found. */
-  void correct(Scope scope, KeptCounts.Entry kept, Plan now, SegmentCounter counter) {
+  void correct(FacetScope scope, FacetCountCache.Entry kept, Plan now, SegmentCounter counter) {
     Plan then = planAt(kept, scope, now.live());
     for (int from = 0; from < changed.length(); from += DocBatch.CAPACITY) {
-      scope.checkpoint().run();
+      scope.yieldPoint().run();
       if (then != null) {
         count(then, from, -1, counter);
       }
@@ -67,12 +67,12 @@ final class Recount {
     }
   }
 
-  private @Nullable Plan planAt(KeptCounts.Entry kept, Scope scope, LiveSegment live) {
+  private @Nullable Plan planAt(FacetCountCache.Entry kept, FacetScope scope, LiveSegment live) {
     LiveSegment then =
         new LiveSegment(
             live.segment(), live.deletes(), kept.deleted(), live.patches(), kept.patched());
     IndexView alone = scope.view().with(List.of(then));
-    List<Plan> plans = Planner.plans(alone, scope.query(), batch, scope.checkpoint());
+    List<Plan> plans = Planner.plans(alone, scope.query(), batch, scope.yieldPoint());
     return plans.isEmpty() ? null : plans.getFirst();
   }
 

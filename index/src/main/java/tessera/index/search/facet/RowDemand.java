@@ -9,15 +9,15 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.search.request.Facet;
-import tessera.index.segment.Derived;
 import tessera.index.segment.Segment;
+import tessera.index.segment.SegmentCache;
 
 /**
- * Watches which facets are counted in one segment, and gives it {@link Rows} once those would have
- * paid for themselves. Memory is given back only with the segment, so it chooses just once.
+ * Watches which facets are counted in one segment, and gives it {@link FacetRows} once those would
+ * have paid for themselves. Memory is given back only with the segment, so it chooses just once.
  */
 final class RowDemand {
-  private static final Derived.Key<RowDemand> KEY = new Derived.Key<>();
+  private static final SegmentCache.Key<RowDemand> KEY = new SegmentCache.Key<>();
 
   /** Fewer searches are a poor guide to which fields are asked for. */
   private static final int MIN_SEARCHES = 128;
@@ -46,14 +46,14 @@ final class RowDemand {
   private long docsCounted;
 
   private volatile boolean hasChosen;
-  private volatile @Nullable Rows rows;
+  private volatile @Nullable FacetRows rows;
 
   /** Hears that some facets are counted over so many docs. Returns the segment's rows, if any. */
-  static @Nullable Rows rowsOf(Segment segment, List<Facet> facets, int docCount) {
+  static @Nullable FacetRows rowsOf(Segment segment, List<Facet> facets, int docCount) {
     if (!segment.bytes().isLasting()) {
       return null;
     }
-    RowDemand demand = segment.derived().get(KEY, RowDemand::new);
+    RowDemand demand = segment.cache().get(KEY, RowDemand::new);
     if (!demand.hasChosen && demand.lock.tryLock()) {
       try {
         demand.note(segment, facets, docCount);
@@ -75,7 +75,7 @@ final class RowDemand {
     if (!hasChosen && searches >= MIN_SEARCHES && docsCounted * ROWS_PER_DOC >= segment.size()) {
       hasChosen = true;
       RowLayout layout = new RowLayout(segment, mostAsked());
-      rows = layout.fields().isEmpty() ? null : Rows.allocate(segment, layout);
+      rows = layout.fields().isEmpty() ? null : FacetRows.allocate(segment, layout);
     }
   }
 

@@ -7,7 +7,7 @@ import tessera.index.columns.KeywordColumn;
 import tessera.index.schema.Field;
 import tessera.index.segment.Segment;
 
-/** Which fields one segment's {@link Rows} hold, and in which cells. */
+/** Which fields one segment's {@link FacetRows} hold, and in which cells. */
 final class RowLayout {
   static final int CELL_BYTES = 3;
 

@@ -5,13 +5,13 @@ import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
-import tessera.index.io.Loads;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.schema.Field;
 import tessera.index.search.request.Facet;
 
 /**
- * Counts the values of {@link Runs}: from {@link Rows} as far as there are any, and for the other
- * docs from the columns. One thread reuses it.
+ * Counts the values of {@link DocRuns}: from {@link FacetRows} as far as there are any, and for the
+ * other docs from the columns. One thread reuses it.
  */
 final class RunCounter {
   private final ValueCounts counts;
@@ -19,10 +19,10 @@ final class RunCounter {
   private final IntsRefBuilder ids = new IntsRefBuilder();
 
   /** The docs whose values of one field are in no row. */
-  private final Runs rest = new Runs();
+  private final DocRuns rest = new DocRuns();
 
   // For each run: its segment's rows, and the index of its first doc that has none.
-  private @Nullable Rows[] rows = {};
+  private @Nullable FacetRows[] rows = {};
   private int[] rowEnds = {};
 
   RunCounter(ValueCounts counts, IdReader reader) {
@@ -31,7 +31,7 @@ final class RunCounter {
   }
 
   /** Takes, for each facet, the ids that it has met. */
-  void count(Runs runs, List<Facet> facets, List<IntsRefBuilder> met, ValueTable table) {
+  void count(DocRuns runs, List<Facet> facets, List<IntsRefBuilder> met, ValueTable table) {
     try {
       findRows(runs, facets, table);
       for (int i = 0; i < facets.size(); i++) {
@@ -47,24 +47,25 @@ final class RunCounter {
     }
   }
 
-  private void findRows(Runs runs, List<Facet> facets, ValueTable table) {
-    rows = rows.length < runs.count() ? new Rows[2 * runs.count()] : rows;
+  private void findRows(DocRuns runs, List<Facet> facets, ValueTable table) {
+    rows = rows.length < runs.count() ? new FacetRows[2 * runs.count()] : rows;
     rowEnds = ArrayUtil.growNoCopy(rowEnds, runs.count());
     for (int run = 0; run < runs.count(); run++) {
       int docCount = runs.end(run) - runs.start(run);
-      Rows own = table.isShared() ? RowDemand.rowsOf(runs.segment(run), facets, docCount) : null;
+      FacetRows own =
+          table.isShared() ? RowDemand.rowsOf(runs.segment(run), facets, docCount) : null;
       rows[run] = own;
       rowEnds[run] = own == null ? runs.start(run) : runs.indexOf(run, own.end(table));
     }
     int sum = 0;
     for (int run = 0; run < runs.count(); run++) {
-      Rows own = rows[run];
+      FacetRows own = rows[run];
       sum += own == null ? 0 : own.load(runs.docs, runs.start(run), rowEnds[run]);
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
   }
 
-  private void count(Runs runs, Field field, IntsRefBuilder met, ValueTable table) {
+  private void count(DocRuns runs, Field field, IntsRefBuilder met, ValueTable table) {
     ids.clear();
     rest.clear();
     for (int run = 0; run < runs.count(); run++) {
@@ -79,8 +80,8 @@ final class RunCounter {
   }
 
   /** Returns the index of the first doc that it has not seen to. */
-  private int readRows(Runs runs, int run, Field field, ValueTable table) {
-    Rows own = rows[run];
+  private int readRows(DocRuns runs, int run, Field field, ValueTable table) {
+    FacetRows own = rows[run];
     int start = runs.start(run);
     if (own == null || !own.has(field)) {
       return start;
@@ -100,7 +101,7 @@ final class RunCounter {
   }
 
   /** One step for each batch, in the segment where the most docs had no row. */
-  private void writeMoreRows(Runs runs, ValueTable table) {
+  private void writeMoreRows(DocRuns runs, ValueTable table) {
     int neediest = 0;
     int most = 0;
     for (int run = 0; run < runs.count(); run++) {
@@ -109,7 +110,7 @@ final class RunCounter {
         most = runs.end(run) - rowEnds[run];
       }
     }
-    Rows own = most == 0 ? null : rows[neediest];
+    FacetRows own = most == 0 ? null : rows[neediest];
     if (own != null) {
       own.advance(runs.segment(neediest), table, rest, reader);
     }

@@ -10,7 +10,7 @@ import org.apache.lucene.util.IntsRefBuilder;
  * the others. One thread reuses it.
  */
 final class ValueCounts {
-  private final Commonest commonest = new Commonest();
+  private final TopValues topValues = new TopValues();
   private int[] counts = {};
 
   /** For each id just added, its count before. */
@@ -39,7 +39,7 @@ final class ValueCounts {
 
   /** The commonest of the values that a facet has met, whose counters it then clears. */
   Bucket[] take(IntsRefBuilder met, int limit, ValueTable table) {
-    Bucket[] buckets = commonest.take(met.ints(), met.length(), counts, limit, table);
+    Bucket[] buckets = topValues.take(met.ints(), met.length(), counts, limit, table);
     met.clear();
     return buckets;
   }

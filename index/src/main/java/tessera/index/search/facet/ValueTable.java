@@ -10,10 +10,10 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.StringHelper;
-import tessera.index.io.Loads;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.memory.HeapBudget;
-import tessera.index.segment.Derived;
 import tessera.index.segment.IndexView;
+import tessera.index.segment.SegmentCache;
 import tessera.index.terms.Term;
 
 /**
@@ -30,7 +30,7 @@ final class ValueTable {
   /** The {@link #serial} of a table that belongs to one search. */
   static final long PRIVATE = -1;
 
-  private static final Derived.Key<AtomicReference<ValueTable>> KEY = new Derived.Key<>();
+  private static final SegmentCache.Key<AtomicReference<ValueTable>> KEY = new SegmentCache.Key<>();
   private static final AtomicLong SERIALS = new AtomicLong();
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
 
@@ -124,7 +124,7 @@ final class ValueTable {
     for (int i = 0; i < likely; i++) {
       sum += key(ids[i]).length;
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
     for (int i = 0; i < count; i++) {
       int id = find(wanted[i].get(), hashes[i]);
       ids[i] = id >= 0 ? id : add(wanted[i].get(), hashes[i]);
@@ -141,7 +141,7 @@ final class ValueTable {
   }
 
   private static AtomicReference<ValueTable> current(IndexView view, HeapBudget budget) {
-    return view.derived()
+    return view.cache()
         .get(KEY, () -> new AtomicReference<>(new ValueTable(SERIALS.getAndIncrement(), budget)));
   }
 

@@ -6,9 +6,9 @@
  * those into the ids of the node's {@link tessera.index.search.facet.ValueTable}, which index one
  * array of counters.
  *
- * <p>The table, the maps, the {@link tessera.index.search.facet.Rows} and the {@link
- * tessera.index.search.facet.KeptCounts} are shared by all threads, and are filled by the searches
- * that need them. One thread reuses everything else.
+ * <p>The table, the maps, the {@link tessera.index.search.facet.FacetRows} and the {@link
+ * tessera.index.search.facet.FacetCountCache} are shared by all threads, and are filled by the
+ * searches that need them. One thread reuses everything else.
  */
 @NullMarked
 package tessera.index.search.facet;

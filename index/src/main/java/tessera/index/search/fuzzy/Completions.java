@@ -8,7 +8,7 @@ import tessera.index.segment.StartFinder;
 import tessera.index.terms.Term;
 
 /** The words that have a start, from a segment's {@link PrefixCache} or else its dictionary. */
-final class Completions extends Expansion {
+final class Completions extends WordExpansion {
   private final Term start;
 
   /** By segment. Null until one is needed. */

@@ -3,20 +3,20 @@ package tessera.index.search.fuzzy;
 import java.util.List;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
-import tessera.index.segment.Lexicon;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.TermFinder;
+import tessera.index.segment.WordIterator;
 import tessera.index.terms.Term;
 import tessera.index.text.Plurals;
 
 /** Puts guesses to the dictionary of one segment, whose words have not been learnt. */
 final class DictionaryFilter implements WordFilter {
   private final LiveSegment live;
-  private final Lexicon lexicon;
+  private final WordIterator lexicon;
 
   DictionaryFilter(LiveSegment live) {
     this.live = live;
-    lexicon = new Lexicon(live.segment());
+    lexicon = new WordIterator(live.segment());
   }
 
   /** The dictionary has only singulars, so near a word's end it cannot tell what may follow. */

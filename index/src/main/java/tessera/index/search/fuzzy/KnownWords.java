@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import tessera.index.io.Loads;
-import tessera.index.io.Longs;
+import tessera.index.io.OffHeapLongs;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.terms.Term;
 import tessera.index.text.Plurals;
 import tessera.index.text.QueryWord;
@@ -44,18 +44,18 @@ final class KnownWords implements WordFilter {
   private final int capacity;
 
   /** The low half of a key's hash, and below it one more than the index of its text. */
-  private final Longs slots;
+  private final OffHeapLongs slots;
 
-  private final Longs text;
-  private final Longs filter;
+  private final OffHeapLongs text;
+  private final OffHeapLongs filter;
   private final AtomicInteger load = new AtomicInteger();
 
   /** The capacity is a power of two. The collector frees the memory, which is off the heap. */
   KnownWords(int capacity, Arena arena) {
     this.capacity = capacity;
-    slots = Longs.allocateHuge((long) SLOTS_PER_WORD * capacity, arena);
-    text = Longs.allocateHuge((long) TEXT_LONGS_PER_WORD * capacity, arena);
-    filter = Longs.allocateHuge((long) FILTER_LONGS_PER_WORD * capacity, arena);
+    slots = OffHeapLongs.allocateHuge((long) SLOTS_PER_WORD * capacity, arena);
+    text = OffHeapLongs.allocateHuge((long) TEXT_LONGS_PER_WORD * capacity, arena);
+    filter = OffHeapLongs.allocateHuge((long) FILTER_LONGS_PER_WORD * capacity, arena);
   }
 
   int capacity() {
@@ -75,7 +75,7 @@ final class KnownWords implements WordFilter {
     for (int i = 0; i < words.count; i++) {
       sum += text.get(Math.max(0, textOf(slots.get(slotOf(words.hashes[i])))));
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
   }
 
   boolean contains(WordBatch words, int index) {
@@ -116,7 +116,7 @@ final class KnownWords implements WordFilter {
     for (int i = 0; i < count; i++) {
       sum += filter.get(longOf(mix(hashes[i]), 0));
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
   }
 
   @Override

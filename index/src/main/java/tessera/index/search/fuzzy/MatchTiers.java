@@ -4,14 +4,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tessera.index.search.plan.Demand;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.plan.Plan;
 import tessera.index.search.plan.Planner;
+import tessera.index.search.plan.Requirement;
 import tessera.index.search.plan.UnionPostings;
-import tessera.index.search.request.KeptSynonyms;
-import tessera.index.search.request.Leniency;
+import tessera.index.search.request.CursorSynonyms;
+import tessera.index.search.request.MatchOptions;
 import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
 
@@ -37,8 +37,8 @@ public final class MatchTiers {
   private final IndexView view;
   private final Query query;
   private final DocBatch batch;
-  private final Runnable checkpoint;
-  private final Wording wording;
+  private final Runnable yieldPoint;
+  private final QueryExpansion queryExpansion;
   private final List<Matches> exact;
   private @Nullable List<Near> near;
   private boolean fellBack;
@@ -61,39 +61,43 @@ public final class MatchTiers {
   /** The matches of which these are a {@linkplain #part part}, or else these. */
   private MatchTiers requested = this;
 
-  public static MatchTiers of(IndexView view, Query query, DocBatch batch, Runnable checkpoint) {
-    return of(view, query, null, batch, checkpoint);
+  public static MatchTiers of(IndexView view, Query query, DocBatch batch, Runnable yieldPoint) {
+    return of(view, query, null, batch, yieldPoint);
   }
 
   /** For a later page, whose cursor may have kept the synonyms of earlier rules. */
   public static MatchTiers of(
       IndexView view,
       Query query,
-      @Nullable KeptSynonyms ofCursor,
+      @Nullable CursorSynonyms ofCursor,
       DocBatch batch,
-      Runnable checkpoint) {
-    Wording wording = new Wording(view, query, ofCursor, batch, checkpoint);
-    return new MatchTiers(view, query, wording, batch, checkpoint);
+      Runnable yieldPoint) {
+    QueryExpansion queryExpansion = new QueryExpansion(view, query, ofCursor, batch, yieldPoint);
+    return new MatchTiers(view, query, queryExpansion, batch, yieldPoint);
   }
 
   private MatchTiers(
-      IndexView view, Query query, Wording wording, DocBatch batch, Runnable checkpoint) {
+      IndexView view,
+      Query query,
+      QueryExpansion queryExpansion,
+      DocBatch batch,
+      Runnable yieldPoint) {
     this.view = view;
     this.query = query;
-    this.wording = wording;
+    this.queryExpansion = queryExpansion;
     this.batch = batch;
-    this.checkpoint = checkpoint;
+    this.yieldPoint = yieldPoint;
     exact = new ArrayList<>(view.segments().size());
-    if (wording.isLiteral()) {
-      for (Plan plan : Planner.plans(view, query, batch, checkpoint)) {
-        exact.add(new Matches(plan, checkpoint));
+    if (queryExpansion.isLiteral()) {
+      for (Plan plan : Planner.plans(view, query, batch, yieldPoint)) {
+        exact.add(new Matches(plan, yieldPoint));
       }
       return;
     }
-    for (SegmentTerms terms : wording.segments()) {
-      checkpoint.run();
-      Demand demand = terms.allExactly();
-      Matches matches = demand == null ? null : matches(terms, demand);
+    for (SegmentTerms terms : queryExpansion.segments()) {
+      yieldPoint.run();
+      Requirement requirement = terms.allExactly();
+      Matches matches = requirement == null ? null : matches(terms, requirement);
       if (matches != null) {
         exact.add(matches);
       }
@@ -102,7 +106,7 @@ public final class MatchTiers {
 
   /** The matches of the same words under other filters. */
   public MatchTiers under(Query other) {
-    MatchTiers under = new MatchTiers(view, other, wording, batch, checkpoint);
+    MatchTiers under = new MatchTiers(view, other, queryExpansion, batch, yieldPoint);
     under.unfiltered = unfiltered;
     under.asTyped = view.countsWithinFilters() ? null : asTyped;
     return under;
@@ -117,7 +121,7 @@ public final class MatchTiers {
 
   /** Whether the matches are just those of {@link Planner#plans}. */
   public boolean isLiteral() {
-    return wording.isLiteral() && near().isEmpty();
+    return queryExpansion.isLiteral() && near().isEmpty();
   }
 
   public List<Matches> exact() {
@@ -129,7 +133,7 @@ public final class MatchTiers {
   public @Nullable WholeMatches whole() {
     return query.parsed().wholeWords().isEmpty() || exact().isEmpty()
         ? null
-        : new WholeMatches(view, wording.wholeWords(), exact(), this::narrowed, batch);
+        : new WholeMatches(view, queryExpansion.wholeWords(), exact(), this::narrowed, batch);
   }
 
   /** Those that lack fewer words come first. */
@@ -163,40 +167,40 @@ public final class MatchTiers {
 
   /** Whether some match lacks a word. */
   public boolean fellBack() {
-    boolean mayHave = wording.hasSynonyms() ? givenUpAsTyped() > 0 : !hasExact(ENOUGH);
+    boolean mayHave = queryExpansion.hasSynonyms() ? givenUpAsTyped() > 0 : !hasExact(ENOUGH);
     return mayHave && !near().isEmpty() && fellBack;
   }
 
   /** Those that count on this page, or may on a later one. */
-  public KeptSynonyms usedSynonyms() {
-    return wording.synonymsForCursor();
+  public CursorSynonyms usedSynonyms() {
+    return queryExpansion.synonymsForCursor();
   }
 
-  public SoughtWords soughtWords() {
+  public QueryTerms queryTerms() {
     var _ = near();
-    return new SoughtWords(wording.segments(), wording.words(), isLoose, batch);
+    return new QueryTerms(queryExpansion.segments(), queryExpansion.words(), isLoose, batch);
   }
 
-  Wording wording() {
-    return wording;
+  QueryExpansion queryExpansion() {
+    return queryExpansion;
   }
 
   private List<Near> findNear() {
-    Leniency leniency = query.leniency();
+    MatchOptions matchOptions = query.matchOptions();
     boolean extended = view.schema().analysis().isExtended();
-    isLoose = wording.widen(this::areMatchedAsTyped);
+    isLoose = queryExpansion.widen(this::areMatchedAsTyped);
     List<Near> found = isLoose ? lacking(0) : new ArrayList<>(0);
-    if (wording.hasSynonyms()) {
+    if (queryExpansion.hasSynonyms()) {
       for (int missing = 1, last = givenUpAsTyped(); missing <= last; missing++) {
         var _ = addLacking(missing, 0, found);
       }
-    } else if (leniency.most() && !(extended && hasExactWithoutFilters(ENOUGH))) {
+    } else if (matchOptions.most() && !(extended && hasExactWithoutFilters(ENOUGH))) {
       long count = count(exact, ENOUGH - 1) + count(matchesOf(found), ENOUGH - 1);
       int enough = ENOUGH;
       for (int missing = 1;
-          missing < wording.wordCount() && count < enough && mayLack(missing);
+          missing < queryExpansion.wordCount() && count < enough && mayLack(missing);
           missing++) {
-        enough = Math.max(ENOUGH, leniency.candidates());
+        enough = Math.max(ENOUGH, matchOptions.candidates());
         givenUp = missing;
         count += addLacking(missing, enough - 1, found);
       }
@@ -216,7 +220,7 @@ public final class MatchTiers {
 
   /** How many words the same search would give up if there were no rules. */
   private int givenUpAsTyped() {
-    if (!query.leniency().most() || wording.wordCount() < 2) {
+    if (!query.matchOptions().most() || queryExpansion.wordCount() < 2) {
       return 0;
     }
     MatchTiers plain = asTyped();
@@ -242,7 +246,9 @@ public final class MatchTiers {
 
   /** Whether so many of the listings that decide have every word exactly, with no synonym. */
   boolean areMatchedAsTyped(int atLeast) {
-    return wording.hasSynonyms() ? asTyped().hasExact(atLeast) : hasExactWithoutFilters(atLeast);
+    return queryExpansion.hasSynonyms()
+        ? asTyped().hasExact(atLeast)
+        : hasExactWithoutFilters(atLeast);
   }
 
   private MatchTiers asTyped() {
@@ -251,7 +257,7 @@ public final class MatchTiers {
     }
     if (asTyped == null) {
       Query deciding = view.countsWithinFilters() ? query : query.unfiltered();
-      asTyped = new MatchTiers(view, deciding, wording.withoutSynonyms(), batch, checkpoint);
+      asTyped = new MatchTiers(view, deciding, queryExpansion.withoutSynonyms(), batch, yieldPoint);
     }
     return asTyped;
   }
@@ -276,12 +282,12 @@ public final class MatchTiers {
 
   private List<Near> lacking(int missing) {
     List<Near> level = new ArrayList<>();
-    for (SegmentTerms terms : wording.segments()) {
-      checkpoint.run();
+    for (SegmentTerms terms : queryExpansion.segments()) {
+      yieldPoint.run();
       terms.near(
           missing,
-          (demand, leastGrade) -> {
-            Matches matches = matches(terms, demand);
+          (requirement, leastGrade) -> {
+            Matches matches = matches(terms, requirement);
             if (matches != null) {
               level.add(new Near(matches, terms, missing, leastGrade));
             }
@@ -290,20 +296,20 @@ public final class MatchTiers {
     return level;
   }
 
-  private @Nullable Matches narrowed(int segment, Demand further) {
-    SegmentTerms terms = wording.segments().get(segment);
-    Demand exactly = terms.allExactly();
+  private @Nullable Matches narrowed(int segment, Requirement further) {
+    SegmentTerms terms = queryExpansion.segments().get(segment);
+    Requirement exactly = terms.allExactly();
     if (exactly == null) {
       return null;
     }
     List<UnionPostings> words = new ArrayList<>(further.words());
     words.addAll(exactly.words());
-    return matches(terms, new Demand(words, further.filters()));
+    return matches(terms, new Requirement(words, further.filters()));
   }
 
-  private @Nullable Matches matches(SegmentTerms terms, Demand demand) {
-    Plan plan = Planner.plan(view, terms.live, query, demand, batch, checkpoint);
-    return plan == null ? null : new Matches(plan, checkpoint);
+  private @Nullable Matches matches(SegmentTerms terms, Requirement requirement) {
+    Plan plan = Planner.plan(view, terms.live, query, requirement, batch, yieldPoint);
+    return plan == null ? null : new Matches(plan, yieldPoint);
   }
 
   /** The parts share one budget, so those after the one that exhausts it are not read. */

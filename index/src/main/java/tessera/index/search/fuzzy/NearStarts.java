@@ -7,13 +7,13 @@ import org.apache.lucene.util.StringHelper;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.UnionScratch;
 import tessera.index.segment.IndexView;
-import tessera.index.segment.Lexicon;
+import tessera.index.segment.WordIterator;
 
 /**
  * The words that an unfinished word may be the mistyped start of. Those with a digit are left out,
  * since the {@link Vocabulary} lacks them, and so cannot vouch that it has given all their starts.
  */
-final class NearStarts extends Expansion {
+final class NearStarts extends WordExpansion {
   private final List<BytesRef> starts;
 
   NearStarts(IndexView view, List<String> starts, UnionScratch scratch) {
@@ -31,7 +31,7 @@ final class NearStarts extends Expansion {
   WordLists find(int index) {
     List<Postings> lists = new ArrayList<>();
     for (BytesRef start : starts) {
-      new Lexicon(view.segments().get(index).segment()).gatherWithoutDigits(start, lists::add);
+      new WordIterator(view.segments().get(index).segment()).gatherWithoutDigits(start, lists::add);
     }
     return WordLists.of(lists, scratch);
   }

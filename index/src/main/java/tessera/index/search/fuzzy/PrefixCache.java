@@ -13,9 +13,9 @@ import tessera.index.postings.MergedPostings;
 import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.DocBatch;
-import tessera.index.segment.Derived;
 import tessera.index.segment.SearchCaches;
 import tessera.index.segment.Segment;
+import tessera.index.segment.SegmentCache;
 import tessera.index.terms.Term;
 
 /**
@@ -27,7 +27,7 @@ import tessera.index.terms.Term;
  * with its segment.
  */
 final class PrefixCache {
-  private static final Derived.Key<PrefixCache> KEY = new Derived.Key<>();
+  private static final SegmentCache.Key<PrefixCache> KEY = new SegmentCache.Key<>();
 
   private static final IntsRef NO_POOL = new IntsRef();
 
@@ -81,7 +81,7 @@ final class PrefixCache {
   /** Null unless the segment's reader lasts: what is read in place may prove to be damaged. */
   static @Nullable PrefixCache of(Segment segment) {
     return SearchCaches.ARE_ON && segment.bytes().isLasting()
-        ? segment.derived().get(KEY, () -> new PrefixCache(segment))
+        ? segment.cache().get(KEY, () -> new PrefixCache(segment))
         : null;
   }
 

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.plan.DocBatch;
-import tessera.index.search.request.KeptSynonyms;
-import tessera.index.search.request.Leniency;
+import tessera.index.search.request.CursorSynonyms;
+import tessera.index.search.request.MatchOptions;
 import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
 import tessera.index.text.ParsedQuery;
@@ -20,33 +20,33 @@ import tessera.index.text.Synonym;
  * <p>That release guesses only when nothing matches, takes rules only as they are written, and lets
  * synonyms rule out typos and the giving up of words.
  */
-public record PreviousMatching(IndexView view, DocBatch batch, Runnable checkpoint) {
+public record PreviousMatching(IndexView view, DocBatch batch, Runnable yieldPoint) {
   /**
    * Takes about as long as the search.
    *
    * @param isScored whether the order is by relevance, to which a guess counts in exact matches too
    */
-  public boolean isTheSame(Query query, boolean isScored, @Nullable KeptSynonyms ofCursor) {
-    Leniency leniency = query.leniency();
-    MatchTiers matches = MatchTiers.of(view, query.unfiltered(), ofCursor, batch, checkpoint);
-    Wording wording = matches.wording();
+  public boolean isTheSame(Query query, boolean isScored, @Nullable CursorSynonyms ofCursor) {
+    MatchOptions matchOptions = query.matchOptions();
+    MatchTiers matches = MatchTiers.of(view, query.unfiltered(), ofCursor, batch, yieldPoint);
+    QueryExpansion queryExpansion = matches.queryExpansion();
     List<ParsedQuery> texts = new ArrayList<>(List.of(query.parsed()));
-    if (wording.hasSynonyms()) {
+    if (queryExpansion.hasSynonyms()) {
       int needed =
-          leniency.typos() ? MatchTiers.ENOUGH : Math.min(1, query.parsed().links().size());
-      if (query.parsed().words().size() > Leniency.MAX_NEAR_WORDS
-          || (wording.mayGuess() && needed > 0 && !matches.areMatchedAsTyped(needed))
-          || (leniency.most() && matches.under(query).fellBack())
-          || !addSynonyms(wording.synonyms(), texts)) {
+          matchOptions.typos() ? MatchTiers.ENOUGH : Math.min(1, query.parsed().links().size());
+      if (query.parsed().words().size() > MatchOptions.MAX_NEAR_WORDS
+          || (queryExpansion.mayGuess() && needed > 0 && !matches.areMatchedAsTyped(needed))
+          || (matchOptions.most() && matches.under(query).fellBack())
+          || !addSynonyms(queryExpansion.synonyms(), texts)) {
         return false;
       }
     }
-    if (!wording.mayGuess()) {
+    if (!queryExpansion.mayGuess()) {
       return true;
     }
     boolean hasNear = matches.near().stream().anyMatch(part -> part.matches().count(0, batch) > 0);
     return (!hasNear && !isScored && matches.areMatchedAsTyped(1))
-        || !(wording.hasSynonymsDespiteTypos() || hasHolderOfAGuess(texts));
+        || !(queryExpansion.hasSynonymsDespiteTypos() || hasHolderOfAGuess(texts));
   }
 
   /** Returns false if any applies by another spelling, or has one. */
@@ -66,11 +66,11 @@ public record PreviousMatching(IndexView view, DocBatch batch, Runnable checkpoi
 
   /** In any field, since that release confines no guess to the headline. */
   private boolean hasHolderOfAGuess(List<ParsedQuery> texts) {
-    Forms guesses = new Forms(view);
+    WordForms guesses = new WordForms(view);
     for (ParsedQuery text : texts) {
-      checkpoint.run();
-      HeldWords.guessesAt(text, view).forEach(guess -> guesses.add(guess.words()));
+      yieldPoint.run();
+      GuessFilter.guessesAt(text, view).forEach(guess -> guesses.add(guess.words()));
     }
-    return guesses.haveHolders(1, batch, checkpoint);
+    return guesses.haveHolders(1, batch, yieldPoint);
   }
 }

@@ -5,7 +5,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
-import tessera.index.search.request.KeptSynonyms;
+import tessera.index.search.request.CursorSynonyms;
 import tessera.index.text.ParsedQuery;
 import tessera.index.text.Synonym;
 import tessera.index.text.Synonyms;
@@ -15,8 +15,8 @@ import tessera.index.text.Synonyms;
  * else those of the rules, which are then kept for the next cursor.
  */
 final class QuerySynonyms {
-  private final KeptSynonyms kept;
-  private final Runnable checkpoint;
+  private final CursorSynonyms kept;
+  private final Runnable yieldPoint;
   private final ParsedQuery query;
 
   /** Null if they have changed. */
@@ -25,29 +25,29 @@ final class QuerySynonyms {
   private boolean hasTypos;
 
   QuerySynonyms(
-      ParsedQuery query, Synonyms rules, @Nullable KeptSynonyms ofCursor, Runnable checkpoint) {
-    this.checkpoint = checkpoint;
+      ParsedQuery query, Synonyms rules, @Nullable CursorSynonyms ofCursor, Runnable yieldPoint) {
+    this.yieldPoint = yieldPoint;
     this.query = query;
     if (ofCursor != null && ofCursor.areAll() && !ofCursor.areOf(rules.fingerprint())) {
       this.rules = null;
       kept = ofCursor;
     } else {
       this.rules = rules;
-      kept = new KeptSynonyms(rules.fingerprint());
+      kept = new CursorSynonyms(rules.fingerprint());
     }
   }
 
   /** As {@link Synonyms#forEachOf}. */
   void forEach(Consumer<Synonym> found, Consumer<Synonym> completed) {
     if (rules == null) {
-      kept.of(KeptSynonyms.AS_TYPED).forEach(found);
-      kept.of(KeptSynonyms.COMPLETED).forEach(completed);
+      kept.of(CursorSynonyms.AS_TYPED).forEach(found);
+      kept.of(CursorSynonyms.COMPLETED).forEach(completed);
     } else {
       rules.forEachOf(
           query,
-          found.andThen(synonym -> kept.add(KeptSynonyms.AS_TYPED, synonym)),
-          completed.andThen(synonym -> kept.add(KeptSynonyms.COMPLETED, synonym)),
-          checkpoint);
+          found.andThen(synonym -> kept.add(CursorSynonyms.AS_TYPED, synonym)),
+          completed.andThen(synonym -> kept.add(CursorSynonyms.COMPLETED, synonym)),
+          yieldPoint);
     }
   }
 
@@ -75,7 +75,7 @@ final class QuerySynonyms {
           kept.add(unknown, synonym);
           found.accept(synonym, unknown);
         },
-        checkpoint);
+        yieldPoint);
     hasTypos = true;
   }
 
@@ -84,10 +84,10 @@ final class QuerySynonyms {
    *
    * @param typos whether the request allows them
    */
-  KeptSynonyms forCursor(boolean typos) {
+  CursorSynonyms forCursor(boolean typos) {
     Synonyms present = rules;
     return present == null || hasTypos || !typos
         ? kept
-        : kept.withTypos(found -> present.forEachDespiteTypos(query, found, checkpoint));
+        : kept.withTypos(found -> present.forEachDespiteTypos(query, found, yieldPoint));
   }
 }

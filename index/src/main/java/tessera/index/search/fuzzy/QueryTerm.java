@@ -21,10 +21,10 @@ final class QueryTerm {
   final QueryWord word;
 
   /** What counts as having it exactly. */
-  final Forms exact;
+  final WordForms exact;
 
   /** What else counts, as a typo does. */
-  final Forms guessed;
+  final WordForms guessed;
 
   private final IndexView view;
   private final TypoFinder typoFinder;
@@ -37,7 +37,7 @@ final class QueryTerm {
   private @Nullable QueryTerm standIn;
 
   /** Made on first use, for all segments. Many searches never come to their typos. */
-  private @Nullable Slips slips;
+  private @Nullable TypoCandidates slips;
 
   /**
    * @param starts none, unless it is unfinished
@@ -46,8 +46,8 @@ final class QueryTerm {
     this.view = view;
     this.typoFinder = typoFinder;
     this.word = word;
-    exact = new Forms(view);
-    guessed = new Forms(view);
+    exact = new WordForms(view);
+    guessed = new WordForms(view);
     String typed = word.typed();
     letters = word.word().codePointCount(0, word.word().length());
     unfinished = !starts.isEmpty();
@@ -117,7 +117,7 @@ final class QueryTerm {
    * @param hasExactly whether the listing has the word itself. Its parts then count for nothing.
    */
   Set<String> formsAmong(
-      Set<String> ofText, Forms.Listing listing, boolean hasExactly, DocBatch batch) {
+      Set<String> ofText, WordForms.Listing listing, boolean hasExactly, DocBatch batch) {
     Set<String> found = new HashSet<>();
     exact.addAmong(ofText, listing, true, found);
     guessed.addAmong(ofText, listing, !hasExactly, found);
@@ -132,9 +132,9 @@ final class QueryTerm {
     return found;
   }
 
-  private Slips slips(DocBatch batch) {
+  private TypoCandidates slips(DocBatch batch) {
     if (slips == null) {
-      slips = new Slips(view, typos(), batch.aside());
+      slips = new TypoCandidates(view, typos(), batch.aside());
     }
     return slips;
   }

@@ -8,9 +8,9 @@ import java.util.function.BiConsumer;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.PostingList;
-import tessera.index.search.plan.Demand;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.DocFilter;
+import tessera.index.search.plan.Requirement;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.search.plan.UnionScratch;
 import tessera.index.segment.LiveSegment;
@@ -34,7 +34,7 @@ public final class SegmentTerms {
   private static final int COST_PER_PLAN = 4_000;
   private static final int COST_PER_PROBE = 8;
 
-  private static final int WORDS_PER_CHECKPOINT = 16;
+  private static final int WORDS_PER_YIELD_POINT = 16;
 
   /** Seeing whether so few have all the parts of a guess costs less than finding other words. */
   private static final int FEW_HOLDERS = 32;
@@ -55,7 +55,7 @@ public final class SegmentTerms {
 
   private final List<QueryTerm> words;
   private final DocBatch batch;
-  private final Runnable checkpoint;
+  private final Runnable yieldPoint;
   private final @Nullable UnionPostings[] exact;
   private final @Nullable UnionPostings[] loose;
   private final int allLetters;
@@ -67,9 +67,9 @@ public final class SegmentTerms {
   private long spent;
 
   SegmentTerms(
-      LiveSegment live, int index, List<QueryTerm> words, DocBatch batch, Runnable checkpoint) {
+      LiveSegment live, int index, List<QueryTerm> words, DocBatch batch, Runnable yieldPoint) {
     this.index = index;
-    this.checkpoint = checkpoint;
+    this.yieldPoint = yieldPoint;
     this.live = live;
     this.words = words;
     this.batch = batch;
@@ -83,7 +83,7 @@ public final class SegmentTerms {
   }
 
   /** Every word, with no typo; null if a word is not here. An unfinished word comes last. */
-  @Nullable Demand allExactly() {
+  @Nullable Requirement allExactly() {
     List<UnionPostings> all = new ArrayList<>(words.size());
     for (int word = 0; word < words.size(); word++) {
       if (exact(word).isEmpty()) {
@@ -92,7 +92,7 @@ public final class SegmentTerms {
       all.add(exact(word));
     }
     // One word usually has matches, and the page then needs few of the small segments.
-    return all.size() == 1 || hasLead(all) ? new Demand(all, List.of()) : null;
+    return all.size() == 1 || hasLead(all) ? new Requirement(all, List.of()) : null;
   }
 
   /** Whether one listing has a word. */
@@ -116,22 +116,23 @@ public final class SegmentTerms {
 
   /** Whether any listing that is not deleted has a word with no typo. */
   boolean hasLiveHolder(int word) {
-    return exact(word).countLive(live, 1, batch, checkpoint) > 0;
+    return exact(word).countLive(live, 1, batch, yieldPoint) > 0;
   }
 
   /**
    * Gives disjoint demands, each with the least grade that meets it, for the listings that lack
    * just so many words. With none lacking, those that {@link #allExactly} finds are left out.
    */
-  void near(int missing, BiConsumer<Demand, Integer> demands) {
+  void near(int missing, BiConsumer<Requirement, Integer> requirements) {
     if (missing > 0) {
-      lacking(missing, demands);
+      lacking(missing, requirements);
     } else if (hasOnlyGuesses()) {
-      byFirstGuess(demands);
+      byFirstGuess(requirements);
     } else if (mayHaveAll() && !Arrays.equals(exact, loose) && hasLead(present().holders)) {
-      Demand exactly = allExactly();
+      Requirement exactly = allExactly();
       List<DocFilter> inexact = exactly == null ? List.of() : List.of(notAll(exactly.words()));
-      demands.accept(new Demand(present().holders, inexact), TYPO | leastGrade(0, words.size()));
+      requirements.accept(
+          new Requirement(present().holders, inexact), TYPO | leastGrade(0, words.size()));
     }
   }
 
@@ -182,9 +183,9 @@ public final class SegmentTerms {
    * One demand for each word that may be the first that a listing has only by a guess. Few listings
    * have a guess, so it leads, and the exact matches are not read again.
    */
-  private void byFirstGuess(BiConsumer<Demand, Integer> demands) {
+  private void byFirstGuess(BiConsumer<Requirement, Integer> requirements) {
     for (int first = 0; first < words.size(); first++) {
-      Forms guessed = words.get(first).guessed;
+      WordForms guessed = words.get(first).guessed;
       if (!guessed.hasPhraseIn(index)) {
         continue;
       }
@@ -202,7 +203,7 @@ public final class SegmentTerms {
       if (!all.getLast().isEmpty()) {
         DocFilter inexact = notAll(List.of(exact(first)));
         if (mayBeMet(all, inexact)) {
-          demands.accept(new Demand(all, List.of(inexact)), TYPO);
+          requirements.accept(new Requirement(all, List.of(inexact)), TYPO);
         }
       }
     }
@@ -231,7 +232,7 @@ public final class SegmentTerms {
    * Plans are quick while few words are given up, and cost more with each. Once they would have
    * cost as much, every listing's words are counted.
    */
-  private void lacking(int missing, BiConsumer<Demand, Integer> demands) {
+  private void lacking(int missing, BiConsumer<Requirement, Integer> requirements) {
     List<UnionPostings> all = gauged().holders;
     int held = words.size() - missing;
     if (held > all.size()) {
@@ -240,17 +241,17 @@ public final class SegmentTerms {
     if (counts == null) {
       spent += costOfPlans(all.size() - held + 1);
       if (spent > WordCounts.cost(all, live.segment().size())) {
-        counts = new WordCounts(live, all, batch.aside(), checkpoint);
+        counts = new WordCounts(live, all, batch.aside(), yieldPoint);
       }
     }
     int[] docs = counts == null ? null : counts.docsWith(held);
     if (docs == null) {
-      byRarestWord(missing, demands);
+      byRarestWord(missing, requirements);
     } else if (docs.length > 0) {
       Arrays.setAll(docs, i -> PostingList.posting(docs[i], 0));
       UnionPostings counted = new UnionPostings(live.segment().size(), batch);
       counted.addPool(new IntsRef(docs, 0, docs.length));
-      demands.accept(new Demand(List.of(counted), List.of()), missing * MISSING_WORD);
+      requirements.accept(new Requirement(List.of(counted), List.of()), missing * MISSING_WORD);
     }
   }
 
@@ -265,7 +266,7 @@ public final class SegmentTerms {
   }
 
   /** One demand for each word that may be a listing's rarest, so that each is led by one word. */
-  private void byRarestWord(int missing, BiConsumer<Demand, Integer> demands) {
+  private void byRarestWord(int missing, BiConsumer<Requirement, Integer> requirements) {
     List<UnionPostings> all = present().holders;
     int held = words.size() - missing;
     for (int lead = 0; lead + held <= all.size(); lead++) {
@@ -279,8 +280,8 @@ public final class SegmentTerms {
         filters.add(new MinimumMatch(all.subList(0, lead), 0, batch.aside()));
       }
       int lettersMissing = allLetters - mostLetters(lead, held);
-      demands.accept(
-          new Demand(all.subList(lead, endOfRequired), filters),
+      requirements.accept(
+          new Requirement(all.subList(lead, endOfRequired), filters),
           missing * MISSING_WORD + leastGrade(lead, endOfRequired) + lettersMissing);
     }
   }
@@ -375,8 +376,8 @@ public final class SegmentTerms {
   private UnionPostings exact(int word) {
     UnionPostings holders = exact[word];
     if (holders == null) {
-      if ((word + 1) % WORDS_PER_CHECKPOINT == 0) {
-        checkpoint.run();
+      if ((word + 1) % WORDS_PER_YIELD_POINT == 0) {
+        yieldPoint.run();
       }
       holders = measured(words.get(word).exactlyIn(index, batch));
       exact[word] = holders;
@@ -387,7 +388,7 @@ public final class SegmentTerms {
   private UnionPostings loose(int word) {
     UnionPostings holders = loose[word];
     if (holders == null) {
-      checkpoint.run();
+      yieldPoint.run();
       holders = measured(words.get(word).looselyIn(index, exact(word), batch));
       loose[word] = holders;
     }

@@ -31,24 +31,24 @@ final class SynonymForms {
   private final IndexView view;
   private final TypoFinder typoFinder;
   private final DocBatch batch;
-  private final Runnable checkpoint;
+  private final Runnable yieldPoint;
   private final Map<String, SynonymPhrase> phrases = new HashMap<>();
-  private final Map<Key, Forms> made = new HashMap<>();
+  private final Map<Key, WordForms> made = new HashMap<>();
   private boolean hasLooseForms;
 
-  SynonymForms(IndexView view, TypoFinder typoFinder, DocBatch batch, Runnable checkpoint) {
+  SynonymForms(IndexView view, TypoFinder typoFinder, DocBatch batch, Runnable yieldPoint) {
     this.view = view;
     this.typoFinder = typoFinder;
     this.batch = batch;
-    this.checkpoint = checkpoint;
+    this.yieldPoint = yieldPoint;
   }
 
-  Forms exactly(Synonym synonym) {
+  WordForms exactly(Synonym synonym) {
     return of(synonym, Degree.EXACT);
   }
 
   /** The further ways, which rank as typos do. */
-  Forms loosely(Synonym synonym, boolean typos) {
+  WordForms loosely(Synonym synonym, boolean typos) {
     return of(synonym, typos ? Degree.MISTYPED : Degree.GUESSED);
   }
 
@@ -62,17 +62,17 @@ final class SynonymForms {
         .map(words -> new Alternative(synonym.from(), synonym.to(), words));
   }
 
-  private Forms of(Synonym synonym, Degree degree) {
+  private WordForms of(Synonym synonym, Degree degree) {
     return made.computeIfAbsent(new Key(synonym.text(), synonym.beside(), degree), this::make);
   }
 
-  private Forms make(Key key) {
-    checkpoint.run();
+  private WordForms make(Key key) {
+    yieldPoint.run();
     SynonymPhrase phrase = phraseOf(key.text);
     List<Alternative> others = new ArrayList<>(0);
-    Forms forms = new Forms(view);
+    WordForms forms = new WordForms(view);
     if (key.degree != Degree.EXACT) {
-      others.addAll(HeldWords.guessesAt(phrase.query(), view));
+      others.addAll(GuessFilter.guessesAt(phrase.query(), view));
       if (key.degree == Degree.MISTYPED) {
         addTypos(phrase.query().words(), others);
       }
@@ -92,7 +92,7 @@ final class SynonymForms {
       }
     }
     if (!partial.isEmpty()) {
-      List<Forms> each =
+      List<WordForms> each =
           with(key.beside, phrase.query().forms()).stream().map(this::justWord).toList();
       partial.forEach(other -> each.subList(other.from(), other.to()).forEach(w -> w.add(other)));
       forms.addConjunction(each);
@@ -106,7 +106,7 @@ final class SynonymForms {
       QueryWord word = words.get(place);
       int enough = word.maxTypos() > 0 ? MatchTiers.ENOUGH : 1;
       if (word.mayHaveTypoIfUnknown()
-          && !justWord(word.word()).haveHolders(enough, batch, checkpoint)) {
+          && !justWord(word.word()).haveHolders(enough, batch, yieldPoint)) {
         for (Term typo : typoFinder.typosOf(word)) {
           byte[] key = typo.key();
           String text = new String(key, Term.KIND_BYTES, key.length - Term.KIND_BYTES, UTF_8);
@@ -120,8 +120,8 @@ final class SynonymForms {
     return phrases.computeIfAbsent(text, _ -> SynonymPhrase.of(text, view.schema().analysis()));
   }
 
-  private Forms justWord(String word) {
-    Forms forms = new Forms(view);
+  private WordForms justWord(String word) {
+    WordForms forms = new WordForms(view);
     forms.add(List.of(word));
     return forms;
   }

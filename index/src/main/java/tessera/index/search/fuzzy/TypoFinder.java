@@ -19,16 +19,16 @@ final class TypoFinder {
   private static final int COST_OF_TWO_EDITS = 32_000;
 
   private final IndexView view;
-  private final Runnable checkpoint;
+  private final Runnable yieldPoint;
 
   /** Between them they cover every segment. Usually there is one. */
   private final List<WordFilter> filters = new ArrayList<>(2);
 
   private int unlearntCount;
 
-  TypoFinder(IndexView view, Runnable checkpoint) {
+  TypoFinder(IndexView view, Runnable yieldPoint) {
     this.view = view;
-    this.checkpoint = checkpoint;
+    this.yieldPoint = yieldPoint;
   }
 
   /** The terms of every word in the snapshot that this may be a slip for, and perhaps of others. */
@@ -43,7 +43,7 @@ final class TypoFinder {
     }
     Set<Term> found = new LinkedHashSet<>();
     for (WordFilter filter : filters) {
-      checkpoint.run();
+      yieldPoint.run();
       Typos.find(word, filter, found);
     }
     return found;
@@ -56,7 +56,7 @@ final class TypoFinder {
     }
     Set<String> found = new TreeSet<>();
     for (WordFilter filter : filters) {
-      checkpoint.run();
+      yieldPoint.run();
       StartTypos.find(word.typed(), filter, found);
     }
     List<String> shortest = new ArrayList<>();
@@ -69,7 +69,7 @@ final class TypoFinder {
   }
 
   private void learn() {
-    checkpoint.run();
+    yieldPoint.run();
     Vocabulary.of(view).learn(view.segments(), LESSON_WORDS);
     filters.clear();
     unlearntCount = 0;

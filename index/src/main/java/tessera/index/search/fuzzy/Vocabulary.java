@@ -11,10 +11,10 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CheckedBytes;
 import tessera.index.memory.HeapBudget;
-import tessera.index.segment.Derived;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
+import tessera.index.segment.SegmentCache;
 import tessera.index.terms.Term;
 import tessera.index.terms.TermDictionary;
 
@@ -27,8 +27,8 @@ import tessera.index.terms.TermDictionary;
  * same words at once just do the same work.
  */
 final class Vocabulary {
-  private static final Derived.Key<Vocabulary> OF_INDEX = new Derived.Key<>();
-  private static final Derived.Key<Learnt> OF_SEGMENT = new Derived.Key<>();
+  private static final SegmentCache.Key<Vocabulary> OF_INDEX = new SegmentCache.Key<>();
+  private static final SegmentCache.Key<Learnt> OF_SEGMENT = new SegmentCache.Key<>();
 
   /** So many words are learnt at a time. They are all of a usual flush, and take 0.4 ms. */
   static final int LESSON_WORDS = 16_384;
@@ -81,11 +81,10 @@ final class Vocabulary {
   }
 
   static Vocabulary of(IndexView view) {
-    return view.derived()
+    return view.cache()
         .get(
             OF_INDEX,
-            () ->
-                new Vocabulary(HeapBudget.OF_THIS_JVM.knownWordsBytes(), view.derived()::newArena));
+            () -> new Vocabulary(HeapBudget.OF_THIS_JVM.knownWordsBytes(), view.cache()::newArena));
   }
 
   /** Whether a set that covers a segment would have this word, if the segment had. */
@@ -171,7 +170,7 @@ final class Vocabulary {
   }
 
   /** A merge brings no new word, so a set that covers its inputs covers its output. */
-  private static final class Learnt implements Derived.Heritable {
+  private static final class Learnt implements SegmentCache.Heritable {
     final AtomicReference<Progress> progress;
 
     Learnt(@Nullable KnownWords covering) {

@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
-import tessera.index.search.plan.Demand;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.DocFilter;
 import tessera.index.search.plan.Matches;
+import tessera.index.search.plan.Requirement;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.segment.IndexView;
 
@@ -30,9 +30,9 @@ public final class WholeMatches {
    */
   WholeMatches(
       IndexView view,
-      List<Forms> words,
+      List<WordForms> words,
       List<Matches> exact,
-      BiFunction<Integer, Demand, @Nullable Matches> narrowed,
+      BiFunction<Integer, Requirement, @Nullable Matches> narrowed,
       DocBatch batch) {
     this.batch = batch;
     for (Matches part : exact) {
@@ -42,7 +42,7 @@ public final class WholeMatches {
       }
       List<UnionPostings> holders = new ArrayList<>(words.size());
       List<DocFilter> tests = new ArrayList<>(words.size());
-      for (Forms word : words) {
+      for (WordForms word : words) {
         UnionPostings union = new UnionPostings(part.plan.live().segment().size(), batch);
         word.addTo(union, index, batch);
         if (!union.isEmpty() && union.mayHaveHeadline()) {
@@ -54,7 +54,7 @@ public final class WholeMatches {
       if (holders.size() == words.size()) {
         // Matches that are all known are just sifted. Of many, a rare whole word should lead.
         candidates =
-            part.isComplete() ? part : narrowed.apply(index, new Demand(holders, List.of()));
+            part.isComplete() ? part : narrowed.apply(index, new Requirement(holders, List.of()));
       }
       splits.add(
           new Split(part, candidates == null ? null : candidates.inHeadline(0, tests), tests));

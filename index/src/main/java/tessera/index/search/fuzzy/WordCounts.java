@@ -50,7 +50,7 @@ final class WordCounts {
   }
 
   WordCounts(
-      LiveSegment live, List<UnionPostings> words, UnionScratch scratch, Runnable checkpoint) {
+      LiveSegment live, List<UnionPostings> words, UnionScratch scratch, Runnable yieldPoint) {
     this.live = live;
     digitCount = digitsOf(words.size());
     maxKept = Math.min(MAX_KEPT, KEPT_PER_SQUARED_WORD * words.size() * words.size());
@@ -65,7 +65,7 @@ final class WordCounts {
         Arrays.fill(digits[digit], 0, count, 0);
       }
       for (int word = 0; word < words.size(); word++) {
-        checkpoint.run();
+        yieldPoint.run();
         words.get(word).readBits(first, spare, count);
         for (int digit = 0; digit < digitsOf(word + 1); digit++) {
           addWithCarry(digits[digit], spare, count);

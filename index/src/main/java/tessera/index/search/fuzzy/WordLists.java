@@ -8,10 +8,10 @@ import org.apache.lucene.util.IntsRefBuilder;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.search.plan.UnionScratch;
-import tessera.index.segment.Lexicon;
 import tessera.index.segment.Prefetcher;
 import tessera.index.segment.Segment;
 import tessera.index.segment.TermFinder;
+import tessera.index.segment.WordIterator;
 
 /**
  * The lists of many words in one segment: a start's completions, or a word's typos.
@@ -22,11 +22,11 @@ record WordLists(int wordCount, List<Postings> lists, IntsRef pool) {
   /** Reading so many postings costs about as much as one visit to a list. */
   private static final int MAX_POOLED = 128;
 
-  /** See {@link Lexicon#gather}. */
+  /** See {@link WordIterator#gather}. */
   static WordLists ofStart(Segment segment, BytesRef start, int blockBefore, UnionScratch scratch) {
     List<Postings> lists = new ArrayList<>();
     IntsRefBuilder pool = scratch.emptyPool();
-    int wordCount = new Lexicon(segment).gather(start, blockBefore, pool, lists::add);
+    int wordCount = new WordIterator(segment).gather(start, blockBefore, pool, lists::add);
     return pooled(wordCount, lists, pool, scratch);
   }
 

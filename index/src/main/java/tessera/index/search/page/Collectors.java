@@ -22,14 +22,14 @@ public final class Collectors {
   /** Room for a batch's values. */
   final long[] values;
 
-  final Runnable checkpoint;
+  final Runnable yieldPoint;
   private final RankOrder ranked;
 
-  public Collectors(RankOrder ranked, DocBatch batch, long[] values, Runnable checkpoint) {
+  public Collectors(RankOrder ranked, DocBatch batch, long[] values, Runnable yieldPoint) {
     this.ranked = ranked;
     this.batch = batch;
     this.values = values;
-    this.checkpoint = checkpoint;
+    this.yieldPoint = yieldPoint;
   }
 
   /**
@@ -40,7 +40,7 @@ public final class Collectors {
     MatchTiers tiers = matches.tiers();
     return switch (order) {
       case Order.ByValue byValue ->
-          new SortedPage(byValue, count, batch, values, checkpoint)
+          new SortedPage(byValue, count, batch, values, yieldPoint)
               .collect(tiers.all(), matches.query(), after);
       case Order.BestMatch _ when !matches.query().words().isEmpty() ->
           bestMatches(count, tiers, after, needsKeys);

@@ -20,9 +20,9 @@ public final class Pager {
   private final MatchSet matches;
 
   /** Before {@code distinct} leaves any out. It is made on first use. */
-  private @Nullable Sequence ordered;
+  private @Nullable HitSequence ordered;
 
-  private @Nullable Reranked reranked;
+  private @Nullable RerankedSequence reranked;
 
   public Pager(
       IndexView view,
@@ -37,18 +37,18 @@ public final class Pager {
     this.budget = budget;
   }
 
-  public List<Entry> page(@Nullable SearchAfter after) {
+  public List<SortedHit> page(@Nullable SearchAfter after) {
     if (request.limit == 0) {
       return List.of();
     }
     // A request is repeated whole with its cursor, which is past the offset already.
     int skipped = after == null ? request.offset : 0;
-    List<Entry> entries = sequence().first(skipped + request.limit, matches, after);
+    List<SortedHit> entries = sequence().first(skipped + request.limit, matches, after);
     return entries.subList(Math.min(skipped, entries.size()), entries.size());
   }
 
   /** Appends {@code ,"scores":[...]} for the page that was taken, if the request asks for that. */
-  public void writeScores(List<Entry> page, JsonOutput out) {
+  public void writeScores(List<SortedHit> page, JsonOutput out) {
     if (request.relevance.filter(relevance -> relevance.showsScores).isEmpty()) {
       return;
     }
@@ -67,23 +67,25 @@ public final class Pager {
                 .total(sequence().first(bound + 1, matches, null).size(), bound));
   }
 
-  private Sequence sequence() {
+  private HitSequence sequence() {
     ordered = ordered == null ? order() : ordered;
     return request.distinct.isEmpty()
         ? ordered
-        : new Distinct(ordered, new ShownValues(request.distinct.get(), budget));
+        : new DistinctSequence(ordered, new ShownValues(request.distinct.get(), budget));
   }
 
-  private Sequence order() {
-    Sequence sequence = sort(request.sort, request.hasPlainOrder());
+  private HitSequence order() {
+    HitSequence sequence = sort(request.sort, request.hasPlainOrder());
     if (request.relevance.isPresent()) {
       Relevance relevance = request.relevance.get();
-      Scorer scorer = new Scorer(view, collectors.batch, collectors.checkpoint);
-      reranked = new Reranked(sequence, matches, relevance, scorer);
+      Scorer scorer = new Scorer(view, collectors.batch, collectors.yieldPoint);
+      reranked = new RerankedSequence(sequence, matches, relevance, scorer);
       sequence = reranked;
     }
     if (request.pins.isPresent()) {
-      sequence = new Pinned(sequence, request.keyCount() - 1, request.pins.get(), view, collectors);
+      sequence =
+          new PinnedSequence(
+              sequence, request.keyCount() - 1, request.pins.get(), view, collectors);
     }
     return sequence;
   }
@@ -91,8 +93,8 @@ public final class Pager {
   private Sort sort(List<Order> keys, boolean isWhole) {
     if (keys.size() > 1 && keys.getFirst() instanceof Order.ByValue first) {
       Sort rest = sort(keys.subList(1, keys.size()), false);
-      return new SeveralKeys(first, rest, view.schema(), collectors);
+      return new MultiKeySort(first, rest, view.schema(), collectors);
     }
-    return new OneKey(keys.getFirst(), view.schema(), collectors, isWhole);
+    return new SingleKeySort(keys.getFirst(), view.schema(), collectors, isWhole);
   }
 }

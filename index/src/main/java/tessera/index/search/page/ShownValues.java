@@ -45,7 +45,7 @@ final class ShownValues {
    *
    * @return whether the entry is to be shown
    */
-  boolean add(List<Entry> entries, int index) {
+  boolean add(List<SortedHit> entries, int index) {
     List<BytesRef> own = reader.valuesOf(entries, index);
     for (BytesRef value : own) {
       int known = values.find(value);

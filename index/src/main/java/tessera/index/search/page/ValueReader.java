@@ -9,7 +9,7 @@ import org.apache.lucene.util.IntsRefBuilder;
 import org.apache.lucene.util.NumericUtils;
 import org.apache.lucene.util.StringHelper;
 import tessera.index.columns.KeywordColumn;
-import tessera.index.io.Loads;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.search.collect.Hit;
@@ -35,7 +35,7 @@ final class ValueReader {
   }
 
   /** Those of the entry at an index. It is quickest when asked for each in turn. */
-  List<BytesRef> valuesOf(List<Entry> entries, int index) {
+  List<BytesRef> valuesOf(List<SortedHit> entries, int index) {
     if (index % GROUP == 0) {
       load(entries.subList(index, Math.min(entries.size(), index + GROUP)));
     }
@@ -43,9 +43,9 @@ final class ValueReader {
     return field.type().isNumeric() ? numberOf(hit) : keywordsOf(hit);
   }
 
-  private void load(List<Entry> group) {
+  private void load(List<SortedHit> group) {
     int sum = 0;
-    for (Entry entry : group) {
+    for (SortedHit entry : group) {
       Hit hit = entry.hit();
       doc[0] = hit.doc();
       sum +=
@@ -53,7 +53,7 @@ final class ValueReader {
               ? hit.live().numbers(field).load(hit.doc())
               : hit.segment().keywords(field).load(doc, 1);
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
   }
 
   private List<BytesRef> numberOf(Hit hit) {

@@ -45,13 +45,13 @@ record Bitmaps(List<Postings> lists, List<Postings> inHeadline, List<Mask> masks
   }
 
   /** The members of a range, or any number past the budget if there are more than that. */
-  long count(int from, int to, long budget, DocBatch batch, Runnable checkpoint) {
+  long count(int from, int to, long budget, DocBatch batch, Runnable yieldPoint) {
     long[] bits = batch.bits;
     long words = Math.min(budget, segmentSize) * segmentSize / size() / Long.SIZE;
     int wanted = Math.clamp(2 * words, 1, bits.length);
     long count = 0;
     for (int next = from; next < to && count <= budget; ) {
-      checkpoint.run();
+      yieldPoint.run();
       int end = (int) Math.min(to, (long) ((next >>> 6) + wanted) << 6);
       count += countBits(bits, intersect(next, end, bits));
       next = end;

@@ -19,7 +19,7 @@ import tessera.index.segment.LiveSegment;
  * complement of "all fail", so there each part sees only the docs that no earlier one has admitted.
  */
 record ConditionFilters(
-    LiveSegment live, KeywordLists keywordLists, DocBatch batch, Runnable checkpoint) {
+    LiveSegment live, KeywordLists keywordLists, DocBatch batch, Runnable yieldPoint) {
   private static final DocFilter NONE = (_, _) -> 0;
 
   /** Keeps the docs for which the condition holds, or those for which it does not. */
@@ -125,7 +125,7 @@ record ConditionFilters(
       return constant(holds);
     }
     if (field.type() == FieldType.TEXT) {
-      return (docs, count) -> batch.text().keep(live, field, holds, docs, count, checkpoint);
+      return (docs, count) -> batch.text().keep(live, field, holds, docs, count, yieldPoint);
     }
     KeywordColumn column = live.segment().keywords(field);
     if (column.valueCount() == 0) {

@@ -16,7 +16,7 @@ public interface DocFilter {
    * segments overlap. Link 0 is what a doc leads to directly, and link 1 what is found through
    * that.
    *
-   * @return a sum to {@link tessera.index.io.Loads#keep}
+   * @return a sum to {@link tessera.index.io.PrefetchBatch#keep}
    */
   default int load(int[] docs, int count, int link) {
     return 0;

@@ -4,8 +4,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.request.Condition;
 import tessera.index.search.request.Query;
-import tessera.index.segment.Derived;
 import tessera.index.segment.IndexView;
+import tessera.index.segment.SegmentCache;
 
 /**
  * The few ranges that so many of a node's searches filter by, such as {@code stock > 0}, that each
@@ -14,7 +14,7 @@ import tessera.index.segment.IndexView;
 public final class FrequentRanges {
   static final int MAX_COUNT = 3;
 
-  private static final Derived.Key<FrequentRanges> KEY = new Derived.Key<>();
+  private static final SegmentCache.Key<FrequentRanges> KEY = new SegmentCache.Key<>();
 
   /** A range must outnumber all others with its tally, and so be an eighth or so of the rest. */
   private static final int TALLIES = 8;
@@ -46,7 +46,7 @@ public final class FrequentRanges {
   private FrequentRanges() {}
 
   public static FrequentRanges of(IndexView view) {
-    return view.derived().get(KEY, FrequentRanges::new);
+    return view.cache().get(KEY, FrequentRanges::new);
   }
 
   /** Hears of one search. */

@@ -12,8 +12,8 @@ import tessera.index.terms.Term;
 
 /**
  * The lists of those keyword conditions of one search that have few values. A condition's values
- * are looked up in all the segments of its {@link Shortlist} at once, when the first plan needs
- * them.
+ * are looked up in all the segments of its {@link SegmentShortlist} at once, when the first plan
+ * needs them.
  */
 final class KeywordLists {
   /** Testing a doc against more lists costs more than reading its values does. */

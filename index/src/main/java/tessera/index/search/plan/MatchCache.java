@@ -6,8 +6,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import tessera.index.memory.HeapBudget;
-import tessera.index.segment.Derived;
 import tessera.index.segment.IndexView;
+import tessera.index.segment.SegmentCache;
 
 /**
  * What some lists of a segment have in common, as far as searches have read them. That comes before
@@ -18,7 +18,7 @@ import tessera.index.segment.IndexView;
  * nothing. Past the budget, a clock's hand evicts what has not been used since it last came by.
  */
 final class MatchCache {
-  private static final Derived.Key<MatchCache> KEY = new Derived.Key<>();
+  private static final SegmentCache.Key<MatchCache> KEY = new SegmentCache.Key<>();
 
   private static final int ENTRY_BYTES = 112;
 
@@ -63,7 +63,7 @@ final class MatchCache {
   }
 
   static MatchCache of(IndexView view) {
-    return view.derived().get(KEY, () -> new MatchCache(HeapBudget.OF_THIS_JVM.matchCacheBytes()));
+    return view.cache().get(KEY, () -> new MatchCache(HeapBudget.OF_THIS_JVM.matchCacheBytes()));
   }
 
   /** Null if the key is not worth an entry yet; an empty entry if it is, but has none. */

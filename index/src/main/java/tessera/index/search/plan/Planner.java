@@ -58,32 +58,32 @@ public final class Planner {
       LiveSegment live,
       KeywordLists keywordLists,
       DocBatch batch,
-      Runnable checkpoint) {
+      Runnable yieldPoint) {
     this.keywordLists = keywordLists;
     this.view = view;
     this.live = live;
     this.segment = live.segment();
     this.rank = view.schema().rank();
     this.batch = batch;
-    conditions = new ConditionFilters(live, keywordLists, batch, checkpoint);
+    conditions = new ConditionFilters(live, keywordLists, batch, yieldPoint);
     end = segment.size();
   }
 
   /** The plans of the segments that may hold a match, in the view's order. */
-  public static List<Plan> plans(IndexView view, Query query, DocBatch batch, Runnable checkpoint) {
+  public static List<Plan> plans(IndexView view, Query query, DocBatch batch, Runnable yieldPoint) {
     List<Plan> plans = new ArrayList<>(view.segments().size());
     if (query.isWordless()) {
       return plans;
     }
     List<Term> terms = requiredTerms(query);
     List<RequiredLists> shortlist =
-        Shortlist.of(view, terms, query.words().size(), batch, checkpoint);
+        SegmentShortlist.of(view, terms, query.words().size(), batch, yieldPoint);
     KeywordLists keywordLists = new KeywordLists(view, shortlist);
     for (RequiredLists opened : shortlist) {
       if (!plans.isEmpty()) {
-        checkpoint.run();
+        yieldPoint.run();
       }
-      Planner planner = new Planner(view, opened.live(), keywordLists, batch, checkpoint);
+      Planner planner = new Planner(view, opened.live(), keywordLists, batch, yieldPoint);
       Plan plan = planner.plan(query, opened, List.of(), List.of());
       if (plan != null) {
         plans.add(plan);
@@ -97,13 +97,13 @@ public final class Planner {
       IndexView view,
       LiveSegment live,
       Query query,
-      Demand demand,
+      Requirement requirement,
       DocBatch batch,
-      Runnable checkpoint) {
-    Planner planner = new Planner(view, live, new KeywordLists(live), batch, checkpoint);
+      Runnable yieldPoint) {
+    Planner planner = new Planner(view, live, new KeywordLists(live), batch, yieldPoint);
     List<UnionPostings> unions = new ArrayList<>(1);
     List<Postings> lists = new ArrayList<>();
-    for (UnionPostings holders : demand.words()) {
+    for (UnionPostings holders : requirement.words()) {
       Postings word = holders.asWord();
       if (word == null) {
         unions.add(holders);
@@ -120,7 +120,7 @@ public final class Planner {
       lists.add(list);
     }
     RequiredLists opened = RequiredLists.of(live, lists.toArray(new Postings[0]), wordCount, null);
-    return planner.plan(query, opened, unions, demand.filters());
+    return planner.plan(query, opened, unions, requirement.filters());
   }
 
   private static List<Term> requiredTerms(Query query) {
@@ -242,11 +242,11 @@ public final class Planner {
       case Condition.Keywords keywords -> requireKeywords(keywords);
       case Condition.Ranges ranges -> requireRanges(ranges);
       case Condition.Any _, Condition.All _, Condition.Not _, Condition.Exists _ ->
-          requireCovered(condition, Cover.of(condition, conditions));
+          requireCovered(condition, ConditionCover.of(condition, conditions));
     };
   }
 
-  private boolean requireCovered(Condition condition, @Nullable Cover cover) {
+  private boolean requireCovered(Condition condition, @Nullable ConditionCover cover) {
     if (cover != null && cover.isFewLists()) {
       if (!cover.isExact()) {
         addFilter(condition, true);

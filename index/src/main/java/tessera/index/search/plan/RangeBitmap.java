@@ -6,8 +6,8 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.HugePages;
 import tessera.index.search.plan.FrequentRanges.Range;
-import tessera.index.segment.Derived;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.SegmentCache;
 import tessera.index.updates.StampedBits;
 
 /**
@@ -19,7 +19,7 @@ import tessera.index.updates.StampedBits;
  * stamp that orders them. A search sees only committed entries, which are never undone.
  */
 final class RangeBitmap {
-  private static final Derived.Key<Shelf> KEY = new Derived.Key<>();
+  private static final SegmentCache.Key<Shelf> KEY = new SegmentCache.Key<>();
 
   /** A smaller segment's columns stay in the cache for the moment that it lasts. */
   private static final int MIN_SEGMENT_SIZE = 1024;
@@ -93,7 +93,7 @@ final class RangeBitmap {
     if (live.segment().size() < MIN_SEGMENT_SIZE) {
       return null;
     }
-    Shelf shelf = live.segment().derived().get(KEY, Shelf::new);
+    Shelf shelf = live.segment().cache().get(KEY, Shelf::new);
     RangeBitmap bitmap = shelf.find(range);
     if (bitmap == null && shelf.bitmaps.length < MAX_PER_SEGMENT) {
       bitmap = shelf.add(range, live);

@@ -19,7 +19,7 @@ import tessera.index.terms.Term;
  * A way to list the docs that may pass a filter, which has a cost before it gives any. Most
  * searches are settled sooner by sifting, so one is taken only when sifting has cost as much.
  */
-sealed interface Shortcut permits Cover, Shortcut.Lists, Shortcut.Values {
+sealed interface Shortcut permits ConditionCover, Shortcut.Lists, Shortcut.Values {
   /** What finding out its {@link #size} costs, in candidates sifted. */
   long surveyCost();
 

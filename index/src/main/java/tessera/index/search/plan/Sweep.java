@@ -2,7 +2,7 @@ package tessera.index.search.plan;
 
 import java.util.ArrayList;
 import java.util.List;
-import tessera.index.io.Loads;
+import tessera.index.io.PrefetchBatch;
 
 /**
  * Finds more matches in many segments at once. One thread reuses it.
@@ -70,7 +70,7 @@ public final class Sweep {
         }
       }
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
   }
 
   private void read(Matches part, int index, int end, int enough) {
@@ -124,7 +124,7 @@ public final class Sweep {
         }
       }
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
   }
 
   private void filterRemnants(List<Matches> parts) {

@@ -1,6 +1,6 @@
 package tessera.index.search.plan;
 
-import tessera.index.listing.Presence;
+import tessera.index.listing.TextPresence;
 import tessera.index.schema.Field;
 import tessera.index.segment.ListingReader;
 import tessera.index.segment.LiveSegment;
@@ -12,17 +12,17 @@ import tessera.index.segment.LiveSegment;
  */
 final class TextTester {
   private final ListingReader listings = new ListingReader();
-  private final Presence presence = new Presence();
+  private final TextPresence presence = new TextPresence();
 
   /** As {@link DocFilter#keep}, for the docs that have text, or for those that have none. */
-  int keep(LiveSegment live, Field field, boolean has, int[] docs, int count, Runnable checkpoint) {
+  int keep(LiveSegment live, Field field, boolean has, int[] docs, int count, Runnable yieldPoint) {
     listings.clear();
     for (int i = 0; i < count; i++) {
       listings.add(live, docs[i]);
     }
     int kept = 0;
     for (int i = 0; listings.next(); i++) {
-      checkpoint.run();
+      yieldPoint.run();
       docs[kept] = docs[i];
       kept += presence.isIn(field, listings.written()) == has ? 1 : 0;
     }

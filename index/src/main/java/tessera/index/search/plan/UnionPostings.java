@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
-import tessera.index.io.Loads;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.postings.DensePostings;
 import tessera.index.postings.InlinePostings;
 import tessera.index.postings.PostingList;
@@ -19,7 +19,7 @@ import tessera.index.segment.LiveSegment;
  * completions and its typos. One search uses it, and adds all the lists before it reads any.
  */
 public final class UnionPostings implements Clause {
-  /** Reading a member past the {@link Candidates} costs about this much less than a probe. */
+  /** Reading a member past the {@link DocBloomFilter} costs about this much less than a probe. */
   private static final long READS_PER_PROBE = 5;
 
   /** With more lists than this, their misses overlap without the help of other segments. */
@@ -292,10 +292,10 @@ public final class UnionPostings implements Clause {
   }
 
   /** How many members are not deleted, or any number from {@code enough} on if that many are. */
-  public int countLive(LiveSegment live, int enough, DocBatch batch, Runnable checkpoint) {
+  public int countLive(LiveSegment live, int enough, DocBatch batch, Runnable yieldPoint) {
     int count = 0;
     for (int from = 0, want = enough; from < segmentSize && count < enough && !isEmpty(); ) {
-      checkpoint.run();
+      yieldPoint.run();
       want = Math.min(4 * want, DocBatch.CAPACITY);
       from = read(from, segmentSize, want, batch);
       for (int i = 0; i < batch.count; i++) {
@@ -344,7 +344,7 @@ public final class UnionPostings implements Clause {
     for (int i = 0; i < sources.size(); i++) {
       sum += sources.get(i).list().loadRange(from, to, MAX_LINES_AHEAD);
     }
-    Loads.keep(sum);
+    PrefetchBatch.keep(sum);
   }
 
   /** Collects each list's members among the docs, by probing it or by reading it through. */

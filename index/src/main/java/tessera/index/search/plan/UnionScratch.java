@@ -15,7 +15,7 @@ public final class UnionScratch {
 
   // For one step of a UnionPostings, which runs no filter and finds no list while it uses them.
   final int[] docs = new int[CAPACITY];
-  final Candidates candidates = new Candidates();
+  final DocBloomFilter candidates = new DocBloomFilter();
   final DocSet found = new DocSet();
   final long[] denseBits = new long[BITMAP_LONGS];
   private @Nullable DocWindow window;

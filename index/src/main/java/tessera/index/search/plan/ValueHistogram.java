@@ -6,10 +6,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tessera.index.columns.NumericColumn;
 import tessera.index.columns.ValueIndex;
-import tessera.index.io.Ints;
+import tessera.index.io.OffHeapInts;
 import tessera.index.schema.Field;
-import tessera.index.segment.Derived;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.SegmentCache;
 
 /**
  * How many of a segment's live docs have a value in each of many narrow buckets. An exact count of
@@ -18,13 +18,15 @@ import tessera.index.segment.LiveSegment;
  *
  * <p>It stands at one snapshot, and a search moves it to its own through the journals. Searches
  * take turns at that, since a turn is far shorter than the scan that it spares. Building it passes
- * checkpoints, which may wait, so that is done outside the lock, and other searches scan meanwhile.
+ * yield points, which may wait, so that is done outside the lock, and other searches scan
+ * meanwhile.
  */
 final class ValueHistogram {
   /** A smaller segment is scanned in a tenth of a millisecond. */
   static final int MIN_SEGMENT_SIZE = 1 << 14;
 
-  private static final Derived.Key<Map<Integer, ValueHistogram>> KEY = new Derived.Key<>();
+  private static final SegmentCache.Key<Map<Integer, ValueHistogram>> KEY =
+      new SegmentCache.Key<>();
 
   /** Each doubling of the distance from the least value has a bucket for every so many docs. */
   private static final int DOCS_PER_BUCKET = 1 << 9;
@@ -45,7 +47,7 @@ final class ValueHistogram {
   private final int fractionBits;
   private final int lastBucket;
   private final LiveSegment first;
-  private final @Nullable Ints counts;
+  private final @Nullable OffHeapInts counts;
 
   /** The snapshot that the counts are of; null if they are of none. */
   private @Nullable LiveSegment at;
@@ -64,20 +66,20 @@ final class ValueHistogram {
             Integer.highestOneBit(live.segment().size() / DOCS_PER_BUCKET));
     lastBucket = grade(top - origin) + 2;
     MemorySegment memory = live.segment().bytes().takeMemory((lastBucket + 1L) * Integer.BYTES);
-    counts = memory == null ? null : new Ints(memory);
+    counts = memory == null ? null : new OffHeapInts(memory);
   }
 
   /** The live docs with a value in a range, or -1 if they must be counted by a scan. */
-  static long count(LiveSegment live, RangeFilter range, DocBatch batch, Runnable checkpoint) {
+  static long count(LiveSegment live, RangeFilter range, DocBatch batch, Runnable yieldPoint) {
     ValueIndex index = range.column().index();
     if (index == null
         || !live.segment().bytes().isLoaded()
-        || !index.catchUp(live.segment().size(), checkpoint)) {
+        || !index.catchUp(live.segment().size(), yieldPoint)) {
       return -1;
     }
     ValueHistogram histogram =
         live.segment()
-            .derived()
+            .cache()
             .get(KEY, ConcurrentHashMap::new)
             .computeIfAbsent(range.field().ordinal(), _ -> new ValueHistogram(live, range.field()));
     int from = histogram.bucketsWhollyFrom(range.min());
@@ -94,7 +96,7 @@ final class ValueHistogram {
             ? 0
             : countListed(live, range, index, histogram.least(to), range.max(), batch);
     long within =
-        Math.min(below, above) < 0 ? -1 : histogram.sum(live, from, to, batch, checkpoint);
+        Math.min(below, above) < 0 ? -1 : histogram.sum(live, from, to, batch, yieldPoint);
     return within < 0 ? -1 : below + within + above;
   }
 
@@ -113,7 +115,7 @@ final class ValueHistogram {
   }
 
   @SuppressWarnings("ReferenceEquality") // Places mean nothing in other journals.
-  private long sum(LiveSegment live, int from, int to, DocBatch batch, Runnable checkpoint) {
+  private long sum(LiveSegment live, int from, int to, DocBatch batch, Runnable yieldPoint) {
     if (counts == null || first.deletes() != live.deletes() || first.patches() != live.patches()) {
       return -1;
     }
@@ -133,7 +135,7 @@ final class ValueHistogram {
     }
     LiveSegment built = null;
     try {
-      build(counts, live, batch, checkpoint);
+      build(counts, live, batch, yieldPoint);
       built = live;
       return sum(counts, from, to);
     } finally {
@@ -146,7 +148,7 @@ final class ValueHistogram {
     isBeingBuilt = false;
   }
 
-  private static long sum(Ints buckets, int from, int to) {
+  private static long sum(OffHeapInts buckets, int from, int to) {
     long sum = 0;
     for (int bucket = from; bucket < to; bucket++) {
       sum += buckets.get(bucket);
@@ -162,7 +164,7 @@ final class ValueHistogram {
   }
 
   /** Takes the patches first, with the deletes as they were, and then the deletes. */
-  private void move(Ints buckets, LiveSegment from, LiveSegment to) {
+  private void move(OffHeapInts buckets, LiveSegment from, LiveSegment to) {
     NumericColumn then = from.numbers(field);
     NumericColumn now = to.numbers(field);
     from.patches()
@@ -182,16 +184,16 @@ final class ValueHistogram {
     }
   }
 
-  private void add(Ints buckets, NumericColumn column, int doc, int weight) {
+  private void add(OffHeapInts buckets, NumericColumn column, int doc, int weight) {
     column.value(doc).ifPresent(value -> buckets.getAndAdd(bucketOf(value), weight));
   }
 
-  private void build(Ints buckets, LiveSegment live, DocBatch batch, Runnable checkpoint) {
+  private void build(OffHeapInts buckets, LiveSegment live, DocBatch batch, Runnable yieldPoint) {
     buckets.memory().fill((byte) 0);
     NumericColumn column = live.numbers(field);
     int size = live.segment().size();
     for (int start = 0; start < size; start += DocBatch.CAPACITY) {
-      checkpoint.run();
+      yieldPoint.run();
       int count = Math.min(DocBatch.CAPACITY, size - start);
       for (int i = 0; i < count; i++) {
         batch.docs[i] = start + i;

@@ -8,10 +8,10 @@ import tessera.index.listing.StoredText;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.search.collect.Hit;
-import tessera.index.search.fuzzy.Nearness;
-import tessera.index.search.fuzzy.SoughtWords;
+import tessera.index.search.fuzzy.MatchQuality;
+import tessera.index.search.fuzzy.QueryTerms;
 import tessera.index.search.plan.DocBatch;
-import tessera.index.search.plan.Membership;
+import tessera.index.search.plan.ListingMatcher;
 import tessera.index.search.request.Query;
 import tessera.index.search.request.Relevance;
 import tessera.index.search.request.Signal;
@@ -19,26 +19,26 @@ import tessera.index.segment.IndexView;
 import tessera.index.segment.ListingReader;
 
 /** Scores a window of matches. */
-public record Scorer(IndexView view, DocBatch batch, Runnable checkpoint) {
+public record Scorer(IndexView view, DocBatch batch, Runnable yieldPoint) {
   /**
    * A score for each, in their order.
    *
    * @param window with the keys of {@code best_match}
    */
-  public List<Score> score(List<Hit> window, Query query, SoughtWords sought, Relevance relevance) {
+  public List<Score> score(List<Hit> window, Query query, QueryTerms sought, Relevance relevance) {
     List<Score> scores = new ArrayList<>(window.size());
     window.forEach(_ -> scores.add(new Score()));
     if (sought.count() > 0) {
       addNearness(window, sought, scores);
     }
     HeadlineMatcher matcher =
-        new HeadlineMatcher(query.text(), query.leniency().prefix(), view.schema().analysis());
+        new HeadlineMatcher(query.text(), query.matchOptions().prefix(), view.schema().analysis());
     if (matcher.wordCount() > 0) {
       addHeadlines(window, matcher, scores);
     }
     addRanks(window, scores);
     for (Relevance.Boost boost : relevance.boosts) {
-      Membership holders = new Membership(view, boost.holders(), batch, checkpoint);
+      ListingMatcher holders = new ListingMatcher(view, boost.holders(), batch, yieldPoint);
       for (int i = 0; i < window.size(); i++) {
         if (holders.includes(window.get(i).live(), window.get(i).doc())) {
           scores.get(i).boost(boost.points());
@@ -49,15 +49,15 @@ public record Scorer(IndexView view, DocBatch batch, Runnable checkpoint) {
   }
 
   /** It counts in half words, since that is what any typos cost. */
-  private static void addNearness(List<Hit> window, SoughtWords sought, List<Score> scores) {
+  private static void addNearness(List<Hit> window, QueryTerms sought, List<Score> scores) {
     for (int i = 0; i < window.size(); i++) {
       Hit hit = window.get(i);
-      Nearness nearness = Nearness.of(hit.key(), hit.lowerTier());
-      int halves = 2 * (sought.count() - nearness.wordsLacked()) - (nearness.hasTypo() ? 1 : 0);
+      MatchQuality quality = MatchQuality.of(hit.key(), hit.lowerTier());
+      int halves = 2 * (sought.count() - quality.wordsLacked()) - (quality.hasTypo() ? 1 : 0);
       scores.get(i).set(Signal.WORDS, halves, 2L * sought.count());
       // The tier of an exact match leaves typos out of account.
       boolean inHeadline =
-          nearness.hasAllInHeadline()
+          quality.hasAllInHeadline()
               || (hit.lowerTier() && sought.areLooselyInHeadline(hit.segment(), hit.doc()));
       scores.get(i).set(Signal.HEADLINE, inHeadline ? 1 : 0, 1);
     }
@@ -69,7 +69,7 @@ public record Scorer(IndexView view, DocBatch batch, Runnable checkpoint) {
     ListingReader listings = new ListingReader();
     window.forEach(hit -> listings.add(hit.live(), hit.doc()));
     for (int i = 0; listings.next(); i++) {
-      checkpoint.run();
+      yieldPoint.run();
       BytesRef stored = listings.written();
       for (Field field : headline) {
         for (String value : text.of(stored, field)) {

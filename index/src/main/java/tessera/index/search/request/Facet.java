@@ -24,7 +24,7 @@ public record Facet(Field field, List<Range> ranges, boolean ignoresOwnFilter) {
   private static final List<Range> FALSE_AND_TRUE =
       List.of(new Range("false", 0, 0), new Range("true", 1, 1));
 
-  /** A {@link Conditions.Range}, and how the request gave it. */
+  /** A {@link ConditionReader.Range}, and how the request gave it. */
   public record Range(String json, long min, long max) {}
 
   static List<Facet> parseAll(JsonNode list, Schema schema) {
@@ -79,7 +79,7 @@ public record Facet(Field field, List<Range> ranges, boolean ignoresOwnFilter) {
     }
     List<Range> ranges = new ArrayList<>(list.size());
     for (JsonNode value : list) {
-      Conditions.Range range = Conditions.range(field, value);
+      ConditionReader.Range range = ConditionReader.range(field, value);
       ranges.add(new Range(value.toString(), range.min(), range.max()));
     }
     return ranges;

@@ -109,7 +109,7 @@ final class FilterReader {
 
   private Condition anyOf(Field field, Collection<JsonNode> values) {
     countCondition(values.size());
-    return Conditions.anyOf(field, values);
+    return ConditionReader.anyOf(field, values);
   }
 
   private Condition allOf(Field field, JsonNode values) {
@@ -127,7 +127,7 @@ final class FilterReader {
       throw RequestBody.badField(field.name(), "exists must be true or false");
     }
     countCondition(1);
-    Condition exists = Conditions.exists(field, schema);
+    Condition exists = ConditionReader.exists(field, schema);
     return wanted.booleanValue() ? exists : new Condition.Not(exists);
   }
 

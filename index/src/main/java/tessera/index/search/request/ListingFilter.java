@@ -43,7 +43,7 @@ public final class ListingFilter {
     JsonNode given = Json.read(json);
     Filter filter = new Filter(FilterReader.read(given, schema), List.of());
     return new ListingFilter(
-        Query.of(filter, schema), Emptiness.of(given) == Emptiness.SELECTS_ALL);
+        Query.of(filter, schema), EmptyFilters.of(given) == EmptyFilters.SELECTS_ALL);
   }
 
   /** Whether it is empty, or an empty part of it makes all its conditions void. */

@@ -19,7 +19,7 @@ public final class Query {
   private static final int MAX_TEXT_CHARS = 10_000;
 
   private final String text;
-  private final Leniency leniency;
+  private final MatchOptions matchOptions;
   private final ParsedQuery parsed;
   private final List<BytesRef> words;
   private final List<Term> terms;
@@ -29,8 +29,8 @@ public final class Query {
 
   Query(RequestBody body, Schema schema, Slice part) {
     text = body.read("q", Query::readText).orElse("");
-    leniency = Leniency.read(body);
-    parsed = schema.analysis().parse(text, leniency.prefix()).withWordForId();
+    matchOptions = MatchOptions.read(body);
+    parsed = schema.analysis().parse(text, matchOptions.prefix()).withWordForId();
     words = new ArrayList<>(parsed.words().size());
     terms = new ArrayList<>(parsed.words().size());
     for (String word : new LinkedHashSet<>(parsed.forms())) {
@@ -43,12 +43,12 @@ public final class Query {
             body.read("filter", entries -> FilterReader.read(entries, schema)).orElse(List.of()),
             body.read("exclude", entries -> FilterReader.read(entries, schema)).orElse(List.of()));
     this.part = part;
-    leniency.requireFewEnough(parsed, words.size());
+    matchOptions.requireFewEnough(parsed, words.size());
   }
 
   private Query(Query other, Filter filter) {
     text = other.text;
-    leniency = other.leniency;
+    matchOptions = other.matchOptions;
     parsed = other.parsed;
     words = other.words;
     terms = other.terms;
@@ -78,8 +78,8 @@ public final class Query {
     return text;
   }
 
-  public Leniency leniency() {
-    return leniency;
+  public MatchOptions matchOptions() {
+    return matchOptions;
   }
 
   public ParsedQuery parsed() {
@@ -138,7 +138,7 @@ public final class Query {
 
   /** The first release gives up words by the matches that pass the filters, and later ones not. */
   boolean variesByRelease(Schema schema) {
-    return leniency.most() && isFiltered() && !schema.analysis().isExtended();
+    return matchOptions.most() && isFiltered() && !schema.analysis().isExtended();
   }
 
   /** How many words and values each segment is asked about. */
@@ -151,7 +151,7 @@ public final class Query {
 
   /**
    * Adds all that decides its matches and their order but for its {@link #fingerprint}: the text as
-   * typed, and what a snapshot's schema makes of it. A cursor {@linkplain KeptSynonyms keeps} its
+   * typed, and what a snapshot's schema makes of it. A cursor {@linkplain CursorSynonyms keeps} its
    * synonyms.
    */
   void addMeaningIn(IndexView view, Fingerprint meaning) {
@@ -181,7 +181,7 @@ public final class Query {
     fingerprint.add(part.index());
     fingerprint.add(part.count());
     fingerprint.add(order.code());
-    leniency.addTo(fingerprint, parsed);
+    matchOptions.addTo(fingerprint, parsed);
     parsed.alternatives().forEach(other -> fingerprint.add(other.words().hashCode()));
     parsed.wholeWords().forEach(whole -> fingerprint.add(whole.words().getFirst().hashCode()));
     return fingerprint.value();

@@ -34,7 +34,7 @@ public final class SearchAfter implements Comparable<SearchAfter> {
   private final List<SortKey> keys;
   private final long rank;
   private final BytesRef id;
-  private final @Nullable KeptSynonyms synonyms;
+  private final @Nullable CursorSynonyms synonyms;
 
   public SearchAfter(long fingerprint, long key, boolean lowerTier, long rank, BytesRef id) {
     this(fingerprint, List.of(new SortKey(key, lowerTier)), rank, id);
@@ -49,7 +49,7 @@ public final class SearchAfter implements Comparable<SearchAfter> {
   }
 
   /** The same place, among the hits that some synonyms gave. */
-  public SearchAfter(SearchAfter place, KeptSynonyms synonyms) {
+  public SearchAfter(SearchAfter place, CursorSynonyms synonyms) {
     fingerprint = place.fingerprint;
     keys = place.keys;
     rank = place.rank;
@@ -58,7 +58,7 @@ public final class SearchAfter implements Comparable<SearchAfter> {
   }
 
   /** Null for an export's place, and for one that was read back from {@link #encode}. */
-  public @Nullable KeptSynonyms synonyms() {
+  public @Nullable CursorSynonyms synonyms() {
     return synonyms;
   }
 

@@ -64,7 +64,7 @@ public final class SearchRequest {
   /** If present, the first hits of {@link #sort} are put in order of score. */
   public final Optional<Relevance> relevance;
 
-  public final Optional<Pins> pins;
+  public final Optional<PinnedIds> pins;
 
   /** The field of which no two hits share a value. */
   public final Optional<Field> distinct;
@@ -99,7 +99,7 @@ public final class SearchRequest {
         relevance.isPresent()
             ? BEST_MATCH
             : body.read("sort", keys -> Order.parseAll(keys, schema)).orElse(BEST_MATCH);
-    pins = Pins.read(body, schema);
+    pins = PinnedIds.read(body, schema);
     distinct = body.read("distinct", name -> distinctField(name, schema));
     offset = body.read("offset", value -> RequestBody.integer(value, 0, MAX_OFFSET)).orElse(0);
     limit = body.read("limit", value -> RequestBody.integer(value, 0, MAX_LIMIT)).orElse(20);
@@ -139,7 +139,7 @@ public final class SearchRequest {
         || offset > LIGHT_OFFSET
         || relevance.filter(scoring -> scoring.window(false) > LIGHT_WINDOW).isPresent()
         || query.valueCount() + relevance.map(Relevance::valueCount).orElse(0) > LIGHT_VALUES
-        || (query.leniency().admitsNear() && query.words().size() > LIGHT_NEAR_WORDS);
+        || (query.matchOptions().admitsNear() && query.words().size() > LIGHT_NEAR_WORDS);
   }
 
   /**
@@ -166,7 +166,7 @@ public final class SearchRequest {
    */
   public SearchAfter placeWithSynonyms(byte[] encoded, Synonyms rules) {
     ByteBuffer in = ByteBuffer.wrap(encoded);
-    KeptSynonyms kept = KeptSynonyms.decode(in, query.parsed().words().size());
+    CursorSynonyms kept = CursorSynonyms.decode(in, query.parsed().words().size());
     if (!kept.areAll() && !kept.areOf(rules.fingerprint())) {
       requireOrderIgnoresSynonyms();
     }
@@ -179,9 +179,9 @@ public final class SearchRequest {
   public void requireOrderIgnoresSynonyms() {
     RequestBody.require(
         query.words().isEmpty()
-            || !query.leniency().synonyms()
+            || !query.matchOptions().synonyms()
             || !(sort.getLast() instanceof Order.BestMatch || distinct.isPresent()),
-        KeptSynonyms.HAVE_CHANGED);
+        CursorSynonyms.HAVE_CHANGED);
   }
 
   /** Whether the hits are just the matches in order of one key. */

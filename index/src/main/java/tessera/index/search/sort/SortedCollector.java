@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.columns.NumericColumn;
 import tessera.index.columns.ValueIndex;
 import tessera.index.columns.ValueWalk;
-import tessera.index.search.collect.BestHits;
 import tessera.index.search.collect.Hit;
+import tessera.index.search.collect.TopHits;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.DocFilter;
 import tessera.index.search.plan.Matches;
@@ -41,7 +41,7 @@ final class SortedCollector {
   /** The scan beside a walk gets one part in this many of the work. */
   private static final int SCAN_SHARE = 8;
 
-  /** So many docs are read into a prefix between checkpoints, which takes about 0.3 ms. */
+  /** So many docs are read into a prefix between yield points, which takes about 0.3 ms. */
   private static final int BUILD_STEP = 16_384;
 
   /** A scan reads only its matches' values, so with fewer than this it is quicker than a build. */
@@ -55,7 +55,7 @@ final class SortedCollector {
 
   private final SortedPage page;
   private final DocBatch batch;
-  private final BestHits best;
+  private final TopHits best;
   private final long flip;
   private final Matches matches;
   private final Plan plan;
@@ -141,7 +141,7 @@ final class SortedCollector {
     narrowTie();
     ValueIndex index = isSettled() || onlyLowerTier || !favoursWalk() ? null : column.index();
     long credit = 0;
-    if (index != null && index.catchUp(scanCost, page.checkpoint)) {
+    if (index != null && index.catchUp(scanCost, page.yieldPoint)) {
       credit = walk(index.walk(leastKey ^ flip, flip != 0)) / WALK_COST;
     }
     if (!isSettled() && !onlyLowerTier) {
@@ -149,7 +149,7 @@ final class SortedCollector {
       credit += 2 * (long) (scanCost * Math.min(1, plan.likelyShare() / SHARE_FOR_WHOLE_BUILD));
     }
     for (; unbuilt != null && credit > 0; credit -= BUILD_STEP) {
-      page.checkpoint.run();
+      page.yieldPoint.run();
       unbuilt = offerPrefix(unbuilt, (int) Math.min(credit, BUILD_STEP)) ? null : unbuilt;
     }
     for (int want = FIRST_WANT; !isSettled(); want = DocBatch.nextWant(want)) {
@@ -201,7 +201,7 @@ final class SortedCollector {
 
   /** Returns how many candidates it tested. */
   private int step(ValueWalk walk, int want) {
-    page.checkpoint.run();
+    page.yieldPoint.run();
     narrowTie();
     int listed = walk.read(best.worstKey(), want, batch.docs);
     int count = 0;

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tessera.index.search.collect.BestHits;
 import tessera.index.search.collect.Hit;
+import tessera.index.search.collect.TopHits;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.request.Condition;
@@ -23,8 +23,8 @@ public final class SortedPage {
 
   final Order.ByValue order;
   final DocBatch batch;
-  final Runnable checkpoint;
-  final BestHits best;
+  final Runnable yieldPoint;
+  final TopHits best;
 
   /** Room for a batch's keys. */
   final long[] keys;
@@ -40,14 +40,14 @@ public final class SortedPage {
 
   /** The limit is at least 1. */
   public SortedPage(
-      Order.ByValue order, int limit, DocBatch batch, long[] values, Runnable checkpoint) {
+      Order.ByValue order, int limit, DocBatch batch, long[] values, Runnable yieldPoint) {
     this.order = order;
     this.batch = batch;
     this.keys = values;
     this.limit = limit;
-    this.checkpoint = checkpoint;
+    this.yieldPoint = yieldPoint;
     flip = order.descending() ? -1 : 0;
-    best = new BestHits(limit);
+    best = new TopHits(limit);
   }
 
   public List<Hit> collect(List<Matches> segments, Query query, @Nullable SearchAfter after) {

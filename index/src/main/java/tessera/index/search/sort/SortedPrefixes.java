@@ -7,15 +7,15 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.request.Order;
-import tessera.index.segment.Derived;
 import tessera.index.segment.Segment;
+import tessera.index.segment.SegmentCache;
 
 /** The {@link SortedPrefix}es of one segment: which lists get one, and their memory. Any thread. */
 final class SortedPrefixes {
   /** A shorter list is scanned. A search reads that many docs anyway, to count its matches. */
   static final int MIN_LIST_SIZE = 1_024;
 
-  private static final Derived.Key<SortedPrefixes> KEY = new Derived.Key<>();
+  private static final SegmentCache.Key<SortedPrefixes> KEY = new SegmentCache.Key<>();
 
   // A prefix holds a few pages of hits at least. An insertion moves half of it, so it grows with
   // the square root of its list, which keeps the insertions cheaper than reading the list.
@@ -51,7 +51,7 @@ final class SortedPrefixes {
         || !segment.bytes().isLasting()) {
       return null;
     }
-    SortedPrefixes all = segment.derived().get(KEY, () -> new SortedPrefixes(segment));
+    SortedPrefixes all = segment.cache().get(KEY, () -> new SortedPrefixes(segment));
     Name name = new Name(list.address(), order.code());
     SortedPrefix prefix = all.prefixes.get(name);
     return prefix != null || !all.isRepeat(name) ? prefix : all.add(name, segment, list, order);

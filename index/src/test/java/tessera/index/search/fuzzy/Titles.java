@@ -7,7 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.stream.IntStream;
 import tessera.index.listing.Operation;
-import tessera.index.listing.Operations;
+import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
@@ -41,7 +41,7 @@ final class Titles {
     String line =
         "{\"put\":{\"id\":\"%07d\",\"title\":\"%s\"}}"
             .formatted(doc, text.replace("|", "\",\"description\":\""));
-    Operation put = Operations.parse(line.getBytes(UTF_8), SCHEMA).getFirst();
+    Operation put = OperationReader.parse(line.getBytes(UTF_8), SCHEMA).getFirst();
     return Document.of(((Operation.Put) put).listing(), SCHEMA);
   }
 }

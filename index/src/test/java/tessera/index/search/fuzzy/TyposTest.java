@@ -111,7 +111,7 @@ class TyposTest {
 
   private static @Nullable KnownWords coveringOfMerge(LiveSegment one, LiveSegment other) {
     Segment output = Titles.loaded(List.of("kettle", "teapot")).segment();
-    output.derived().inherit(List.of(one.segment().derived(), other.segment().derived()));
+    output.cache().inherit(List.of(one.segment().cache(), other.segment().cache()));
     return Vocabulary.covering(output);
   }
 

@@ -57,7 +57,7 @@ class WordCountsTest {
     IndexView view = new IndexView(Titles.SCHEMA, List.of(Titles.loaded(texts(20_000, 60))));
     String words = IntStream.range(0, 60).mapToObj(n -> "w" + n).collect(Collectors.joining(" "));
     String body = "{\"q\":\"" + words + "\",\"match\":\"most\"}";
-    AtomicInteger checkpoints = new AtomicInteger();
+    AtomicInteger yieldPoints = new AtomicInteger();
     BytesRefBuilder answer = new BytesRefBuilder();
 
     new Searcher()
@@ -65,11 +65,11 @@ class WordCountsTest {
             view,
             SearchRequest.parse(Json.read(body.getBytes(UTF_8)), Titles.SCHEMA),
             null,
-            checkpoints::incrementAndGet,
+            yieldPoints::incrementAndGet,
             answer);
 
     assertThat(answer.get().utf8ToString()).contains("\"fallback\":true");
-    assertThat(checkpoints.get()).isBetween(60, 400);
+    assertThat(yieldPoints.get()).isBetween(60, 400);
   }
 
   /** The first words are common enough for bitmaps. */

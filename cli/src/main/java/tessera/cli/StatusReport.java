@@ -1,0 +1,99 @@
+package tessera.cli;
+
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.naturalOrder;
+import static java.util.stream.Collectors.joining;
+
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import tools.jackson.databind.JsonNode;
+
+/** Puts the answers of {@code /v1/status} and {@code /v1/cluster} into words. */
+final class StatusReport {
+  private StatusReport() {}
+
+  static void printNode(JsonNode node, PrintWriter out) {
+    out.printf(
+        Locale.ROOT,
+        """
+        %s: %s, %s%s
+          snapshot %d (oldest kept: %d)
+          %,d listings in %d segments; %d merges since it started
+          %s on disk, of which %s pinned%s%s
+        """,
+        node.path("name").asString(),
+        node.path("role").asString(),
+        serving(node),
+        node.path("lag_ms").isNumber() ? ", lag " + node.path("lag_ms") + " ms" : "",
+        node.path("snapshot").asLong(),
+        node.path("oldest_snapshot").asLong(),
+        node.path("listings").asLong(),
+        node.path("segments").asLong(),
+        node.path("merges").asLong(),
+        Units.roughly(node.path("disk_bytes").asLong()),
+        Units.roughly(node.path("pinned_bytes").asLong()),
+        // A node of the last release does not say.
+        node.has("free_disk_bytes")
+            ? "; " + Units.roughly(node.path("free_disk_bytes").asLong()) + " free"
+            : "",
+        node.path("short_of_disk").asBoolean() ? ", which is too little" : "");
+  }
+
+  static void printCluster(JsonNode cluster, PrintWriter out) {
+    String awaited =
+        cluster.path("waiting_for").valueStream().map(JsonNode::asString).collect(joining(", "));
+    out.printf(
+        "Epoch %s: %s, %s%s%n",
+        cluster.path("epoch"),
+        cluster.path("primary").isString()
+            ? "primary " + cluster.path("primary").asString()
+            : "no primary",
+        cluster.path("can_fail_over").asBoolean() ? "can fail over" : "cannot fail over",
+        awaited.isEmpty() ? "" : ", waiting for " + awaited);
+    if (cluster.path("primary").isString() && cluster.path("cannot_fail_over_because").isString()) {
+      out.println("  because " + cluster.path("cannot_fail_over_because").asString());
+    }
+    List<List<String>> rows = new ArrayList<>();
+    for (JsonNode node : cluster.path("nodes")) {
+      rows.add(
+          List.of(
+              node.path("name").asString(),
+              node.path("role").asString(),
+              node.path("http").asString(),
+              serving(node),
+              trouble(node)));
+    }
+    // So that node-10 comes after node-9.
+    rows.sort(
+        comparing(List::getFirst, comparingInt(String::length).thenComparing(naturalOrder())));
+    TextTable.align(rows).forEach(line -> out.println("  " + line));
+    for (JsonNode server : cluster.path("coordinators")) {
+      if (!server.path("up").asBoolean()) {
+        out.println(
+            "The coordinator at "
+                + server.path("address").asString()
+                + " is down, or outside a quorum.");
+      }
+    }
+  }
+
+  private static String trouble(JsonNode node) {
+    String trouble = node.path("trouble").asString("");
+    if (!node.path("missing").asBoolean(false) || !node.path("last_heard_ms").isNumber()) {
+      return trouble;
+    }
+    long seconds = node.path("last_heard_ms").asLong() / 1000;
+    String age =
+        seconds < 120
+            ? seconds + " s"
+            : seconds < 7200 ? seconds / 60 + " min" : seconds / 3600 + " h";
+    return trouble + "; last heard " + age + " ago";
+  }
+
+  private static String serving(JsonNode node) {
+    return node.path("serving").asBoolean() ? "serving" : "not serving";
+  }
+}

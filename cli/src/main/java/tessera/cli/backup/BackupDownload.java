@@ -1,0 +1,225 @@
+package tessera.cli.backup;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import tessera.client.Reply;
+import tessera.store.env.Disk;
+import tessera.store.env.FileDisk;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Adds a backup to a {@link BackupRepository}, fetching only the files that it lacks. */
+public final class BackupDownload implements AutoCloseable {
+  static final String PARTIAL = ".part";
+  private static final Duration RENEWAL = Duration.ofSeconds(15);
+
+  /** The node that is backed up. */
+  @FunctionalInterface
+  public interface Node {
+    /** Gives the answer if the request succeeded, and throws otherwise. */
+    Reply post(String path, String json) throws IOException;
+  }
+
+  private final BackupRepository repository;
+  private final FileDisk files;
+  private final Node node;
+  private final long bytesPerSecond;
+  private long fetchedBytes;
+  private JsonNode givenUp = BackupRepository.JSON.missingNode();
+
+  /** Holds the directory against other downloads until it is closed. */
+  public BackupDownload(Path directory, Node node, long bytesPerSecond) {
+    this.repository = new BackupRepository(directory);
+    this.files = FileDisk.open(directory);
+    this.node = node;
+    this.bytesPerSecond = bytesPerSecond;
+  }
+
+  /** Checks what files it can before and after the node holds them, since that costs it disk. */
+  public BackupDescription take() throws IOException {
+    Optional<BackupDescription> last = repository.backups().reversed().stream().findFirst();
+    Set<BackupDescription.File> sound = new HashSet<>();
+    for (BackupDescription.File file : last.map(BackupDescription::files).orElse(List.of())) {
+      if (repository.isSound(file)) {
+        sound.add(file);
+      }
+    }
+    ObjectNode started = (ObjectNode) node.post("/v1/backup", "").json();
+    givenUp = started.path("given_up");
+    BackupDescription backup;
+    Map<BackupDescription.File, Long> resumedBytes = new LinkedHashMap<>();
+    try (var remote = new RemoteBackup(node, started, RENEWAL, bytesPerSecond)) {
+      backup = describe(started);
+      if (last.isPresent()) {
+        backup = backup.in(generationAfter(last.get(), backup));
+      }
+      for (BackupDescription.File file : backup.files()) {
+        if (!sound.contains(file) && !repository.isSound(file, remote::noteProgress)) {
+          resumedBytes.put(file, fetch(remote, file));
+        } else {
+          requireSame(remote, file);
+        }
+      }
+    }
+    for (var fetched : resumedBytes.entrySet()) {
+      shelve(fetched.getKey(), fetched.getValue());
+    }
+    publish(backup);
+    return backup;
+  }
+
+  public long fetchedBytes() {
+    return fetchedBytes;
+  }
+
+  /** Removes all but this backup and the newest others, and every file that those do not use. */
+  public void keepNewest(BackupDescription taken, int count) throws IOException {
+    BackupPruner.keep(repository, files, taken, count, other -> supersedes(taken, other));
+  }
+
+  /** Whether the backup that was just taken comes after all the writes of another. */
+  public boolean supersedes(BackupDescription taken, BackupDescription other) {
+    return taken.sharesHistoryWith(other)
+        && givenUp
+            .valueStream()
+            .noneMatch(
+                seqs ->
+                    seqs.path("first_seq").longValue() <= other.snapshot()
+                        && other.snapshot() <= seqs.path("last_seq").longValue());
+  }
+
+  @Override
+  public void close() {
+    files.close();
+  }
+
+  private static BackupDescription describe(ObjectNode started) {
+    started.put(
+        "format",
+        started.path("ancestors").isEmpty()
+            ? BackupDescription.FIRST_FORMAT
+            : BackupDescription.FORMAT);
+    started.put("taken", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
+    return BackupDescription.of(started);
+  }
+
+  /** A backup that came before the newest would be neither restored by default, nor kept. */
+  private int generationAfter(BackupDescription newest, BackupDescription backup)
+      throws IOException {
+    if (newest.clusterId() != backup.clusterId()) {
+      requireToReplace(newest, backup);
+      return newest.generation() + 1;
+    }
+    if (backup.snapshot() < newest.snapshot()) {
+      throw new IOException(
+          "%s holds a backup of snapshot %d, and this cluster is only at %d, so that one is of a restore or recovery which this cluster has not been through; use another directory, or move away the later backup-*.json"
+              .formatted(repository.directory(), newest.snapshot(), backup.snapshot()));
+    }
+    return newest.generation();
+  }
+
+  /** A directory passes on to a related cluster, and never back: both may be running. */
+  private void requireToReplace(BackupDescription newest, BackupDescription backup)
+      throws IOException {
+    if (Collections.disjoint(newest.lineage(), backup.lineage())) {
+      throw new IOException(repository.directory() + " holds the backups of another cluster");
+    }
+    if (repository.backups().stream()
+        .anyMatch(each -> each.lineage().contains(backup.clusterId()))) {
+      throw new IOException(
+          "%s has passed to cluster %d, which came after this one; use another directory, or move away the later backup-g*.json"
+              .formatted(repository.directory(), newest.clusterId()));
+    }
+  }
+
+  private void requireSame(RemoteBackup remote, BackupDescription.File file) throws IOException {
+    switch (remote.compare(file, repository.directory().resolve(file.nameInRepository()))) {
+      case SAME -> {}
+      case DAMAGED_ON_THE_NODE ->
+          throw new IOException(
+              file.name()
+                  + " is damaged on the node, and sound in the backups; try another node, or again once this one has mended it");
+      case OF_ANOTHER_HISTORY ->
+          throw new IOException(
+              "%s in %s is not this cluster's file of that name, so the backups there are of another history; use a new directory"
+                  .formatted(file.nameInRepository(), repository.directory()));
+    }
+  }
+
+  /** Gives how much of the file an earlier download had left. */
+  private long fetch(RemoteBackup remote, BackupDescription.File file) throws IOException {
+    String partial = file.nameInRepository() + PARTIAL;
+    Path path = repository.directory().resolve(partial);
+    if (Files.exists(path)
+        && !(BackupRepository.isReadable(path, remote::noteProgress)
+            && remote.startsAs(file, path))) {
+      files.delete(partial);
+    }
+    try (Disk.File to = files.open(partial).orElseGet(() -> files.create(partial))) {
+      long resumedBytes = to.length();
+      for (long offset; (offset = to.length()) < file.bytes(); ) {
+        byte[] chunk = remote.read(file, offset);
+        to.write(offset, MemorySegment.ofArray(chunk));
+        fetchedBytes += chunk.length;
+      }
+      return resumedBytes;
+    }
+  }
+
+  private void shelve(BackupDescription.File file, long resumedBytes) throws IOException {
+    String partial = file.nameInRepository() + PARTIAL;
+    try (Disk.File whole = files.open(partial).orElseThrow()) {
+      whole.writeAgain(0, resumedBytes);
+      whole.sync();
+    }
+    if (!BackupRepository.copy(
+        repository.directory().resolve(partial), file, OutputStream.nullOutputStream())) {
+      files.delete(partial);
+      throw new IOException(file.name() + " arrived damaged; try again, or from another node");
+    }
+    files.rename(partial, file.nameInRepository());
+  }
+
+  /** A backup replaces only one that differs from it in nothing but the time. */
+  private String nameFor(BackupDescription backup) throws IOException {
+    for (BackupRepository.Entry entry : repository.contents().readable()) {
+      if (entry.backup().files().equals(backup.files())) {
+        return entry.name();
+      }
+    }
+    int last =
+        repository.descriptionFiles().stream()
+            .filter(
+                file ->
+                    file.generation() == backup.generation()
+                        && file.snapshot() == backup.snapshot())
+            .mapToInt(DescriptionFile::number)
+            .max()
+            .orElse(0);
+    return new DescriptionFile(backup.generation(), backup.snapshot(), last + 1).name();
+  }
+
+  private void publish(BackupDescription backup) throws IOException {
+    files.syncDirectory();
+    String name = nameFor(backup);
+    try (Disk.File to = files.create(name + PARTIAL)) {
+      to.write(0, MemorySegment.ofArray(DescriptionFile.encode(backup)));
+      to.sync();
+    }
+    files.rename(name + PARTIAL, name);
+    files.syncDirectory();
+  }
+}

@@ -1,0 +1,61 @@
+package tessera.cli.backup;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tessera.store.env.FileDisk;
+
+/** Removes the backups that are not to be kept, and their files. It removes nothing else. */
+final class BackupPruner {
+  private BackupPruner() {}
+
+  /**
+   * Keeps this backup and the newest others of its history, so many in all. It keeps all of any
+   * other history, since they may be the last copy of writes that a restore or a recovery gave up.
+   * While a description is damaged, no file but a description goes, since nobody can tell which
+   * ones it needs.
+   */
+  static void keep(
+      BackupRepository repository,
+      FileDisk files,
+      BackupDescription taken,
+      int count,
+      Predicate<BackupDescription> superseded)
+      throws IOException {
+    BackupRepository.Contents contents = repository.contents();
+    List<BackupRepository.Entry> newestFirst = contents.readable().reversed();
+    List<BackupRepository.Entry> unwanted =
+        Stream.concat(
+                newestFirst.stream().filter(entry -> entry.backup().equals(taken)),
+                newestFirst.stream())
+            .distinct()
+            .filter(entry -> superseded.test(entry.backup()))
+            .skip(count)
+            .toList();
+    // Descriptions first, so that a crash leaves none without its files.
+    unwanted.forEach(entry -> files.delete(entry.name()));
+    files.syncDirectory();
+    if (contents.damaged().isEmpty()) {
+      Set<String> used = new HashSet<>();
+      newestFirst.stream()
+          .filter(entry -> !unwanted.contains(entry))
+          .forEach(
+              entry -> entry.backup().files().forEach(file -> used.add(file.nameInRepository())));
+      files.list().stream()
+          .filter(name -> isOurs(name) && !used.contains(name))
+          .forEach(files::delete);
+    }
+  }
+
+  private static boolean isOurs(String name) {
+    if (!name.endsWith(BackupDownload.PARTIAL)) {
+      return BackupDescription.File.isNameInRepository(name);
+    }
+    String whole = name.substring(0, name.length() - BackupDownload.PARTIAL.length());
+    return BackupDescription.File.isNameInRepository(whole)
+        || DescriptionFile.named(whole).isPresent();
+  }
+}

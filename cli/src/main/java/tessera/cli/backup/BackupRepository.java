@@ -1,0 +1,204 @@
+package tessera.cli.backup;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * A directory of the backups of one cluster, and of those that it has replaced. It is only read
+ * here.
+ *
+ * <pre>
+ * backup-SNAPSHOT.json   a {@link BackupDescription}
+ * backup-SNAPSHOT-N.json another of the same snapshot
+ * backup-gG-SNAPSHOT...  the same, of the cluster that came G after the first
+ * NAME.CRC32C            a file of one backup or of several
+ * NAME.CRC32C.part       the start of one, which the next backup goes on with
+ * </pre>
+ */
+public record BackupRepository(Path directory) {
+  static final JsonMapper JSON =
+      JsonMapper.builder()
+          .enable(SerializationFeature.INDENT_OUTPUT)
+          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .build();
+
+  /** A backup, and the name of its description. */
+  public record Entry(String name, BackupDescription backup) {}
+
+  /**
+   * What the directory holds.
+   *
+   * @param readable oldest first
+   * @param damaged the names of the descriptions that cannot be read
+   */
+  public record Contents(List<Entry> readable, List<String> damaged) {}
+
+  public Contents contents() throws IOException {
+    List<Entry> readable = new ArrayList<>();
+    List<String> damaged = new ArrayList<>();
+    for (DescriptionFile file : descriptionFiles()) {
+      file.read(directory)
+          .ifPresentOrElse(
+              backup -> readable.add(new Entry(file.name(), backup)),
+              () -> damaged.add(file.name()));
+    }
+    readable.sort(
+        Comparator.comparingInt((Entry entry) -> entry.backup().generation())
+            .thenComparing(entry -> entry.backup().image().at()));
+    return new Contents(readable, damaged);
+  }
+
+  /** Those that can be read, oldest first. */
+  public List<BackupDescription> backups() throws IOException {
+    return contents().readable().stream().map(Entry::backup).toList();
+  }
+
+  List<DescriptionFile> descriptionFiles() throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries
+          .flatMap(entry -> DescriptionFile.named(entry.getFileName().toString()).stream())
+          .sorted(
+              Comparator.comparingInt(DescriptionFile::generation)
+                  .thenComparingLong(DescriptionFile::snapshot)
+                  .thenComparingInt(DescriptionFile::number))
+          .toList();
+    }
+  }
+
+  public BackupDescription find(@Nullable Long snapshot) throws IOException {
+    return find(snapshot, null);
+  }
+
+  /**
+   * The newest backup of a snapshot and a cluster, where null stands for any. An older one never
+   * stands in for it unasked.
+   */
+  public BackupDescription find(@Nullable Long snapshot, @Nullable Long clusterId)
+      throws IOException {
+    Contents contents = contents();
+    List<Entry> matching =
+        contents.readable().reversed().stream()
+            .filter(entry -> snapshot == null || entry.backup().snapshot() == snapshot)
+            .filter(entry -> clusterId == null || entry.backup().clusterId() == clusterId)
+            .toList();
+    Optional<Entry> found = matching.stream().findFirst();
+    List<Long> clusters =
+        matching.stream()
+            .map(Entry::backup)
+            .filter(
+                each ->
+                    snapshot != null
+                        || each.generation() == matching.getFirst().backup().generation())
+            .map(BackupDescription::clusterId)
+            .distinct()
+            .toList();
+    if (clusters.size() > 1) {
+      throw new IOException(
+          "%s holds such a backup of each of the clusters %s; choose one with --of-cluster"
+              .formatted(directory, clusters));
+    }
+    for (DescriptionFile file : descriptionFiles().reversed()) {
+      if (found.isPresent() && found.get().name().equals(file.name())) {
+        break;
+      }
+      if (contents.damaged().contains(file.name())
+          && (snapshot == null || file.snapshot() == snapshot)) {
+        throw new IOException(
+            directory.resolve(file.name())
+                + " is damaged or describes no backup; move it away, or give another --snapshot");
+      }
+    }
+    String wanted =
+        (snapshot == null ? "" : " of snapshot " + snapshot)
+            + (clusterId == null ? "" : " of cluster " + clusterId);
+    return found
+        .orElseThrow(() -> new IOException(directory + " holds no backup" + wanted))
+        .backup();
+  }
+
+  /** Whether a file is here, whole and unchanged. */
+  public boolean isSound(BackupDescription.File file) throws IOException {
+    return isSound(file, () -> {});
+  }
+
+  boolean isSound(BackupDescription.File file, Runnable onProgress) throws IOException {
+    Path path = directory.resolve(file.nameInRepository());
+    try {
+      return Files.exists(path) && copy(path, file, discarding(onProgress));
+    } catch (IOException failure) {
+      requireDamage(failure);
+      return false;
+    }
+  }
+
+  static boolean isReadable(Path path, Runnable onProgress) throws IOException {
+    try (InputStream in = Files.newInputStream(path)) {
+      in.transferTo(discarding(onProgress));
+      return true;
+    } catch (IOException failure) {
+      requireDamage(failure);
+      return false;
+    }
+  }
+
+  /** A file that opens and cannot be read is damaged. Any other failure is thrown again. */
+  static void requireDamage(IOException failure) throws IOException {
+    if (failure instanceof FileSystemException || failure instanceof ClosedByInterruptException) {
+      throw failure;
+    }
+  }
+
+  private static OutputStream discarding(Runnable onWrite) {
+    return new OutputStream() {
+      @Override
+      public void write(int oneByte) {
+        onWrite.run();
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) {
+        onWrite.run();
+      }
+    };
+  }
+
+  /** Copies a backup's files into a node's directory, checking each. */
+  public void copyTo(Path data, BackupDescription backup) throws IOException {
+    for (BackupDescription.File file : backup.files()) {
+      Path from = directory.resolve(file.nameInRepository());
+      try (OutputStream to = Files.newOutputStream(data.resolve(file.name()), CREATE_NEW)) {
+        if (!copy(from, file, to)) {
+          throw new IOException(from + " fails its checksum");
+        }
+      }
+    }
+  }
+
+  /** Returns whether what it copied was the file expected. */
+  static boolean copy(Path from, BackupDescription.File expected, OutputStream to)
+      throws IOException {
+    CRC32C crc = new CRC32C();
+    try (InputStream in = new CheckedInputStream(Files.newInputStream(from), crc)) {
+      return in.transferTo(to) == expected.bytes() && crc.getValue() == expected.crc32c();
+    }
+  }
+}

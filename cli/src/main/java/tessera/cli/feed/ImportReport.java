@@ -1,0 +1,190 @@
+package tessera.cli.feed;
+
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAccumulator;
+import tessera.client.RefusedException;
+import tessera.client.Written;
+import tessera.index.Json;
+
+/** What became of each of an import's rows. */
+public final class ImportReport {
+  private static final int MAX_REPEATS_LISTED = 10;
+  private static final int IDS_PER_LOOK_UP = 1000;
+  private static final String ABSENT =
+      " stays absent, as it was deleted and the row's version is no newer: to bring it"
+          + " back, import the row with --no-versions";
+  private static final String BELOW_FLOOR =
+      "its version is below the cluster's version floor, so its listing may have been deleted since:"
+          + " to put it all the same, import the row with --no-versions";
+  private static final String CHANGED =
+      "its listing has changed since it was read, so it is left as it is";
+  private static final String MAY_BE_DELETED =
+      "its listing is here, and was either deleted without a version or not yet put where the file"
+          + " was exported, so it is left as it is: delete it if it is to go";
+  private static final ThreadLocal<Map.Entry<List<String>, Set<String>>> LAST_LIST =
+      ThreadLocal.withInitial(() -> Map.entry(List.of(), Set.of()));
+
+  private record Sent(long line, CompletableFuture<?> settling) {}
+
+  private record Stale(long line, String id) {}
+
+  /** Rows whose listings are only imported if they turn out to be there. */
+  private final Queue<Stale> doubtful = new ConcurrentLinkedQueue<>();
+
+  private final Progress progress;
+  private final Queue<Sent> unsettled = new ArrayDeque<>();
+  private final AtomicLong imported = new AtomicLong();
+  private final AtomicLong rejected = new AtomicLong();
+  private final LongAccumulator firstUnwritten = new LongAccumulator(Math::min, Long.MAX_VALUE);
+  private final AtomicLong stale = new AtomicLong();
+  private boolean hasSent;
+  private long nextLine;
+  private long repeats;
+
+  public ImportReport(Progress progress, long firstLine) {
+    this.progress = progress;
+    this.nextLine = firstLine;
+  }
+
+  public long imported() {
+    return imported.get();
+  }
+
+  public long rejected() {
+    return rejected.get();
+  }
+
+  /** Rows that replaced an earlier one with their id. Up to five million ids are counted. */
+  public long repeats() {
+    return repeats;
+  }
+
+  /** Imported rows of which some or all was left out, since the cluster had a version as new. */
+  public long stale() {
+    return stale.get();
+  }
+
+  /** Every row before this line is imported, or was reported. Any thread may ask, at any time. */
+  public synchronized long resumeLine() {
+    dropSettled();
+    long firstOpen = unsettled.isEmpty() ? nextLine : unsettled.element().line;
+    return doubtful.stream()
+        .mapToLong(Stale::line)
+        .reduce(Math.min(firstOpen, firstUnwritten.get()), Math::min);
+  }
+
+  private void dropSettled() {
+    while (!unsettled.isEmpty() && unsettled.element().settling.isDone()) {
+      unsettled.remove();
+    }
+  }
+
+  void reject(long line, String cause) {
+    rejected.incrementAndGet();
+    progress.say("line " + line + ": " + cause);
+  }
+
+  /** Whether no row has been sent or rejected yet. */
+  boolean isBlank() {
+    return !hasSent && rejected.get() == 0;
+  }
+
+  synchronized void sent(
+      long line, String id, boolean isPatch, boolean isDelete, CompletableFuture<Written> outcome) {
+    hasSent = true;
+    // The next row may share this line, so the line itself is read again.
+    nextLine = line;
+    CompletableFuture<?> settling =
+        outcome.whenComplete(
+            (written, failure) -> {
+              if (failure == null) {
+                settle(line, id, isPatch, isDelete, written);
+              } else if (failure instanceof RefusedException refusal && refusal.isAboutContent()) {
+                reject(line, causeOf(refusal, isPatch));
+              } else {
+                firstUnwritten.accumulate(line);
+              }
+            });
+    dropSettled();
+    unsettled.add(new Sent(line, settling));
+  }
+
+  private static String causeOf(RefusedException refusal, boolean isPatch) {
+    if (refusal.isBelowVersionFloor()) {
+      return BELOW_FLOOR;
+    } else if (refusal.code().equals("precondition_failed")) {
+      return isPatch ? CHANGED : MAY_BE_DELETED;
+    }
+    return RowConverter.withoutLine(refusal.detail());
+  }
+
+  /** Waits for every row that was sent. For the thread that sends them. */
+  void awaitOutcomes() {
+    List<Sent> open;
+    synchronized (this) {
+      open = List.copyOf(unsettled);
+    }
+    open.forEach(sent -> sent.settling.handle((_, _) -> true).join());
+  }
+
+  /** Rejects the rows, of those written so far, that were too old to create their listings. */
+  void lookUpStale(ExistingListings existing) {
+    // After a failed write the import ends with that failure, and goes on before these rows.
+    while (!doubtful.isEmpty() && firstUnwritten.get() == Long.MAX_VALUE) {
+      List<Stale> rows = doubtful.stream().limit(IDS_PER_LOOK_UP).toList();
+      Set<String> present = existing.present(rows.stream().map(Stale::id).distinct().toList());
+      for (Stale row : rows) {
+        if (present.contains(row.id)) {
+          imported.incrementAndGet();
+          stale.incrementAndGet();
+        } else {
+          reject(row.line, "the listing " + Json.excerpt(row.id) + ABSENT);
+        }
+        doubtful.remove();
+      }
+    }
+  }
+
+  void repeat(long line, long earlierLine, String id) {
+    if (++repeats <= MAX_REPEATS_LISTED) {
+      progress.say(
+          "note: line %d replaces line %d, which has the same id %s"
+              .formatted(line, earlierLine, Json.excerpt(id)));
+    }
+  }
+
+  private void settle(long line, String id, boolean isPatch, boolean isDelete, Written batch) {
+    if (isPatch && lists(batch.missing(), id)) {
+      reject(line, "no listing has the id " + Json.excerpt(id) + ", and a patch creates none");
+      return;
+    }
+    boolean isStale = lists(batch.stale(), id);
+    if (isStale && !isDelete) {
+      doubtful.add(new Stale(line, id));
+    } else {
+      imported.incrementAndGet();
+      stale.addAndGet(isStale ? 1 : 0);
+    }
+  }
+
+  /** A batch's rows are settled one after another on one thread, and all ask about one list. */
+  private static boolean lists(List<String> ids, String id) {
+    if (ids.isEmpty()) {
+      return false;
+    }
+    Map.Entry<List<String>, Set<String>> last = LAST_LIST.get();
+    if (!last.getKey().equals(ids)) {
+      last = Map.entry(ids, new HashSet<>(ids));
+      LAST_LIST.set(last);
+    }
+    return last.getValue().contains(id);
+  }
+}

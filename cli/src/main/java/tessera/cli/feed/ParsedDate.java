@@ -1,0 +1,111 @@
+package tessera.cli.feed;
+
+import static tessera.cli.feed.Dialect.DateStyle.DMY;
+import static tessera.cli.feed.Dialect.DateStyle.MDY;
+
+import java.text.ParsePosition;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.cli.feed.Dialect.DateStyle;
+import tessera.index.schema.Times;
+
+/**
+ * A date, and perhaps a time, as people write them, with every meaning that they could have.
+ *
+ * @param readings the date, by each order of day and month with which it makes sense
+ */
+record ParsedDate(Map<DateStyle, LocalDate> readings, LocalTime time, @Nullable ZoneOffset offset) {
+  private static final int MAX_CHARS = 100;
+  private static final Pattern PARTS =
+      Pattern.compile(
+          "(?i)(?<date>.*?\\d)(?:(?:T|,? +)(?<time>\\d\\d?:\\d\\d(?::\\d\\d(?:[.,]\\d{1,9})?)?)"
+              + " ?(?<half>[AP]M)? ?(?<zone>UTC|GMT|Z)?(?<offset>[+-]\\d\\d(?::?\\d\\d)?)?)?");
+  private static final Pattern GAPS = Pattern.compile("[-/., ]+");
+  private static final List<DateTimeFormatter> EITHER_ORDER =
+      Stream.of("uuuu M d", "[EEE ]d MMM uuuu", "d MMMM uuuu", "[EEE ]MMM d uuuu", "MMMM d uuuu")
+          .map(ParsedDate::format)
+          .toList();
+  private static final Map<DateStyle, DateTimeFormatter> ONE_ORDER =
+      Map.of(DMY, format("d M uuuu"), MDY, format("M d uuuu"));
+  private static final DateTimeFormatter OF_12_HOURS = format("hh:mm[:ss[.SSS]]a");
+
+  /** Whether a node takes it as it is. */
+  static boolean isRfc3339(String text) {
+    return Times.epochMicros(text).isPresent();
+  }
+
+  static Optional<ParsedDate> parse(String text) {
+    Matcher parts = PARTS.matcher(ParsedNumber.folded(text));
+    if (text.length() > MAX_CHARS || !parts.matches()) {
+      return Optional.empty();
+    }
+    Map<DateStyle, LocalDate> readings = dates(GAPS.matcher(parts.group("date")).replaceAll(" "));
+    try {
+      return Optional.of(new ParsedDate(readings, time(parts), offset(parts)))
+          .filter(moment -> !moment.readings.isEmpty());
+    } catch (DateTimeException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static Map<DateStyle, LocalDate> dates(String date) {
+    Optional<LocalDate> plain =
+        EITHER_ORDER.stream().flatMap(format -> date(format, date).stream()).findFirst();
+    Map<DateStyle, LocalDate> readings = new EnumMap<>(DateStyle.class);
+    ONE_ORDER.forEach(
+        (style, format) ->
+            plain.or(() -> date(format, date)).ifPresent(found -> readings.put(style, found)));
+    return readings;
+  }
+
+  private static Optional<LocalDate> date(DateTimeFormatter format, String text) {
+    // Most formats do not fit, and finding that out by an exception is slow.
+    if (format.parseUnresolved(text, new ParsePosition(0)) == null) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(LocalDate.parse(text, format));
+    } catch (DateTimeException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static LocalTime time(Matcher parts) {
+    String time = parts.group("time");
+    if (time == null) {
+      return LocalTime.MIDNIGHT;
+    }
+    String padded = (time.indexOf(':') == 1 ? "0" : "") + time.replace(',', '.');
+    String half = parts.group("half");
+    return half == null ? LocalTime.parse(padded) : LocalTime.parse(padded + half, OF_12_HOURS);
+  }
+
+  private static @Nullable ZoneOffset offset(Matcher parts) {
+    if (parts.group("offset") != null) {
+      return ZoneOffset.of(parts.group("offset"));
+    }
+    return parts.group("zone") == null ? null : ZoneOffset.UTC;
+  }
+
+  private static DateTimeFormatter format(String pattern) {
+    return new DateTimeFormatterBuilder()
+        .parseCaseInsensitive()
+        .appendPattern(pattern)
+        .toFormatter(Locale.US)
+        .withResolverStyle(ResolverStyle.STRICT);
+  }
+}

@@ -1,0 +1,69 @@
+package tessera.cli.local;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tessera.cli.local.ClusterLayout.Server;
+import tessera.client.Credentials;
+import tessera.client.NodeClient;
+import tessera.cluster.secrets.Secrets;
+import tessera.cluster.secrets.SecretsFile;
+import tools.jackson.databind.JsonNode;
+
+/** Decides when a cluster is up: every node serves and, given three, it could lose any one. */
+final class ReadinessCheck implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  private final Map<String, NodeClient> clients = new LinkedHashMap<>();
+  private String complaint = "the nodes had not answered";
+
+  ReadinessCheck(List<Server> nodes, @Nullable Path secretsFile) throws IOException {
+    Credentials credentials = Credentials.NONE;
+    if (secretsFile != null) {
+      Secrets secrets = SecretsFile.read(secretsFile);
+      credentials =
+          Credentials.of(secrets.strongestKey().secret(), secrets.authority().memberContext());
+    }
+    for (Server node : nodes) {
+      clients.put(node.name(), new NodeClient(node.address().toString(), PATIENCE, credentials));
+    }
+  }
+
+  /** The answer of {@code /v1/cluster}, if the cluster is up. */
+  Optional<JsonNode> check() throws IOException {
+    for (Map.Entry<String, NodeClient> node : clients.entrySet()) {
+      complaint = node.getKey() + " was not serving";
+      if (!node.getValue().ready().isOk()) {
+        return Optional.empty();
+      }
+    }
+    complaint = "the nodes had not settled on a primary and its standbys";
+    JsonNode cluster = clients.values().iterator().next().cluster().json();
+    long serving =
+        cluster
+            .path("nodes")
+            .valueStream()
+            .filter(node -> node.path("serving").asBoolean())
+            .count();
+    boolean up =
+        serving >= clients.size()
+            && cluster.path("primary").isString()
+            && (clients.size() < 3 || cluster.path("can_fail_over").asBoolean());
+    return up ? Optional.of(cluster) : Optional.empty();
+  }
+
+  /** What the last check found wanting. */
+  String complaint() {
+    return complaint;
+  }
+
+  @Override
+  public void close() {
+    clients.values().forEach(NodeClient::close);
+  }
+}

@@ -1,0 +1,418 @@
+package tessera.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.client.Reply;
+import tessera.store.file.Checksums;
+import tessera.store.id.Epoch;
+import tessera.store.id.Token;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Taking a backup destroys nothing that it was not told to, and what it leaves can be restored. */
+class BackupDownloadTest {
+  private static final int ALL = Integer.MAX_VALUE;
+
+  @TempDir Path directory;
+  private boolean givesDigests = true;
+  private boolean hasRot;
+  private long clusterId = 7;
+  private List<BackupDescription.Inherited> ancestors = List.of();
+  private String givenUp = "[]";
+  private long bytesPerSecond = Long.MAX_VALUE;
+
+  @Test
+  void aBackupOfTheSameSnapshotReplacesNoneThatDiffers() throws IOException {
+    BackupDescription first = take(1, 10, 5, "kettle", ALL);
+    take(1, 12, 5, "kettle", ALL);
+    BackupDescription last = take(1, 12, 5, "kettle", ALL);
+
+    assertThat(repository().backups()).containsExactly(first, last);
+    assertThat(new DescriptionFile(0, 5, 1).read(directory)).contains(first);
+    assertThat(repository().find(5L)).isEqualTo(last);
+    assertAllSound();
+  }
+
+  @Test
+  void aClusterThatIsBehindTheDirectoryIsRefused() throws IOException {
+    BackupDescription ofARestore =
+        take(1_800_000_000_000L, 11, 1_800_000_000_000_000L, "kettle", 1);
+
+    assertThatIOException()
+        .isThrownBy(() -> take(2, 20, 9, "lamp", 1))
+        .withMessageContaining("has not been through");
+    assertThat(repository().backups()).containsExactly(ofARestore);
+  }
+
+  @Test
+  void aRestoredClustersBackupIsTheNewestAndRemovesOnlyWhatItInherited() throws IOException {
+    take(1, 10, 5, "kettle", ALL);
+    BackupDescription passedBy = take(2, 90, 50, "lamp", ALL);
+    becomeRestoreOf(5, 8);
+
+    take(3, 12, 6, "sofa", 1);
+    BackupDescription last = take(4, 13, 7, "desk", 1);
+
+    assertThat(repository().backups()).containsExactly(passedBy, last);
+    assertThat(repository().find(null)).isEqualTo(last);
+    assertThat(repository().find(null, 7L)).isEqualTo(passedBy);
+    assertAllSound();
+    Files.writeString(directory.resolve("backup-g1-7.json"), "{");
+    assertThatIOException()
+        .isThrownBy(() -> repository().find(null))
+        .withMessageContaining("damaged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBackupOfWritesThatARecoveryGaveUpIsKept(boolean underANewId) throws IOException {
+    take(1, 10, 5, "kettle", ALL);
+    BackupDescription lastCopy = take(2, 20, 6, "lamp", ALL);
+    givenUp = "[{\"first_seq\":6,\"last_seq\":2999}]";
+    take(3, 11, 3000, "sofa", ALL);
+    if (underANewId) {
+      becomeRestoreOf(3000, 8);
+    }
+
+    BackupDescription last = take(4, 13, 3002, "desk", 1);
+
+    assertThat(repository().backups()).containsExactly(lastCopy, last);
+    assertAllSound();
+  }
+
+  @Test
+  void aSeqThatTwoClustersHaveNamesNoBackupByItself() throws IOException {
+    BackupDescription old = take(1, 10, 9, "kettle", ALL);
+    becomeRestoreOf(5, 8);
+    BackupDescription restored = take(2, 10, 9, "lamp", ALL);
+
+    assertThatIOException()
+        .isThrownBy(() -> repository().find(9L))
+        .withMessageContaining("--of-cluster");
+    assertThat(repository().find(9L, 7L)).isEqualTo(old);
+    assertThat(repository().find(9L, 8L)).isEqualTo(restored);
+  }
+
+  @Test
+  void aDirectoryPassesToALaterRestoreButNeverBackNorToAStranger() throws IOException {
+    take(1, 10, 5, "kettle", ALL);
+    becomeRestoreOf(5, 8);
+    take(9, 20, 15, "lamp", 1);
+    becomeRestoreOf(5, 9);
+    BackupDescription last = take(2, 12, 6, "sofa", 1);
+
+    becomeRestoreOf(5, 8);
+    assertThatIOException()
+        .isThrownBy(() -> take(9, 21, 16, "lamp", 1))
+        .withMessageContaining("has passed to cluster 9");
+    clusterId = 7;
+    ancestors = List.of();
+    assertThatIOException()
+        .isThrownBy(() -> take(1, 99, 70, "kettle", 1))
+        .withMessageContaining("has passed to cluster 9");
+    clusterId = 10;
+    assertThatIOException()
+        .isThrownBy(() -> take(5, 99, 70, "desk", 1))
+        .withMessageContaining("another cluster");
+    assertThat(repository().backups()).hasSize(2).endsWith(last);
+  }
+
+  private void becomeRestoreOf(long seq, long newId) {
+    clusterId = newId;
+    ancestors = List.of(new BackupDescription.Inherited(7, seq));
+  }
+
+  @Test
+  void theNewBackupIsKeptThoughItsNodeHadFewerRecords() throws IOException {
+    take(1, 12, 5, "kettle", 1);
+    BackupDescription last = take(1, 11, 5, "kettle", 1);
+
+    assertThat(repository().backups()).containsExactly(last);
+    assertAllSound();
+  }
+
+  @Test
+  void otherFilesAreLeftAlone() throws IOException {
+    List<String> others =
+        List.of("secrets-1.20270106", "catalogue-de.20270106.part", "backup-20270106.json");
+    for (String name : others) {
+      Files.writeString(directory.resolve(name), "{}");
+    }
+    take(1, 10, 5, "kettle", 1);
+    Files.move(directory.resolve(others.getLast()), directory.resolve("aside"));
+    BackupDescription last = take(2, 20, 6, "lamp", 1);
+
+    assertThat(directory.toFile().list())
+        .contains(
+            others.get(0),
+            others.get(1),
+            "backup-6.json",
+            last.files().getFirst().nameInRepository())
+        .noneMatch(name -> name.startsWith("segment-1-") || name.equals("backup-5.json"));
+  }
+
+  @Test
+  void noFlippedBitOfADescriptionChangesWhatIsRestored() throws IOException {
+    BackupDescription taken = take(1, 10, 5, "kettle", ALL);
+    Path path = directory.resolve("backup-5.json");
+    byte[] sound = Files.readAllBytes(path);
+    for (int bit = 0; bit < sound.length * 8; bit++) {
+      byte[] flipped = sound.clone();
+      flipped[bit / 8] ^= (byte) (1 << (bit % 8));
+      Files.write(path, flipped);
+
+      assertThat(repository().backups()).as("with bit %d flipped", bit).isSubsetOf(taken);
+    }
+  }
+
+  @Test
+  void aDescriptionWithoutAChecksumMustAgreeWithItsImage() throws IOException {
+    ObjectNode json = BackupRepository.JSON.valueToTree(take(1, 10, 5, "kettle", ALL));
+    Files.writeString(directory.resolve("backup-5.json"), json.toString());
+    assertThat(repository().contents().damaged()).isEmpty();
+
+    Files.writeString(directory.resolve("backup-5.json"), json.put("position", 11).toString());
+    assertThat(repository().contents().damaged()).containsExactly("backup-5.json");
+  }
+
+  @Test
+  void aDamagedDescriptionStopsNoOtherBackupAndKeepsItsFiles() throws IOException {
+    BackupDescription first = take(1, 10, 5, "kettle", ALL);
+    BackupDescription second = take(2, 20, 6, "lamp", ALL);
+    Files.writeString(directory.resolve("backup-6.json"), "{");
+
+    assertThatIOException()
+        .isThrownBy(() -> repository().find(null))
+        .withMessageContaining("damaged");
+    assertThat(repository().find(5L)).isEqualTo(first);
+    BackupDescription third = take(3, 30, 7, "sofa", 1);
+    assertThat(repository().find(null)).isEqualTo(third);
+    assertThat(repository().isSound(second.files().getFirst())).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFileOfAnotherHistoryIsNotTakenForItsNamesake(boolean digests) throws IOException {
+    givesDigests = digests;
+    BackupDescription first = take(1, 10, 5, "first", ALL);
+
+    assertThatIOException()
+        .isThrownBy(() -> take(1, 11, 6, "other", ALL))
+        .withMessageContaining("another history");
+    assertThat(repository().backups()).containsExactly(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFileThatHasRottedOnTheNodeIsNotCalledOfAnotherHistory(boolean digests) throws IOException {
+    givesDigests = digests;
+    BackupDescription first = take(1, 10, 5, "kettle", ALL);
+    hasRot = true;
+
+    assertThatIOException()
+        .isThrownBy(() -> take(1, 11, 6, "kettle", ALL))
+        .withMessageContaining("damaged on the node");
+    assertThat(repository().backups()).containsExactly(first);
+  }
+
+  @Test
+  void whatANodeSendsOnlyToBeComparedKeepsToTheRate() throws IOException {
+    givesDigests = false;
+    String listing = "x".repeat(30_000);
+    take(1, 10, 5, listing, ALL);
+    bytesPerSecond = 20_000;
+    long startNanos = System.nanoTime();
+    take(1, 10, 5, listing, ALL);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(400));
+  }
+
+  @Test
+  void aPartialFileOfAnotherHistoryIsFetchedAgain() throws IOException {
+    String name = take(1, 10, 5, "first", ALL).files().getFirst().nameInRepository();
+    Files.delete(directory.resolve("backup-5.json"));
+    Files.move(directory.resolve(name), directory.resolve(name + BackupDownload.PARTIAL));
+    take(1, 11, 6, "other", ALL);
+
+    assertThat(directory.resolve(name)).hasBinaryContent(endingInItsChecksum("other"));
+  }
+
+  /** Its sync may have failed, after which only writing it again brings it to the disk. */
+  @Test
+  void aPartialFileThatWasLeftWholeIsWrittenAgain() throws IOException {
+    String name = take(1, 10, 5, "kettle", ALL).files().getFirst().nameInRepository();
+    Files.delete(directory.resolve("backup-5.json"));
+    Path left =
+        Files.move(directory.resolve(name), directory.resolve(name + BackupDownload.PARTIAL));
+    FileTime longAgo = FileTime.fromMillis(0);
+    Files.setLastModifiedTime(left, longAgo);
+
+    take(1, 10, 5, "kettle", ALL);
+
+    assertThat(Files.getLastModifiedTime(directory.resolve(name))).isGreaterThan(longAgo);
+    assertAllSound();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", BackupDownload.PARTIAL})
+  void aFileThatCannotBeReadIsFetchedAgain(String suffix) throws IOException {
+    BackupDescription.File file = take(1, 10, 5, "kettle".repeat(2_000), ALL).files().getFirst();
+    Files.delete(directory.resolve(file.nameInRepository()));
+    makeUnreadable(file.nameInRepository() + suffix);
+    assertThat(repository().isSound(file)).isFalse();
+
+    take(1, 11, 6, "kettle".repeat(2_000), ALL);
+
+    assertAllSound();
+  }
+
+  @Test
+  void aDescriptionThatCannotBeReadCountsAsDamaged() throws IOException {
+    makeUnreadable("backup-5.json");
+    BackupDescription next = take(1, 11, 6, "kettle", ALL);
+
+    assertThat(repository().contents().damaged()).containsExactly("backup-5.json");
+    assertThat(repository().find(null)).isEqualTo(next);
+  }
+
+  /** As with a bad sector, it can be opened and a read fails. */
+  private void makeUnreadable(String name) throws IOException {
+    Files.createSymbolicLink(directory.resolve(name), directory);
+  }
+
+  @Test
+  @Timeout(60)
+  void aHoldIsRenewedWhileNothingIsRead() throws Exception {
+    var requests = new LinkedBlockingQueue<String>();
+    BackupDownload.Node node =
+        (path, _) -> {
+          requests.add(path);
+          return new Reply(200, new byte[1]);
+        };
+    try (var _ =
+        new RemoteBackup(
+            node,
+            BackupRepository.JSON.createObjectNode().put("id", "1"),
+            Duration.ofMillis(1),
+            Long.MAX_VALUE)) {
+      assertThat(List.of(requests.take(), requests.take())).containsOnly("/v1/backup/read");
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aHoldIsRenewedOnlySoOftenWithoutProgress() throws Exception {
+    BackupDescription.File file = take(1, 10, 5, "kettle", ALL).files().getFirst();
+    var renewals = new Semaphore(0);
+    BackupDownload.Node node =
+        (_, _) -> {
+          renewals.release();
+          return new Reply(200, new byte[1]);
+        };
+    ObjectNode started = BackupRepository.JSON.createObjectNode().put("id", "1");
+    try (var remote = new RemoteBackup(node, started, Duration.ofMillis(1), Long.MAX_VALUE)) {
+      renewals.acquire(RemoteBackup.MOST_IDLE_RENEWALS);
+      assertThat(renewals.tryAcquire(200, TimeUnit.MILLISECONDS)).isFalse();
+
+      assertThat(repository().isSound(file, remote::noteProgress)).isTrue();
+      renewals.acquire(RemoteBackup.MOST_IDLE_RENEWALS);
+    }
+  }
+
+  private void assertAllSound() throws IOException {
+    for (BackupDescription backup : repository().backups()) {
+      for (BackupDescription.File file : backup.files()) {
+        assertThat(repository().isSound(file)).as(file.name()).isTrue();
+      }
+    }
+  }
+
+  private BackupRepository repository() {
+    return new BackupRepository(directory);
+  }
+
+  private BackupDescription take(long epoch, long position, long seq, String listing, int keep)
+      throws IOException {
+    var files = new LinkedHashMap<String, byte[]>();
+    files.put("segment-" + epoch + "-1", endingInItsChecksum(listing));
+    files.put("image-" + epoch + "-" + position, ("at " + position).getBytes(UTF_8));
+    ObjectNode started =
+        BackupRepository.JSON
+            .createObjectNode()
+            .put("id", "1")
+            .put("snapshot", seq)
+            .put("token", new Token(clusterId, new Epoch(epoch), seq).encode())
+            .put("listings", 1)
+            .put("epoch", epoch)
+            .put("position", position);
+    started.set("ancestors", BackupRepository.JSON.valueToTree(ancestors));
+    started.set("given_up", BackupRepository.JSON.readTree(givenUp));
+    if (givesDigests) {
+      started.put("digests", true);
+    }
+    files.forEach(
+        (name, bytes) ->
+            started
+                .withArray("files")
+                .addObject()
+                .put("name", name)
+                .put("bytes", bytes.length)
+                .put("crc32c", Integer.toUnsignedLong(Checksums.of(bytes, bytes.length))));
+    if (hasRot) {
+      files.firstEntry().getValue()[0] ^= 1;
+    }
+    BackupDownload.Node node =
+        (path, json) ->
+            new Reply(
+                200,
+                path.endsWith("/read")
+                    ? read(files, BackupRepository.JSON.readTree(json))
+                    : BackupRepository.JSON.writeValueAsBytes(started));
+    try (var download = new BackupDownload(directory, node, bytesPerSecond)) {
+      BackupDescription taken = download.take();
+      download.keepNewest(taken, keep);
+      return taken;
+    }
+  }
+
+  private byte[] read(Map<String, byte[]> files, JsonNode range) {
+    byte[] whole = files.get(range.get("file").stringValue());
+    int from = range.get("offset").intValue();
+    int to = Math.min(whole.length, from + range.get("length").intValue());
+    byte[] bytes = Arrays.copyOfRange(whole, from, to);
+    assertThat(givesDigests || !range.has("digest")).isTrue();
+    return range.has("digest") ? Checksums.sha256(bytes) : bytes;
+  }
+
+  /** As a segment's pieces do, which gives all such files of one length the same CRC32C. */
+  private static byte[] endingInItsChecksum(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return ByteBuffer.allocate(bytes.length + Integer.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .put(bytes)
+        .putInt(Checksums.of(bytes, bytes.length))
+        .array();
+  }
+}

@@ -1,8 +1,0 @@
-package tessera.cluster;
-
-/** What a node does for the cluster, as clients are told. */
-public enum Role {
-  PRIMARY,
-  STANDBY,
-  REPLICA
-}

@@ -1,0 +1,28 @@
+package tessera.cluster.api;
+
+import java.util.concurrent.CompletableFuture;
+import tessera.store.checkpoint.Backup;
+
+/**
+ * Lets a client copy one snapshot's files, however long that takes. One node holds them, and any
+ * node takes the requests. Any thread may call it.
+ */
+public interface BackupService {
+  /** The most bytes that one read gives. */
+  int MAX_READ_BYTES = 4 << 20;
+
+  /** Names a backup, and the incarnation of the node that holds it. */
+  record Id(long holder, long number) {}
+
+  /** A backup that this node keeps for as long as it is being read. */
+  record Started(Id id, Backup.Contents contents) {}
+
+  /** Starts a backup that has every write acknowledged before now. */
+  CompletableFuture<Started> start();
+
+  /** Up to {@code length} bytes of one of its files, or their SHA-256. */
+  CompletableFuture<byte[]> read(Id id, String file, long offset, int length, boolean digest);
+
+  /** Safe to repeat. */
+  void end(Id id);
+}

@@ -1,0 +1,49 @@
+package tessera.cluster.api;
+
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.group.Coordinator;
+import tessera.store.config.Formats;
+import tessera.store.id.Epoch;
+
+/** The cluster as one node finds it by asking all the others. */
+public record ClusterStatus(
+    Epoch epoch,
+    @Nullable String primary,
+    @Nullable String cannotFailOverBecause,
+    List<String> waitingFor,
+    @Nullable Formats formats,
+    List<Entry> nodes,
+    List<Missing> missing,
+    List<Coordinator.Server> coordinators) {
+  /** Whether the primary could be lost right now. */
+  public boolean canFailOver() {
+    return cannotFailOverBecause == null;
+  }
+
+  /** One of the {@code nodes} that did not answer, and how long ago it was last heard, if known. */
+  public record Missing(String name, @Nullable Duration lastHeard) {}
+
+  /**
+   * One node. {@code parent} is the node that it takes the log from, and {@code trouble} is why it
+   * stands aside, why it is out of the rotation, or that it is missing, leaving or short of disk.
+   * {@code reads} is null if it did not answer. {@code lagNanos} is {@link Long#MAX_VALUE} if it is
+   * not known.
+   */
+  public record Entry(
+      String name,
+      Role role,
+      String http,
+      boolean serving,
+      long lagNanos,
+      @Nullable String parent,
+      @Nullable String trouble,
+      Formats.@Nullable Range reads,
+      @Nullable Boolean outOfRotation) {
+    /** Whether shoppers should be sent to it. In wire format 1 a node says only if it serves. */
+    public boolean ready() {
+      return serving && !Boolean.TRUE.equals(outOfRotation);
+    }
+  }
+}

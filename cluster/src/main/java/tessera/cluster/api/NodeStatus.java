@@ -1,0 +1,17 @@
+package tessera.cluster.api;
+
+import java.util.OptionalLong;
+import tessera.store.StoreStats;
+import tessera.store.id.Epoch;
+import tessera.store.read.StorageReport;
+
+/** A node's account of itself. {@code lagMillis} is empty until it has first been fresh. */
+public record NodeStatus(
+    String name,
+    Role role,
+    Epoch epoch,
+    boolean serving,
+    OptionalLong lagMillis,
+    StoreStats store,
+    StorageReport inventory,
+    boolean reachesCoordinators) {}

@@ -1,0 +1,113 @@
+package tessera.cluster.backup;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import tessera.cluster.api.BackupService;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Message.AskBackup;
+import tessera.cluster.env.Message.BackupBytes;
+import tessera.cluster.env.Message.EndBackup;
+import tessera.cluster.group.Member;
+import tessera.index.Refusal;
+import tessera.index.Refusal.Code;
+
+/**
+ * Takes each request for a backup to the node that holds it, since a balancer may pass it to any.
+ * Only a release that takes these messages gives an id that names its run. Belongs to the loop.
+ */
+public final class BackupRouter implements BackupService {
+  /** Less than a client's. */
+  private static final Duration PATIENCE = Duration.ofSeconds(25);
+
+  /** A holder that has just started may not be in this node's copy of the registry. */
+  private static final Duration UNTIL_LISTED = Duration.ofSeconds(5);
+
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  private final LocalNode self;
+  private final BackupSessions own;
+  private final Map<Long, CompletableFuture<byte[]>> asked = new HashMap<>();
+
+  public BackupRouter(LocalNode self, BackupSessions own) {
+    this.self = self;
+    this.own = own;
+  }
+
+  @Override
+  public CompletableFuture<Started> start() {
+    return own.start();
+  }
+
+  @Override
+  public CompletableFuture<byte[]> read(
+      Id id, String file, long offset, int length, boolean digest) {
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    self.loop()
+        .execute(
+            () -> {
+              var ask = new AskBackup(self.nextId(), id.number(), file, offset, length, digest);
+              route(id, ask, self.now(), result);
+            });
+    return result;
+  }
+
+  @Override
+  public void end(Id id) {
+    self.loop()
+        .execute(
+            () -> {
+              own.release(id.number());
+              holderOf(id).ifPresent(holder -> self.send(holder, new EndBackup(id.number())));
+            });
+  }
+
+  public void onAsk(Member from, AskBackup ask) {
+    own.read(
+        ask,
+        bytes -> self.send(from, new BackupBytes(ask.id(), bytes, null, "")),
+        refusal ->
+            self.send(
+                from, new BackupBytes(ask.id(), new byte[0], refusal.code(), refusal.detail())));
+  }
+
+  public void onBytes(BackupBytes answer) {
+    CompletableFuture<byte[]> result = asked.remove(answer.id());
+    Refusal.Code refusal = answer.refusal();
+    if (result != null && refusal == null) {
+      result.complete(answer.bytes());
+    } else if (result != null && refusal != null) {
+      result.completeExceptionally(refusal.because(answer.detail()));
+    }
+  }
+
+  public void onEnd(EndBackup end) {
+    own.release(end.backup());
+  }
+
+  private void route(Id id, AskBackup ask, long since, CompletableFuture<byte[]> result) {
+    Optional<Member> holder = holderOf(id);
+    if (own.holds(id.number())
+        || id.holder() == self.member().incarnation()
+        || self.passed(UNTIL_LISTED, since)) {
+      own.read(ask, result::complete, result::completeExceptionally);
+    } else if (holder.isEmpty()) {
+      self.loop().schedule(PAUSE, () -> route(id, ask, since, result));
+    } else {
+      long question = ask.id();
+      String silence = holder.get().name() + " holds the backup, and does not answer";
+      asked.put(question, result);
+      self.send(holder.get(), ask);
+      self.loop()
+          .schedule(
+              PATIENCE,
+              () -> onBytes(new BackupBytes(question, new byte[0], Code.UNAVAILABLE, silence)));
+    }
+  }
+
+  private Optional<Member> holderOf(Id id) {
+    return self.others().filter(other -> other.incarnation() == id.holder()).findAny();
+  }
+}

@@ -1,0 +1,145 @@
+package tessera.cluster.backup;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.api.BackupService;
+import tessera.cluster.api.BackupService.Started;
+import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Message.AskBackup;
+import tessera.cluster.read.SnapshotSelector;
+import tessera.index.Refusal;
+import tessera.index.Refusal.Code;
+import tessera.store.checkpoint.Backup;
+import tessera.store.env.Loop.Lane;
+import tessera.store.file.Checksums;
+
+/** The backups that clients are reading from this node. Their state belongs to the loop. */
+public final class BackupSessions {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupSessions.class);
+  private static final int MOST = 2;
+  private static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
+  private static final Duration WATCH_INTERVAL = Duration.ofMillis(250);
+  private static final ReadConsistency FRESH =
+      new ReadConsistency(List.of(), OptionalLong.empty(), true, Duration.ofSeconds(5))
+          .withChanges();
+
+  private record Held(Backup backup, long usedAt) {}
+
+  private final LocalNode self;
+  private final SnapshotSelector reads;
+  private final Map<Long, Held> held = new TreeMap<>();
+  private int beginning;
+
+  public BackupSessions(LocalNode self, SnapshotSelector reads) {
+    this.self = self;
+    this.reads = reads;
+  }
+
+  /** Any thread. */
+  CompletableFuture<Started> start() {
+    return reads
+        .read(FRESH)
+        .thenCompose(
+            caughtUp -> {
+              caughtUp.close();
+              CompletableFuture<Started> result = new CompletableFuture<>();
+              self.loop().execute(() -> begin(result));
+              return result;
+            });
+  }
+
+  boolean holds(long id) {
+    return held.containsKey(id);
+  }
+
+  /** The limit is checked first, since an image is as large as a checkpoint. */
+  private void begin(CompletableFuture<Started> result) {
+    if (held.size() + beginning < MOST) {
+      beginning++;
+      self.store().backUp(made -> hold(made, result));
+    } else {
+      result.completeExceptionally(
+          Code.OVERLOADED.because(
+              "this node is already sending "
+                  + MOST
+                  + " backups; one whose client has died lapses in a minute"));
+    }
+  }
+
+  private void hold(Optional<Backup> made, CompletableFuture<Started> result) {
+    beginning--;
+    if (made.isEmpty()) {
+      result.completeExceptionally(
+          Code.UNAVAILABLE.because("this node is short of disk or is copying; ask another"));
+    } else {
+      long id = self.nextId();
+      held.put(id, new Held(made.get(), self.now()));
+      watch(id);
+      result.complete(
+          new Started(
+              new BackupService.Id(self.member().incarnation(), id), made.get().contents()));
+    }
+  }
+
+  void read(AskBackup ask, Consumer<byte[]> done, Consumer<Refusal> refused) {
+    Held found =
+        held.computeIfPresent(ask.backup(), (_, old) -> new Held(old.backup(), self.now()));
+    if (found == null) {
+      refused.accept(
+          Code.SNAPSHOT_EXPIRED.because(
+              "the node no longer has the backup: it was left unread, or the node restarted or"
+                  + " ran short of disk"));
+      return;
+    }
+    found
+        .backup()
+        .read(
+            ask.file(),
+            ask.offset(),
+            Math.clamp(ask.length(), 0, BackupService.MAX_READ_BYTES),
+            bytes -> {
+              if (bytes.isEmpty()) {
+                refused.accept(Code.NOT_FOUND.because("the backup has no such file or offset"));
+              } else if (ask.digest()) {
+                self.loop()
+                    .offload(
+                        Lane.COPY,
+                        () -> Checksums.sha256(bytes.get()),
+                        done,
+                        failure -> refused.accept(Code.UNAVAILABLE.because(failure.toString())));
+              } else {
+                done.accept(bytes.get());
+              }
+            });
+  }
+
+  private void watch(long id) {
+    Held found = held.get(id);
+    if (found == null) {
+      return;
+    }
+    boolean idle = self.passed(IDLE_LIMIT, found.usedAt());
+    if (idle || self.store().isShortOfDisk()) {
+      LOG.warn(
+          "Giving up the backup of snapshot {}: {}",
+          found.backup().contents().snapshot().seq(),
+          idle ? "nobody has read it for a minute" : "the disk is nearly full");
+      release(id);
+    } else {
+      self.loop().schedule(WATCH_INTERVAL, () -> watch(id));
+    }
+  }
+
+  void release(long id) {
+    Optional.ofNullable(held.remove(id)).ifPresent(gone -> gone.backup().release());
+  }
+}

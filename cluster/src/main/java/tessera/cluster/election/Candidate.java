@@ -1,0 +1,402 @@
+package tessera.cluster.election;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.api.Role;
+import tessera.cluster.env.IntervalTimer;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Message.Append;
+import tessera.cluster.env.Message.Decline;
+import tessera.cluster.env.Message.Fence;
+import tessera.cluster.env.Message.Fenced;
+import tessera.cluster.env.Message.LogEnd;
+import tessera.cluster.env.Message.Probe;
+import tessera.cluster.env.Message.SubtreeReport;
+import tessera.cluster.group.Coordinator.Versioned;
+import tessera.cluster.group.ElectionQuorum;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
+import tessera.cluster.replication.Subscription;
+import tessera.cluster.role.ElectionReason;
+import tessera.cluster.role.NodeContext;
+import tessera.cluster.role.RoleState;
+import tessera.store.Store;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.part.Blob;
+
+/**
+ * One attempt to take over: claim the next epoch, fence the group, wait for evidence, check that
+ * the claim still stands, and adopt the best log. Any setback ends the attempt, and someone starts
+ * anew.
+ */
+public final class Candidate implements RoleState {
+  private static final Logger LOG = LoggerFactory.getLogger(Candidate.class);
+  private static final Duration STALLED = Duration.ofSeconds(4);
+
+  /** How long nodes outside the group get to answer, when the group's word is not enough. */
+  private static final Duration ASK_ALL = Duration.ofMillis(500);
+
+  /** How long those get that are known to run. An answer takes three syncs. */
+  private static final Duration ASK_PRESENT = Duration.ofSeconds(3);
+
+  private static final Duration LONGEST_STALL = Duration.ofSeconds(30);
+
+  private static final int MOST_RECRUITS = 4;
+
+  private sealed interface Stage {}
+
+  /** Waits for the coordinator. */
+  private record Asking() implements Stage {}
+
+  private record Fencing() implements Stage {}
+
+  private record Adopting(Versioned record, Member holder, LogId end, Subscription subscription)
+      implements Stage {}
+
+  private record Over() implements Stage {}
+
+  private final NodeContext context;
+  private final LocalNode self;
+  private final Epoch recorded;
+  private final Roster claim;
+  private final boolean forced;
+  private final List<Member> present;
+  private final Map<Member, LogEnd> answers = new LinkedHashMap<>();
+  private final Set<Member> passedOver = new HashSet<>();
+  private final IntervalTimer repeat;
+  private Stage stage = new Asking();
+  private long movedAt;
+  private boolean askAll;
+
+  /** Claims an epoch after this record's. */
+  public Candidate(NodeContext context, Versioned record, ElectionReason electionReason) {
+    this.context = context;
+    this.self = context.self();
+    this.forced = electionReason.forced();
+    this.present = electionReason.present();
+    this.repeat = new IntervalTimer(self, Duration.ofMillis(100));
+    Roster roster = record.record().roster();
+    this.recorded = roster.epoch();
+    this.claim = forced ? roster.forcedBy(self.member()) : roster.claimedBy(self.member());
+    this.movedAt = self.now();
+    LOG.info("Claiming epoch {}{}", claim.epoch(), forced ? " by force" : "");
+    context
+        .coordination()
+        .compareAndSet(
+            record,
+            claim,
+            result -> {
+              if (result.isPresent()) {
+                fence();
+              } else {
+                ifClaimStands(_ -> fence());
+              }
+            });
+  }
+
+  @Override
+  public Role role() {
+    return Role.REPLICA;
+  }
+
+  @Override
+  public List<String> path() {
+    return List.of(self.name());
+  }
+
+  /** Not until the claim has landed, or a node whose claims never do would hold all others back. */
+  @Override
+  public boolean isMakingHeadway() {
+    return self.roster().equals(claim);
+  }
+
+  @Override
+  public void tick() {
+    Duration patience = patience();
+    if (self.passed(patience, movedAt) || context.fetcher().isStalledFor(patience)) {
+      stalled();
+      return;
+    }
+    switch (stage) {
+      case Fencing _ -> gatherEvidence();
+      case Adopting adopting -> adopt(adopting);
+      case Asking _, Over _ -> {}
+    }
+  }
+
+  @Override
+  public void onMessage(Member from, Message message) {
+    if (stage instanceof Fencing
+        && message instanceof Fenced fenced
+        && !passedOver.contains(from)) {
+      // A node of a restore that was tried elsewhere can join once a forced claim has passed it.
+      boolean foreign = fenced.log().last().epoch().leapsFrom(recorded);
+      // What a failed recovery has salvaged is the latest log, and only an operator may choose it.
+      boolean salvaged = !forced && claim.isOfUnfinishedRecovery(fenced.log().last().epoch());
+      answers.put(
+          salvaged ? from.emptied() : from, foreign || salvaged ? LogEnd.NONE : fenced.log());
+      gatherEvidence();
+    } else if (stage instanceof Adopting adopting && adopting.holder().equals(from)) {
+      if (message instanceof Append append) {
+        adopting.subscription().onAppend(append);
+        if (append.carriesData() || adopting.subscription().awaited().isPresent()) {
+          movedAt = self.now();
+        }
+        adopt(adopting);
+      } else if (message instanceof Decline decline
+          && decline.session() == adopting.subscription().session()) {
+        giveUp(from.name() + " cannot continue this node's log");
+      }
+    }
+  }
+
+  @Override
+  public void onNewEpoch() {
+    if (self.epoch().isAfter(claim.epoch())) {
+      giveUp("it was superseded");
+    }
+  }
+
+  @Override
+  public void missing(Blob blob) {
+    giveUp("the holder of the best log no longer has " + blob.name());
+  }
+
+  @Override
+  public void spoiled(Blob blob) {
+    giveUp(blob.name() + " could not be copied");
+  }
+
+  @Override
+  public void close() {
+    if (stage instanceof Adopting adopting) {
+      adopting.subscription().close();
+    }
+    context.fetcher().wantNothing();
+    stage = new Over();
+  }
+
+  /** Doubles with each claim since the last commit, so that slow disks and coordinators suffice. */
+  private Duration patience() {
+    if (forced || stage instanceof Adopting) {
+      return forced ? LONGEST_STALL : STALLED;
+    }
+    long failed = recorded.value() - self.store().committed().epoch().value();
+    return Collections.min(
+        List.of(STALLED.multipliedBy(1L << Math.clamp(failed, 0, 3)), LONGEST_STALL));
+  }
+
+  /**
+   * Any answers that are evidence hold every committed record. So a longer log that cannot be had
+   * is done without, if members that have run without a break can answer for it.
+   */
+  private void stalled() {
+    if (stage instanceof Adopting adopting && !askAll) {
+      LOG.info("The log of {} does not arrive; asking the others", adopting.holder().name());
+      close();
+      passedOver.add(adopting.holder());
+      answers.remove(adopting.holder());
+      moveTo(new Asking());
+      fence();
+    } else if (stage instanceof Fencing) {
+      giveUp("it stalled, with no answer from " + unheard().stream().map(Member::name).toList());
+    } else {
+      giveUp("it stalled");
+    }
+  }
+
+  /** Goes on only if the record still is this claim, which names this incarnation. */
+  private void ifClaimStands(Consumer<Versioned> next) {
+    if (stage instanceof Over) {
+      return;
+    }
+    context
+        .coordination()
+        .read(
+            read -> {
+              if (stage instanceof Over) {
+                return;
+              }
+              if (read.isEmpty()) {
+                self.loop().schedule(Duration.ofMillis(50), () -> ifClaimStands(next));
+              } else if (read.get().record().roster().equals(claim)) {
+                next.accept(read.get());
+              } else {
+                giveUp("the coordinator's record holds another");
+              }
+            });
+  }
+
+  private void fence() {
+    if (stage instanceof Over) {
+      return;
+    }
+    if (self.epoch().isAfter(claim.epoch())) {
+      giveUp("it was superseded");
+      return;
+    }
+    if (!forced && claim.isOfUnfinishedRecovery(self.store().committed().epoch())) {
+      giveUp("this log was salvaged by a recovery that failed");
+      return;
+    }
+    answers.put(self.member(), fencedLog(self.store(), claim));
+    moveTo(new Fencing());
+    gatherEvidence();
+  }
+
+  /**
+   * What a fenced node reports of its log: only what would survive a power cut. It first drops what
+   * a failed forced recovery has left, which would outrank the logs that it was to do without.
+   */
+  public static LogEnd fencedLog(Store store, Roster claim) {
+    Epoch since = claim.forcedSince();
+    if (since != null && claim.epoch().isAfter(store.last().epoch())) {
+      LogPosition kept = store.last().position();
+      while (kept.isAfter(store.committed().position()) && !since.isAfter(store.epochAt(kept))) {
+        kept = new LogPosition(kept.value() - 1);
+      }
+      store.truncateAfter(kept);
+    }
+    store.syncNow();
+    return new LogEnd(store.last(), store.retainedAfter());
+  }
+
+  private void gatherEvidence() {
+    ElectionQuorum quorum = new ElectionQuorum(claim, answers.keySet());
+    if (!askAll && (forced || (quorum.restsOnRestarted() && quorum.suffices()))) {
+      // The others get their full time, however long the group took.
+      askAll = true;
+      movedAt = self.now();
+      repeat.postpone(Duration.ZERO);
+    }
+    List<Member> unheard = unheard();
+    if (repeat.isDue()) {
+      unheard.forEach(node -> self.send(node, new Fence(claim)));
+    }
+    boolean heardThosePresent =
+        present.stream().allMatch(this::hasAnswered)
+            || (!forced && self.passed(ASK_PRESENT, movedAt));
+    boolean heardTheRest =
+        unheard.stream().allMatch(self::isUnreachable) || self.passed(ASK_ALL, movedAt);
+    boolean heardEnough = !askAll || (heardThosePresent && heardTheRest);
+    if ((quorum.suffices() || forced) && heardEnough) {
+      moveTo(new Asking());
+      ifClaimStands(this::chooseLog);
+    }
+  }
+
+  private List<Member> unheard() {
+    return Stream.concat(self.everyone(), present.stream())
+        .filter(node -> askAll || claim.lists(node.name()))
+        .filter(node -> !hasAnswered(node))
+        .distinct()
+        .toList();
+  }
+
+  private boolean hasAnswered(Member node) {
+    return answers.keySet().stream().anyMatch(node::sharesAddressWith);
+  }
+
+  private void chooseLog(Versioned record) {
+    Member holder = holderOfBestLog();
+    LogId end = Objects.requireNonNull(answers.get(holder)).last();
+    if (end.compareTo(self.store().last()) <= 0) {
+      lead(record);
+    } else {
+      LOG.info("Adopting the log of {}, which ends at {}", holder.name(), end);
+      moveTo(
+          new Adopting(
+              record,
+              holder,
+              end,
+              new Subscription(
+                  self, context.assembler(), holder, true, context.transitions()::committed)));
+    }
+  }
+
+  private void adopt(Adopting adopting) {
+    Subscription subscription = adopting.subscription();
+    subscription.retry();
+    LogId end = adopting.end();
+    if (!end.position().isAfter(subscription.matched())) {
+      if (self.store().contains(end)) {
+        lead(adopting.record());
+      } else {
+        giveUp("the log of " + adopting.holder().name() + " has changed");
+      }
+    } else if (subscription.isOpen()) {
+      context.fetcher().want(adopting.holder(), subscription.awaited().stream().toList());
+      if (repeat.isDue()) {
+        self.send(adopting.holder(), new Probe(self.nextId(), SubtreeReport.EMPTY));
+      }
+    } else {
+      stage =
+          new Adopting(
+              adopting.record(),
+              adopting.holder(),
+              end,
+              new Subscription(
+                  self,
+                  context.assembler(),
+                  adopting.holder(),
+                  true,
+                  context.transitions()::committed));
+    }
+  }
+
+  /** Equal holders take turns by epoch, so that one which cannot send stalls only one claim. */
+  private Member holderOfBestLog() {
+    LogEnd best = answers.get(byBestLog().getFirst());
+    List<Member> holders =
+        answers.keySet().stream()
+            .filter(node -> Objects.equals(answers.get(node), best))
+            .sorted(Comparator.comparing(Member::name))
+            .toList();
+    return holders.get(Math.floorMod(claim.epoch().value(), holders.size()));
+  }
+
+  private List<Member> byBestLog() {
+    return answers.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(LogEnd.WORST_FIRST.reversed()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private void lead(Versioned record) {
+    Stream<Member> fittestFirst =
+        Stream.concat(
+            byBestLog().stream(), self.others().filter(node -> !self.isUnreachable(node)));
+    context
+        .transitions()
+        .lead(
+            record,
+            fittestFirst
+                .filter(node -> !node.name().equals(self.name()))
+                .distinct()
+                .limit(MOST_RECRUITS)
+                .toList());
+  }
+
+  private void moveTo(Stage next) {
+    stage = next;
+    movedAt = self.now();
+  }
+
+  private void giveUp(String reason) {
+    context.transitions().stepDown("giving up the claim to epoch " + claim.epoch() + ": " + reason);
+  }
+}

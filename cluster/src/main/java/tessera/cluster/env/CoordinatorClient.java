@@ -1,0 +1,321 @@
+package tessera.cluster.env;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.api.Role;
+import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.group.Coordinator;
+import tessera.cluster.group.Coordinator.Versioned;
+import tessera.cluster.group.ElectionQuorum;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
+import tessera.store.config.Config;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+
+/**
+ * A node's dealings with the coordinator: joining, keeping the registry current, and reading a
+ * record that is never older than what the node already knows.
+ */
+public final class CoordinatorClient {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorClient.class);
+  private static final Duration POLL = Duration.ofSeconds(2);
+  private static final Duration EAGER_POLL = Duration.ofMillis(250);
+
+  /** Eager polls are spaced so that all the nodes together make no more than 100 a second. */
+  private static final Duration EAGER_POLL_PER_NODE = Duration.ofMillis(10);
+
+  private static final Duration OUT_OF_TOUCH = Duration.ofSeconds(5);
+  private static final Duration ASK_GROUP = Duration.ofSeconds(2);
+
+  /** A primary whose lag is less than this has vouched since the record was found lost. */
+  private static final Duration BEFORE_ASKING = Duration.ofSeconds(1);
+
+  /** Stands where the names of nodes would, when no node's return can help. */
+  private static final String OPERATOR = "tessera recover --new-cluster";
+
+  private final LocalNode self;
+  private final Coordinator coordinator;
+  private final NodePoller poller;
+  private final IntervalTimer complaints;
+  private final IntervalTimer doubts;
+  private boolean joined;
+  private boolean hasRegistry;
+  private boolean polling;
+  private boolean reading;
+  private boolean lost;
+  private long polledAt = -POLL.toNanos();
+  private long reachedAt;
+
+  public CoordinatorClient(LocalNode self, Coordinator coordinator, NodePoller poller) {
+    this.poller = poller;
+    this.doubts = new IntervalTimer(self, EAGER_POLL);
+    this.self = self;
+    this.coordinator = coordinator;
+    this.complaints = new IntervalTimer(self, Duration.ofSeconds(10));
+  }
+
+  /** Polls, more often while the node is {@code adrift} and needs to find the others. */
+  public void tick(boolean adrift) {
+    if (polling || !self.passed(adrift ? eagerInterval() : POLL, polledAt)) {
+      return;
+    }
+    polling = true;
+    polledAt = self.now();
+    if (joined) {
+      coordinator.members(this::registryRead);
+      if (lost) {
+        glance();
+      }
+    } else {
+      coordinator.glance(this::join);
+    }
+  }
+
+  /** Not before the registry has been read: a takeover may have to ask every node in it. */
+  public boolean isInTouch() {
+    return hasRegistry && !self.passed(OUT_OF_TOUCH, reachedAt);
+  }
+
+  /** For what only operators ask. The record is to be read and changed through this class. */
+  public Coordinator coordinator() {
+    return coordinator;
+  }
+
+  /** Whether the record was last found to stand in for one that was lost. */
+  public boolean isLost() {
+    return lost;
+  }
+
+  /**
+   * What a node's log is worth to a forced recovery, which is what a fence would leave of it. An
+   * earlier recovery that failed adds nothing to it.
+   */
+  public LogId worthOf(NodeReport nodeReport) {
+    LogId last = nodeReport.log().last();
+    return self.roster().isOfUnfinishedRecovery(last.epoch()) ? nodeReport.beforeOpening() : last;
+  }
+
+  /** Registers the node's present incarnation. */
+  public void register() {
+    if (joined) {
+      coordinator.register(self.member());
+    }
+  }
+
+  /**
+   * Whether to heed a node that is in this epoch. An earlier release's restore kept the cluster's
+   * id, so a leap may be another history's, and is believed only from the coordinators.
+   */
+  public boolean believes(Epoch heard) {
+    boolean doubtful = heard.leapsFrom(self.epoch()) && !lost;
+    if (doubtful) {
+      doubt();
+    }
+    return !doubtful;
+  }
+
+  /** Looks at the record, unless it just has, since that may not be what this node thinks. */
+  public void doubt() {
+    if (joined && doubts.isDue()) {
+      glance();
+    }
+  }
+
+  private void glance() {
+    Epoch promised = self.epoch();
+    coordinator.glance(
+        read -> read.filter(found -> isOurs(found, promised)).ifPresent(this::learn));
+  }
+
+  /** Whether a takeover can be had, under the newest known roster, if these nodes answer. */
+  public ElectionQuorum weigh(Collection<Member> answered) {
+    return lost
+        ? ofBeingNewest(answered).orElseGet(() -> ElectionQuorum.lacking(List.of(OPERATOR)))
+        : new ElectionQuorum(self.roster(), answered);
+  }
+
+  /** A forced recovery by 0.3.0 fences no member, so under its formats the group cannot know. */
+  private Optional<ElectionQuorum> ofBeingNewest(Collection<Member> answered) {
+    return self.store()
+        .config()
+        .filter(config -> !config.formats().mayHavePreviousRelease())
+        .flatMap(_ -> ElectionQuorum.ofBeingNewest(known(), answered));
+  }
+
+  /**
+   * Reads the record and learns its roster. One that is older than what this node knew beforehand
+   * was rolled back, and is marked as lost. A lost one is written again only if the group shows
+   * that what this node knows is the newest. The read then gives nothing.
+   */
+  public void read(Consumer<Optional<Versioned>> done) {
+    Roster known = known();
+    coordinator.read(
+        read -> {
+          Optional<Versioned> ours = read.filter(found -> isOurs(found, known.epoch()));
+          if (ours.isPresent() && ours.get().record().mayStandInForALostOne()) {
+            markLost(ours.get(), "was made by the `init` of a release before 0.3.0", done);
+          } else if (ours.isPresent()
+              && self.store()
+                  .config()
+                  .map(Config::formats)
+                  .filter(ours.get().record()::wasRewrittenByAnOldNode)
+                  .isPresent()) {
+            markLost(ours.get(), "was rewritten by a node of a release before 0.3.0", done);
+          } else if (ours.isEmpty() || !known.isAfter(ours.get().record().roster())) {
+            learnAndPass(ours, done);
+          } else if (ours.get().record().roster().isLost()) {
+            restoreIfNewest(ours.get(), done);
+          } else {
+            // What this node knows may be old too.
+            markLost(ours.get(), "has gone back to " + ours.get().record().roster(), done);
+          }
+        });
+  }
+
+  private void markLost(Versioned record, String why, Consumer<Optional<Versioned>> done) {
+    LOG.warn("The coordinators' record {}, so it counts as lost", why);
+    compareAndSet(
+        record,
+        Roster.LOST,
+        marked ->
+            marked.ifPresentOrElse(
+                lostRecord -> restoreIfNewest(lostRecord, done), () -> done.accept(marked)));
+  }
+
+  /** The newest roster, under the newest epoch. */
+  private Roster known() {
+    return self.epoch().isAfter(self.roster().epoch())
+        ? self.roster().raisedTo(self.epoch(), self.member())
+        : self.roster();
+  }
+
+  private void restoreIfNewest(Versioned record, Consumer<Optional<Versioned>> done) {
+    learn(record);
+    Consumer<Map<Member, NodeReport>> decide =
+        nodeReports -> {
+          if (isVouchedFor(nodeReports)
+              || ofBeingNewest(nodeReports.keySet()).filter(ElectionQuorum::suffices).isPresent()) {
+            restore(record, known(), done);
+          } else {
+            done.accept(Optional.of(record));
+          }
+        };
+    self.loop()
+        .schedule(BEFORE_ASKING, () -> poller.ask(self.everyone().toList(), ASK_GROUP, decide));
+  }
+
+  /**
+   * A freshness proof takes the primary's lease, which rules out a forced recovery, and a standby's
+   * answer, which rules out a takeover. The lease alone would not do: a takeover does not wait for
+   * its end.
+   */
+  private boolean isVouchedFor(Map<Member, NodeReport> nodeReports) {
+    return self.primary()
+        .map(nodeReports::get)
+        .filter(
+            nodeReport ->
+                nodeReport.role() == Role.PRIMARY
+                    && nodeReport.lagNanos() < BEFORE_ASKING.toNanos())
+        .isPresent();
+  }
+
+  private void restore(Versioned record, Roster known, Consumer<Optional<Versioned>> done) {
+    LOG.warn("The coordinators' record is lost; restoring {}", known);
+    compareAndSet(record, known, _ -> done.accept(Optional.empty()));
+  }
+
+  /** See {@link Coordinator#compareAndSet}: an empty result leaves the outcome open. */
+  public void compareAndSet(Versioned expected, Roster next, Consumer<Optional<Versioned>> done) {
+    coordinator.compareAndSet(
+        expected, expected.record().with(next), result -> learnAndPass(result, done));
+  }
+
+  private Duration eagerInterval() {
+    long shareNanos = EAGER_POLL_PER_NODE.toNanos() * self.registry().size();
+    return Duration.ofNanos(Math.clamp(shareNanos, EAGER_POLL.toNanos(), POLL.toNanos()));
+  }
+
+  private void learnAndPass(Optional<Versioned> result, Consumer<Optional<Versioned>> done) {
+    result.ifPresent(this::learn);
+    done.accept(result);
+  }
+
+  private void learn(Versioned read) {
+    reachedAt = self.now();
+    lost = read.record().roster().isLost();
+    self.learn(read.record().roster());
+  }
+
+  private void join(Optional<Versioned> read) {
+    polling = false;
+    if (read.isEmpty()) {
+      if (complaints.isDue()) {
+        LOG.info(
+            "Waiting for the coordinators to answer, or for `tessera init`; their secrets must match");
+      }
+      return;
+    }
+    if (self.store().clusterId() == 0) {
+      self.store().join(read.get().record().clusterId());
+    }
+    if (isOurs(read.get(), self.epoch())) {
+      LOG.info("Joined cluster {}", self.store().clusterId());
+      joined = true;
+      learn(read.get());
+      register();
+      polledAt = -POLL.toNanos();
+    }
+  }
+
+  /** Takes the epoch that the node had promised before it asked for the record. */
+  private boolean isOurs(Versioned read, Epoch promised) {
+    ClusterRecord record = read.record();
+    if (record.clusterId() != self.store().clusterId()) {
+      self.metOtherCluster(record);
+      if (!record.ancestors().contains(self.store().clusterId()) && complaints.isDue()) {
+        LOG.error(
+            "The data directory belongs to cluster {}, but the coordinators serve cluster {}",
+            self.store().clusterId(),
+            record.clusterId());
+      }
+      return false;
+    }
+    // A record that this node has worked under, or that lists it, has gone back past a recovery.
+    boolean isFamiliar =
+        joined || record.roster().members().stream().anyMatch(self.member()::continues);
+    if (promised.leapsFrom(record.roster().epoch()) && !record.roster().isLost() && !isFamiliar) {
+      if (complaints.isDue()) {
+        LOG.error(
+            "The data directory is at epoch {}, after a restore or a forced recovery of which these"
+                + " coordinators, at epoch {}, know nothing. Give this node that cluster's"
+                + " coordinators. If those were lost, stop all nodes, make a new ensemble, and start this node first. Empty its directory only if that history is not wanted",
+            promised,
+            record.roster().epoch());
+      }
+      return false;
+    }
+    return true;
+  }
+
+  private void registryRead(Optional<List<Member>> members) {
+    polling = false;
+    if (members.isPresent()) {
+      reachedAt = self.now();
+      hasRegistry = true;
+      self.setRegistry(members.get());
+
+    } else if (!reading && self.roster().lists(self.name())) {
+      // The registry's one session may be stuck at a frozen server, and a read asks all of them.
+      reading = true;
+      read(_ -> reading = false);
+    }
+  }
+}

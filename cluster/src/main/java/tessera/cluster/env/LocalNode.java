@@ -1,0 +1,326 @@
+package tessera.cluster.env;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
+import tessera.cluster.group.RosterCodec;
+import tessera.store.Store;
+import tessera.store.config.Formats;
+import tessera.store.config.Tuning;
+import tessera.store.env.Loop;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+
+/** This node as its own parts see it: who it is, what it knows of the others, and its voice. */
+public final class LocalNode {
+  /** A longer gap between two readings of the clock means that this process stood still. */
+  private static final long STALL_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Told of changes in who leads, before the call that brought the news returns. */
+  public interface Listener {
+    void newEpoch();
+
+    void newRoster();
+
+    /** The cluster uses a format that this node does not read. */
+    void unreadable(String why);
+
+    /** The coordinators hold the record of another cluster, which this node may be named in. */
+    void otherCluster(ClusterRecord record);
+  }
+
+  private final NodeSettings settings;
+  private final Environment environment;
+  private final Store store;
+  private final Listener listener;
+  private final Set<String> unreachable = new HashSet<>();
+  private final Map<String, Member> leaving = new HashMap<>();
+  private @Nullable Member replacedPrimary;
+  private @Nullable Member listedRun;
+  private Member member;
+  private Roster roster;
+  private List<Member> registry = List.of();
+  private List<String> farZones = List.of();
+  private long lastId;
+  private long readAtNanos;
+  private long now;
+
+  public LocalNode(NodeSettings settings, Environment environment, Store store, Listener listener) {
+    this.settings = settings;
+    this.environment = environment;
+    this.store = store;
+    this.listener = listener;
+    // A restored log names the group that was backed up, which may still be at work.
+    this.roster =
+        store
+            .group()
+            .map(RosterCodec::decode)
+            .filter(logged -> !store.promised().leapsFrom(logged.epoch()))
+            .orElse(Roster.INITIAL);
+    // From a random start, so that a reply meant for an earlier run matches nothing in this one.
+    this.lastId = environment.random().nextLong(1L << 62);
+    this.readAtNanos = environment.loop().nanos();
+    this.member = incarnate();
+  }
+
+  public Member member() {
+    return member;
+  }
+
+  public String name() {
+    return settings.name();
+  }
+
+  /** Becomes a new incarnation, because the store has given up records. */
+  public void renew() {
+    if (roster.members().stream().anyMatch(member::continues)) {
+      listedRun = member;
+    }
+    member = incarnate();
+  }
+
+  /**
+   * This incarnation, and the last one of this process that a roster listed. Both are fenced by its
+   * promise.
+   */
+  public List<Member> runs() {
+    return listedRun == null ? List.of(member) : List.of(member, listedRun);
+  }
+
+  private Member incarnate() {
+    return new Member(
+        settings.name(),
+        environment.random().nextLong(),
+        store.diskId(),
+        settings.peer(),
+        settings.http(),
+        settings.zone());
+  }
+
+  public Tuning tuning() {
+    return settings.tuning();
+  }
+
+  public Formats.Range reads() {
+    return settings.reads();
+  }
+
+  /** Whether this node reads these formats. If not, it is about to stand aside. */
+  public boolean canRead(Formats formats) {
+    Optional<String> objection = reads().objectionTo(formats);
+    objection.ifPresent(this::cannotRead);
+    return objection.isEmpty();
+  }
+
+  public void cannotRead(String why) {
+    loop().execute(() -> listener.unreadable(why));
+  }
+
+  void metOtherCluster(ClusterRecord record) {
+    loop().execute(() -> listener.otherCluster(record));
+  }
+
+  public long newClusterId() {
+    return ClusterRecord.newId(environment.random());
+  }
+
+  public Store store() {
+    return store;
+  }
+
+  /** Whether the store has a salvaged state and nothing after it, so that nobody has read it. */
+  public boolean holdsOnlyASalvage() {
+    LogId last = store.last();
+    return last.epoch().leapsFrom(Epoch.NONE)
+        && last.position().equals(store.retainedAfter())
+        && store.epochAt(LogPosition.START.next()).equals(last.epoch());
+  }
+
+  public Loop loop() {
+    return environment.loop();
+  }
+
+  public long nextId() {
+    return ++lastId;
+  }
+
+  /** A random time of up to this long, to keep nodes from acting in step. */
+  public Duration jitter(Duration most) {
+    return Duration.ofNanos(environment.random().nextLong(most.toNanos()));
+  }
+
+  /**
+   * The clock for timeouts and leases, in nanoseconds from 0. It skips time that this process spent
+   * standing still, which is no fault of the others. Lag is never measured with it.
+   */
+  public long now() {
+    long nanos = loop().nanos();
+    now += Math.min(nanos - readAtNanos, STALL_NANOS);
+    readAtNanos = nanos;
+    return now;
+  }
+
+  /** Whether this long has gone by since a reading of {@link #now}. */
+  public boolean passed(Duration duration, long since) {
+    return now() - since >= duration.toNanos();
+  }
+
+  public Epoch epoch() {
+    return store.promised();
+  }
+
+  /** Stores an epoch if it is newer, and ends all that belonged to older ones. */
+  public void promise(Epoch epoch) {
+    if (epoch.isAfter(store.promised())) {
+      store.promise(epoch);
+      listener.newEpoch();
+    }
+  }
+
+  /** The newest roster that this node has heard of. */
+  public Roster roster() {
+    return roster;
+  }
+
+  public void learn(Roster heard) {
+    if (heard.isAfter(roster)) {
+      roster = heard;
+      listener.newRoster();
+      promise(heard.epoch());
+    }
+  }
+
+  /** The primary of this node's epoch, if it is known to have taken over. */
+  public Optional<Member> primary() {
+    return roster.epoch().equals(epoch()) ? roster.primary() : Optional.empty();
+  }
+
+  /** The registered nodes, by name, as last read. */
+  public List<Member> registry() {
+    return registry;
+  }
+
+  void setRegistry(List<Member> members) {
+    // A run that has just registered has had no connection to break.
+    Set<Member> before = new HashSet<>(registry);
+    members.stream()
+        .filter(run -> !before.contains(run))
+        .forEach(run -> unreachable.remove(run.peer()));
+    registry = members;
+  }
+
+  /** The zones that the primary has found to be far from its own, as last heard. */
+  public List<String> farZones() {
+    return farZones;
+  }
+
+  public void setFarZones(List<String> zones) {
+    farZones = zones;
+  }
+
+  public boolean isFar(Member node) {
+    return farZones.contains(node.zone());
+  }
+
+  /** Whether the way between this node and another leads into or out of a far zone. */
+  public boolean isFarFrom(Member other) {
+    return !other.zone().equals(member.zone()) && (isFar(member) || isFar(other));
+  }
+
+  /** The run that now goes by a listed member's name, which may be at another address. */
+  public Member locate(Member listed) {
+    return registry.stream()
+        .filter(run -> run.name().equals(listed.name()))
+        .findAny()
+        .orElse(listed);
+  }
+
+  /** The group's members and then the other registered nodes, without this one. */
+  public Stream<Member> others() {
+    return Stream.concat(roster.members().stream().map(this::locate), registry.stream())
+        .filter(other -> !other.name().equals(name()))
+        .distinct();
+  }
+
+  /**
+   * The group's members whose name another run has taken at another address, which may be this one.
+   * Each has either moved, or has been copied and is still at work where it is listed.
+   */
+  public Stream<Member> displaced() {
+    return roster.members().stream()
+        .filter(listed -> !listed.peer().isEmpty() && !listed.sharesAddressWith(member))
+        .filter(
+            listed -> listed.name().equals(name()) || !listed.sharesAddressWith(locate(listed)));
+  }
+
+  /** Whom a takeover may have to hear: the {@link #others}, and those {@link #displaced}. */
+  public Stream<Member> everyone() {
+    return Stream.concat(displaced(), others());
+  }
+
+  public void send(Member to, Message message) {
+    environment.network().send(to.peer(), envelope(message));
+  }
+
+  /** Sends bulk whose order does not matter, on several connections if it has far to go. */
+  public void sendInAnyOrder(Member to, Message message) {
+    if (isFarFrom(to)) {
+      environment.network().sendUnordered(to.peer(), envelope(message));
+    } else {
+      send(to, message);
+    }
+  }
+
+  /** See {@link Network#crossingNanos}. */
+  public long crossingNanos() {
+    return environment.network().crossingNanos();
+  }
+
+  public void knock(Member at, Consumer<Network.Door> done) {
+    environment.network().knock(at.peer(), done);
+  }
+
+  private Envelope envelope(Message message) {
+    return new Envelope(store.clusterId(), member, epoch(), message);
+  }
+
+  /**
+   * Whether a connection to the node broke or another run has taken its address, and nothing has
+   * come from it since.
+   */
+  public boolean isUnreachable(Member other) {
+    return unreachable.contains(other.peer()) || other.equals(replacedPrimary);
+  }
+
+  /** Whether this run of a node, which may be this one, is about to stop. */
+  public boolean isLeaving(Member node) {
+    return node.equals(leaving.get(node.name()));
+  }
+
+  public void noteLeaving(Member node) {
+    leaving.put(node.name(), node);
+  }
+
+  public void lostTouch(String peerAddress) {
+    unreachable.add(peerAddress);
+  }
+
+  public void heardFrom(Member other) {
+    unreachable.remove(other.peer());
+    primary()
+        .filter(primary -> primary.sharesAddressWith(other))
+        .ifPresent(primary -> replacedPrimary = primary.equals(other) ? null : primary);
+  }
+}

@@ -1,0 +1,103 @@
+package tessera.cluster.env;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import tessera.cluster.env.Message.AskNodeReport;
+import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.group.Member;
+
+/** Asks nodes for their reports, and gathers what comes back in time. */
+public final class NodePoller {
+  private record Poll(
+      List<Member> asked,
+      Predicate<Member> excused,
+      Map<Member, NodeReport> nodeReports,
+      Runnable onFirstAnswer,
+      Consumer<Map<Member, NodeReport>> done) {}
+
+  private final LocalNode self;
+  private final Function<Long, NodeReport> own;
+  private final Map<Long, Poll> open = new HashMap<>();
+  private BiConsumer<Member, NodeReport> observer = (_, _) -> {};
+
+  public NodePoller(LocalNode self, Function<Long, NodeReport> own) {
+    this.self = self;
+    this.own = own;
+  }
+
+  /** Shows the observer every node report that a poll gathers. */
+  void observe(BiConsumer<Member, NodeReport> next) {
+    observer = next;
+  }
+
+  /**
+   * Ends once every node has answered or is known to be down. The result has this node's report
+   * too.
+   */
+  public void ask(List<Member> nodes, Duration patience, Consumer<Map<Member, NodeReport>> done) {
+    ask(nodes, patience, () -> {}, done);
+  }
+
+  /** The same, for a caller that times its link by the quickest answer. */
+  public void ask(
+      List<Member> nodes,
+      Duration patience,
+      Runnable onFirstAnswer,
+      Consumer<Map<Member, NodeReport>> done) {
+    open(
+        new Poll(nodes, self::isUnreachable, new LinkedHashMap<>(), onFirstAnswer, done), patience);
+  }
+
+  /** Waits even for nodes that seem to be down, which may have started again since. */
+  public void askAll(
+      List<Member> nodes, Duration patience, Consumer<Map<Member, NodeReport>> done) {
+    open(new Poll(nodes, _ -> false, new LinkedHashMap<>(), () -> {}, done), patience);
+  }
+
+  private void open(Poll poll, Duration patience) {
+    long id = self.nextId();
+    open.put(id, poll);
+    poll.asked().forEach(node -> self.send(node, new AskNodeReport(id)));
+    self.loop().schedule(patience, () -> finish(id));
+  }
+
+  public void onAsk(Member from, AskNodeReport ask) {
+    self.send(from, own.apply(ask.id()));
+  }
+
+  public void onNodeReport(Member from, NodeReport nodeReport) {
+    self.learn(nodeReport.roster());
+    Poll poll = open.get(nodeReport.id());
+    if (poll == null) {
+      return;
+    }
+    if (poll.nodeReports().isEmpty()) {
+      poll.onFirstAnswer().run();
+    }
+    poll.nodeReports().put(from, nodeReport);
+    Set<String> answered =
+        poll.nodeReports().keySet().stream().map(Member::peer).collect(Collectors.toSet());
+    if (poll.asked().stream()
+        .allMatch(node -> answered.contains(node.peer()) || poll.excused().test(node))) {
+      finish(nodeReport.id());
+    }
+  }
+
+  private void finish(long id) {
+    Poll poll = open.remove(id);
+    if (poll != null) {
+      poll.nodeReports().put(self.member(), own.apply(id));
+      poll.nodeReports().forEach(observer);
+      poll.done().accept(poll.nodeReports());
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package tessera.cluster.group;
+
+import java.util.List;
+import tessera.store.id.LogId;
+
+/**
+ * How a cluster was made from the running nodes of another, or from its backup.
+ *
+ * @param ancestors the ids that its log must name. The last is that other cluster.
+ * @param founders the nodes that may bring their logs with them
+ * @param end where the best of those logs ended
+ */
+public record ClusterOrigin(List<Long> ancestors, List<Founder> founders, LogId end) {
+  /** A node that the operator named, and the disk with which it answered. */
+  public record Founder(String name, long diskId) {
+    public static Founder of(Member node) {
+      return new Founder(node.name(), node.diskId());
+    }
+  }
+
+  /**
+   * Whether a node of another cluster is to move to this one. One whose log has gone on since the
+   * founding is not: it holds writes of the old cluster, which moving could erase.
+   */
+  public boolean admits(long clusterId, Member node, LogId logEnd) {
+    return ancestors.getLast() == clusterId
+        && founders.contains(Founder.of(node))
+        && logEnd.compareTo(end) <= 0;
+  }
+}

@@ -1,0 +1,233 @@
+package tessera.cluster.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.env.Network.Envelope;
+
+/**
+ * The sending end of one connection, from its first message until it fails or falls idle. All but
+ * {@link #send} runs on its I/O thread.
+ */
+final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
+  /** How often the other end shows a sign of life. */
+  static final long BEAT_MILLIS = 250;
+
+  /** The sign of life of a receiver at which a frame is arriving. Any other is zero. */
+  static final byte MID_FRAME = 1;
+
+  static final long MAX_BACKLOG_BYTES = 64 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(OutboundConnection.class);
+  private static final int MAX_UNENCODED_MESSAGES = 16_384;
+
+  /** Counted in beats and not by the clock, so that a pause of this process blames no peer. */
+  static final int MAX_SILENT_BEATS = 8;
+
+  /** No longer than TCP waits to repeat its first packet, after which it backs off. */
+  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
+  enum End {
+    /** The peer's machine refused or closed the connection. */
+    REFUSED,
+    UNREACHABLE,
+    IDLE
+  }
+
+  private final String peer;
+  private final Encryption encryption;
+  private final EventLoop thread;
+  private final FrameCodec<Envelope> codec;
+  private final long maxIdleBeats;
+  private final Runnable onMidFrame;
+  private final Consumer<End> onEnd;
+  private final AtomicInteger unencoded = new AtomicInteger();
+  private final Queue<ByteBuf> awaitingConnection = new ArrayDeque<>();
+  private @Nullable Channel connection;
+  private long backlogBytes;
+  private int silentBeats;
+  private long idleBeats;
+  private boolean ended;
+
+  OutboundConnection(
+      String peer,
+      Encryption encryption,
+      EventLoop thread,
+      FrameCodec<Envelope> codec,
+      Duration idle,
+      Runnable onMidFrame,
+      Consumer<End> onEnd) {
+    this.peer = peer;
+    this.encryption = encryption;
+    this.thread = thread;
+    this.codec = codec;
+    this.maxIdleBeats = idle.toMillis() / BEAT_MILLIS;
+    this.onMidFrame = onMidFrame;
+    this.onEnd = onEnd;
+  }
+
+  /** Connects after the delay. Looking up a name may block, so it has a thread of its own. */
+  void open(Duration delay) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            Thread.sleep(delay);
+            InetSocketAddress address = Address.parse(peer).resolve();
+            PeerNetwork.runUnlessClosed(thread, () -> connect(address));
+          } catch (UnknownHostException | IllegalArgumentException | InterruptedException e) {
+            LOG.debug("Cannot find {}", peer, e);
+            PeerNetwork.runUnlessClosed(thread, () -> end(End.UNREACHABLE));
+          }
+        });
+  }
+
+  private void connect(InetSocketAddress address) {
+    ChannelFuture attempt =
+        new Bootstrap()
+            .group(thread)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(this)
+            .connect(address);
+    var _ =
+        attempt.addListener(
+            _ -> {
+              Throwable failure = attempt.cause();
+              if (failure == null) {
+                connected(attempt.channel());
+              } else if (failure instanceof ConnectTimeoutException) {
+                end(End.UNREACHABLE);
+              } else {
+                end(failure instanceof ConnectException ? End.REFUSED : End.UNREACHABLE);
+              }
+            });
+  }
+
+  private void connected(Channel channel) {
+    connection = channel;
+    if (channel.localAddress().equals(channel.remoteAddress())) {
+      // TCP lets a socket connect to itself when it is given the dead peer's port as its own.
+      end(End.REFUSED);
+      return;
+    }
+    encryption.addTo(channel);
+    Future<?> watching =
+        thread.scheduleWithFixedDelay(this::beat, BEAT_MILLIS, BEAT_MILLIS, MILLISECONDS);
+    var _ = channel.closeFuture().addListener(_ -> watching.cancel(false));
+    for (ByteBuf frame; (frame = awaitingConnection.poll()) != null; ) {
+      write(channel, frame);
+    }
+    channel.flush();
+  }
+
+  /** Any thread. */
+  void send(Envelope envelope) {
+    if (unencoded.get() < MAX_UNENCODED_MESSAGES) {
+      unencoded.incrementAndGet();
+      PeerNetwork.runUnlessClosed(thread, () -> transmit(envelope));
+    }
+  }
+
+  private void transmit(Envelope envelope) {
+    unencoded.decrementAndGet();
+    // The bound is on what already waits, so that one message larger than it still passes.
+    if (ended || backlogBytes > MAX_BACKLOG_BYTES) {
+      return;
+    }
+    // A composite buffer grows without copying what it holds.
+    ByteBuf frame = ByteBufAllocator.DEFAULT.compositeDirectBuffer(Integer.MAX_VALUE);
+    try {
+      codec.encode(envelope, frame);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      frame.release();
+      LOG.error("Dropping a {} for {}", envelope.message().getClass().getSimpleName(), peer, e);
+      return;
+    }
+    idleBeats = 0;
+    backlogBytes += frame.readableBytes();
+    if (connection == null) {
+      awaitingConnection.add(frame);
+    } else {
+      Channel channel = connection;
+      write(channel, frame);
+      channel.flush();
+    }
+  }
+
+  private void write(Channel channel, ByteBuf frame) {
+    int heldBytes = frame.readableBytes();
+    var _ = channel.write(frame).addListener(_ -> backlogBytes -= heldBytes);
+  }
+
+  private void beat() {
+    if (++silentBeats > MAX_SILENT_BEATS) {
+      // After a partition, TCP's back-off would keep this connection quiet for as long again.
+      LOG.debug("Giving up a silent connection to {}", peer);
+      end(End.UNREACHABLE);
+    } else if (backlogBytes > 0 || unencoded.get() > 0) {
+      idleBeats = 0;
+    } else if (++idleBeats > maxIdleBeats) {
+      end(End.IDLE);
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf signsOfLife) {
+    silentBeats = 0;
+    while (signsOfLife.isReadable()) {
+      if (signsOfLife.readByte() == MID_FRAME) {
+        onMidFrame.run();
+      }
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    end(End.REFUSED);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("The connection to {} failed", peer, cause);
+    end(End.REFUSED);
+  }
+
+  private void end(End reason) {
+    if (ended) {
+      return;
+    }
+    ended = true;
+    onEnd.accept(reason);
+    awaitingConnection.forEach(ByteBuf::release);
+    awaitingConnection.clear();
+    if (connection != null && connection.isOpen()) {
+      if (reason != End.IDLE) {
+        // Or the kernel would go on delivering stale messages beside the next connection's.
+        connection.config().setOption(ChannelOption.SO_LINGER, 0);
+      }
+      var _ = connection.close();
+    }
+  }
+}

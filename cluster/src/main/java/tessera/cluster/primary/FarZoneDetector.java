@@ -1,0 +1,148 @@
+package tessera.cluster.primary;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.env.IntervalTimer;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.NodePoller;
+import tessera.cluster.group.Member;
+
+/**
+ * Finds the zones that are far from the primary, by timing questions to their nodes. The relay tree
+ * and the choice of standbys follow from that, and nothing that is needed for safety.
+ *
+ * <p>A busy node answers late too. So only the quickest of many answers from several nodes counts,
+ * and only by how much it exceeds the nearest zone's, which has the primary's own delays in it.
+ */
+final class FarZoneDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(FarZoneDetector.class);
+
+  // A zone becomes far at the first of these, and near again below the second.
+  private static final long FAR_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long NEAR_NANOS = Duration.ofMillis(12).toNanos();
+
+  /** The first question of a series may have to open the connections. */
+  private static final int QUESTIONS_PER_SERIES = 4;
+
+  private static final int FEWEST_SERIES = 2;
+  private static final int MOST_SERIES = 4;
+  private static final int NODES_PER_ZONE = 4;
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final Duration BETWEEN_SERIES = Duration.ofMillis(250);
+  private static final Duration REMEASURED = Duration.ofSeconds(3);
+
+  private static final class Zone {
+    final Deque<Long> quickestNanos = new ArrayDeque<>();
+    long askedAt = -REMEASURED.toNanos();
+    int turn;
+
+    boolean isMeasured() {
+      return quickestNanos.size() >= FEWEST_SERIES;
+    }
+  }
+
+  private final LocalNode self;
+  private final NodePoller poller;
+  private final IntervalTimer measuring;
+  private final Map<String, Zone> zones = new TreeMap<>();
+  private boolean closed;
+
+  FarZoneDetector(LocalNode self, NodePoller poller) {
+    this.self = self;
+    this.poller = poller;
+    this.measuring = new IntervalTimer(self, BETWEEN_SERIES);
+    // What the last primary found holds until it is measured again, if this one is near it.
+    if (self.isFar(self.member())) {
+      self.setFarZones(List.of());
+    }
+  }
+
+  void tick() {
+    if (!measuring.isDue()) {
+      return;
+    }
+    Map<String, List<Member>> nodes =
+        self.registry().stream()
+            .filter(node -> !node.name().equals(self.name()))
+            .collect(groupingBy(Member::zone));
+    zones.keySet().retainAll(nodes.keySet());
+    if (nodes.size() < 2) {
+      return;
+    }
+    nodes.keySet().forEach(name -> zones.computeIfAbsent(name, _ -> new Zone()));
+    Map.Entry<String, Zone> next =
+        Collections.min(zones.entrySet(), comparingLong(entry -> entry.getValue().askedAt));
+    Zone zone = next.getValue();
+    if (self.passed(REMEASURED, zone.askedAt)
+        || !zones.values().stream().allMatch(Zone::isMeasured)) {
+      List<Member> members = requireNonNull(nodes.get(next.getKey()));
+      zone.askedAt = self.now();
+      Member node =
+          members.get(Math.floorMod(zone.turn++, Math.min(NODES_PER_ZONE, members.size())));
+      ask(zone, node, QUESTIONS_PER_SERIES, Long.MAX_VALUE);
+    }
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void ask(Zone zone, Member node, int left, long quickestNanos) {
+    long askedNanos = self.loop().nanos();
+    poller.ask(
+        List.of(node),
+        PATIENCE,
+        nodeReports -> {
+          if (closed || !nodeReports.containsKey(node)) {
+            return;
+          }
+          long quickest = Math.min(quickestNanos, self.loop().nanos() - askedNanos);
+          if (left > 1) {
+            ask(zone, node, left - 1, quickest);
+            return;
+          }
+          zone.quickestNanos.addLast(quickest);
+          if (zone.quickestNanos.size() > MOST_SERIES) {
+            zone.quickestNanos.removeFirst();
+          }
+          judge();
+        });
+  }
+
+  private void judge() {
+    long nearestNanos =
+        zones.values().stream()
+            .flatMap(zone -> zone.quickestNanos.stream())
+            .min(Long::compare)
+            .orElse(0L);
+    List<String> far =
+        zones.entrySet().stream()
+            .filter(entry -> isFar(entry.getKey(), entry.getValue(), nearestNanos))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!far.equals(self.farZones())) {
+      LOG.info("The zones that are far from the primary are now {}", far);
+      self.setFarZones(far);
+    }
+  }
+
+  private boolean isFar(String name, Zone zone, long nearestNanos) {
+    boolean wasFar = self.farZones().contains(name);
+    if (!zone.isMeasured()) {
+      return wasFar;
+    }
+    return !name.equals(self.member().zone())
+        && Collections.min(zone.quickestNanos) - nearestNanos >= (wasFar ? NEAR_NANOS : FAR_NANOS);
+  }
+}

@@ -1,0 +1,111 @@
+package tessera.cluster.primary;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import tessera.cluster.env.IntervalTimer;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Message.Invite;
+import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.group.FencedNodes;
+import tessera.cluster.group.Member;
+import tessera.cluster.role.NodeContext;
+import tessera.store.id.LogId;
+
+/**
+ * A forced epoch, until its group is listed. Nothing has been given up yet, so it ends if a node
+ * returns with a better log. And no node may follow it, which drops that node's own records, before
+ * its log has been seen.
+ *
+ * <p>The group may not be listed while the old primary can hold a {@link PrimaryLease}. A node that
+ * answers a poll of this epoch has promised it, and so renews none.
+ */
+final class ForcedEpoch {
+  private static final Duration POLL = Duration.ofSeconds(2);
+  private static final Duration ALONE = Duration.ofSeconds(30);
+
+  private final NodeContext context;
+  private final LocalNode self;
+  private final LogId adopted;
+  private final IntervalTimer polling;
+  private final Set<Member> admitted = new HashSet<>();
+  private final long startedAt;
+  private OptionalLong oldLeaseEndsAt = OptionalLong.empty();
+  private long accompaniedAt;
+  private boolean over;
+
+  /** To be made before the epoch's first record. */
+  ForcedEpoch(NodeContext context) {
+    this.context = context;
+    this.self = context.self();
+    this.adopted = self.store().validEnd().last();
+    this.polling = new IntervalTimer(self, Duration.ofMillis(500));
+    this.startedAt = self.now();
+    this.accompaniedAt = startedAt;
+    admitted.addAll(self.runs());
+  }
+
+  boolean admits(Member node) {
+    return over || admitted.contains(node);
+  }
+
+  boolean awaitsOldLease() {
+    return oldLeaseEndsAt.isEmpty() || self.now() < oldLeaseEndsAt.getAsLong();
+  }
+
+  void tick() {
+    if (!over && polling.isDue()) {
+      context.poller().ask(self.everyone().toList(), POLL, this::polled);
+    }
+  }
+
+  void end() {
+    over = true;
+  }
+
+  private void polled(Map<Member, NodeReport> nodeReports) {
+    if (over) {
+      return;
+    }
+    for (Map.Entry<Member, NodeReport> entry : nodeReports.entrySet()) {
+      Member node = entry.getKey();
+      LogId end = context.coordination().worthOf(entry.getValue());
+      if (!self.store().contains(entry.getValue().log().last())
+          && (end.compareTo(adopted) > 0
+              || context.fallback().hasOverlooked(node, entry.getValue()))) {
+        giveUp(node.name() + " is back, with a log that ends at " + end);
+        return;
+      }
+    }
+    admitted.addAll(nodeReports.keySet());
+    FencedNodes fenced = new FencedNodes(self.roster(), admitted);
+    if (fenced.hasPrimary()) {
+      oldLeaseEndsAt = OptionalLong.of(self.now());
+    } else if (oldLeaseEndsAt.isEmpty()) {
+      if (fenced.stopsPrimary()) {
+        oldLeaseEndsAt = OptionalLong.of(self.now() + PrimaryLease.TERM_AND_MARGIN.toNanos());
+      } else if (self.passed(ALONE, startedAt)) {
+        giveUp("the old group no longer answers, so its primary cannot be stopped");
+        return;
+      }
+    }
+    // A damaged node, or one that has made way, has no other word that this is still under way.
+    nodeReports.forEach(
+        (node, nodeReport) -> {
+          if (nodeReport.trouble() != null && !node.equals(self.member())) {
+            self.send(node, new Invite(self.roster()));
+          }
+        });
+    if (nodeReports.size() > 1) {
+      accompaniedAt = self.now();
+    } else if (self.passed(ALONE, accompaniedAt)) {
+      giveUp("no node is left to be the standby");
+    }
+  }
+
+  private void giveUp(String reason) {
+    context.transitions().stepDown("giving up the forced recovery: " + reason);
+  }
+}

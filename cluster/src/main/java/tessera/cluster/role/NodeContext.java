@@ -1,0 +1,25 @@
+package tessera.cluster.role;
+
+import tessera.cluster.env.CoordinatorClient;
+import tessera.cluster.env.LinkCongestion;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.NodePoller;
+import tessera.cluster.fresh.Freshness;
+import tessera.cluster.fresh.LatestTokenQueries;
+import tessera.cluster.replication.BlobFetcher;
+import tessera.cluster.replication.Children;
+import tessera.cluster.replication.RecordAssembler;
+
+/** The parts of a node that outlive any one role state. */
+public record NodeContext(
+    RoleTransitions transitions,
+    LocalNode self,
+    CoordinatorClient coordination,
+    LogFallback fallback,
+    NodePoller poller,
+    LinkCongestion congestion,
+    Freshness freshness,
+    LatestTokenQueries latest,
+    Children children,
+    RecordAssembler assembler,
+    BlobFetcher fetcher) {}

@@ -1,0 +1,265 @@
+package tessera.cluster.write;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Message.Bounced;
+import tessera.cluster.env.Message.Forward;
+import tessera.cluster.env.Message.Forwarded;
+import tessera.cluster.env.Message.Reconfigure;
+import tessera.cluster.env.Message.Working;
+import tessera.cluster.primary.Primary;
+import tessera.index.Refusal.Code;
+import tessera.index.memory.HeapPool;
+import tessera.index.schema.Schema;
+import tessera.index.segment.LiveSegment;
+import tessera.store.read.Snapshot;
+import tessera.store.write.Batch;
+import tessera.store.write.Requester;
+import tessera.store.write.StoreWriter;
+import tessera.store.write.WriteOutcome;
+
+/**
+ * The primary's door for batches, its own clients' and forwarded ones: admits, parses and submits
+ * them.
+ */
+public final class WriteAdmission {
+  private static final Logger LOG = LoggerFactory.getLogger(WriteAdmission.class);
+  private static final WriteOutcome STANDBY_BEHIND =
+      new WriteOutcome.Refused(Code.OVERLOADED, "a standby is falling behind");
+  private static final WriteOutcome MUCH_TO_INDEX =
+      new WriteOutcome.Refused(Code.OVERLOADED, "too many patched listings wait to be indexed");
+  private static final Duration REMIND_EVERY = Duration.ofSeconds(3);
+  private static final Duration REMIND_FOR = Duration.ofMinutes(5);
+
+  private final LocalNode self;
+  private final Supplier<Optional<Primary>> primary;
+  private final BatchParser parser;
+  private final LateRequestFilter lateRequests;
+  private final WriteBudget budget = new WriteBudget();
+
+  /** Batches with a filter may wait for minutes, so once parsed they take no room from the rest. */
+  private final WriteBudget bulkBudget = new WriteBudget();
+
+  private final WriteBacklog backlog = new WriteBacklog();
+
+  public WriteAdmission(LocalNode self, Supplier<Optional<Primary>> primary) {
+    this.self = self;
+    this.parser = new BatchParser(self.loop());
+    this.lateRequests = new LateRequestFilter(self);
+    this.primary = primary;
+  }
+
+  /**
+   * Replies exactly once with {@link Forwarded} or {@link Bounced}, and before that perhaps with
+   * {@link Message.AskWanted} and {@link Working}.
+   */
+  public void take(String sender, Forward write, Consumer<Message> reply) {
+    if (writer().isEmpty()) {
+      reply.accept(new Bounced(write.id()));
+      return;
+    }
+    if (primary.get().filter(Primary::isOutrunningAStandby).isPresent()) {
+      reply.accept(answer(write.id(), STANDBY_BEHIND));
+      return;
+    }
+    WriteBudget.Share share =
+        backlog.sheds(self.now()) ? null : budget.tryTake(write.body()).orElse(null);
+    if (share == null) {
+      reply.accept(answer(write.id(), WriteBudget.SPENT));
+      return;
+    }
+    // This node's own clients' bodies have been counted by its server.
+    HeapPool.Account body = self.loop().heap().open();
+    if (!sender.equals(self.name()) && !body.resize(write.body().length)) {
+      share.giveBack();
+      reply.accept(answer(write.id(), WriteBudget.SPENT));
+      return;
+    }
+    HeapPool.Account lines = self.loop().heap().open();
+    WriteBacklog.Entry entry = backlog.add(write.body(), self.now());
+    Consumer<Message> finish =
+        message -> {
+          backlog.remove(entry, self.now());
+          share.giveBack();
+          body.close();
+          lines.close();
+          reply.accept(message);
+        };
+    Consumer<Batch> start =
+        batch -> {
+          if (batch.isBulk()) {
+            // Its wait says nothing of how far behind the other writes are.
+            backlog.remove(entry, self.now());
+            share.giveBack();
+            submitBulk(sender, write, batch, finish, reply);
+          } else {
+            backlog.restore(entry);
+            submit(write.id(), batch, finish);
+          }
+        };
+    Schema schema;
+    long listingBytes;
+    try (Snapshot newest = self.store().snapshots().newest()) {
+      schema = newest.index().schema();
+      listingBytes = meanListingBytes(newest.index().segments());
+    }
+    parser.add(
+        write.body().length,
+        () -> Batch.parse(write.body(), write.key(), schema, lines),
+        batch -> {
+          if (!backlog.takesRewrites(entry, batch.rewrites() * listingBytes, self.now())) {
+            finish.accept(answer(write.id(), MUCH_TO_INDEX));
+            return;
+          }
+          lateRequests.admit(
+              write.id(),
+              write.wantedAt(),
+              reply,
+              () -> start.accept(batch),
+              () -> finish.accept(new Bounced(write.id())));
+          // Its sender may be dead, and waiting for that is no load.
+          lateRequests.ifSlowToAnswer(write.id(), () -> backlog.remove(entry, self.now()));
+        },
+        failure -> finish.accept(answer(write.id(), refusalFor(failure))));
+  }
+
+  /** As for a batch. A change is never shed, since it may be what ends an overload. */
+  public void take(Reconfigure request, Consumer<Message> reply) {
+    Runnable bounce = () -> reply.accept(new Bounced(request.id()));
+    if (writer().isEmpty()) {
+      bounce.run();
+    } else {
+      lateRequests.admit(
+          request.id(), request.wantedAt(), reply, () -> submit(request, reply), bounce);
+    }
+  }
+
+  /** A key may be settled at any time, so it does not matter whether its client still waits. */
+  public void take(Message.Settle request, Consumer<Message> reply) {
+    writer()
+        .ifPresentOrElse(
+            open ->
+                open.settle(request.key(), outcome -> reply.accept(answer(request.id(), outcome))),
+            () -> reply.accept(new Bounced(request.id())));
+  }
+
+  public void onWanted(Message.Wanted answer) {
+    lateRequests.onWanted(answer);
+  }
+
+  private Forwarded answer(long id, WriteOutcome outcome) {
+    return new Forwarded(id, outcome, lateRequests.now());
+  }
+
+  private void submit(Reconfigure request, Consumer<Message> reply) {
+    writer()
+        .ifPresentOrElse(
+            open ->
+                open.reconfigure(
+                    request.change(),
+                    request.key(),
+                    outcome -> reply.accept(answer(request.id(), outcome))),
+            () -> reply.accept(new Bounced(request.id())));
+  }
+
+  private void submit(long id, Batch batch, Consumer<Message> finish) {
+    writer()
+        .ifPresentOrElse(
+            open -> open.submit(batch, outcome -> finish.accept(answer(id, outcome))),
+            () -> finish.accept(new Bounced(id)));
+  }
+
+  /** It may take longer than a sender waits in silence. */
+  private void submitBulk(
+      String sender,
+      Forward write,
+      Batch batch,
+      Consumer<Message> finish,
+      Consumer<Message> reply) {
+    long id = write.id();
+    WriteBudget.Share share = bulkBudget.tryTake(write.body()).orElse(null);
+    if (share == null) {
+      finish.accept(answer(id, WriteBudget.SPENT));
+      return;
+    }
+    reply.accept(new Working(id));
+    Message.ClockReading queuedAt = lateRequests.now();
+    CompletableFuture<Message> answer = new CompletableFuture<>();
+    Consumer<Message> end =
+        message -> {
+          answer.complete(message);
+          share.giveBack();
+          finish.accept(wasGivenUp(message) ? new Bounced(id) : message);
+        };
+    Requester requester =
+        new Requester() {
+          @Override
+          public void accept(WriteOutcome outcome) {
+            end.accept(answer(id, outcome));
+          }
+
+          @Override
+          public String sender() {
+            return sender;
+          }
+
+          @Override
+          public void confirm(Runnable waiting, Runnable gone) {
+            lateRequests.readmit(sender, id, write.wantedAt(), queuedAt, reply, waiting, gone);
+          }
+        };
+    writer()
+        .ifPresentOrElse(open -> open.submit(batch, requester), () -> end.accept(new Bounced(id)));
+    remind(new Working(id), answer, reply, self.now());
+  }
+
+  /** Such a batch was not logged, so its sender can take it to the next primary. */
+  private boolean wasGivenUp(Message answer) {
+    return writer().isEmpty()
+        && answer instanceof Forwarded(_, WriteOutcome.Refused refused, _)
+        && refused.code() == Code.UNAVAILABLE;
+  }
+
+  private void remind(Working message, Future<?> answer, Consumer<Message> reply, long since) {
+    self.loop()
+        .schedule(
+            REMIND_EVERY,
+            () -> {
+              if (!answer.isDone() && !self.passed(REMIND_FOR, since)) {
+                reply.accept(message);
+                remind(message, answer, reply, since);
+              }
+            });
+  }
+
+  private Optional<StoreWriter> writer() {
+    return primary.get().flatMap(Primary::writer);
+  }
+
+  private static long meanListingBytes(List<LiveSegment> segments) {
+    long bytes = 0;
+    long listings = 0;
+    for (LiveSegment live : segments) {
+      bytes += live.segment().sizeBytes();
+      listings += live.segment().size();
+    }
+    return bytes / Math.max(1, listings);
+  }
+
+  /** Nothing is logged yet, so even a bug in parsing costs only this batch. */
+  private static WriteOutcome refusalFor(Exception failure) {
+
+    LOG.error("A batch could not be read", failure);
+    return new WriteOutcome.Refused(
+        Code.INVALID_REQUEST, "the batch could not be read: " + failure);
+  }
+}

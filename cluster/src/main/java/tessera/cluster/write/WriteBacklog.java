@@ -1,0 +1,102 @@
+package tessera.cluster.write;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import tessera.store.env.DecayingSum;
+
+/**
+ * The batches that a primary has taken and not yet answered, wherever they wait: to be parsed, to
+ * be flushed, or for a standby. A bound in bytes alone would let seconds of short patches pile up.
+ */
+final class WriteBacklog {
+  private static final Duration MAX_WAIT = Duration.ofMillis(250);
+  private static final Duration CALM_AFTER = Duration.ofSeconds(1);
+
+  /**
+   * About two full flushes. So much is always let in: it keeps the writer busy while others are
+   * refused, and one slow batch or a short stall then turns nobody away.
+   */
+  private static final long ALWAYS_ALLOWED_BYTES = 4 << 20;
+
+  // A short patch can have a long listing indexed again, so that work has bounds of its own.
+  private static final long SMALL_REWRITE_BYTES = 256 << 10;
+  private static final long BURST_REWRITE_BYTES = 256 << 20;
+  private static final long STEADY_REWRITE_BYTES = 32 << 20;
+  private static final Duration BURST = Duration.ofSeconds(1);
+
+  /** Compared by identity. */
+  static final class Entry {
+    private final long arrivedNanos;
+    private final long costBytes;
+    private long rewriteBytes;
+
+    private Entry(long arrivedNanos, long costBytes) {
+      this.arrivedNanos = arrivedNanos;
+      this.costBytes = costBytes;
+    }
+  }
+
+  private final SequencedSet<Entry> entries = new LinkedHashSet<>();
+  private long costBytes;
+  private long rewriteBytes;
+  private final DecayingSum answeredBytes = new DecayingSum(MAX_WAIT);
+  private long calmNanos = Long.MIN_VALUE;
+
+  /**
+   * Whether to refuse a batch now. A burst is let in until its oldest batch has waited too long.
+   * From then on, until there is a calm, only so much is let in as has lately been answered in that
+   * time. Going by age alone, a flood would be let in whole each time that the backlog had cleared.
+   */
+  boolean sheds(long nowNanos) {
+    long behindBytes = entries.isEmpty() ? 0 : costBytes - entries.getFirst().costBytes;
+    if (behindBytes <= ALWAYS_ALLOWED_BYTES) {
+      return false;
+    }
+    boolean stale = nowNanos - entries.getFirst().arrivedNanos > MAX_WAIT.toNanos();
+    if (stale || (nowNanos < calmNanos && behindBytes > answeredBytes.at(nowNanos))) {
+      calmNanos = nowNanos + CALM_AFTER.toNanos();
+      return true;
+    }
+    return false;
+  }
+
+  Entry add(byte[] body, long nowNanos) {
+    Entry entry = new Entry(nowNanos, WriteBudget.costBytes(body));
+    entries.add(entry);
+    costBytes += entry.costBytes;
+    return entry;
+  }
+
+  /**
+   * Counts the listings that a parsed batch may have indexed again, or returns false if it is to be
+   * refused for them. Only such batches are, so that other writes keep getting in.
+   */
+  boolean takesRewrites(Entry entry, long bytes, long nowNanos) {
+    boolean isBurst = nowNanos - entries.getFirst().arrivedNanos <= BURST.toNanos();
+    if (bytes > SMALL_REWRITE_BYTES
+        && rewriteBytes > (isBurst ? BURST_REWRITE_BYTES : STEADY_REWRITE_BYTES)) {
+      return false;
+    }
+    entry.rewriteBytes = bytes;
+    rewriteBytes += bytes;
+    return true;
+  }
+
+  /** Counts a batch again, as the newest, if it has been removed. */
+  void restore(Entry entry) {
+    if (entries.add(entry)) {
+      costBytes += entry.costBytes;
+      rewriteBytes += entry.rewriteBytes;
+    }
+  }
+
+  /** Safe to repeat. */
+  void remove(Entry entry, long nowNanos) {
+    if (entries.remove(entry)) {
+      costBytes -= entry.costBytes;
+      rewriteBytes -= entry.rewriteBytes;
+      answeredBytes.add(entry.costBytes, nowNanos);
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package tessera.index.listing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import org.apache.lucene.store.ByteArrayDataOutput;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
+import tools.jackson.core.io.JsonStringEncoder;
+
+/**
+ * One top-level member of a listing, and the writer of the stored form:
+ *
+ * <pre>
+ * listing = member*        in {@link #compareTo} order, so the id is first
+ * member  = tag name? value
+ * tag     = byte           the field's ordinal, or 255 for a field outside the schema
+ * name    = vint bytes     only after 255: the name, escaped for JSON, without quotes
+ * value   = vint bytes     JSON as it was sent, on one line; in a patch, empty to remove the field
+ * </pre>
+ *
+ * A value that starts with a space was stored before its field got its type, and does not fit it.
+ * The segment that holds a listing {@linkplain ValueCompression packs} its long values, and
+ * supplies the version, the checksum and the schema.
+ */
+record StoredMember(int tag, BytesRef name, BytesRef value) implements Comparable<StoredMember> {
+  static final int ID = 0;
+  static final int NAMED = 255;
+  static final BytesRef NONE = new BytesRef();
+
+  /** Comes before a value that is older than its field, and does not fit it. JSON ignores it. */
+  private static final byte MISFIT = ' ';
+
+  /** One that is outside the schema. */
+  static StoredMember named(String name, BytesRef value) {
+    return new StoredMember(NAMED, new BytesRef(escape(name).getBytes(UTF_8)), value);
+  }
+
+  /**
+   * This member under a schema that may have a field of its name, or another type for its field.
+   */
+  StoredMember under(Schema next) {
+    Optional<Field> field =
+        tag == NAMED ? next.field(name.utf8ToString()) : Optional.of(next.fields().get(tag));
+    if (field.isEmpty()) {
+      return this;
+    }
+    int mark = isMisfit(value.bytes, value.offset) ? 1 : 0;
+    BytesRef json = new BytesRef(value.bytes, value.offset + mark, value.length - mark);
+    BytesRefBuilder marked = new BytesRefBuilder();
+    if (!LineReader.fits(json, field.get(), next)) {
+      marked.append(MISFIT);
+    }
+    marked.append(json);
+    return new StoredMember(field.get().ordinal(), NONE, marked.get());
+  }
+
+  /** Whether a value is only stored, though the schema has its field. */
+  static boolean isMisfit(byte[] stored, int valueOffset) {
+    return stored[valueOffset] == MISFIT;
+  }
+
+  /** Its name, escaped for JSON. */
+  String nameIn(Schema schema) {
+    return tag == NAMED ? name.utf8ToString() : schema.fields().get(tag).name();
+  }
+
+  static String escape(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) < ' ' || text.charAt(i) == '"' || text.charAt(i) == '\\') {
+        StringBuilder escaped = new StringBuilder();
+        JsonStringEncoder.getInstance().quoteAsString(text, escaped);
+        return escaped.toString();
+      }
+    }
+    return text;
+  }
+
+  static byte[] quote(String text) {
+    return ('"' + escape(text) + '"').getBytes(UTF_8);
+  }
+
+  /** The schema's fields by ordinal, then the others by name. A patch is then one merge. */
+  @Override
+  public int compareTo(StoredMember other) {
+    return tag != other.tag ? Integer.compare(tag, other.tag) : name.compareTo(other.name);
+  }
+
+  /** The stored form of members that are in order. */
+  static byte[] encode(List<StoredMember> members) {
+    int sizeBytes = 0;
+    for (StoredMember member : members) {
+      sizeBytes += 1 + (member.tag == NAMED ? sizeOf(member.name) : 0) + sizeOf(member.value);
+    }
+    byte[] stored = new byte[sizeBytes];
+    ByteArrayDataOutput out = new ByteArrayDataOutput(stored);
+    for (StoredMember member : members) {
+      out.writeByte((byte) member.tag);
+      if (member.tag == NAMED) {
+        write(member.name, out);
+      }
+      write(member.value, out);
+    }
+    return stored;
+  }
+
+  private static int sizeOf(BytesRef bytes) {
+    int lengthBits = Integer.SIZE - Integer.numberOfLeadingZeros(bytes.length | 1);
+    return Math.ceilDiv(lengthBits, 7) + bytes.length;
+  }
+
+  private static void write(BytesRef bytes, ByteArrayDataOutput out) {
+    try {
+      out.writeVInt(bytes.length);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    out.writeBytes(bytes.bytes, bytes.offset, bytes.length);
+  }
+}

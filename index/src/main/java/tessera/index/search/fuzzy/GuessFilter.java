@@ -1,0 +1,116 @@
+package tessera.index.search.fuzzy;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.lucene.util.BytesRef;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.TermFinder;
+import tessera.index.terms.Term;
+import tessera.index.text.Alternative;
+import tessera.index.text.ParsedQuery;
+import tessera.index.text.WordGuesses;
+
+/**
+ * Rules out the {@link WordGuesses} that are no words of any segment, which is nearly all of them.
+ * Most searches need this, so it asks the node's {@link Vocabulary}, and a segment's own dictionary
+ * only about what that does not cover.
+ */
+final class GuessFilter implements WordGuesses.Sieve {
+  private final IndexView view;
+  private final List<KnownWords> known = new ArrayList<>(1);
+  private final List<LiveSegment> unlearnt = new ArrayList<>(0);
+
+  private GuessFilter(IndexView view) {
+    this.view = view;
+    if (!sortSegments()) {
+      Vocabulary.of(view).learn(view.segments(), Vocabulary.LESSON_WORDS);
+      var _ = sortSegments();
+    }
+  }
+
+  static List<Alternative> guessesAt(ParsedQuery query, IndexView view) {
+    return WordGuesses.of(query, view.schema().analysis(), new GuessFilter(view));
+  }
+
+  @Override
+  public boolean mayBeHeld(String text, int from, int to, String rest) {
+    // A short word of another alphabet may be among those that are not learnt.
+    boolean isLearnt = unlearnt.isEmpty() && (text.charAt(from) < 0x80 || to - from > 2);
+    long hash = WordFilter.EMPTY_HASH;
+    for (int at = from; at < to + rest.length(); at++) {
+      char letter = at < to ? text.charAt(at) : rest.charAt(at - to);
+      isLearnt &= Vocabulary.learnsWordsWith(letter);
+      hash = WordFilter.extend(hash, letter);
+    }
+    boolean mayBe = !isLearnt;
+    for (int i = 0; i < known.size(); i++) {
+      mayBe |= known.get(i).mayHaveSpelling(hash);
+    }
+    return mayBe;
+  }
+
+  @Override
+  public Set<String> among(List<String> words) {
+    if (words.isEmpty()) {
+      return Set.of();
+    }
+    List<String> learnable = new ArrayList<>(words.size());
+    List<String> others = new ArrayList<>(0);
+    words.forEach(word -> (Vocabulary.learns(word) ? learnable : others).add(word));
+    Set<String> held = new HashSet<>();
+    known.forEach(set -> addKnown(learnable, set, held));
+    addFound(learnable, unlearnt, held);
+    addFound(others, view.segments(), held);
+    return held;
+  }
+
+  /** Says whether all have been learnt. */
+  private boolean sortSegments() {
+    known.clear();
+    unlearnt.clear();
+    for (LiveSegment live : view.segments()) {
+      KnownWords covering = Vocabulary.covering(live.segment());
+      if (covering == null) {
+        unlearnt.add(live);
+      } else if (!known.contains(covering)) {
+        known.add(covering);
+      }
+    }
+    return unlearnt.isEmpty();
+  }
+
+  private static void addKnown(List<String> words, KnownWords known, Set<String> held) {
+    List<Term> terms = words.stream().map(GuessFilter::termOf).toList();
+    Set<Term> found = new HashSet<>();
+    known.sift(terms, found);
+    for (int i = 0; i < words.size(); i++) {
+      if (found.contains(terms.get(i))) {
+        held.add(words.get(i));
+      }
+    }
+  }
+
+  private static void addFound(List<String> words, List<LiveSegment> segments, Set<String> held) {
+    if (words.isEmpty() || segments.isEmpty()) {
+      return;
+    }
+    // They would only crowd the cache of terms.
+    TermFinder finder =
+        TermFinder.ofEach(segments, words.stream().map(GuessFilter::termOf).toList());
+    for (int term = 0; term < words.size(); term++) {
+      for (int index = 0; index < segments.size(); index++) {
+        if (finder.postings(index, term) != null) {
+          held.add(words.get(term));
+          break;
+        }
+      }
+    }
+  }
+
+  private static Term termOf(String word) {
+    return Term.word(new BytesRef(word));
+  }
+}

@@ -1,0 +1,333 @@
+package tessera.index.search.fuzzy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.search.request.CursorSynonyms;
+import tessera.index.search.request.MatchOptions;
+import tessera.index.search.request.Query;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tessera.index.text.Alternative;
+import tessera.index.text.ParsedQuery;
+import tessera.index.text.QueryWord;
+import tessera.index.text.Synonym;
+import tessera.index.text.Synonyms;
+
+/**
+ * What a query's words stand for in one snapshot, whatever its filters are. Nothing is worked out
+ * for a query that is {@linkplain #isLiteral literal}, unless some listing may have a guess at its
+ * words.
+ */
+final class QueryExpansion {
+
+  private static final int ALTERNATIVES_PER_YIELD_POINT = 256;
+
+  private final IndexView view;
+  private final Query request;
+  private final ParsedQuery query;
+  private final MatchOptions matchOptions;
+  private final QuerySynonyms synonyms;
+  private final DocBatch batch;
+  private final Runnable yieldPoint;
+  private final TypoFinder typoFinder;
+  private final SynonymForms synonymForms;
+  private final boolean hasSynonyms;
+  private final List<WordForms.Listing> named = new ArrayList<>(0);
+
+  // These are filled together, on first use.
+  private final List<QueryTerm> byPlace = new ArrayList<>();
+  private final List<QueryTerm> distinct = new ArrayList<>();
+  private final List<SegmentTerms> segments = new ArrayList<>();
+
+  private @Nullable Boolean widened;
+  private boolean hasTypos;
+  private boolean hasSynonymsDespiteTypos;
+  private @Nullable QueryExpansion withoutSynonyms;
+  private int alternativeCount;
+
+  QueryExpansion(
+      IndexView view,
+      Query query,
+      @Nullable CursorSynonyms ofCursor,
+      DocBatch batch,
+      Runnable yieldPoint) {
+    this(
+        view,
+        query,
+        query.matchOptions().synonyms() ? view.synonyms() : Synonyms.NONE,
+        ofCursor,
+        batch,
+        yieldPoint);
+  }
+
+  private QueryExpansion(
+      IndexView view,
+      Query query,
+      Synonyms rules,
+      @Nullable CursorSynonyms ofCursor,
+      DocBatch batch,
+      Runnable yieldPoint) {
+    this.view = view;
+    this.query = query.parsed();
+    request = query;
+    this.batch = batch;
+    this.yieldPoint = yieldPoint;
+    matchOptions = query.matchOptions();
+    typoFinder = new TypoFinder(view, yieldPoint);
+    synonymForms = new SynonymForms(view, typoFinder, batch, yieldPoint);
+    synonyms = new QuerySynonyms(this.query, rules, ofCursor, yieldPoint);
+    // They are not listed, since a long query that repeats a phrase may have millions.
+    synonyms.forEach(_ -> countAlternative(), _ -> countAlternative());
+    hasSynonyms = alternativeCount > 0;
+    this.query.ids().forEach(this::findListing);
+  }
+
+  /** Whether the exact matches are just the listings that have each word as it is. */
+  boolean isLiteral() {
+    return query.words().isEmpty()
+        || (!matchOptions.prefix()
+            && !matchOptions.admitsNear()
+            && query.alternatives().isEmpty()
+            && !hasSynonyms
+            && named.isEmpty());
+  }
+
+  CursorSynonyms synonymsForCursor() {
+    return synonyms.forCursor(matchOptions.typos() && mayGuess());
+  }
+
+  /** Those that apply despite typos count once this has been {@linkplain #widen widened}. */
+  boolean hasSynonyms() {
+    return hasSynonyms || hasSynonymsDespiteTypos;
+  }
+
+  /** This itself, if no rule applies. */
+  QueryExpansion withoutSynonyms() {
+    if (!hasSynonyms()) {
+      return this;
+    }
+    if (withoutSynonyms == null) {
+      withoutSynonyms = new QueryExpansion(view, request, Synonyms.NONE, null, batch, yieldPoint);
+    }
+    return withoutSynonyms;
+  }
+
+  /** One for each segment. */
+  List<SegmentTerms> segments() {
+    if (byPlace.isEmpty() && segments.isEmpty()) {
+      makeTerms();
+      for (LiveSegment live : view.segments()) {
+        segments.add(new SegmentTerms(live, segments.size(), distinct, batch, yieldPoint));
+      }
+    }
+    return segments;
+  }
+
+  /** The distinct ones, once there are {@link #segments}. */
+  List<QueryTerm> words() {
+    return distinct;
+  }
+
+  int wordCount() {
+    return distinct.size();
+  }
+
+  /**
+   * The ways to have each of the query's {@linkplain ParsedQuery#wholeWords whole words}. Analysis
+   * 2 has only the word itself, since nodes of an earlier release may share its snapshots.
+   */
+  List<WordForms> wholeWords() {
+    List<WordForms> all = new ArrayList<>(query.wholeWords().size());
+    for (Alternative whole : query.wholeWords()) {
+      WordForms forms = new WordForms(view);
+      forms.add(whole.words());
+      if (view.schema().analysis().isRevised()) {
+        Consumer<Alternative> offer =
+            other -> {
+              countAlternative();
+              if (query.standsFor(whole, other)) {
+                forms.add(other.words());
+              }
+            };
+        forms.name(named);
+        query.alternatives().forEach(offer);
+        if (hasSynonyms) {
+          synonyms.forEach(
+              synonym -> synonymForms.wholeSpellings(synonym).forEach(offer),
+              _ -> countAlternative());
+        }
+      }
+      all.add(forms);
+    }
+    return all;
+  }
+
+  /**
+   * Lets the words stand for all that ranks as a typo does, and says whether that may find any
+   * listing. Call it before anything asks for near matches.
+   *
+   * @param areMatched whether so many listings have every word, synonyms and filters aside. It may
+   *     be slow, and is asked only if something depends on it.
+   */
+  boolean widen(IntPredicate areMatched) {
+    if (widened == null) {
+      boolean extended = view.schema().analysis().isExtended();
+      hasTypos = matchOptions.typos() && !(extended && areMatched.test(MatchTiers.ENOUGH));
+      widened = hasTypos;
+      if (hasTypos) {
+        var _ = segments();
+        distinct.forEach(QueryTerm::allowTypos);
+      }
+      if (mayGuess()) {
+        boolean isUnmatched = (hasTypos || !query.links().isEmpty()) && !areMatched.test(1);
+        widened |= addGuesses();
+        widened |= isUnmatched && giveUpLinks();
+        if (hasTypos) {
+          addFurtherTypos(isUnmatched ? unknownWords() : Set.of());
+        }
+      }
+    }
+    return widened;
+  }
+
+  QuerySynonyms synonyms() {
+    return synonyms;
+  }
+
+  /** It is known once this has been {@linkplain #widen widened}. */
+  boolean hasSynonymsDespiteTypos() {
+    return hasSynonymsDespiteTypos;
+  }
+
+  boolean mayGuess() {
+    return view.schema().analysis().isExtended()
+        && query.words().size() <= MatchOptions.MAX_NEAR_WORDS;
+  }
+
+  /** Says whether there are any. */
+  private boolean addGuesses() {
+    List<Alternative> guesses = GuessFilter.guessesAt(query, view);
+    if (!guesses.isEmpty()) {
+      var _ = segments();
+    }
+    for (Alternative guess : guesses) {
+      byPlace.subList(guess.from(), guess.to()).forEach(term -> term.guessed.add(guess));
+    }
+    if (hasSynonyms) {
+      synonyms.forEach(
+          synonym -> addGuess(synonym, synonymForms.loosely(synonym, hasTypos)),
+          synonym -> addGuess(synonym, synonymForms.loosely(synonym, false)));
+    }
+    return !guesses.isEmpty() || synonymForms.hasLooseForms();
+  }
+
+  /** Says whether there are any. */
+  private boolean giveUpLinks() {
+    var _ = segments();
+    for (int link : query.links()) {
+      byPlace.get(link).giveUpFor(byPlace.get(query.firstTellingPlace()));
+    }
+    return !query.links().isEmpty();
+  }
+
+  private void addFurtherTypos(Set<QueryTerm> unknown) {
+    unknown.forEach(term -> term.allowTyposOfUnknown(batch));
+    synonyms.forEachDespiteTypos(
+        (synonym, place) -> {
+          if (place == Synonyms.ANY_CATALOGUE || unknown.contains(byPlace.get(place))) {
+            hasSynonymsDespiteTypos = true;
+            addGuess(synonym, synonymForms.exactly(synonym));
+            addGuess(synonym, synonymForms.loosely(synonym, false));
+          }
+        });
+  }
+
+  /** Those that no listing has, unless by a synonym. */
+  private Set<QueryTerm> unknownWords() {
+    Set<QueryTerm> unknown = new LinkedHashSet<>();
+    for (int word = 0; word < distinct.size(); word++) {
+      if (!withoutSynonyms().isInAnyListing(word)) {
+        unknown.add(distinct.get(word));
+      }
+    }
+    return unknown;
+  }
+
+  private boolean isInAnyListing(int word) {
+    for (SegmentTerms segment : segments()) {
+      if (segment.hasLiveHolder(word)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void addGuess(Synonym synonym, WordForms forms) {
+    countAlternative();
+    byPlace.subList(synonym.from(), synonym.to()).forEach(term -> term.guessed.addAll(forms));
+  }
+
+  /**
+   * An alternative to a phrase stands in for each word of that phrase. So phrases may overlap, and
+   * a listing with part of one still has those words.
+   */
+  private void makeTerms() {
+    Map<String, QueryTerm> byWord = new LinkedHashMap<>();
+    for (QueryWord word : query.words()) {
+      List<String> starts = byPlace.size() == query.words().size() - 1 ? query.starts() : List.of();
+      byPlace.add(
+          byWord.computeIfAbsent(
+              starts.isEmpty() ? word.word() : "",
+              _ -> new QueryTerm(view, typoFinder, word, starts)));
+    }
+    distinct.addAll(byWord.values());
+    distinct.forEach(term -> term.exact.name(named));
+    query.alternatives().forEach(this::addExact);
+    if (hasSynonyms) {
+      synonyms.forEach(this::addSynonym, this::addSynonym);
+    }
+    for (Alternative start : query.completions()) {
+      byPlace
+          .subList(start.from(), start.to())
+          .forEach(term -> term.exact.addStart(start.words().getFirst()));
+    }
+  }
+
+  private void addExact(Alternative other) {
+    countAlternative();
+    byPlace.subList(other.from(), other.to()).forEach(term -> term.exact.add(other.words()));
+  }
+
+  private void addSynonym(Synonym synonym) {
+    countAlternative();
+    WordForms forms = synonymForms.exactly(synonym);
+    byPlace.subList(synonym.from(), synonym.to()).forEach(term -> term.exact.addAll(forms));
+  }
+
+  private void countAlternative() {
+    if (++alternativeCount % ALTERNATIVES_PER_YIELD_POINT == 0) {
+      yieldPoint.run();
+    }
+  }
+
+  private void findListing(String id) {
+    byte[] utf8 = id.getBytes(UTF_8);
+    for (int segment = 0; segment < view.segments().size(); segment++) {
+      int doc = view.segments().get(segment).find(utf8);
+      if (doc >= 0) {
+        named.add(new WordForms.Listing(segment, doc));
+        return;
+      }
+    }
+  }
+}

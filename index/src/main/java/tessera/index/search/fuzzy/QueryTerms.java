@@ -1,0 +1,73 @@
+package tessera.index.search.fuzzy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.segment.Segment;
+
+/** A query's distinct words, with all that each stands for in one search. */
+public final class QueryTerms {
+  private final List<SegmentTerms> segments;
+  private final List<QueryTerm> words;
+  private final DocBatch batch;
+
+  /** Whether typos and guesses count in this search. */
+  private final boolean loose;
+
+  QueryTerms(List<SegmentTerms> segments, List<QueryTerm> words, boolean loose, DocBatch batch) {
+    this.batch = batch;
+    this.segments = segments;
+    this.words = words;
+    this.loose = loose;
+  }
+
+  /** Those, as typed, that a listing of the segment at an index lacks. */
+  public List<String> lackedBy(int segment, int doc) {
+    List<String> lacked = new ArrayList<>();
+    for (int word = 0; word < words.size(); word++) {
+      if (!segments.get(segment).has(doc, word, loose)) {
+        lacked.add(words.get(word).word.typed());
+      }
+    }
+    return lacked;
+  }
+
+  /** The folded word at an index. */
+  public String word(int index) {
+    return words.get(index).word.word();
+  }
+
+  /** Whether a listing has the word at an index. */
+  public boolean isHeldBy(int word, Segment segment, int doc) {
+    return segments.get(indexOf(segment)).has(doc, word, loose);
+  }
+
+  public int count() {
+    return words.size();
+  }
+
+  /** Whether typos count in this search, and with them a listing's headline has every word. */
+  public boolean areLooselyInHeadline(Segment segment, int doc) {
+    return loose && segments.get(indexOf(segment)).hasAllLooselyInHeadline(doc);
+  }
+
+  /** For each, those of the words of one of a listing's texts that count towards having it. */
+  public List<Set<String>> formsAmong(Set<String> ofText, Segment segment, int doc) {
+    WordForms.Listing listing = new WordForms.Listing(indexOf(segment), doc);
+    List<Set<String>> forms = new ArrayList<>(words.size());
+    for (int word = 0; word < words.size(); word++) {
+      boolean hasExactly = loose && segments.get(listing.segment()).has(doc, word, false);
+      forms.add(words.get(word).formsAmong(ofText, listing, hasExactly, batch));
+    }
+    return forms;
+  }
+
+  private int indexOf(Segment segment) {
+    int index = 0;
+    while (!segments.get(index).live.segment().equals(segment)) {
+      index++;
+    }
+    return index;
+  }
+}

@@ -1,0 +1,55 @@
+package tessera.index.search.fuzzy;
+
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
+import tessera.index.postings.Postings;
+import tessera.index.search.plan.UnionPostings;
+import tessera.index.search.plan.UnionScratch;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.TermFinder;
+import tessera.index.terms.Term;
+
+/** The words that a typed word may be a slip for. */
+final class TypoCandidates extends WordExpansion {
+  /** So few are looked up in every segment at once, which lets most segments be ruled out. */
+  private static final int FEW = 5;
+
+  private final List<Term> terms;
+  private final int count;
+  private final TermFinder finder;
+
+  TypoCandidates(IndexView view, List<Term> terms, UnionScratch scratch) {
+    super(view, scratch);
+    this.terms = terms;
+    count = terms.size();
+    finder = count > FEW ? TermFinder.of(view, terms) : TermFinder.ofEach(view, terms);
+  }
+
+  boolean includes(String word) {
+    return terms.contains(Term.word(new BytesRef(word)));
+  }
+
+  /** Those who have the word exactly or with a typo: {@code exact} itself if that is the same. */
+  UnionPostings with(UnionPostings exact, int index) {
+    if (count > FEW) {
+      UnionPostings holders = exact.copy();
+      addLater(holders, index);
+      return holders;
+    }
+    UnionPostings holders = null;
+    for (int term = 0; term < count; term++) {
+      Postings list = finder.postings(index, term);
+      if (list != null) {
+        holders = holders == null ? exact.copy() : holders;
+        holders.add(list);
+      }
+    }
+    return holders == null ? exact : holders;
+  }
+
+  @Override
+  WordLists find(int index) {
+    finder.findEachIn(index);
+    return WordLists.ofTerms(finder, index, count, scratch);
+  }
+}

@@ -1,0 +1,264 @@
+package tessera.index.text;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What else the words of a query may stand for: two of them as one, one as two, or one with another
+ * ending. These go by the query alone, so no listing can hide another. They rank as typos do.
+ *
+ * <p>The index has no positions, so it cannot tell whether two parts are neighbours. Guesses that
+ * prose would often meet by chance therefore count only in the headline. See
+ * journal/bug-joined-words-lose-hits.md.
+ */
+public final class WordGuesses {
+  private static final int MIN_JOINED_LETTERS = 5;
+  private static final int MIN_PART_LETTERS = 3;
+  private static final int MAX_SPLIT_LETTERS = 30;
+  private static final int MIN_STEM_LETTERS = 4;
+
+  /** Shorter first words, as in "tshirt" and "drpepper". Any other would make "stable" a table. */
+  private static final Set<String> SHORT_PARTS =
+      Set.of("e", "i", "t", "u", "v", "x", "dr", "go", "hi", "mr", "no", "pc", "sd", "tv", "uv");
+
+  /** Shorter second words, as in "popup" and "minipc". */
+  private static final Set<String> SHORT_ENDS = Set.of("in", "on", "up", "pc", "tv");
+
+  /** Any long text has some of these, as it has stop words. */
+  private static final Set<String> FUNCTION_WORDS =
+      Set.of(
+          """
+          able all any are but can for has her his how its less like more not now off one our out \
+          over that this under was you your\
+          """
+              .split(" ", -1));
+
+  /**
+   * The endings within a group may replace each other. A bare e or er is not among those that may
+   * be dropped, since a plane is no plan and a shower no show.
+   */
+  private static final List<List<String>> ENDINGS =
+      List.of(
+          List.of("", "ed", "ing", "en"),
+          List.of("e", "ed", "ing", "en"),
+          List.of("er", "ing"),
+          List.of("al", "aux"),
+          List.of("u", "ux"),
+          List.of("z", "ce"));
+
+  /** Knows of some words that no listing has them. By default it knows of none. */
+  public interface Sieve {
+    Sieve NONE = new Sieve() {};
+
+    /**
+     * A quick test that saves making most guesses. It takes a range of one text followed by
+     * another, which may be a plural.
+     */
+    default boolean mayBeHeld(String text, int from, int to, String rest) {
+      return true;
+    }
+
+    /** Those of some folded words that pass a finer test. */
+    default Set<String> among(List<String> words) {
+      return Set.copyOf(words);
+    }
+  }
+
+  private WordGuesses() {}
+
+  /** Those of a query under analysis 2 or later, less some that can find nothing. */
+  public static List<Alternative> of(ParsedQuery query, Analysis analysis, Sieve sieve) {
+    // What is no word may still have the stem of one.
+    List<Alternative> all =
+        joinsAndSplits(query.typed(), analysis.languages().isEmpty() ? sieve : Sieve.NONE);
+    all.addAll(query.fallbacks());
+    if (!analysis.languages().isEmpty()) {
+      addStems(all, analysis.languages(), sieve);
+    }
+    for (int place = 0; place < query.words().size(); place++) {
+      QueryWord word = query.words().get(place);
+      if (mayBeSplit(word)) {
+        for (String other : otherEndings(word.word(), sieve)) {
+          all.add(new Alternative(place, place + 1, List.of(Plurals.fold(other)), true));
+        }
+      }
+    }
+    return all.isEmpty() ? all : sifted(all, sieve);
+  }
+
+  private static List<Alternative> sifted(List<Alternative> all, Sieve sieve) {
+    List<String> longest = new ArrayList<>(all.size());
+    all.forEach(guess -> longest.add(longestOf(guess)));
+    Set<String> found = sieve.among(longest);
+    if (found.isEmpty()) {
+      return List.of();
+    }
+    all.removeIf(guess -> !found.contains(longestOf(guess)));
+    List<String> parts = new ArrayList<>();
+    all.forEach(guess -> parts.addAll(guess.words().size() > 1 ? guess.words() : List.of()));
+    Set<String> foundParts = sieve.among(parts);
+    all.removeIf(guess -> guess.words().size() > 1 && !foundParts.containsAll(guess.words()));
+    return all;
+  }
+
+  static List<Alternative> joinsAndSplits(List<TypedWord> words, Sieve sieve) {
+    List<Alternative> all = new ArrayList<>();
+    TypedWord counted = null;
+    for (int i = 0; i < words.size(); i++) {
+      TypedWord word = words.get(i);
+      if (i > 0 && word.counts() != words.get(i - 1).counts()) {
+        addJoin(words.get(i - 1), word, sieve, all);
+      }
+      if (word.counts()) {
+        if (counted != null) {
+          addJoin(counted, word, sieve, all);
+        }
+        addSplits(word, sieve, all);
+        counted = word;
+      }
+    }
+    return all;
+  }
+
+  private static void addJoin(
+      TypedWord left, TypedWord right, Sieve sieve, List<Alternative> guesses) {
+    String first = left.word().typed();
+    if (!left.word().spelt()
+        || !right.word().spelt()
+        || !sieve.mayBeHeld(first, 0, first.length(), right.word().typed())) {
+      return;
+    }
+    String joined = first + right.word().typed();
+    int least = MIN_JOINED_LETTERS - (SHORT_PARTS.contains(first) ? 1 : 0);
+    if (joined.length() >= least
+        && (!Ascii.hasDigit(joined) || areCodes(first, right.word().typed()))) {
+      int end = right.place() + (right.counts() ? 1 : 0);
+      boolean hasStopWord = !left.counts() || !right.counts();
+      guesses.add(new Alternative(left.place(), end, List.of(Plurals.fold(joined)), hasStopWord));
+    }
+  }
+
+  private static void addSplits(TypedWord typed, Sieve sieve, List<Alternative> guesses) {
+    if (!mayBeSplit(typed.word())) {
+      return;
+    }
+    String word = typed.word().typed();
+    boolean letters = !Ascii.hasDigit(word);
+    for (int cut = 1; cut < word.length() - 1; cut++) {
+      if (letters
+          ? !(sieve.mayBeHeld(word, cut, word.length(), "") && sieve.mayBeHeld(word, 0, cut, ""))
+          : !Ascii.isDigitAt(word, cut - 1)) {
+        continue;
+      }
+      String first = word.substring(0, cut);
+      String second = word.substring(cut);
+      if (letters
+          ? areWords(first, second) && !Character.isLowSurrogate(word.charAt(cut))
+          : areCodes(first, second)) {
+        List<String> parts = List.of(Plurals.fold(first), Plurals.fold(second));
+        boolean isCommon = letters && (isInAnyProse(first) || isInAnyProse(second));
+        guesses.add(new Alternative(typed.place(), typed.place() + 1, parts, isCommon));
+      }
+    }
+  }
+
+  /** Only the end of a compound is inflected. Stemming is slow, and most cuts give no word. */
+  private static void addStems(List<Alternative> guesses, List<Language> languages, Sieve sieve) {
+    Set<String> firsts =
+        sieve.among(
+            guesses.stream()
+                .filter(guess -> guess.words().size() > 1)
+                .map(guess -> guess.words().getFirst())
+                .toList());
+    for (Alternative guess : List.copyOf(guesses)) {
+      if (guess.words().size() == 1 || firsts.contains(guess.words().getFirst())) {
+        TextPiece last = new TextPiece(TextPiece.Kind.WORD, 0, guess.words().getLast(), "");
+        for (Language language : languages) {
+          Stems.of(last, language, stem -> guesses.add(endingIn(stem, guess)));
+        }
+      }
+    }
+  }
+
+  private static Alternative endingIn(String last, Alternative guess) {
+    List<String> words = new ArrayList<>(guess.words());
+    words.set(words.size() - 1, last);
+    return new Alternative(guess.from(), guess.to(), words, guess.needsHeadline());
+  }
+
+  /** It is the least likely to be a word by chance. */
+  private static String longestOf(Alternative guess) {
+    String first = guess.words().getFirst();
+    String last = guess.words().getLast();
+    return first.length() > last.length() ? first : last;
+  }
+
+  private static boolean mayBeSplit(QueryWord word) {
+    return word.spelt() && word.typed().length() <= MAX_SPLIT_LETTERS;
+  }
+
+  private static boolean areWords(String first, String second) {
+    return second.length() >= MIN_PART_LETTERS
+        ? first.length() >= MIN_PART_LETTERS || SHORT_PARTS.contains(first)
+        : first.length() >= MIN_PART_LETTERS && SHORT_ENDS.contains(second);
+  }
+
+  private static boolean isInAnyProse(String part) {
+    return part.length() < MIN_PART_LETTERS
+        || FUNCTION_WORDS.contains(part)
+        || StopWords.OF_ANY_LANGUAGE.contains(part);
+  }
+
+  /**
+   * As in "55r16" and "ps5controller". A measure is not cut, or "4gb" would find "Class 4, 32 GB".
+   */
+  private static boolean areCodes(String first, String second) {
+    return Ascii.isDigitAt(first, first.length() - 1)
+        && Ascii.isLetter(second.charAt(0))
+        && (Ascii.hasDigit(second)
+            || (Ascii.isLetter(first.charAt(0)) && second.length() >= MIN_STEM_LETTERS));
+  }
+
+  private static List<String> otherEndings(String word, Sieve sieve) {
+    List<String> others = new ArrayList<>(0);
+    for (List<String> group : ENDINGS) {
+      for (String ending : group) {
+        if (word.endsWith(ending) && word.length() - ending.length() >= MIN_STEM_LETTERS) {
+          addOthers(word, ending, group, sieve, others);
+        }
+      }
+    }
+    return others.isEmpty() || word.chars().allMatch(Ascii::isLetter) ? others : List.of();
+  }
+
+  /** English doubles a last consonant before an ending: knit, knitted. */
+  private static void addOthers(
+      String word, String ending, List<String> group, Sieve sieve, List<String> others) {
+    int stem = word.length() - ending.length();
+    char last = word.charAt(stem - 1);
+    char before = word.charAt(stem - 2);
+    for (String other : group) {
+      // Endings of one length are a typo apart, and typos are the request's to allow.
+      if (other.length() != ending.length()) {
+        addIfHeld(word, stem, other, sieve, others);
+        if (ending.isEmpty() && isVowel(before) && !isVowel(last)) {
+          addIfHeld(word, stem, last + other, sieve, others);
+        } else if (other.isEmpty() && before == last) {
+          addIfHeld(word, stem - 1, other, sieve, others);
+        }
+      }
+    }
+  }
+
+  private static void addIfHeld(
+      String word, int stem, String ending, Sieve sieve, List<String> others) {
+    if (sieve.mayBeHeld(word, 0, stem, ending)) {
+      others.add(word.substring(0, stem) + ending);
+    }
+  }
+
+  private static boolean isVowel(char letter) {
+    return "aeiou".indexOf(letter) >= 0;
+  }
+}

@@ -1,0 +1,245 @@
+package tessera.server;
+
+import static java.util.stream.Collectors.toMap;
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.LAGGING;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.api.ClusterStatus.Missing;
+import tessera.cluster.api.NodeStatus;
+import tessera.cluster.api.Role;
+import tessera.cluster.api.Service;
+import tessera.index.Json;
+import tessera.server.http.Arguments;
+import tessera.server.http.Exchange;
+import tessera.server.http.Response;
+import tessera.store.StoreStats;
+import tessera.store.read.StorageReport;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Answers operators, load balancers and monitors. */
+final class AdminHandler {
+  /** For how long an operator's request waits for the news that its client has left. */
+  static final Duration SETTLING = Duration.ofMillis(100);
+
+  private final Service service;
+  private final Metrics metrics;
+  private final ClusterMetrics clusterMetrics;
+  private volatile boolean draining;
+
+  AdminHandler(Service service, Metrics metrics) {
+
+    this.service = service;
+    this.metrics = metrics;
+    this.clusterMetrics = new ClusterMetrics(service);
+  }
+
+  void live(Exchange exchange) {
+    exchange.tellTime();
+    exchange.respond(Response.json(Json.MAPPER.createObjectNode().put("live", true)));
+  }
+
+  /** From now on the node is not ready, though it answers all that it is sent. */
+  void drain() {
+    draining = true;
+  }
+
+  void ready(Exchange exchange) {
+    if (draining) {
+      throw LAGGING.because("this node is stopping");
+    }
+    if (!service.isServing()) {
+      throw LAGGING.because("this node is not serving reads");
+    }
+    Optional<String> unready = service.unready();
+    if (unready.isPresent()) {
+      throw LAGGING.because("this node " + unready.get());
+    }
+    exchange.respond(Response.json(Json.MAPPER.createObjectNode().put("ready", true)));
+  }
+
+  void metrics(Exchange exchange) {
+    exchange.respondWhen(
+        service.status(), node -> metrics.scrape(node, clusterMetrics.collect(node)));
+  }
+
+  void status(Exchange exchange) {
+    Arguments.of(exchange).refuseRest();
+    exchange.respondWhen(service.status(), this::describeNode);
+  }
+
+  void storage(Exchange exchange) {
+    Arguments.of(exchange).refuseRest();
+    exchange.respondWhen(service.status(), node -> describeStorage(node.inventory()));
+  }
+
+  void cluster(Exchange exchange) {
+    Arguments.of(exchange).refuseRest();
+    exchange.respondWhen(service.cluster(), this::describeCluster);
+  }
+
+  void handOver(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    String successor = arguments.takeText("successor");
+    arguments.refuseRest();
+    exchange.change(
+        SETTLING,
+        caller ->
+            exchange.respondWhen(service.handOver(successor, caller), AdminHandler::namePrimary));
+  }
+
+  void remove(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    String name = arguments.takeText("name");
+    arguments.refuseRest();
+    if (name == null) {
+      throw INVALID_REQUEST.because("name: which node to remove is required");
+    }
+    ifStillWanted(
+        exchange,
+        () -> service.remove(name),
+        removed -> Response.json(Json.MAPPER.createObjectNode().put("removed", removed)));
+  }
+
+  void recover(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    boolean accepted = arguments.takeFlag("accept_data_loss");
+    Set<String> mayGiveUp = takeNames(arguments, "give_up");
+    boolean newCluster = arguments.takeFlag("new_cluster");
+    Set<String> nodes = takeNames(arguments, "nodes");
+    arguments.refuseRest();
+    if (!accepted) {
+      throw INVALID_REQUEST.because(
+          "accept_data_loss: must be true, since writes that only absent nodes hold are given up");
+    }
+    if (!newCluster && !nodes.isEmpty()) {
+      throw INVALID_REQUEST.because("nodes: goes only with new_cluster");
+    }
+    exchange.change(
+        SETTLING,
+        caller ->
+            exchange.respondWhen(
+                newCluster
+                    ? service.foundCluster(nodes, mayGiveUp, caller)
+                    : service.forceRecovery(mayGiveUp, caller),
+                primary ->
+                    newCluster
+                        ? Response.json(namingCluster().put("primary", primary))
+                        : namePrimary(primary)));
+  }
+
+  private static Set<String> takeNames(Arguments arguments, String member) {
+    List<String> names = arguments.takeTexts(member);
+    return names == null ? Set.of() : Set.copyOf(names);
+  }
+
+  /** For an action that tests for itself, when it acts, that the cluster still calls for it. */
+  private static <T> void ifStillWanted(
+      Exchange exchange, Supplier<CompletableFuture<T>> action, Function<T, Response> answer) {
+    exchange.change(
+        SETTLING,
+        caller -> {
+          var confirmed = new CompletableFuture<Boolean>();
+          caller.confirm(() -> confirmed.complete(true), confirmed::completeExceptionally);
+          exchange.respondWhen(confirmed.thenCompose(_ -> action.get()), answer);
+        });
+  }
+
+  static String nameOf(Role role) {
+    return role.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static Response namePrimary(String name) {
+    return Response.json(Json.MAPPER.createObjectNode().put("primary", name));
+  }
+
+  /** The id is text, since JavaScript would round it. */
+  private ObjectNode namingCluster() {
+    long id = service.clusterId();
+    return Json.MAPPER.createObjectNode().put("cluster_id", id == 0 ? null : Long.toString(id));
+  }
+
+  private Response describeNode(NodeStatus node) {
+    StoreStats store = node.store();
+    ObjectNode json =
+        namingCluster()
+            .put("name", node.name())
+            .put("role", nameOf(node.role()))
+            .put("epoch", node.epoch().value())
+            .put("serving", node.serving())
+            .put("snapshot", store.snapshot())
+            .put("oldest_snapshot", store.oldestSnapshot())
+            .putNull("lag_ms")
+            .put("listings", store.listings())
+            .put("segments", store.segments())
+            .put("merges", store.merges())
+            .put("disk_bytes", store.diskBytes())
+            .put("pinned_bytes", store.pinnedBytes())
+            .put("free_disk_bytes", store.freeBytes())
+            .put("short_of_disk", store.shortOfDisk())
+            .put("version_bytes", store.versionBytes())
+            .put("version_floor", store.versionFloor());
+    node.lagMillis().ifPresent(lag -> json.put("lag_ms", lag));
+    return Response.json(json);
+  }
+
+  private static Response describeStorage(StorageReport storage) {
+    ObjectNode json =
+        Json.MAPPER.createObjectNode().put("index_memory_bytes", storage.indexMemoryBytes());
+    json.put("index_memory_limit_bytes", storage.memory().limit());
+    json.putPOJO("index_memory_use_bytes", storage.memory().byName());
+    json.putPOJO("segments", storage.segments());
+    ArrayNode pins = json.putArray("pins");
+    for (StorageReport.Pin pin : storage.pins()) {
+      pins.addObject()
+          .put("snapshot", pin.snapshot())
+          .put("age_ms", pin.age().toMillis())
+          .put("bytes", pin.bytes())
+          .put("readers", pin.readers());
+    }
+    return Response.json(json);
+  }
+
+  private Response describeCluster(ClusterStatus cluster) {
+    ObjectNode json =
+        namingCluster()
+            .put("epoch", cluster.epoch().value())
+            .put("primary", cluster.primary())
+            .put("can_fail_over", cluster.canFailOver())
+            .put("cannot_fail_over_because", cluster.cannotFailOverBecause());
+    cluster.waitingFor().forEach(json.putArray("waiting_for")::add);
+    json.set("formats", Json.MAPPER.valueToTree(cluster.formats()));
+    json.putPOJO("coordinators", cluster.coordinators());
+    Map<String, Missing> missing =
+        cluster.missing().stream().collect(toMap(Missing::name, node -> node));
+    ArrayNode nodes = json.putArray("nodes");
+    for (ClusterStatus.Entry node : cluster.nodes()) {
+      Missing absence = missing.get(node.name());
+      Duration lastHeard = absence == null ? Duration.ZERO : absence.lastHeard();
+      nodes
+          .addObject()
+          .put("name", node.name())
+          .put("role", nameOf(node.role()))
+          .put("http", node.http())
+          .put("serving", node.serving())
+          .put("ready", node.ready())
+          .put("lag_ms", node.lagNanos() == Long.MAX_VALUE ? null : node.lagNanos() / 1_000_000)
+          .put("parent", node.parent())
+          .put("trouble", node.trouble())
+          .put("missing", absence != null)
+          .put("last_heard_ms", lastHeard == null ? null : lastHeard.toMillis())
+          .set("reads", Json.MAPPER.valueToTree(node.reads()));
+    }
+    return Response.json(json);
+  }
+}

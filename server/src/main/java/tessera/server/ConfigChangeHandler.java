@@ -1,0 +1,148 @@
+package tessera.server;
+
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.api.Service;
+import tessera.index.Json;
+import tessera.index.Refusal;
+import tessera.index.text.Synonyms;
+import tessera.server.http.Arguments;
+import tessera.server.http.Exchange;
+import tessera.server.http.Response;
+import tessera.server.read.ConfigHandler;
+import tessera.store.config.ConfigChange;
+import tessera.store.config.Limits;
+import tessera.store.config.VersionFloor;
+import tessera.store.id.Token;
+import tessera.store.write.WriteOutcome;
+import tools.jackson.databind.JsonNode;
+
+/** Passes operators' changes of the configuration to the service. */
+final class ConfigChangeHandler {
+  private static final long MIN_MILLIS = Limits.SHORTEST.toMillis();
+  private static final long MAX_MILLIS = Limits.LONGEST.toMillis();
+  private static final long MAX_PINNED_BYTES = 1L << 60;
+
+  private final Service service;
+
+  ConfigChangeHandler(Service service) {
+    this.service = service;
+  }
+
+  void setLimits(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    OptionalLong floor = arguments.takeNumber("version_floor", Long.MAX_VALUE);
+    var change =
+        new ConfigChange.SetLimits(
+            takeDuration(arguments, "max_lag_ms"),
+            takeDuration(arguments, "pin_lease_ms"),
+            takeDuration(arguments, "max_pin_age_ms"),
+            takePinnedBytes(arguments),
+            takeDuration(arguments, "keep_deletes_ms"),
+            floor.isPresent() ? floor.getAsLong() : null,
+            takeUnit(arguments));
+    arguments.refuseRest();
+    if (change.equals(new ConfigChange.SetLimits(null, null, null, null, null))) {
+      throw INVALID_REQUEST.because(
+          "body: needs max_lag_ms, pin_lease_ms, max_pin_age_ms, max_pinned_bytes, keep_deletes_ms, version_floor or version_unit");
+    }
+    submit(exchange, change);
+  }
+
+  void setSynonyms(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    OptionalLong ifSince = arguments.takeNumber("if_since", Long.MAX_VALUE);
+    Optional<Token> readAt = Optional.ofNullable(arguments.takeText("token")).map(Token::parse);
+    JsonNode rules = arguments.rest().path("synonyms");
+    arguments.rest().remove("synonyms");
+    arguments.refuseRest();
+    try {
+      Synonyms.check(rules);
+    } catch (Refusal refusal) {
+      throw refusal.at("synonyms");
+    }
+    if (ifSince.isEmpty()) {
+      IdempotencyKeyHeader.require(exchange, ", or give if_since the since that a GET returns");
+    }
+    var change =
+        new ConfigChange.SetSynonyms(
+            rules.toString(), ifSince.isPresent() ? ifSince.getAsLong() : null);
+    if (ifSince.orElse(0) == 0) {
+      submit(exchange, change);
+    } else {
+      new ConfigHandler(service)
+          .ifOwnSeq(exchange, ifSince.getAsLong(), readAt, () -> submit(exchange, change));
+    }
+  }
+
+  void addFields(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    JsonNode fields = arguments.rest().remove("fields");
+    arguments.refuseRest();
+    submit(exchange, new ConfigChange.AddFields(String.valueOf(fields)));
+  }
+
+  void reindex(Exchange exchange) {
+    submit(exchange, new ConfigChange.Reindex(Arguments.of(exchange).rest().toString()));
+  }
+
+  void cancelFields(Exchange exchange) {
+    Arguments.of(exchange).refuseRest();
+    IdempotencyKeyHeader.require(exchange, "");
+    submit(exchange, new ConfigChange.CancelFields());
+  }
+
+  private void submit(Exchange exchange, ConfigChange change) {
+    String key = IdempotencyKeyHeader.of(exchange);
+    exchange.change(
+        AdminHandler.SETTLING,
+        caller ->
+            exchange.respondWhen(
+                service.reconfigure(change, key, caller), ConfigChangeHandler::answer));
+  }
+
+  private static Response answer(WriteOutcome outcome) {
+    return switch (outcome) {
+      case WriteOutcome.Saved saved ->
+          Response.json(
+              Json.MAPPER
+                  .createObjectNode()
+                  .put("seq", saved.token().seq())
+                  .put("token", saved.token().encode()));
+      case WriteOutcome.Refused refused -> WriteHandler.refusal(refused);
+    };
+  }
+
+  private static @Nullable Duration takeDuration(Arguments arguments, String name) {
+    OptionalLong millis = arguments.takeNumber(name, MAX_MILLIS);
+    if (millis.orElse(MIN_MILLIS) < MIN_MILLIS) {
+      throw INVALID_REQUEST.because(name + ": must be at least " + MIN_MILLIS + " ms");
+    }
+    return millis.isPresent() ? Duration.ofMillis(millis.getAsLong()) : null;
+  }
+
+  private static @Nullable Long takePinnedBytes(Arguments arguments) {
+    OptionalLong bytes = arguments.takeNumber("max_pinned_bytes", MAX_PINNED_BYTES);
+    if (bytes.orElse(0) > 0 && bytes.getAsLong() < Limits.MIN_PINNED_BYTES) {
+      throw INVALID_REQUEST.because(
+          "max_pinned_bytes: must be at least 1 MiB, or 0 for half of the free space");
+    }
+    return bytes.isPresent() ? bytes.getAsLong() : null;
+  }
+
+  private static VersionFloor.@Nullable Unit takeUnit(Arguments arguments) {
+    String label = arguments.takeText("version_unit");
+    return label == null
+        ? null
+        : Stream.of(VersionFloor.Unit.values())
+            .filter(unit -> unit.label().equals(label))
+            .findFirst()
+            .orElseThrow(
+                () -> INVALID_REQUEST.because("version_unit: must be none, s, ms, us or ns"));
+  }
+}

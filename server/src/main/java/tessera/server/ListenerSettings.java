@@ -1,0 +1,23 @@
+package tessera.server;
+
+import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.function.Supplier;
+import tessera.cluster.net.Encryption;
+
+/**
+ * Where clients reach a node, how they speak to it, who is let in, and until when its certificate
+ * holds, if it has one.
+ */
+public record ListenerSettings(
+    InetSocketAddress address,
+    Encryption encryption,
+    AccessPolicy accessPolicy,
+    Supplier<Optional<Instant>> certificateExpiry) {
+  /** Plain HTTP, for anyone but a web page. */
+  public static ListenerSettings open(InetSocketAddress address) {
+    return new ListenerSettings(
+        address, Encryption.NONE, new OriginPolicy(address), Optional::empty);
+  }
+}

@@ -1,0 +1,111 @@
+package tessera.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.secrets.Secrets;
+import tessera.cluster.secrets.SecretsFile;
+import tessera.server.http.Https;
+
+/**
+ * Keeps a node's API keys and its certificate as their files have them. While a file cannot be
+ * used, what was last read from it holds.
+ */
+public final class SecretsReloader implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SecretsReloader.class);
+  private static final long INTERVAL_MILLIS = 1000;
+
+  private interface Refresh {
+    void run() throws IOException;
+  }
+
+  private final Path file;
+  private final ServerCertificate certificate;
+  private final ApiKeyPolicy keys;
+  private final Https https;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("rotation").daemon().factory());
+
+  /** The last of each kind, so that a lasting trouble is logged once. */
+  private final Map<String, String> complaints = new HashMap<>();
+
+  private Secrets secrets;
+  private Object certificateVersion;
+  private volatile Instant expiry;
+
+  /** Fails unless both can be used now. */
+  public SecretsReloader(Path file, ServerCertificate certificate) throws IOException {
+    this.file = file;
+    this.certificate = certificate;
+    secrets = SecretsFile.read(file);
+    keys = new ApiKeyPolicy(secrets.keys());
+    certificateVersion = certificate.version();
+    ServerCertificate.Loaded loaded = certificate.load();
+    https = new Https(loaded.context());
+    expiry = loaded.expiry();
+    var _ =
+        thread.scheduleWithFixedDelay(
+            () -> {
+              attempt("keys", this::refreshKeys);
+              attempt("certificate", this::refreshCertificate);
+            },
+            INTERVAL_MILLIS,
+            INTERVAL_MILLIS,
+            MILLISECONDS);
+  }
+
+  public ListenerSettings listenerSettings(InetSocketAddress address) {
+    return new ListenerSettings(address, https, keys, () -> Optional.of(expiry));
+  }
+
+  private void refreshKeys() throws IOException {
+    Secrets read = SecretsFile.read(file);
+    if (!read.authority().certificate().equals(secrets.authority().certificate())) {
+      throw new IOException(file + " has another authority, which takes a restart of the cluster");
+    }
+    if (!read.keys().equals(secrets.keys())) {
+      secrets = read;
+      keys.replace(read.keys());
+      LOG.info("The API keys are now {}", read.keys());
+    }
+  }
+
+  private void refreshCertificate() throws IOException {
+    Object version = certificate.version();
+    if (!version.equals(certificateVersion)) {
+      ServerCertificate.Loaded loaded = certificate.load();
+      https.replace(loaded.context());
+      expiry = loaded.expiry();
+      certificateVersion = version;
+      LOG.info("Showing clients a renewed certificate");
+    }
+  }
+
+  private void attempt(String what, Refresh refresh) {
+    try {
+      refresh.run();
+      complaints.remove(what);
+    } catch (IOException | RuntimeException e) {
+      String complaint = e.toString();
+      if (!complaint.equals(complaints.put(what, complaint))) {
+        LOG.warn("Keeping the old {}: {}", what, complaint);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.shutdown();
+  }
+}

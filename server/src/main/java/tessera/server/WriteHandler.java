@@ -1,0 +1,90 @@
+package tessera.server;
+
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+
+import java.time.Duration;
+import java.util.OptionalLong;
+import tessera.cluster.api.Service;
+import tessera.index.Json;
+import tessera.index.listing.OperationReader;
+import tessera.server.http.Arguments;
+import tessera.server.http.Exchange;
+import tessera.server.http.Problem;
+import tessera.server.http.Response;
+import tessera.store.write.WriteOutcome;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Passes batches to the service. One whose client leaves after it has been started goes on,
+ * unheard.
+ */
+final class WriteHandler {
+
+  /** It delays every batch, so it covers only a proxy or a link close by. */
+  private static final Duration SETTLING = Duration.ofMillis(2);
+
+  private final Service service;
+
+  WriteHandler(Service service) {
+    this.service = service;
+  }
+
+  void batch(Exchange exchange) {
+    Arguments.ofQuery(exchange).refuseRest();
+    submit(exchange, exchange.body());
+  }
+
+  /** A batch of one {@code put}, {@code patch} or {@code delete}. */
+  void single(Exchange exchange, String verb) {
+    Arguments arguments = Arguments.ofQuery(exchange);
+    String id = ListingIds.toWrite(exchange, arguments);
+    OptionalLong version = arguments.takeNumber("version", Long.MAX_VALUE);
+    arguments.refuseRest();
+    if (version.isEmpty() && !verb.equals("patch")) {
+      IdempotencyKeyHeader.require(exchange, ", or add version=N to the query");
+    }
+    submit(exchange, OperationReader.batchOfOne(verb, id, version, exchange.body()));
+  }
+
+  void settle(Exchange exchange) {
+    String key = IdempotencyKeyHeader.of(exchange);
+    if (key == null) {
+      throw INVALID_REQUEST.because("Idempotency-Key: give the key to settle in this header");
+    }
+    Arguments.of(exchange).refuseRest();
+    exchange.respondWhen(service.settle(key), WriteHandler::answer);
+  }
+
+  private void submit(Exchange exchange, byte[] ndjson) {
+    String key = IdempotencyKeyHeader.of(exchange);
+    exchange.change(
+        SETTLING,
+        caller -> exchange.respondWhen(service.write(ndjson, key, caller), WriteHandler::answer));
+  }
+
+  private static Response answer(WriteOutcome outcome) {
+    return switch (outcome) {
+      case WriteOutcome.Saved(var token, var missing, var stale, var matched) -> {
+        ObjectNode json =
+            Json.MAPPER.createObjectNode().put("seq", token.seq()).put("token", token.encode());
+        missing.forEach(json.putArray("missing")::add);
+        if (stale != null) {
+          stale.forEach(json.putArray("stale")::add);
+        }
+        if (matched != null) {
+          matched.forEach(json.putArray("matched")::add);
+        }
+        yield Response.json(json);
+      }
+      case WriteOutcome.Refused refused -> refusal(refused);
+    };
+  }
+
+  static Response refusal(WriteOutcome.Refused refused) {
+    ObjectNode more = Json.MAPPER.createObjectNode();
+    if (refused.remembered() != null) {
+      more.put("remembered", refused.remembered());
+    }
+    return Problem.of(refused.code(), refused.detail()).toResponse(more);
+  }
+}

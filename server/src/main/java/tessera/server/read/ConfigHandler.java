@@ -1,0 +1,139 @@
+package tessera.server.read;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.api.Service;
+import tessera.index.Json;
+import tessera.index.Refusal;
+import tessera.index.segment.LiveSegment;
+import tessera.server.http.Arguments;
+import tessera.server.http.Exchange;
+import tessera.server.http.Response;
+import tessera.store.config.Config;
+import tessera.store.config.Limits;
+import tessera.store.config.PendingLag;
+import tessera.store.config.SynonymRules;
+import tessera.store.id.Token;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
+
+/** Answers with a snapshot's configuration, on the event loop. */
+public final class ConfigHandler {
+  private final Service service;
+
+  public ConfigHandler(Service service) {
+    this.service = service;
+  }
+
+  public void get(Exchange exchange) {
+    answer(exchange, ReadConsistency::withChanges, ConfigHandler::describe);
+  }
+
+  public void synonyms(Exchange exchange) {
+    answer(
+        exchange,
+        UnaryOperator.identity(),
+        (read, json) -> {
+          SynonymRules rules = read.config().synonyms();
+          json.put("since", rules.since()).putRawValue("synonyms", new RawValue(rules.json()));
+        });
+  }
+
+  /**
+   * Runs the change if the {@code since} of its condition is a seq of this cluster's history, and
+   * otherwise answers why not.
+   *
+   * @param readAt the token of the read that gave that seq, if the client has sent it
+   */
+  public void ifOwnSeq(Exchange exchange, long since, Optional<Token> readAt, Runnable change) {
+    var terms =
+        new ReadConsistency(
+            readAt.stream().toList(),
+            OptionalLong.empty(),
+            false,
+            Duration.ofMillis(ConsistencyParser.DEFAULT_WAIT_MILLIS));
+    PinnedRead.start(
+        service,
+        exchange,
+        terms,
+        read -> {
+          if (read.hasAncestors() && since > readAt.map(Token::seq).orElse(0L)) {
+            throw Refusal.Code.INVALID_REQUEST.because(
+                "if_since: needs beside it the token that the same GET returned. This cluster was made from another, in which that seq may have set other rules");
+          }
+          read.release();
+          change.run();
+        });
+  }
+
+  private void answer(
+      Exchange exchange,
+      UnaryOperator<ReadConsistency> widen,
+      BiConsumer<PinnedRead, ObjectNode> members) {
+    Arguments arguments = Arguments.of(exchange);
+    ReadConsistency terms =
+        widen.apply(ConsistencyParser.take(arguments, null, /* newest= */ false));
+    arguments.refuseRest();
+    PinnedRead.start(
+        service,
+        exchange,
+        terms,
+        read -> {
+          Token snapshot = read.token();
+          ObjectNode json =
+              Json.MAPPER
+                  .createObjectNode()
+                  .put("snapshot", snapshot.seq())
+                  .put("token", snapshot.encode());
+          members.accept(read, json);
+          read.answer(Response.json(json));
+        });
+  }
+
+  private static void describe(PinnedRead read, ObjectNode json) {
+    Config config = read.config();
+    Limits limits = config.limits();
+    json.putObject("limits")
+        .put("max_lag_ms", limits.maxLag().toMillis())
+        .put("pin_lease_ms", limits.pinLease().toMillis())
+        .put("max_pin_age_ms", limits.maxPinAge().toMillis())
+        .put("max_pinned_bytes", limits.maxPinnedBytes())
+        .put("keep_deletes_ms", limits.keepDeletes().toMillis())
+        .put("version_floor", limits.floor().value())
+        .put("version_unit", limits.floor().unit().label());
+    PendingLag pending = config.pendingLag();
+    if (pending == null) {
+      json.putNull("pending_limits");
+    } else {
+      json.putObject("pending_limits").put("max_lag_ms", pending.maxLag().toMillis());
+    }
+    json.set("schema", Json.MAPPER.readTree(config.schema()));
+    json.put("schema_since", config.schemaSince());
+    json.put(
+        "has_versions",
+        limits.floor().value() > 0
+            || read.versions().stream().anyMatch(rows -> rows.liveCount() > 0));
+    json.putNull("adding").putNull("reindex");
+    if (config.nextSchema() != null) {
+      describeNextSchema(Json.MAPPER.readTree(config.nextSchema()), read, json);
+    }
+  }
+
+  private static void describeNextSchema(JsonNode next, PinnedRead read, ObjectNode json) {
+    long listings = read.index().segments().stream().mapToLong(LiveSegment::liveCount).sum();
+    json.putObject("reindex")
+        .put("listings", listings)
+        .put("listings_left", read.listingsToIndex())
+        .set("schema", next);
+    ObjectNode added = next.withObjectProperty("fields").deepCopy();
+    added.remove(json.path("schema").path("fields").propertyNames());
+    if (!added.isEmpty()) {
+      json.putObject("adding").put("listings_left", read.listingsToIndex()).set("fields", added);
+    }
+  }
+}

@@ -1,0 +1,261 @@
+package tessera.server.read;
+
+import static tessera.index.Refusal.Code.LAGGING;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.api.Service;
+import tessera.index.io.CorruptDataException;
+import tessera.index.io.MappedReads;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tessera.server.http.Exchange;
+import tessera.server.http.Problem;
+import tessera.server.http.Response;
+import tessera.store.config.Config;
+import tessera.store.id.Token;
+import tessera.store.read.Snapshot;
+
+/**
+ * One request's pin on one snapshot, from the service's granting it to its release.
+ *
+ * <p>A revoked pin need not mean an expired snapshot: the snapshot may live on in merged segments,
+ * or on other nodes. So a revoked read asks the service again, and passes on what it is told.
+ *
+ * <p>It belongs to one thread at a time, but any may {@link #giveUp} on it.
+ */
+final class PinnedRead {
+  /** Not an error of the node's, and nobody hears it; metrics count it under this code. */
+  static final Problem ABANDONED =
+      new Problem(499, "client_gone", "the client closed its connection", false);
+
+  private static final int MAX_RESTARTS = 2;
+
+  /**
+   * A request that is ready to be given a snapshot.
+   *
+   * @param work run on an event loop; it answers the read, passes it on, or throws
+   * @param refuse tells the client why there will be no answer
+   */
+  private record Plan(
+      Service service,
+      Exchange exchange,
+      ReadConsistency terms,
+      Consumer<PinnedRead> work,
+      Consumer<Problem> refuse) {}
+
+  /** Who answers the client. */
+  private enum Speaker {
+    UNDECIDED,
+    WORK,
+    WATCHER
+  }
+
+  private final Plan plan;
+  private final Snapshot snapshot;
+  private final Token token;
+  private final int restarts;
+  private final AtomicReference<Speaker> speaker = new AtomicReference<>(Speaker.UNDECIDED);
+  private volatile BooleanSupplier leaveQueue = () -> false;
+  private volatile @Nullable Runnable endWatch;
+  private volatile boolean isReleased;
+
+  private PinnedRead(Plan plan, Snapshot snapshot, int restarts) {
+    this.plan = plan;
+    this.snapshot = snapshot;
+    this.token = snapshot.token();
+    this.restarts = restarts;
+  }
+
+  /** Pins a snapshot on these terms and gives it to the work, or answers why not. */
+  static void start(
+      Service service, Exchange exchange, ReadConsistency terms, Consumer<PinnedRead> work) {
+    pin(
+        new Plan(service, exchange, terms, work, problem -> exchange.respond(problem.toResponse())),
+        0);
+  }
+
+  /** Ends this read and starts another of the same snapshot. Call it on the event loop. */
+  void renew(Consumer<PinnedRead> work, Consumer<Problem> refuse) {
+    var same =
+        new ReadConsistency(List.of(token()), OptionalLong.of(token().seq()), false, Duration.ZERO);
+    release();
+    pin(new Plan(plan.service(), exchange(), same, work, refuse), 0);
+  }
+
+  private static void pin(Plan plan, int restarts) {
+    CompletableFuture<Snapshot> pinned;
+    try {
+      pinned = plan.service().read(plan.terms());
+    } catch (RuntimeException failure) {
+      pinned = CompletableFuture.failedFuture(failure);
+    }
+    if (pinned.isDone()) {
+      var _ = pinned.whenComplete((snapshot, failure) -> begin(plan, snapshot, failure, restarts));
+      return;
+    }
+    CompletableFuture<Snapshot> waiting = pinned;
+    Runnable forgetClient = plan.exchange().whenAbandoned(() -> plan.service().withdraw(waiting));
+    var _ =
+        waiting.whenComplete(
+            (snapshot, failure) -> {
+              forgetClient.run();
+              if (!plan.exchange().onLoop(() -> begin(plan, snapshot, failure, restarts))
+                  && failure == null) {
+                snapshot.close();
+              }
+            });
+  }
+
+  private static void begin(
+      Plan plan, Snapshot snapshot, @Nullable Throwable failure, int restarts) {
+    if (failure == null) {
+      new PinnedRead(plan, snapshot, restarts).run(plan.work());
+    } else {
+      plan.refuse()
+          .accept(failure instanceof CancellationException ? ABANDONED : Problem.of(failure));
+    }
+  }
+
+  Exchange exchange() {
+    return plan.exchange();
+  }
+
+  Token token() {
+    return token;
+  }
+
+  boolean hasAncestors() {
+    return snapshot.hasAncestors();
+  }
+
+  IndexView index() {
+    return snapshot.index();
+  }
+
+  Config config() {
+    return snapshot.config();
+  }
+
+  List<LiveSegment> versions() {
+    return snapshot.versions();
+  }
+
+  long deletesKeptFromMillis() {
+    return snapshot.deletesKeptFromMillis();
+  }
+
+  long listingsToIndex() {
+    return snapshot.listingsToIndex();
+  }
+
+  /** Runs a stage of the read on this thread. If it throws, the read ends with the reason. */
+  void run(Consumer<PinnedRead> stage) {
+    try {
+      check();
+      stage.accept(this);
+    } catch (Throwable failure) {
+      if (!takeWord()) {
+        var _ = fail(failure);
+        exchange().reserveAnswer(0);
+      } else if (isRenewable() && restarts < MAX_RESTARTS) {
+        release();
+        var _ = exchange().onLoop(() -> pin(plan, restarts + 1));
+      } else {
+        plan.refuse().accept(fail(failure));
+      }
+    }
+  }
+
+  /** Whether the pin has been revoked under a client that is still there. */
+  boolean isRenewable() {
+    return snapshot.isRevoked() && !exchange().isAbandoned();
+  }
+
+  /** Throws unless what has been computed so far may be sent, and someone is there to hear it. */
+  void check() {
+    if (snapshot.isRevoked() || exchange().isAbandoned() || speaker.get() == Speaker.WATCHER) {
+      throw new ReadAborted();
+    }
+  }
+
+  /** Ends the read with its answer. Call it within {@link #run}. */
+  void answer(Response response) {
+    check();
+    if (!takeWord()) {
+      throw new ReadAborted();
+    }
+    release();
+    exchange().respond(response);
+  }
+
+  /** Ends the read with a failure, and gives what the client is to be told. */
+  Problem fail(Throwable failure) {
+    boolean revoked = snapshot.isRevoked();
+    release();
+    if (revoked) {
+      return Problem.of(LAGGING, "this node could not keep a snapshot for long enough to answer");
+    }
+    Throwable cause =
+        MappedReads.isFault(failure)
+            ? MappedReads.damage(CorruptDataException.SOME_FILE, (InternalError) failure)
+            : failure;
+    if (cause instanceof CorruptDataException damage) {
+      plan.service().reportDamage(damage);
+      return Problem.of(LAGGING, "this node found damaged data, and is copying it again");
+    }
+    return failure instanceof ReadAborted ? ABANDONED : Problem.of(failure);
+  }
+
+  /** Takes what removes the read from the queue that it is about to join, if it is still there. */
+  void willQueue(BooleanSupplier leave) {
+    leaveQueue = leave;
+  }
+
+  /**
+   * Answers at once, unless the work has. A thread that has the read may be using the snapshot, so
+   * that keeps the pin until its next check.
+   */
+  void giveUp(Problem why) {
+    if (speaker.compareAndSet(Speaker.UNDECIDED, Speaker.WATCHER)) {
+      if (leaveQueue.getAsBoolean()) {
+        release();
+      }
+      plan.refuse().accept(why);
+    }
+  }
+
+  boolean isWatched() {
+    return endWatch != null;
+  }
+
+  void watchUntilReleased(Runnable end) {
+    endWatch = end;
+  }
+
+  boolean isReleased() {
+    return isReleased;
+  }
+
+  void release() {
+    isReleased = true;
+    snapshot.close();
+    Runnable end = endWatch;
+    if (end != null) {
+      end.run();
+    }
+  }
+
+  /** False if the client has had its answer from {@link #giveUp}. */
+  private boolean takeWord() {
+    return speaker.compareAndExchange(Speaker.UNDECIDED, Speaker.WORK) != Speaker.WATCHER;
+  }
+}

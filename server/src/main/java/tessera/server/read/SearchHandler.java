@@ -1,0 +1,94 @@
+package tessera.server.read;
+
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.api.Service;
+import tessera.index.Refusal;
+import tessera.server.http.Arguments;
+import tessera.server.http.Exchange;
+
+/** Reads requests for one search, several or many gets, and gives each a snapshot and its turn. */
+public final class SearchHandler implements AutoCloseable {
+  private static final int MAX_SEARCHES = 32;
+
+  private final Service service;
+  private final ReadDeadlines deadlines;
+  private final DiskReadPool disk;
+  private final SearchScheduler scheduler;
+
+  public SearchHandler(
+      Service service, ReadLimits limits, HeavyWorkLimiter share, SearchMemory memory) {
+    this.service = service;
+    this.deadlines = new ReadDeadlines(limits.deadline());
+    this.disk = new DiskReadPool(deadlines);
+    this.scheduler = new SearchScheduler(limits, share, memory, deadlines, disk);
+  }
+
+  /** See {@link ReadDeadlines#longestStuck}. */
+  public Duration longestStuck() {
+    return deadlines.longestStuck();
+  }
+
+  /** See {@link SearchScheduler#longCount}. */
+  public int longCount() {
+    return scheduler.longCount();
+  }
+
+  /** Those share its threads for the disk. */
+  public GetHandler newGets() {
+    return new GetHandler(service, disk);
+  }
+
+  public void search(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    Search search = Search.take(arguments);
+    ReadConsistency terms = ConsistencyParser.take(arguments, search.cursor(), search.newest());
+    PinnedRead.start(
+        service, exchange, terms, read -> scheduler.answer(read, Pages.one(search, read)));
+  }
+
+  public void searches(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    List<Arguments> bodies = arguments.takeObjects("searches");
+    if (bodies.size() > MAX_SEARCHES) {
+      throw TOO_LARGE.because("searches: a request may have up to " + MAX_SEARCHES);
+    }
+    ConsistencyParser shared = new ConsistencyParser(arguments);
+    arguments.refuseRest();
+    List<Search> searches = new ArrayList<>(bodies.size());
+    for (Arguments body : bodies) {
+      try {
+        Search search = Search.take(body);
+        shared.follow(search.cursor(), search.newest());
+        searches.add(search);
+      } catch (Refusal refusal) {
+        throw refusal.at(Pages.placeOf(searches.size()));
+      }
+    }
+    PinnedRead.start(
+        service,
+        exchange,
+        shared.agreed(),
+        read -> scheduler.answer(read, Pages.all(searches, read)));
+  }
+
+  public void gets(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    ReadConsistency terms = ConsistencyParser.take(arguments, null, /* newest= */ false);
+    PinnedRead.start(
+        service,
+        exchange,
+        terms,
+        read -> scheduler.answer(read, Pages.gets(arguments.rest(), read)));
+  }
+
+  @Override
+  public void close() {
+    disk.close();
+    scheduler.close();
+  }
+}

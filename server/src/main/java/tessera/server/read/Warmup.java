@@ -1,0 +1,204 @@
+package tessera.server.read;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.api.Role;
+import tessera.cluster.api.Service;
+import tessera.index.Refusal;
+import tessera.index.schema.Field;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tessera.store.read.Snapshot;
+
+/**
+ * Whether a node is fit for a full share of searches: its segments are in memory, and the JVM has
+ * compiled the code that searches them. For that, a thread rehearses once, when the node first
+ * serves. Only readiness waits for this. Reads are answered, and roles are taken, regardless.
+ *
+ * <p>A node that starts with a small catalogue rehearses once that has been loaded up, unless it is
+ * the primary. It stays ready meanwhile, since all the nodes reach that point together.
+ */
+public final class Warmup implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Warmup.class);
+
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
+  private static final long GROWTH_POLL_NANOS = SECONDS.toNanos(3);
+  private static final long ACT_NANOS = SECONDS.toNanos(1);
+
+  /** They leave the compilers half of the cores. The JDK's client keeps five connections. */
+  private static final int SHOPPERS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 5);
+
+  /** The compilers have finished when they work for less than this in one act. */
+  private static final long SETTLED_MILLIS = 200;
+
+  /** A catalogue is being loaded while it grows by one part in so many between two looks. */
+  private static final int LOADING_PART = 200;
+
+  /**
+   * When to warm, and for how long.
+   *
+   * @param fewestListings of a catalogue that is worth waiting for
+   * @param longest for which to rehearse, rounded up to seconds
+   */
+  public record Limits(long fewestListings, Duration longest) {
+    public static final Limits DEFAULT = new Limits(250_000, Duration.ofSeconds(20));
+  }
+
+  private final Service service;
+  private volatile Limits limits = Limits.DEFAULT;
+  private volatile @Nullable Thread thread;
+  private volatile boolean admitted;
+  private boolean rehearsed;
+  private long lastListings;
+  private volatile boolean closed;
+
+  public Warmup(Service service) {
+    this.service = service;
+  }
+
+  public void start(Limits limits, SelfClient.Opener self) {
+    this.limits = limits;
+    thread = Thread.ofPlatform().name("rehearsal").daemon().start(() -> run(self));
+  }
+
+  /** Any thread, while the node serves. */
+  public boolean isDone() {
+    return (admitted && !service.isLoading()) || withNewest(this::isSmall);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    Thread started = thread;
+    if (started == null) {
+      return;
+    }
+    LockSupport.unpark(started);
+    try {
+      started.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void run(SelfClient.Opener self) {
+    while (!rehearsed && !closed) {
+      try {
+        // Searching segments that are not yet loaded would have the wrong code compiled.
+        if (service.isServing() && !service.isLoading()) {
+          if (isDue()) {
+            try (SelfClient client = self.open()) {
+              rehearse(client, limits.longest());
+            }
+            rehearsed = true;
+          }
+          admitted = true;
+        }
+      } catch (IOException | RuntimeException failure) {
+        if (!(failure instanceof Refusal refusal && refusal.code().retryable())) {
+          LOG.warn("Giving up warming", failure);
+          rehearsed = true;
+          admitted = true;
+        }
+      }
+      LockSupport.parkNanos(admitted ? GROWTH_POLL_NANOS : POLL_NANOS);
+    }
+  }
+
+  /** Not during a load, which needs the cores and leaves other segments behind. */
+  private boolean isDue() {
+    long listings = withNewest(Warmup::listingsIn);
+    boolean growing = admitted && listings - lastListings > listings / LOADING_PART;
+    lastListings = listings;
+    return listings >= limits.fewestListings() && !growing && !(admitted && mayBePrimary());
+  }
+
+  /** A rehearsal takes half of the cores, which a primary that is ready needs for its writes. */
+  private boolean mayBePrimary() {
+    return service
+        .status()
+        .handle((status, failure) -> failure != null || status.role() == Role.PRIMARY)
+        .completeOnTimeout(true, ACT_NANOS, NANOSECONDS)
+        .join();
+  }
+
+  private void rehearse(SelfClient client, Duration longest) {
+    long startNanos = System.nanoTime();
+    List<Field> fields = withNewest(view -> view.schema().fields());
+    List<WarmupSearches> shoppers =
+        Stream.generate(() -> new WarmupSearches(client, fields)).limit(SHOPPERS).toList();
+    long searches = 0;
+    boolean settled = false;
+    while (!settled && !closed && System.nanoTime() - startNanos < longest.toNanos()) {
+      long beforeMillis = compiledMillis();
+      searches +=
+          shoppers.stream()
+              .gather(Gatherers.mapConcurrent(SHOPPERS, this::act))
+              .mapToLong(count -> count)
+              .sum();
+      settled = compiledMillis() - beforeMillis < SETTLED_MILLIS;
+    }
+    long tookMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    LOG.info("Warm after {} searches in {} ms", searches, tookMillis);
+  }
+
+  /** Returns how many searches it sent. */
+  private long act(WarmupSearches shopper) {
+    long searches = 0;
+    try {
+      for (long end = System.nanoTime() + ACT_NANOS; System.nanoTime() - end < 0 && !closed; ) {
+        shopper.runOne();
+        searches++;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return searches;
+  }
+
+  private static long compiledMillis() {
+    CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+    return compilers == null ? 0 : compilers.getTotalCompilationTime();
+  }
+
+  private boolean isSmall(IndexView view) {
+    return listingsIn(view) < limits.fewestListings();
+  }
+
+  private static long listingsIn(IndexView view) {
+    return view.segments().stream().mapToLong(LiveSegment::liveCount).sum();
+  }
+
+  private <T> T withNewest(Function<IndexView, T> work) {
+    try (Snapshot snapshot = newest()) {
+      return work.apply(snapshot.index());
+    }
+  }
+
+  /** These terms never wait. */
+  private Snapshot newest() {
+    try {
+      return service.read(ReadConsistency.NEWEST).join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof Refusal refusal ? refusal : failure;
+    }
+  }
+}

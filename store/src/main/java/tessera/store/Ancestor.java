@@ -1,8 +1,0 @@
-package tessera.store;
-
-/**
- * A cluster whose log another has inherited, by a restore or a recovery.
- *
- * @param lastSeq the last that the two share. Each has its own seqs after that.
- */
-public record Ancestor(long clusterId, long lastSeq) {}

@@ -1,0 +1,359 @@
+package tessera.store.checkpoint;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.apache.lucene.store.ByteBuffersDataInput;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.store.OutputStreamDataOutput;
+import tessera.index.LengthPrefixed;
+import tessera.index.io.CorruptDataException;
+import tessera.index.io.PrefetchBatch;
+import tessera.index.schema.Schema;
+import tessera.index.segment.LiveSegment;
+import tessera.index.updates.Deletes;
+import tessera.index.updates.PatchSet;
+import tessera.store.config.AncestorCluster;
+import tessera.store.config.Formats;
+import tessera.store.file.DataFile;
+import tessera.store.file.Extent;
+import tessera.store.file.FileOutput;
+import tessera.store.file.HeaderFormat;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.keys.KeyRun;
+import tessera.store.log.Edit;
+import tessera.store.log.EditCodec;
+import tessera.store.log.SeqJump;
+import tessera.store.manifest.EpochHistory;
+import tessera.store.manifest.LostParts;
+import tessera.store.manifest.Manifest;
+import tessera.store.part.Part;
+import tessera.store.part.PartId;
+import tessera.store.part.StoredPart;
+import tessera.store.segment.StoredSegment;
+
+/**
+ * A readable manifest as a file. Numbers are variable-length, and lists follow their length.
+ *
+ * <pre>
+ * file    = logId seq turnoverBytes servedMillis RECLAIM CONFIG
+ *           deletesKeptFromMillis    only if CONFIG has log format 3 or later
+ *           has:i8 GROUP? ancestor...? term...     has: 1 for the GROUP, and 2 for ancestors
+ *           (placed deletes patches)... placed... footer   segments of both kinds, then runs of keys
+ * logId   = epoch position
+ * term    = logId seqBefore jump:i8
+ * ancestor = clusterId:i64 lastSeq
+ * placed  = part logFile:string offset                     "" and 0 for a file of its own
+ * deletes = the gaps between the deleted positions, ascending
+ * patches = {@link PatchSet}s with each live listing's overlay, ended by an empty one;
+ *           in log format 1, a single set
+ * footer  = stamp(the CRC32C of all before it)
+ * </pre>
+ *
+ * No older state is rebuilt from it, so the order of changes is not kept. An image places no part
+ * in a log file, which makes it the same bytes on every node.
+ */
+public final class CheckpointCodec {
+  private static final HeaderFormat FOOTER = footer(Formats.LOG);
+  private static final int HAS_GROUP = 1;
+  private static final int HAS_ANCESTORS = 2;
+  private static final long BLOCK_BYTES = 1 << 16;
+
+  /** So much of a segment's patches is on the heap at a time. */
+  private static final int PATCH_SET_BYTES = 1 << 20;
+
+  /** Overlays lie all over their journal, and cache misses overlap if they are taken together. */
+  private static final int DOCS_FETCHED_AT_ONCE = 128;
+
+  /** Finds the parts that a checkpoint names. */
+  public interface Locator {
+    Extent inOwnFile(Part part);
+
+    Extent inLog(Part part, String logFile, long offset);
+  }
+
+  /** Who a checkpoint is for. */
+  public enum Use {
+    THIS_NODE,
+    ANY_NODE
+  }
+
+  private CheckpointCodec() {}
+
+  /** Fills a new file, without syncing it. */
+  public static Extent write(Manifest manifest, Use use, DataFile file, BooleanSupplier cancelled)
+      throws IOException {
+    FileOutput stream = new FileOutput(file, cancelled);
+    DataOutput out = new OutputStreamDataOutput(stream);
+    writeId(out, manifest.id());
+    out.writeVLong(manifest.seq());
+    out.writeVLong(manifest.turnoverBytes());
+    out.writeVLong(manifest.servedMillis());
+    EditCodec.write(out, manifest.reclaimed());
+    EditCodec.write(out, new Edit.Configure(manifest.config()));
+    if (manifest.config().formats().log() > Formats.SECOND_LOG) {
+      out.writeVLong(manifest.deletesKeptFromMillis());
+    }
+    List<AncestorCluster> ancestors = manifest.history().ancestors();
+    out.writeVInt(
+        (manifest.group().isPresent() ? HAS_GROUP : 0) | (ancestors.isEmpty() ? 0 : HAS_ANCESTORS));
+    if (manifest.group().isPresent()) {
+      EditCodec.write(out, manifest.group().get());
+    }
+    if (!ancestors.isEmpty()) {
+      writeAncestors(out, ancestors);
+    }
+    writeHistory(out, manifest.history());
+    out.writeVInt(manifest.allSegments().size());
+    for (StoredSegment segment : manifest.allSegments()) {
+      writePlaced(out, segment, use);
+      writeDeletes(out, segment.live());
+      writePatches(out, segment.live());
+    }
+    out.writeVInt(manifest.keyRuns().size());
+    for (KeyRun run : manifest.keyRuns()) {
+      writePlaced(out, run, use);
+    }
+    stream.write(
+        footer(
+                Math.max(
+                    manifest.history().logFormat(),
+                    manifest.config().formats().max(Formats.PREVIOUS).log()))
+            .encode(stream.written().checksum()));
+    return stream.written();
+  }
+
+  /** All but the footer of a file that was written in full and has not changed since. */
+  public static Optional<Extent> verify(DataFile file) {
+    if (file.length() <= FOOTER.sizeBytes()) {
+      return Optional.empty();
+    }
+    long bodyBytes = file.length() - FOOTER.sizeBytes();
+    return FOOTER
+        .decode(file.salvage(bodyBytes, FOOTER.sizeBytes()))
+        .map(footer -> new Extent(file, 0, bodyBytes, (int) footer[0]))
+        .filter(Extent::isSound);
+  }
+
+  /** Opens the manifest in what {@link #verify} gave, and every part that it names. */
+  public static Manifest read(MemorySegment body, Locator locator, LostParts lostParts) {
+    try {
+      return read(new ByteBuffersDataInput(blocksOf(body)), locator, lostParts);
+    } catch (IOException malformed) {
+      throw new UncheckedIOException(malformed);
+    }
+  }
+
+  /** The last record of the state in what {@link #verify} gave. */
+  public static LogId idIn(MemorySegment body) {
+    try {
+      return readId(new ByteBuffersDataInput(blocksOf(body)));
+    } catch (IOException malformed) {
+      throw new UncheckedIOException(malformed);
+    }
+  }
+
+  private static HeaderFormat footer(int logFormat) {
+    return new HeaderFormat(0x50435354, logFormat, 1); // "TSCP"
+  }
+
+  /** A buffer cannot pass 2 GiB, and the patches of a large index can. */
+  private static List<ByteBuffer> blocksOf(MemorySegment body) {
+    List<ByteBuffer> blocks = new ArrayList<>();
+    for (long at = 0; at < body.byteSize(); at += BLOCK_BYTES) {
+      MemorySegment block = body.asSlice(at, Math.min(BLOCK_BYTES, body.byteSize() - at));
+      blocks.add(block.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN));
+    }
+    return blocks;
+  }
+
+  private static Manifest read(DataInput in, Locator locator, LostParts lostParts)
+      throws IOException {
+    LogId id = readId(in);
+    long seq = in.readVLong();
+    long turnoverBytes = in.readVLong();
+    long servedMillis = in.readVLong();
+    Edit.Reclaim reclaimed = (Edit.Reclaim) EditCodec.read(in);
+    Manifest.Settings settings =
+        Manifest.Settings.of(((Edit.Configure) EditCodec.read(in)).config(), null, id.position());
+    long deletesKeptFromMillis =
+        settings.config().formats().log() > Formats.SECOND_LOG ? in.readVLong() : 0;
+    int has = in.readVInt();
+    Optional<Edit.Group> group =
+        (has & HAS_GROUP) == 0 ? Optional.empty() : Optional.of((Edit.Group) EditCodec.read(in));
+    List<AncestorCluster> ancestors = (has & HAS_ANCESTORS) == 0 ? List.of() : readAncestors(in);
+    EpochHistory history = new EpochHistory(readTerms(in), ancestors);
+    List<StoredSegment> segments = new ArrayList<>();
+    for (int left = in.readVInt(); left > 0; left--) {
+      Part part = Part.read(in);
+      Optional<Extent> place = readPlace(in, part, locator, lostParts);
+      if (place.isPresent()) {
+        segments.add(readSegment(in, part, place.get(), settings.schema()));
+      } else {
+        skipChanges(in);
+      }
+    }
+    List<KeyRun> keyRuns = new ArrayList<>();
+    for (int left = in.readVInt(); left > 0; left--) {
+      Part part = Part.read(in);
+      readPlace(in, part, locator, lostParts)
+          .ifPresent(place -> keyRuns.add(new KeyRun(part, place)));
+    }
+    return new Manifest(
+        id,
+        seq,
+        turnoverBytes,
+        servedMillis,
+        deletesKeptFromMillis,
+        reclaimed,
+        history,
+        settings,
+        group,
+        ofKind(PartId.Kind.SEGMENT, segments),
+        ofKind(PartId.Kind.VERSIONS, segments),
+        keyRuns);
+  }
+
+  private static List<StoredSegment> ofKind(PartId.Kind kind, List<StoredSegment> segments) {
+    return segments.stream().filter(segment -> segment.id().kind() == kind).toList();
+  }
+
+  private static void writeId(DataOutput out, LogId id) throws IOException {
+    out.writeVLong(id.epoch().value());
+    out.writeVLong(id.position().value());
+  }
+
+  private static LogId readId(DataInput in) throws IOException {
+    return new LogId(new Epoch(in.readVLong()), new LogPosition(in.readVLong()));
+  }
+
+  private static void writeHistory(DataOutput out, EpochHistory history) throws IOException {
+    out.writeVInt(history.terms().size());
+    for (EpochHistory.Term term : history.terms()) {
+      writeId(out, term.start());
+      out.writeVLong(term.seqBefore());
+      term.jump().write(out);
+    }
+  }
+
+  private static void writeAncestors(DataOutput out, List<AncestorCluster> ancestors)
+      throws IOException {
+    out.writeVInt(ancestors.size());
+    for (AncestorCluster ancestor : ancestors) {
+      out.writeLong(ancestor.clusterId());
+      out.writeVLong(ancestor.lastSeq());
+    }
+  }
+
+  private static List<AncestorCluster> readAncestors(DataInput in) throws IOException {
+    List<AncestorCluster> ancestors = new ArrayList<>();
+    for (int left = in.readVInt(); left > 0; left--) {
+      ancestors.add(new AncestorCluster(in.readLong(), in.readVLong()));
+    }
+    return List.copyOf(ancestors);
+  }
+
+  private static List<EpochHistory.Term> readTerms(DataInput in) throws IOException {
+    List<EpochHistory.Term> terms = new ArrayList<>();
+    for (int left = in.readVInt(); left > 0; left--) {
+      terms.add(new EpochHistory.Term(readId(in), in.readVLong(), SeqJump.read(in)));
+    }
+    return List.copyOf(terms);
+  }
+
+  private static void writePlaced(DataOutput out, StoredPart stored, Use use) throws IOException {
+    boolean inLog = use == Use.THIS_NODE && !stored.hasOwnFile();
+    stored.part().write(out);
+    out.writeString(inLog ? stored.extent().file().name() : "");
+    out.writeVLong(inLog ? stored.extent().offset() : 0);
+  }
+
+  /** Gives nothing for a part that is lost. */
+  private static Optional<Extent> readPlace(
+      DataInput in, Part part, Locator locator, LostParts lostParts) throws IOException {
+    String logFile = LengthPrefixed.text(in);
+    long offset = in.readVLong();
+    Supplier<Extent> place = () -> locate(part, logFile, offset, locator);
+    return lostParts.claims(part, place) ? Optional.empty() : Optional.of(place.get());
+  }
+
+  private static Extent locate(Part part, String logFile, long offset, Locator locator) {
+    if (logFile.isEmpty()) {
+      return locator.inOwnFile(part);
+    }
+    Extent extent = locator.inLog(part, logFile, offset);
+    if (!extent.isPresent()) {
+      throw new CorruptDataException(logFile, "it has been cut short");
+    }
+    return extent;
+  }
+
+  private static void writeDeletes(DataOutput out, LiveSegment live) throws IOException {
+    BitSet deleted = new BitSet(live.segment().size());
+    for (int n = 0; n < live.deleted(); n++) {
+      deleted.set(live.deletes().get(n));
+    }
+    EditCodec.writePositions(out, deleted.stream().toArray());
+  }
+
+  private static void writePatches(DataOutput out, LiveSegment live) throws IOException {
+    PatchSet.Builder set = new PatchSet.Builder();
+    PrefetchBatch prefetch = new PrefetchBatch();
+    int size = live.patched() > 0 ? live.segment().size() : 0;
+    for (int doc = 0; doc < size; doc++) {
+      if (doc % DOCS_FETCHED_AT_ONCE == 0) {
+        for (int next = doc; next < Math.min(size, doc + DOCS_FETCHED_AT_ONCE); next++) {
+          live.patches().addOverlay(next, prefetch);
+        }
+        prefetch.fetch();
+      }
+      if (live.isLive(doc) && set.add(doc, live.overlay(doc)).sizeBytes() >= PATCH_SET_BYTES) {
+        set.build().write(out);
+      }
+    }
+    if (set.sizeBytes() > 0) {
+      set.build().write(out);
+    }
+    PatchSet.EMPTY.write(out);
+  }
+
+  private static void skipChanges(DataInput in) throws IOException {
+    EditCodec.readPositions(in);
+    for (boolean more = true; more; ) {
+      more = PatchSet.read(in).hasOverlays();
+    }
+  }
+
+  private static StoredSegment readSegment(DataInput in, Part part, Extent place, Schema schema)
+      throws IOException {
+    StoredSegment opened = StoredSegment.open(part, place, null, schema);
+    Deletes deletes = opened.live().deletes();
+    int[] deleted = EditCodec.readPositions(in);
+    for (int position : deleted) {
+      if (opened.live().isLive(position)) {
+        deletes.add(position);
+      }
+    }
+    if (deletes.count() != deleted.length) {
+      throw new IOException(part.id().name() + " has deletes that the checkpoint lacks");
+    }
+    StoredSegment patched = opened.newest();
+    for (boolean more = true; more; ) {
+      PatchSet set = PatchSet.read(in);
+      patched = patched.patch(set);
+      more = set.hasOverlays();
+    }
+    return patched;
+  }
+}

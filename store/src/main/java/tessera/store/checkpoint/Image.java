@@ -1,0 +1,13 @@
+package tessera.store.checkpoint;
+
+import java.util.List;
+import tessera.store.id.LogId;
+import tessera.store.part.Blob;
+
+/** A store's whole committed state after one record, as the blobs that another node must copy. */
+public record Image(LogId at, List<Blob> blobs) {
+  /** The blob that names all the others. */
+  public Blob checkpoint() {
+    return blobs.getLast();
+  }
+}

@@ -1,0 +1,185 @@
+package tessera.store.config;
+
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Schema;
+
+/**
+ * What an operator asks to have changed in the cluster's {@link Config}. The primary applies it to
+ * the newest configuration in its log, so two changes never undo each other. Applying one twice
+ * does what applying it once does, which makes it safe to repeat without a key.
+ */
+public sealed interface ConfigChange {
+  /**
+   * The changed configuration, or a {@link tessera.index.Refusal}. Runs on the loop.
+   *
+   * @param nextSeq the seq that the change takes if it alters answers
+   */
+  Config applyTo(Config config, long nextSeq);
+
+  /** Refuses a change that a primary of the previous release could not decode, or make safely. */
+  default void requireFormats(Config config) {}
+
+  /** Moves on to formats that every node reads. No format ever goes back. */
+  record RaiseFormats(Formats formats) implements ConfigChange {
+    @Override
+    public Config applyTo(Config config, long nextSeq) {
+      return config.raisedTo(formats);
+    }
+  }
+
+  /**
+   * Begins to add fields, together with any that are being added. The primary puts the wider schema
+   * in force once every listing is indexed for it.
+   *
+   * @param definitions what {@code fields} holds in a schema file
+   */
+  record AddFields(String definitions) implements ConfigChange {
+    @Override
+    public Config applyTo(Config config, long nextSeq) {
+      String base = Objects.requireNonNullElse(config.nextSchema(), config.schema());
+      String wider = Schema.parse(base).with(definitions).toJson();
+      return wider.equals(base) ? config : config.withNextSchema(wider);
+    }
+  }
+
+  /**
+   * Begins to index every listing again, for a schema with these changes and any that wait already.
+   *
+   * @param changes what {@link Schema#changedBy} takes
+   */
+  record Reindex(String changes) implements ConfigChange {
+    @Override
+    public Config applyTo(Config config, long nextSeq) {
+
+      String base = Objects.requireNonNullElse(config.nextSchema(), config.schema());
+      Schema changed = Schema.parse(base).changedBy(changes);
+      Schema.parse(config.schema()).requireMayBecome(changed);
+      if (changed.analysis().version() > config.formats().analysis()) {
+        throw Formats.needsThisRelease("analysis " + changed.analysis().version());
+      }
+      String next = changed.toJson();
+      return config.withNextSchema(next.equals(config.schema()) ? null : next);
+    }
+  }
+
+  /** Gives up the next schema: the fields that are being added, and any re-index. */
+  record CancelFields() implements ConfigChange {
+    @Override
+    public Config applyTo(Config config, long nextSeq) {
+      return config.withNextSchema(null);
+    }
+  }
+
+  /**
+   * Replaces the synonyms.
+   *
+   * @param json rules that {@link tessera.index.text.Synonyms#check} has taken
+   * @param ifSince if not null, the seq that must have set the rules that these replace
+   */
+  record SetSynonyms(String json, @Nullable Long ifSince) implements ConfigChange {
+    @Override
+    public Config applyTo(Config config, long nextSeq) {
+      SynonymRules old = config.synonyms();
+      if (old.json().equals(json)) {
+        return config;
+      }
+      if (ifSince != null && ifSince != old.since()) {
+        throw INVALID_REQUEST.because("if_since: the synonyms were last set by seq " + old.since());
+      }
+      requireFormats(config);
+      return config.withSynonyms(new SynonymRules(json, nextSeq));
+    }
+
+    /** Under analysis 1, a long unspaced phrase would fail every search on a node of 0.3.0. */
+    @Override
+    public void requireFormats(Config config) {
+      // Thai is the first such script.
+      if (config.formats().mayHavePreviousRelease()
+          && json.codePoints().anyMatch(letter -> letter >= 0x0E00)
+          && !Schema.parse(config.schema()).analysis().isExtended()
+          && !config.synonyms().json().equals(json)) {
+        throw Formats.needsThisRelease("under analysis 1, a synonym in a script without spaces");
+      }
+    }
+  }
+
+  /** Sets the limits that are not null. A lower lag limit becomes a {@link PendingLag}. */
+  record SetLimits(
+      @Nullable Duration maxLag,
+      @Nullable Duration pinLease,
+      @Nullable Duration maxPinAge,
+      @Nullable Long maxPinnedBytes,
+      @Nullable Duration keepDeletes,
+      @Nullable Long versionFloor,
+      VersionFloor.@Nullable Unit versionUnit)
+      implements ConfigChange {
+    public SetLimits(
+        @Nullable Duration maxLag,
+        @Nullable Duration pinLease,
+        @Nullable Duration maxPinAge,
+        @Nullable Long maxPinnedBytes,
+        @Nullable Duration keepDeletes) {
+      this(maxLag, pinLease, maxPinAge, maxPinnedBytes, keepDeletes, null, null);
+    }
+
+    public static SetLimits ofFloor(@Nullable Long value, VersionFloor.@Nullable Unit unit) {
+      return new SetLimits(null, null, null, null, null, value, unit);
+    }
+
+    @Override
+    public Config applyTo(Config config, long nextSeq) {
+      requireFormats(config);
+      Config next = maxLag == null ? config : withMaxLag(config, maxLag, nextSeq);
+      Limits old = next.limits();
+      return next.withLimits(
+          new Limits(
+              old.maxLag(),
+              Objects.requireNonNullElse(pinLease, old.pinLease()),
+              Objects.requireNonNullElse(maxPinAge, old.maxPinAge()),
+              Objects.requireNonNullElse(maxPinnedBytes, old.maxPinnedBytes()),
+              old.nodesPerDisk(),
+              Objects.requireNonNullElse(keepDeletes, old.keepDeletes()),
+              floorAfter(old.floor(), nextSeq)));
+    }
+
+    private VersionFloor floorAfter(VersionFloor old, long nextSeq) {
+      long value = Objects.requireNonNullElse(versionFloor, old.value());
+      if (value < old.value()) {
+        throw INVALID_REQUEST.because(
+            "version_floor: is %d already, and never falls".formatted(old.value()));
+      }
+      return new VersionFloor(
+          value,
+          value > old.value() ? nextSeq : old.since(),
+          Objects.requireNonNullElse(versionUnit, old.unit()));
+    }
+
+    @Override
+    public void requireFormats(Config config) {
+      if (maxLag != null && isLower(maxLag, config) && config.formats().mayHavePreviousRelease()) {
+        throw Formats.needsThisRelease("a lower max_lag_ms");
+      }
+      if ((versionFloor != null || versionUnit != null)
+          && config.formats().mayHavePreviousRelease()) {
+        throw Formats.needsThisRelease("the version floor");
+      }
+    }
+
+    private static Config withMaxLag(Config config, Duration wanted, long nextSeq) {
+      if (!isLower(wanted, config)) {
+        return config.withPendingLag(null).withLimits(config.limits().withMaxLag(wanted));
+      }
+      return wanted.equals(config.enforcedMaxLag())
+          ? config
+          : config.withPendingLag(new PendingLag(wanted, nextSeq));
+    }
+
+    private static boolean isLower(Duration wanted, Config config) {
+      return wanted.compareTo(config.limits().maxLag()) < 0;
+    }
+  }
+}

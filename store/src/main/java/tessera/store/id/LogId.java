@@ -1,0 +1,21 @@
+package tessera.store.id;
+
+/**
+ * Names one record for good. Two logs that share it agree up to it. The greater id ends the better
+ * log.
+ */
+public record LogId(Epoch epoch, LogPosition position) implements Comparable<LogId> {
+  /** The end of an empty log. */
+  public static final LogId START = new LogId(Epoch.NONE, LogPosition.START);
+
+  @Override
+  public int compareTo(LogId other) {
+    int byEpoch = epoch.compareTo(other.epoch);
+    return byEpoch != 0 ? byEpoch : position.compareTo(other.position);
+  }
+
+  @Override
+  public String toString() {
+    return epoch + ":" + position;
+  }
+}

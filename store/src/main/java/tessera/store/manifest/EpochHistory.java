@@ -1,0 +1,117 @@
+package tessera.store.manifest;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tessera.store.config.AncestorCluster;
+import tessera.store.config.Formats;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.log.Edit;
+import tessera.store.log.SeqJump;
+
+/** The epochs and the earlier clusters that a log has passed through, oldest first. */
+public record EpochHistory(List<Term> terms, List<AncestorCluster> ancestors) {
+  static final EpochHistory EMPTY = new EpochHistory(List.of(), List.of());
+
+  /**
+   * One epoch.
+   *
+   * @param start its first record
+   * @param seqBefore the last seq that it inherited
+   */
+  public record Term(LogId start, long seqBefore, SeqJump jump) {
+    /** The seq of the snapshot that it opens with. */
+    public long openingSeq() {
+      return jump.openingSeq(start.epoch(), seqBefore);
+    }
+
+    /** The first seq that belongs to it. The snapshot after a jump does. */
+    long firstSeq() {
+      return jump == SeqJump.NONE ? seqBefore + 1 : openingSeq();
+    }
+  }
+
+  /** Seqs from the first to the last. */
+  public record SeqRange(long firstSeq, long lastSeq) {}
+
+  /** The seqs whose writes it lacks, wholly or in part, because a recovery gave them up. */
+  public List<SeqRange> givenUp() {
+    return terms.stream()
+        .filter(term -> term.jump != SeqJump.NONE)
+        .map(
+            term ->
+                new SeqRange(
+                    isSalvaged(term.seqBefore) ? 1 : term.seqBefore + 1, term.openingSeq() - 1))
+        .toList();
+  }
+
+  EpochHistory with(Term term) {
+    return new EpochHistory(Stream.concat(terms.stream(), Stream.of(term)).toList(), ancestors);
+  }
+
+  /** With just these ancestors. A new one passes on what the last epoch inherited. */
+  EpochHistory descendingFrom(List<Long> clusterIds) {
+    long inherited = terms.getLast().seqBefore;
+    return new EpochHistory(
+        terms,
+        clusterIds.stream()
+            .map(id -> ancestor(id).orElse(new AncestorCluster(id, inherited)))
+            .toList());
+  }
+
+  public List<Long> ancestorIds() {
+    return ancestors.stream().map(AncestorCluster::clusterId).toList();
+  }
+
+  /** Whether a seq of another cluster is among those that this one has inherited from it. */
+  public boolean inherits(long clusterId, long seq) {
+    return ancestor(clusterId).filter(ancestor -> seq <= ancestor.lastSeq()).isPresent();
+  }
+
+  private Optional<AncestorCluster> ancestor(long clusterId) {
+    return ancestors.stream().filter(ancestor -> ancestor.clusterId() == clusterId).findAny();
+  }
+
+  /** The first version of the log that can express it. */
+  public int logFormat() {
+    if (!ancestors.isEmpty()) {
+      return Edit.Ancestors.LOG_FORMAT;
+    }
+    return terms.stream().mapToInt(term -> term.jump.logFormat()).max().orElse(Formats.FIRST_LOG);
+  }
+
+  public Epoch epochAt(LogPosition position) {
+    for (Term term : terms.reversed()) {
+      if (!term.start.position().isAfter(position)) {
+        return term.start.epoch();
+      }
+    }
+    return Epoch.NONE;
+  }
+
+  /**
+   * Whether the seq is from before a {@link tessera.store.recovery.Salvage}, so that its batch may
+   * be partly lost.
+   */
+  boolean isSalvaged(long seq) {
+    return !terms.isEmpty()
+        && terms.getFirst().jump != SeqJump.NONE
+        && 0 < seq
+        && seq <= terms.getFirst().seqBefore;
+  }
+
+  /** The epoch in which a seq up to the newest was logged, unless a jump passed over it. */
+  public Optional<Epoch> epochOf(long seq) {
+    for (Term term : terms.reversed()) {
+      if (seq >= term.firstSeq()) {
+        return Optional.of(term.start.epoch());
+      }
+      if (seq > term.seqBefore) {
+        return Optional.empty();
+      }
+    }
+    return terms.stream().findFirst().map(first -> first.start.epoch());
+  }
+}

@@ -1,0 +1,219 @@
+package tessera.store.manifest;
+
+import java.util.List;
+import java.util.stream.Stream;
+import tessera.index.io.CorruptDataException;
+import tessera.store.config.Config;
+import tessera.store.config.Formats;
+import tessera.store.config.SizeLimits;
+import tessera.store.context.StoreContext;
+import tessera.store.env.DiskFullException;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogPosition;
+import tessera.store.log.Edit;
+import tessera.store.log.LogRecord;
+import tessera.store.log.RecordTooLargeException;
+import tessera.store.log.SeqJump;
+import tessera.store.part.Part;
+import tessera.store.part.PartId;
+import tessera.store.part.StoredPart;
+
+/** The end of the log at which one epoch's primary writes. Each record is staged as it is added. */
+public final class LogTail {
+  private static final long MAX_UNCOMMITTED_RECORDS = 256;
+
+  /** What a commit's parts take however little they hold, until they are merged. */
+  private static final long PARTS_OVERHEAD_BYTES = 1 << 10;
+
+  private final StoreContext context;
+  private final ManifestLog manifestLog;
+  private final Epoch epoch;
+  private final Runnable onAppend;
+  private long partsMade;
+  private long flushedBytes;
+  private boolean announcing;
+  private boolean closed;
+
+  private LogTail(StoreContext context, ManifestLog manifestLog, Epoch epoch, Runnable onAppend) {
+    this.context = context;
+    this.manifestLog = manifestLog;
+    this.epoch = epoch;
+    this.onAppend = onAppend;
+  }
+
+  /**
+   * Opens an epoch, and gives the log its configuration and these ancestors if nobody has. If it
+   * throws it has changed nothing.
+   */
+  public static LogTail open(
+      StoreContext context,
+      ManifestLog manifestLog,
+      Epoch epoch,
+      Config initial,
+      List<Long> ancestors,
+      boolean forced,
+      Runnable onAppend) {
+    if (!epoch.isAfter(manifestLog.log().last().epoch())) {
+      throw new IllegalStateException("epoch " + epoch + " has been led before");
+    }
+    LogPosition before = manifestLog.log().last().position();
+    LogTail tail = new LogTail(context, manifestLog, epoch, onAppend);
+    try {
+      manifestLog.stage();
+      tail.write(new Edit.Lead(forced ? SeqJump.BY_EPOCH : SeqJump.NONE), List.of());
+      if (!manifestLog.staged().isReadable()) {
+        tail.write(new Edit.Configure(initial.raisedTo(Formats.PREVIOUS)), List.of());
+      }
+      Config config = manifestLog.staged().config();
+      if (!config.raisedTo(Formats.PREVIOUS).equals(config)) {
+        // No node that lacks these formats is heeded, so there is none to wait for.
+        tail.write(new Edit.Configure(config.raisedTo(Formats.PREVIOUS)), List.of());
+      }
+      List<Long> logged = manifestLog.staged().history().ancestorIds();
+      if (!logged.containsAll(ancestors)) {
+        List<Long> all = Stream.concat(logged.stream(), ancestors.stream()).distinct().toList();
+        tail.write(new Edit.Ancestors(all), List.of());
+      }
+      return tail;
+    } catch (DiskFullException | CorruptDataException failure) {
+      manifestLog.unstage();
+      manifestLog.truncateAfter(before);
+      throw failure;
+    }
+  }
+
+  /** Any thread. */
+  public Manifest committed() {
+    return manifestLog.committed();
+  }
+
+  /** The state after the last record. */
+  public Manifest staged() {
+    return manifestLog.staged();
+  }
+
+  /**
+   * Whether a part lies in a file that the log has left, all of which it keeps on the disk. One
+   * that came here with an image has a file of its own, but still lies so on the other nodes.
+   */
+  public boolean isStranded(StoredPart part) {
+    return part.part().inline() && !manifestLog.log().isWritingTo(part.extent().file());
+  }
+
+  public PartId newPartId(PartId.Kind kind) {
+    return new PartId(kind, epoch, ++partsMade);
+  }
+
+  /**
+   * Appends an edit with the bytes of its inline parts, or throws {@link DiskFullException} or
+   * {@link RecordTooLargeException}.
+   */
+  public void append(Edit edit, List<byte[]> parts) {
+    if (edit instanceof Edit.Commit commit && !hasRoomFor(commit)) {
+      context.space().refused();
+      throw new DiskFullException("the log");
+    }
+    appendIntoMargin(edit, parts);
+  }
+
+  /** The same, whatever room is left. The caller bounds what it takes. */
+  public void appendIntoMargin(Edit edit, List<byte[]> parts) {
+    write(edit, parts);
+    if (edit instanceof Edit.Commit commit) {
+      flushedBytes += commit.segments().stream().mapToLong(Part::lengthBytes).sum();
+    }
+    if (!announcing) {
+      announcing = true;
+      context.jobs().later(this::announce);
+    }
+  }
+
+  /** The size of all the segments that this epoch's commits have brought. */
+  public long flushedBytes() {
+    return flushedBytes;
+  }
+
+  /** False once a record could not be read back. Nothing may then be built on the staged state. */
+  public boolean isSound() {
+    return staged().id().equals(manifestLog.log().last());
+  }
+
+  public boolean isCommitted() {
+    return committed().id().equals(staged().id());
+  }
+
+  /** Whether the standbys are so far behind that no more batches should be logged. */
+  public boolean isFull() {
+    long records = staged().position().value() - committed().position().value();
+    return records >= MAX_UNCOMMITTED_RECORDS
+        || manifestLog.stagedBytes() >= SizeLimits.UNCOMMITTED_BYTES;
+  }
+
+  /** Rolls back what was staged. The records stay in the log, for the next epoch to judge. */
+  public void close() {
+    closed = true;
+    manifestLog.unstage();
+  }
+
+  /**
+   * It is judged before it is written, since a write that fails keeps the blocks that it got, and a
+   * record that no standby can take stops all after it.
+   */
+  private boolean hasRoomFor(Edit.Commit commit) {
+    return !(context.space().isDownToHeadroom() && takesRoom(commit)) && manifestLog.fits(commit);
+  }
+
+  private static long bytesOf(List<byte[]> parts) {
+    return parts.stream().mapToLong(part -> part.length).sum();
+  }
+
+  /**
+   * Whether it leaves more on the disk, in listings, versions and keys, than merges can then free,
+   * or moves most of that to its rows. Deletes of listings that are not there, or whose values only
+   * move to their rows, could otherwise use up the room that any merge needs.
+   */
+  private boolean takesRoom(Edit.Commit commit) {
+    long freedBytes = 0;
+    for (Edit.Removal removal : commit.removals()) {
+      freedBytes +=
+          staged()
+              .segment(removal.segment())
+              .map(
+                  from ->
+                      from.part().lengthBytes()
+                          * removal.positions().length
+                          / from.live().segment().size())
+              .orElse(0L);
+    }
+    long takenBytes = commit.parts().stream().mapToLong(Part::lengthBytes).sum();
+    long rowBytes =
+        commit.segments().stream()
+            .filter(part -> part.id().kind() == PartId.Kind.VERSIONS)
+            .mapToLong(part -> part.lengthBytes() - PARTS_OVERHEAD_BYTES / 2)
+            .sum();
+    return takenBytes > (freedBytes == 0 ? 0 : freedBytes + PARTS_OVERHEAD_BYTES)
+        || (rowBytes > freedBytes / 2
+            && context.space().lackingBytes() > context.space().marginBytes());
+  }
+
+  private void write(Edit edit, List<byte[]> parts) {
+    // The parts are measured first, so that those which cannot fit are not copied.
+    RecordTooLargeException.check(bytesOf(parts));
+    LogRecord record =
+        LogRecord.of(manifestLog.log().last(), epoch, committed().position(), edit, parts);
+    RecordTooLargeException.check(record.bytes().length);
+    manifestLog.append(record);
+    try {
+      manifestLog.stage();
+    } catch (CorruptDataException damage) {
+      context.onDamage().accept(damage);
+    }
+  }
+
+  private void announce() {
+    announcing = false;
+    if (!closed) {
+      onAppend.run();
+    }
+  }
+}

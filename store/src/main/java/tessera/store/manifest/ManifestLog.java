@@ -1,0 +1,189 @@
+package tessera.store.manifest;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.store.blob.BlobStore;
+import tessera.store.context.StoreContext;
+import tessera.store.env.DiskFullException;
+import tessera.store.file.Extent;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogPosition;
+import tessera.store.log.Edit;
+import tessera.store.log.Log;
+import tessera.store.log.LogRecord;
+import tessera.store.part.Part;
+import tessera.store.part.PartId;
+import tessera.store.segment.SegmentJournals;
+
+/**
+ * One disk id's log, and the manifests that its records add up to. A replica applies a record when
+ * it is committed. A primary stages it at once, to build on, and the commit only publishes it.
+ */
+public final class ManifestLog {
+  private final StoreContext context;
+  private final Log log;
+  private final BlobStore blobs;
+  private final Consumer<Manifest> publish;
+  private final Replay.Parts parts = new LocalParts();
+  private final Deque<Step> staged = new ArrayDeque<>();
+  private volatile Manifest committed;
+  private long stagedBytes;
+  private long merges;
+
+  private record Step(Manifest after, int recordBytes, boolean mergesSegments) {}
+
+  /** Publishes the checkpoint, and then each manifest that is committed. */
+  public ManifestLog(
+      StoreContext context,
+      Log log,
+      BlobStore blobs,
+      Manifest checkpoint,
+      Consumer<Manifest> publish) {
+    this.context = context;
+    this.log = log;
+    this.blobs = blobs;
+    this.publish = publish;
+    this.committed = checkpoint;
+    blobs.advanceTo(checkpoint.id());
+    publish.accept(checkpoint);
+  }
+
+  public Log log() {
+    return log;
+  }
+
+  /** Any thread. */
+  public Manifest committed() {
+    return committed;
+  }
+
+  /** The state after the last record that was staged. */
+  public Manifest staged() {
+    return staged.isEmpty() ? committed : staged.getLast().after;
+  }
+
+  /** The size of the records that are staged. */
+  long stagedBytes() {
+    return stagedBytes;
+  }
+
+  /** How many merges of segments it has committed. */
+  public long merges() {
+    return merges;
+  }
+
+  public Epoch epochAt(LogPosition position) {
+    if (position.isAfter(log.last().position())) {
+      throw new IllegalArgumentException("the log ends at " + log.last() + ", before " + position);
+    }
+    return position.isAfter(committed.position())
+        ? log.epochAt(position)
+        : committed.history().epochAt(position);
+  }
+
+  /** Whether its record would leave the room that must stay free. */
+  public boolean fits(Edit.Commit commit) {
+    long partsBytes =
+        commit.parts().stream().filter(Part::inline).mapToLong(Part::lengthBytes).sum();
+    boolean onlyDeletes =
+        commit.patchings().isEmpty()
+            && commit.segments().stream()
+                .noneMatch(part -> part.id().kind() == PartId.Kind.SEGMENT);
+    return onlyDeletes
+        ? context.space().fitsDeletes(partsBytes)
+        : context.space().fitsListings(partsBytes, patchBytesOf(commit));
+  }
+
+  private static long patchBytesOf(Edit.Commit commit) {
+    return commit.patchings().stream().mapToLong(each -> each.patches().bytes().length).sum();
+  }
+
+  public void append(LogRecord record) {
+    if (!record.needs().stream().allMatch(blobs::holds)) {
+      throw new IllegalStateException("record " + record.id() + " needs " + record.needs());
+    }
+    long patchBytes = record.edit() instanceof Edit.Commit commit ? patchBytesOf(commit) : 0;
+    try {
+      if (record.edit() instanceof Edit.Commit commit && commit.onlyFrees()) {
+        // It may be the way to get spent ballast back. There can be many, so it spends none.
+        log.append(record);
+      } else if (record.carriesData()) {
+        context.space().requireBallast("the log");
+        context.space().holdForPatches(patchBytes, record.bytes().length);
+        log.append(record);
+      } else {
+        context.space().writeEvenIfFull(record.bytes().length, () -> log.append(record));
+      }
+    } catch (DiskFullException full) {
+      context.absorb(full);
+      throw full;
+    }
+    context.space().took(record.bytes().length);
+    context.space().tookPatches(patchBytes);
+    record.needs().forEach(blobs::claim);
+    blobs.expectCommit(record.id().position(), record.needs());
+  }
+
+  public void truncateAfter(LogPosition position) {
+    if (committed.position().isAfter(position) || !staged.isEmpty()) {
+      throw new IllegalStateException("the records after " + position + " have been applied");
+    }
+    if (log.last().position().isAfter(position)) {
+      context.space().writeEvenIfFull(0, () -> log.truncateAfter(position));
+    }
+  }
+
+  /** Applies the rest of the log without publishing it. */
+  void stage() {
+    while (log.last().position().isAfter(staged().position())) {
+      staged.add(next(staged()));
+      stagedBytes += staged.getLast().recordBytes;
+    }
+  }
+
+  /** Undoes the staging, deletes and patches included. The records stay in the log. */
+  void unstage() {
+    staged.clear();
+    stagedBytes = 0;
+    committed.allSegments().forEach(each -> each.live().truncate());
+  }
+
+  public void commit(LogPosition position) {
+    if (position.isAfter(log.last().position())) {
+      throw new IllegalArgumentException("the log ends at " + log.last() + ", before " + position);
+    }
+    while (position.isAfter(committed.position())) {
+      Step step = staged.isEmpty() ? next(committed) : takeStaged();
+      committed = step.after;
+      merges += step.mergesSegments ? 1 : 0;
+      blobs.advanceTo(step.after.id());
+      publish.accept(step.after);
+    }
+  }
+
+  private Step takeStaged() {
+    stagedBytes -= staged.element().recordBytes;
+    return staged.remove();
+  }
+
+  private Step next(Manifest before) {
+    LogRecord record = log.read(before.position().next());
+    boolean mergesSegments =
+        record.edit() instanceof Edit.Merge merge && merge.kind() == PartId.Kind.SEGMENT;
+    return new Step(Replay.apply(before, record, parts), record.bytes().length, mergesSegments);
+  }
+
+  private final class LocalParts implements Replay.Parts {
+    @Override
+    public Extent locate(LogRecord record, Part part) {
+      return part.inline() ? log.locate(record, part) : blobs.locate(part.blob());
+    }
+
+    @Override
+    public @Nullable SegmentJournals loadedJournals(Part part) {
+      return part.inline() ? null : blobs.takeJournals(part.blob());
+    }
+  }
+}

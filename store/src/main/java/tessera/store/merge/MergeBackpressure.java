@@ -1,0 +1,37 @@
+package tessera.store.merge;
+
+import java.util.List;
+import tessera.store.merge.MergePolicy.Candidate;
+
+/**
+ * Decides whether merges are so far behind that writes must wait. The parts that a bulk load was
+ * allowed to leave all fall due when it ends, and do not count until they have been worked off.
+ */
+final class MergeBackpressure {
+  private static final int MAX_DEBT_IN_WIDTHS = 8;
+
+  /** Parts of one kind, and the policy for them outside a bulk load. */
+  record Family(MergePolicy policy, List<Candidate> parts) {}
+
+  private final long maxDebt;
+  private boolean excused;
+  private boolean tooHigh;
+
+  MergeBackpressure(int width) {
+    maxDebt = (long) MAX_DEBT_IN_WIDTHS * width;
+  }
+
+  void judge(List<Family> families, boolean bulk) {
+    int debt = families.stream().mapToInt(each -> each.policy.debt(each.parts)).sum();
+    // With some margin, or the next few flushes would take it past the limit again.
+    excused = bulk || (excused && debt > maxDebt / 2);
+    if (excused) {
+      debt = families.stream().mapToInt(each -> each.policy.forBulkLoad().debt(each.parts)).sum();
+    }
+    tooHigh = debt > maxDebt;
+  }
+
+  boolean areTooHigh() {
+    return tooHigh;
+  }
+}

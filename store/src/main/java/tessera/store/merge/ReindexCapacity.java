@@ -1,0 +1,97 @@
+package tessera.store.merge;
+
+import static tessera.index.Refusal.Code.UNAVAILABLE;
+
+import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Schema;
+import tessera.store.manifest.Manifest;
+import tessera.store.space.DiskSpace;
+
+/** Whether the primary's disk can hold a second edition of every segment, and its heap make it. */
+public final class ReindexCapacity {
+  /** A rewrite holds two editions, and the scratch file from which it makes the second. */
+  private static final int REWRITE_FACTOR = 3;
+
+  /** The next schema, if a rewrite for it has needed more than that. */
+  private @Nullable Schema outgrownBy;
+
+  private int learntFactor;
+
+  /** The next schema, if a listing is too large for the heap under it. */
+  private @Nullable Schema tooLargeUnder;
+
+  ReindexCapacity() {}
+
+  /** Refuses a change of the schema that would stall for want of room, having filled the disk. */
+  public static void require(Manifest staged, DiskSpace space) {
+    LongSummaryStatistics segments =
+        staged.segments().stream()
+            .mapToLong(segment -> segment.live().segment().bytes().file().byteSize())
+            .summaryStatistics();
+    long largest = Math.max(0, segments.getMax());
+    long needed =
+        (segments.getSum() + (REWRITE_FACTOR - 1) * largest)
+            * staged.config().limits().nodesPerDisk();
+    if (needed > space.mergeableBytes()) {
+      throw UNAVAILABLE.because(
+          "indexing every listing again needs %d MiB of free disk space, and the primary can spare %d"
+              .formatted(Math.ceilDiv(needed, 1 << 20), space.mergeableBytes() >> 20));
+    }
+  }
+
+  /** The room that a merge of segments must be given, as a multiple of its inputs. */
+  int factor(Manifest state) {
+    Schema next = state.nextSchema();
+    return next == null ? 1 : next.equals(outgrownBy) ? learntFactor : REWRITE_FACTOR;
+  }
+
+  /**
+   * Learns from a merge that ran out of room. If it took more than it was given, so would the next,
+   * and each would stop the writes.
+   *
+   * @param spillBytes what its scratch file would have come to, and so its second edition too
+   */
+  void ranOut(Manifest state, long inputBytes, long writtenBytes, long spillBytes) {
+    if (state.nextSchema() != null && inputBytes > 0 && writtenBytes > inputBytes * factor(state)) {
+      long neededBytes = Math.max(writtenBytes, inputBytes + 2 * spillBytes);
+      learntFactor = Math.toIntExact(Math.ceilDiv(neededBytes, inputBytes));
+      outgrownBy = state.nextSchema();
+    }
+  }
+
+  void metTooLargeListing(Manifest state) {
+    tooLargeUnder = state.nextSchema();
+  }
+
+  /** Forgets what was learnt of a change that has ended. */
+  void review(Manifest state) {
+    if (state.nextSchema() == null) {
+      outgrownBy = null;
+      tooLargeUnder = null;
+    }
+  }
+
+  /**
+   * Whether the next schema's own index has left the disk short, or has left no room for a rewrite
+   * that it needs. It may prove far larger than the one in force, by which it was judged.
+   *
+   * @param waitingBytes the largest input that is still to be rewritten, and is not being so
+   */
+  boolean isExhausted(Manifest state, DiskSpace space, long waitingBytes) {
+    Schema next = state.nextSchema();
+    if (next == null) {
+      return false;
+    }
+    long editionsBytes =
+        state.segments().stream()
+            .filter(segment -> segment.hasEdition(next))
+            .mapToLong(segment -> segment.part().lengthBytes() - segment.bytes().file().byteSize())
+            .sum();
+    long rewriteLacksBytes = waitingBytes * factor(state) - space.mergeableLaterBytes();
+    return next.equals(tooLargeUnder)
+        || (space.lackingBytes() > 0 && space.lackingBytes() <= editionsBytes)
+        || (rewriteLacksBytes > 0
+            && (next.equals(outgrownBy) || rewriteLacksBytes <= editionsBytes));
+  }
+}

@@ -1,0 +1,38 @@
+package tessera.store.part;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The blobs that this node holds, and the ones that are arriving. Belongs to the loop. */
+public interface Blobs {
+  /** A blob travels in chunks of this size, each at a multiple of it. */
+  int CHUNK_BYTES = 512 << 10;
+
+  /** The size of the chunk at an offset. */
+  static int chunkBytes(Blob blob, long offset) {
+    return (int) Math.min(CHUNK_BYTES, blob.lengthBytes() - offset);
+  }
+
+  /** Whether the blob is here whole, verified, durable and ready for use. */
+  boolean holds(Blob blob);
+
+  /** Reads a range, off the loop. Gives nothing if the blob is not here, or no longer. */
+  void read(Blob blob, long offset, int length, Consumer<Optional<byte[]>> done);
+
+  /**
+   * How many leading bytes of a blob that is not yet held have been accepted: where its copy goes
+   * on.
+   */
+  long received(Blob blob);
+
+  /**
+   * Accepts the bytes at {@link #received} and writes them off the loop; one call at a time for
+   * each blob. After the last bytes it verifies, syncs and warms the blob, and then holds it. On a
+   * wrong checksum or a full disk it drops what it had received. Either way {@code done} runs. A
+   * blob that no record or image comes to name is deleted in time.
+   */
+  void write(Blob blob, byte[] bytes, Runnable done);
+
+  /** Stops holding or receiving a blob that was fetched ahead, unless something has named it. */
+  default void dropIfSpare(Blob blob) {}
+}

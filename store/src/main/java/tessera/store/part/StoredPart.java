@@ -1,0 +1,24 @@
+package tessera.store.part;
+
+import tessera.store.file.Extent;
+
+/** A part, and where this node has it: in a log file, or in a file of its own. */
+public interface StoredPart {
+  Part part();
+
+  Extent extent();
+
+  default PartId id() {
+    return part().id();
+  }
+
+  /** The size of the patches that lie over it. */
+  default long journalBytes() {
+    return 0;
+  }
+
+  /** On a node that copied an image, even an inline part may have. */
+  default boolean hasOwnFile() {
+    return extent().offset() == 0;
+  }
+}

@@ -1,0 +1,83 @@
+package tessera.store.recovery;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import tessera.store.file.DataDirectory;
+import tessera.store.file.Extent;
+import tessera.store.id.LogId;
+import tessera.store.log.LogGap;
+import tessera.store.log.ValidLogEnd;
+import tessera.store.part.Blob;
+import tessera.store.part.PartId;
+import tessera.store.part.RepairUnit;
+import tessera.store.repair.ExpectedData;
+
+/** What a disk holds, while damage keeps it from being recovered. */
+public final class DamagedStore implements ExpectedData {
+  private final DataDirectory directory;
+  private final List<RepairUnit> pieces;
+  private final ValidLogEnd validEnd;
+  private final Optional<LogGap> gap;
+  private final Map<Blob, RepairUnit> unmet = new HashMap<>();
+
+  DamagedStore(
+      DataDirectory directory,
+      List<RepairUnit> pieces,
+      ValidLogEnd validEnd,
+      Optional<LogGap> gap) {
+    this.gap = gap;
+    this.directory = directory;
+    this.pieces = pieces;
+    this.validEnd = validEnd;
+  }
+
+  @Override
+  public List<RepairUnit> pieces() {
+    return pieces;
+  }
+
+  /** Recovery stops at the first damage, and a peer may lack a file that comes after it. */
+  @Override
+  public Optional<RepairUnit> offered(Blob blob) {
+    return ExpectedData.super
+        .offered(blob)
+        .or(() -> Optional.of(blob).filter(this::hasFile).map(this::open));
+  }
+
+  @Override
+  public List<RepairUnit> records(List<String> names) {
+    Set<String> wanted = Set.copyOf(names);
+    return pieces.stream().filter(piece -> wanted.contains(piece.blob().name())).toList();
+  }
+
+  @Override
+  public Optional<LogGap> gap() {
+    return gap;
+  }
+
+  public ValidLogEnd validEnd() {
+    return validEnd;
+  }
+
+  /** The same, for a log of which no prefix can be replayed. */
+  public DamagedStore withoutLog() {
+    return new DamagedStore(directory, pieces, new ValidLogEnd(LogId.START, LogId.START), gap);
+  }
+
+  private boolean hasFile(Blob blob) {
+    return PartId.parse(blob.name()).isPresent() && directory.names().contains(blob.name());
+  }
+
+  private RepairUnit open(Blob file) {
+    return unmet.computeIfAbsent(
+        file,
+        blob ->
+            new RepairUnit(
+                blob,
+                new Extent(
+                    directory.open(blob.name()), 0, blob.lengthBytes(), (int) blob.checksum())));
+  }
+}

@@ -1,0 +1,75 @@
+package tessera.store.recovery;
+
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tessera.store.file.Extent;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.log.Edit;
+import tessera.store.log.Log;
+import tessera.store.log.LogRecord;
+import tessera.store.log.SeqJump;
+import tessera.store.manifest.EpochHistory;
+import tessera.store.manifest.LostParts;
+import tessera.store.manifest.Manifest;
+import tessera.store.manifest.Replay;
+import tessera.store.part.Blob;
+import tessera.store.part.Part;
+import tessera.store.segment.SegmentJournals;
+
+/**
+ * What a checkpoint and all of its log add up to, less some lost parts. No other node has that
+ * state, so it begins a history of its own: no earlier record or token is part of it.
+ */
+public final class Salvage implements Replay.Parts {
+  private final Log log;
+  private final Function<Blob, Extent> files;
+  private final LostParts lostParts;
+
+  public Salvage(Log log, Function<Blob, Extent> files, LostParts lostParts) {
+    this.log = log;
+    this.files = files;
+    this.lostParts = lostParts;
+  }
+
+  /** Takes an epoch that {@link SeqJump} chose. */
+  public Manifest from(Manifest checkpoint, Epoch epoch) {
+    Manifest left = checkpoint;
+    while (log.last().position().isAfter(left.position())) {
+      left = Replay.apply(left, log.read(left.position().next()), this);
+    }
+    var term =
+        new EpochHistory.Term(
+            new LogId(epoch, LogPosition.START.next()), left.seq(), SeqJump.BY_EPOCH);
+    return new Manifest(
+        new LogId(epoch, left.position()),
+        term.openingSeq(),
+        left.turnoverBytes(),
+        left.servedMillis(),
+        left.deletesKeptFromMillis(),
+        new Edit.Reclaim(left.position(), term.openingSeq()),
+        new EpochHistory(List.of(term), left.history().ancestors()),
+        left.settings(),
+        left.group(),
+        left.segments(),
+        left.versions(),
+        left.keyRuns());
+  }
+
+  @Override
+  public Extent locate(LogRecord record, Part part) {
+    return part.inline() ? log.locate(record, part) : files.apply(part.blob());
+  }
+
+  @Override
+  public @Nullable SegmentJournals loadedJournals(Part part) {
+    return null;
+  }
+
+  @Override
+  public LostParts lostParts() {
+    return lostParts;
+  }
+}

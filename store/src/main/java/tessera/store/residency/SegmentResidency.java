@@ -1,0 +1,150 @@
+package tessera.store.residency;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import tessera.index.io.CheckedBytes;
+import tessera.index.io.Paging.OnDisk;
+import tessera.index.schema.Schema;
+import tessera.store.context.StoreContext;
+import tessera.store.env.Loop.Lane;
+import tessera.store.file.DataFile;
+import tessera.store.manifest.Manifest;
+import tessera.store.manifest.ManifestLog;
+import tessera.store.memory.MemoryBudget;
+import tessera.store.read.SnapshotRegistry;
+
+/**
+ * Keeps a store within its {@link MemoryBudget}, by making a {@link ResidencyPlan} and following
+ * it.
+ */
+public final class SegmentResidency {
+  private final StoreContext context;
+  private final ManifestLog manifestLog;
+  private final MemoryBudget budget;
+  private final SegmentLoader loader;
+  private final SegmentUnloader unloader;
+  private boolean trimming;
+
+  public SegmentResidency(StoreContext context, ManifestLog manifestLog, SnapshotRegistry kept) {
+    this.context = context;
+    this.manifestLog = manifestLog;
+    this.budget = context.directory().memoryBudget();
+    this.loader = new SegmentLoader(context);
+    this.unloader = new SegmentUnloader(context, kept);
+  }
+
+  /** Call it a few times a second. */
+  public void review() {
+    Manifest manifest = manifestLog.committed();
+    List<SegmentEdition> segments =
+        manifest.allSegments().stream().map(SegmentEdition::inUse).toList();
+    List<SegmentEdition> nextEditions = nextEditions(manifest);
+    ResidencyPlan plan =
+        ResidencyPlan.of(
+            segments.stream().map(this::needOf).toList(), room(segments, nextEditions));
+    budget.share(plan.shares());
+
+    List<SegmentEdition> awaited = new ArrayList<>();
+    List<SegmentEdition> mapped = new ArrayList<>();
+    Set<CheckedBytes> unwanted = new HashSet<>();
+    for (SegmentEdition segment : segments) {
+      CheckedBytes bytes = segment.bytes();
+      OnDisk onDisk = plan.onDisk(segment.id());
+      bytes.paging().leaveOnDisk(onDisk);
+      if (onDisk == OnDisk.NOTHING && bytes.paging().mayBeOnDisk()) {
+        mapped.add(segment);
+      }
+      if (plan.unloaded().contains(segment.id())) {
+        unwanted.add(bytes);
+      } else if (!bytes.isLoaded()) {
+        awaited.add(segment);
+      }
+    }
+    // Unloading a segment waits for its loading, which the loop must not.
+    unwanted.removeIf(bytes -> !bytes.isLoaded() || loader.atWork().contains(bytes));
+    unloader.consider(inUse(nextEditions), unwanted, memoryToLoad(awaited));
+    loader.load(awaited.isEmpty() ? nextEditions : awaited);
+    loader.warm(mapped);
+    trimCaches();
+  }
+
+  /** Whether it has once loaded all that there was room for. Any thread. */
+  public boolean hasCaughtUp() {
+    return loader.hasCaughtUp();
+  }
+
+  public void stop() {
+    loader.stop();
+  }
+
+  /** These are loaded ahead, or a new field would leave every node with nothing loaded at once. */
+  private static List<SegmentEdition> nextEditions(Manifest manifest) {
+    Schema next = manifest.isReadable() ? manifest.nextSchema() : null;
+    return next == null
+        ? List.of()
+        : manifest.segments().stream()
+            .filter(segment -> segment.hasEdition(next))
+            .map(
+                segment ->
+                    SegmentEdition.of(segment, Objects.requireNonNull(segment.editions()).second()))
+            .toList();
+  }
+
+  private long room(List<SegmentEdition> segments, List<SegmentEdition> nextEditions) {
+    long roomBytes = budget.roomBytes();
+    for (DataFile file : segments.stream().map(SegmentEdition::file).distinct().toList()) {
+      roomBytes -= file.memory().journalBytes() + file.memory().tableBytes();
+    }
+    for (SegmentEdition edition : nextEditions) {
+      roomBytes -= edition.bytes().hasMemory() ? edition.bytes().loadedBytes() : 0;
+    }
+    return roomBytes;
+  }
+
+  private ResidencyPlan.Need needOf(SegmentEdition segment) {
+    CheckedBytes bytes = segment.bytes();
+    return new ResidencyPlan.Need(
+        segment.id(),
+        bytes.loadedBytes(),
+        bytes.storedBytes(),
+        copyOf(bytes),
+        bytes.paging().mayBeOnDisk(),
+        bytes.paging().onDisk());
+  }
+
+  private ResidencyPlan.Copy copyOf(CheckedBytes bytes) {
+    if (bytes.wasUnloaded()) {
+      return ResidencyPlan.Copy.GONE_FOR_GOOD;
+    }
+    if (bytes.loadedBytes() <= budget.smallBytes()) {
+      return ResidencyPlan.Copy.ALWAYS;
+    }
+    return bytes.hasMemory() ? ResidencyPlan.Copy.LOADED : ResidencyPlan.Copy.ABSENT;
+  }
+
+  private Set<CheckedBytes> inUse(List<SegmentEdition> nextEditions) {
+    Set<CheckedBytes> inUse = new HashSet<>(loader.atWork());
+    nextEditions.forEach(edition -> inUse.add(edition.bytes()));
+    for (Manifest manifest : List.of(manifestLog.committed(), manifestLog.staged())) {
+      manifest.allSegments().forEach(segment -> inUse.add(segment.bytes()));
+    }
+    return inUse;
+  }
+
+  private static long memoryToLoad(List<SegmentEdition> segments) {
+    return segments.stream()
+        .map(SegmentEdition::bytes)
+        .mapToLong(bytes -> bytes.hasMemory() ? 0 : bytes.loadedBytes())
+        .sum();
+  }
+
+  private void trimCaches() {
+    if (!trimming && budget.needsTrimming()) {
+      trimming = true;
+      context.jobs().runOrDie(Lane.MAINTENANCE, List.of(), budget::trim, () -> trimming = false);
+    }
+  }
+}

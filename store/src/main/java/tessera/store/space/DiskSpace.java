@@ -1,0 +1,562 @@
+package tessera.store.space;
+
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import tessera.store.env.Disk;
+import tessera.store.env.DiskFullException;
+import tessera.store.file.DataFile;
+import tessera.store.file.FileOutput;
+
+/**
+ * Accounts for free space. Only a merge can free the room of a deleted listing, and it needs room
+ * itself, so new listings may not take the <em>headroom</em>: enough to rewrite the largest part.
+ *
+ * <p>A ballast file of zeros holds room for the writes that free a full disk: control records and a
+ * checkpoint. Once any of it is spent, no data is written until it can be refilled. It follows the
+ * size of the checkpoint, which patches add to. It grows before they are logged, since a quota may
+ * hide that the free space is not there, and what it will lack after them is kept free too.
+ *
+ * <p>No headroom is kept for a quota until a write has met it. So from then on most of the ballast
+ * is <em>lent</em>, as the room in which deletes and merges begin to free more.
+ *
+ * <p>Whatever a primary writes must fit a standby too, so it uses no more of its disk than that
+ * has.
+ */
+public final class DiskSpace {
+  private static final String BALLAST = "ballast";
+  private static final int BLOCK_BYTES = 4096;
+  private static final int MAX_MARGIN_BYTES = 4 << 20;
+
+  private final Disk disk;
+  private final Disk.File ballast;
+  private final int marginBytes;
+  private final List<Reservation> reservations = new CopyOnWriteArrayList<>();
+
+  /** By how much all jobs together may pass their reservations. They read it. */
+  private volatile long mostOverrunBytes;
+
+  private long ballastBytes;
+  private long checkpointBytes;
+
+  /** The most by which the patches since then have made the next checkpoint larger. */
+  private long patchBytes;
+
+  private long freeBytes;
+  private long headroomBytes;
+  private long passingBytes;
+  private long filesBytes;
+
+  /** What the store's files and the ballast took when a write last met a quota. */
+  private OptionalLong quotaBytes = OptionalLong.empty();
+
+  /** By how much the quota may be larger than that, since failed writes are not counted. */
+  private long quotaErrorBytes;
+
+  /** On a primary: what the store may take in all on the standby that has the most room. */
+  private OptionalLong standbyBytes = OptionalLong.empty();
+
+  /** The part of the free space that such a standby lacks. */
+  private long withheldBytes;
+
+  private long logBytes;
+  private DiskCapacity capacity = new DiskCapacity(0, 0);
+  private boolean createsFiles = true;
+  private boolean spent;
+  private boolean ranOut;
+
+  /** With less than this free, a write that the quota has kept out may still be waiting. */
+  private long refusedBelowBytes;
+
+  public DiskSpace(Disk disk, long logFileBytes) {
+    this.disk = disk;
+    this.ballast = disk.open(BALLAST).orElseGet(() -> disk.create(BALLAST));
+    this.marginBytes = Math.clamp(logFileBytes / 8, 4 * BLOCK_BYTES, MAX_MARGIN_BYTES);
+    this.ballastBytes = ballast.length();
+  }
+
+  /** Measures the disk, and if allowed and there is room grows the ballast by one step. */
+  public void refresh(boolean mayGrow) {
+    reservations.forEach(Reservation::refresh);
+    if (hasQuota()) {
+      lend();
+    }
+    long underQuotaBytes = quotaBytes.orElse(Long.MAX_VALUE) - filesBytes - ballastBytes;
+    freeBytes = Math.clamp(underQuotaBytes, 0, disk.freeBytes());
+    capacity = new DiskCapacity(filesBytes + ballastBytes + lentBytes() + freeBytes, logBytes);
+    long onStandbyBytes = leftOf(standbyBytes.orElse(Long.MAX_VALUE));
+    withheldBytes = freeBytes - Math.clamp(onStandbyBytes, 0, freeBytes);
+    long missingBytes = leastBallastBytes() + 2 * checkpointBytes - ballastBytes;
+    if (spent && freeBytes < missingBytes + leastBytes()) {
+      // Only deletes and merges can free the rest, so room for one checkpoint must do.
+      missingBytes = Math.max(leastBallastBytes(), checkpointBytes + patchBytes) - ballastBytes;
+    }
+    boolean hasRoom = mayGrow && freeBytes >= missingBytes + leastBytes();
+    if (hasRoom && missingBytes > 0) {
+      grow((int) Math.min(missingBytes, MAX_MARGIN_BYTES));
+    }
+    spent = ballastBytes < leastBallastBytes() || (spent && !hasRoom);
+    if (mayGrow && isCramped()) {
+      lend(); // The patches for which it once grew may be gone.
+    }
+    limitOverruns();
+  }
+
+  /**
+   * Sets the headroom.
+   *
+   * @param filesBytes all the store's files
+   * @param passingBytes those that will go by themselves, such as those of old snapshots
+   */
+  public void keepFree(long headroomBytes, long filesBytes, long passingBytes) {
+    this.filesBytes = filesBytes;
+    this.headroomBytes = headroomBytes;
+    this.passingBytes = passingBytes;
+  }
+
+  /** See {@link #patchBytes}. */
+  public void setPatchBytes(long sizeBytes) {
+    patchBytes = sizeBytes;
+  }
+
+  /** Counts patches that were logged since then. */
+  public void tookPatches(long sizeBytes) {
+    patchBytes += sizeBytes;
+  }
+
+  /**
+   * Grows the ballast for the checkpoint that these patches will go into, and throws if that meets
+   * a quota. Where the room is known to be scarce it does nothing, and {@link #fitsListings}
+   * judges.
+   */
+  public void holdForPatches(long sizeBytes, long recordBytes) {
+    // Of what earlier patches lack it makes up one step, so as not to hold up the loop.
+    long missingBytes =
+        Math.min(mostBallastBytes(sizeBytes) - ballastBytes, 2 * sizeBytes + MAX_MARGIN_BYTES);
+    if (sizeBytes == 0 || spent || freeBytes < missingBytes + recordBytes + marginBytes) {
+      return;
+    }
+    try {
+      for (; missingBytes > 0; missingBytes -= MAX_MARGIN_BYTES) {
+        extendBallast((int) Math.min(missingBytes, MAX_MARGIN_BYTES));
+      }
+    } catch (DiskFullException full) {
+      // What it got shows where the quota lies, and is lent out again by the next refresh.
+      ballastBytes = ballast.length();
+      throw full;
+    }
+  }
+
+  /**
+   * The most that journals of this size add to a merge. A checkpoint has all that is left of them.
+   */
+  public long mergedBytesOf(long journalBytes) {
+    return Math.min(journalBytes, checkpointBytes + patchBytes);
+  }
+
+  /**
+   * Whether a record of these parts and patches leaves room for the ballast. It may go into the
+   * margin, or the disk would never come to be short, and so never be tidied. Under a quota it
+   * leaves room for a merge too.
+   */
+  public boolean fitsListings(long partsBytes, long morePatchBytes) {
+    return usableBytes() - unwrittenBytes() - partsBytes - morePatchBytes
+        >= owedToBallast(morePatchBytes) + (hasQuota() ? 2 : 1) * leastBytes();
+  }
+
+  /** A record of deletes may take all that there is. A small one is always worth a try. */
+  public boolean fitsDeletes(long partsBytes) {
+    return partsBytes <= Math.max(usableBytes(), leastBytes());
+  }
+
+  /** See {@link DiskCapacity#logBytes}. It counts from the next {@link #refresh}. */
+  public void setLogBytes(long sizeBytes) {
+    logBytes = sizeBytes;
+  }
+
+  /** See {@link #standbyBytes}. It counts from the next {@link #refresh}. */
+  public void fitTo(OptionalLong standbyBytes) {
+    this.standbyBytes = standbyBytes;
+  }
+
+  /** Whether a store that may take this much in all would not be short. */
+  public boolean wouldFitIn(long totalBytes) {
+    return leftOf(totalBytes) >= neededBytes();
+  }
+
+  /** Whether new files of this size fit a standby, once all that will go by itself has gone. */
+  public boolean standbyCouldHold(long newFilesBytes) {
+    return leftOf(standbyBytes.orElse(Long.MAX_VALUE))
+        >= newFilesBytes - passingBytes + checkpointBytes + leastBytes() / 2;
+  }
+
+  /** A disk may have bytes to spare and no inode. */
+  public void setCreatesFiles(boolean creates) {
+    createsFiles = creates;
+  }
+
+  /** Counts a write that was made since the last {@link #refresh}. */
+  public void took(long sizeBytes) {
+    freeBytes = Math.max(0, freeBytes - sizeBytes);
+  }
+
+  /** The free space at the last {@link #refresh}, less what was logged or merged since. */
+  public long freeBytes() {
+    return freeBytes;
+  }
+
+  /** As of the last {@link #refresh}. */
+  public DiskCapacity capacity() {
+    return capacity;
+  }
+
+  /** What the store may take in all, here and on a standby. */
+  public long sharedCapacityBytes() {
+    return capacity.totalBytes() - withheldBytes;
+  }
+
+  /** The free space of which old snapshots may take a share. */
+  public long spareBytes() {
+    return Math.max(
+        usableBytes() - headroomBytes - owedToBallast(0), Math.min(usableBytes(), marginBytes));
+  }
+
+  /** The free space that writes other than deletes must leave. */
+  public long neededBytes() {
+    return Math.max(unwrittenBytes(), headroomBytes - passingBytes)
+        + owedToBallast(0)
+        + marginBytes;
+  }
+
+  /** What is left for deletes and merges when the disk is short. */
+  public long marginBytes() {
+    return marginBytes;
+  }
+
+  public long ballastBytes() {
+    return ballastBytes;
+  }
+
+  /** Whether a primary should refuse all writes but deletes. */
+  public boolean takesOnlyDeletes() {
+    return isShort() || usableBytes() < neededBytes();
+  }
+
+  /** Whether that is so whatever the standbys have. */
+  public boolean isShort() {
+    return spent || !createsFiles || freeBytes < neededBytes();
+  }
+
+  /** Whether a primary takes only deletes, and its standbys have less room than it has. */
+  public boolean isShortOnStandbys() {
+    return takesOnlyDeletes() && withheldBytes > marginBytes;
+  }
+
+  /** The largest output for which there is room once merges have ended and their inputs gone. */
+  public long mergeableLaterBytes() {
+    return Math.max(0, usableBytes() + passingBytes - 2L * marginBytes);
+  }
+
+  /** How much more must be free for the disk not to be short. */
+  public long lackingBytes() {
+    return Math.max(0, neededBytes() - usableBytes());
+  }
+
+  /** Whether so little of the margin is left that even deletes must free more than they take. */
+  public boolean isDownToHeadroom() {
+    return lackingBytes() > marginBytes / 2;
+  }
+
+  /** Whether the headroom is not all free, so that files which can go should go at once. */
+  public boolean isCramped() {
+    return takesOnlyDeletes()
+        || usableBytes() < unwrittenBytes() + headroomBytes + owedToBallast(0) + marginBytes;
+  }
+
+  /** Throws unless data may be written. */
+  public void requireBallast(String file) {
+    if (spent) {
+      throw new DiskFullException(file);
+    }
+  }
+
+  /** Does a small write that is safe to repeat, spending ballast on it if the disk is full. */
+  public void writeEvenIfFull(long sizeBytes, Runnable write) {
+    try {
+      write.run();
+    } catch (DiskFullException full) {
+      spend(sizeBytes + 2 * BLOCK_BYTES);
+      write.run();
+    }
+  }
+
+  /** Sizes the ballast for checkpoints like this one. */
+  public void expectCheckpoint(long sizeBytes) {
+    checkpointBytes = sizeBytes;
+  }
+
+  /** Makes room for a checkpoint that found none. */
+  public void spendOnCheckpoint() {
+    spend(Math.max(forCheckpointsBytes(0) + BLOCK_BYTES, ballastBytes / 2));
+  }
+
+  /**
+   * The largest output for which a further merge has room. While writes are taken it leaves them
+   * their margin, and as much again for those that come meanwhile, so that it does not stop them.
+   * Once they have stopped, it takes the margin only if no room is about to come back, since
+   * deletes and checkpoints need it.
+   */
+  public long mergeableBytes() {
+    long returningBytes = unwrittenBytes() + passingBytes - checkpointBytes;
+    long leftBytes =
+        takesOnlyDeletes()
+            ? Math.clamp(returningBytes, leastBytes(), marginBytes)
+            : 2L * marginBytes;
+    // Only a checkpoint frees a merge's inputs.
+    leftBytes += Math.max(0, checkpointBytes + patchBytes + leastBytes() - ballastBytes);
+    return spent ? 0 : Math.max(0, usableBytes() - unwrittenBytes() - leftBytes);
+  }
+
+  /** Sets room aside for a merge's output, if there is enough. */
+  public Optional<Reservation> reserve(long sizeBytes) {
+    if (sizeBytes > mergeableBytes()) {
+      return Optional.empty();
+    }
+    reservations.add(new Reservation(sizeBytes));
+    limitOverruns();
+    return Optional.of(reservations.getLast());
+  }
+
+  /** Notes that a write found no room. */
+  public void ranOut() {
+    ranOut = true;
+  }
+
+  /**
+   * Notes that a quota, which the disk's free space does not show, allows no more files than these.
+   */
+  public void metQuota(long sizeBytes, long uncountedBytes) {
+    quotaBytes = OptionalLong.of(sizeBytes + ballastBytes);
+    quotaErrorBytes = uncountedBytes;
+  }
+
+  /** The size of a further file that fits only if the quota has been raised. */
+  public long pastQuotaBytes() {
+    return freeBytes + quotaErrorBytes + marginBytes;
+  }
+
+  /** Whether a quota has been met, and is taken to be still in force. */
+  public boolean hasQuota() {
+    return quotaBytes.isPresent();
+  }
+
+  /** Notes that a write was not even tried, for lack of room. */
+  public void refused() {
+    if (hasQuota()) {
+      ranOut = true;
+      refusedBelowBytes = freeBytes + marginBytes;
+    }
+  }
+
+  public void forgetRefusal() {
+    refusedBelowBytes = 0;
+  }
+
+  /** Whether a raise of the quota would let some write go on. */
+  public boolean waitsForQuota() {
+    return hasQuota() && (freeBytes < refusedBelowBytes || isShort());
+  }
+
+  /**
+   * Throws if a copy of this size would take the last room under a quota. It would fail again and
+   * again, and other writes with it.
+   */
+  public void requireRoomForCopy(String file, long sizeBytes) {
+    if (hasQuota() && sizeBytes > freeBytes - leastBytes() / 2) {
+      refused();
+      throw new DiskFullException(file);
+    }
+  }
+
+  public void forgetQuota() {
+    quotaBytes = OptionalLong.empty();
+  }
+
+  /** Whether files that can go should go at once, for any reason. */
+  public boolean isWanted() {
+    return ranOut || hasQuota() || isCramped();
+  }
+
+  /** Whether a write has lacked room since the last call, or the ballast still does. */
+  public boolean takeWanted() {
+    boolean wanted = ranOut || spent;
+    ranOut = false;
+    return wanted;
+  }
+
+  public void close() {
+    ballast.close();
+  }
+
+  /** What the ballast will lack once the next checkpoint has been written. */
+  private long owedToBallast(long morePatchBytes) {
+    return Math.max(0, ballastAfterCheckpointBytes(morePatchBytes) - ballastBytes);
+  }
+
+  private long ballastAfterCheckpointBytes(long morePatchBytes) {
+    return leastBallastBytes() + 2 * (checkpointBytes + patchBytes + morePatchBytes);
+  }
+
+  /**
+   * Of a {@link DiskCapacity}, which counts a whole ballast whether or not the store has lent any.
+   */
+  private long leftOf(long totalBytes) {
+    return totalBytes - filesBytes - ballastBytes - lentBytes();
+  }
+
+  private long leastBallastBytes() {
+    return marginBytes - lentBytes();
+  }
+
+  private long lentBytes() {
+    return hasQuota() ? marginBytes - leastBytes() : 0;
+  }
+
+  /** It keeps whole blocks, since cutting one may itself need room. */
+  private void lend() {
+    long keptBytes = mostBallastBytes(0);
+    if (ballastBytes > keptBytes) {
+      try {
+        ballast.setLength(keptBytes);
+        ballastBytes = keptBytes;
+      } catch (DiskFullException full) {
+        // The next refresh tries again.
+      }
+    }
+  }
+
+  /** Twice the last checkpoint, or the next one if that may be larger. */
+  private long forCheckpointsBytes(long morePatchBytes) {
+    return checkpointBytes + Math.max(checkpointBytes, patchBytes + morePatchBytes);
+  }
+
+  /** Once a quota is known, the room for the checkpoint after the next can be counted on. */
+  private long mostBallastBytes(long morePatchBytes) {
+    long sizeBytes =
+        hasQuota()
+            ? leastBallastBytes() + forCheckpointsBytes(morePatchBytes)
+            : ballastAfterCheckpointBytes(morePatchBytes);
+    return Math.ceilDiv(sizeBytes, BLOCK_BYTES) * BLOCK_BYTES;
+  }
+
+  private long usableBytes() {
+    return Math.max(0, freeBytes - withheldBytes);
+  }
+
+  private void grow(int stepBytes) {
+    try {
+      extendBallast(stepBytes);
+    } catch (DiskFullException full) {
+      long grownBytes = ballast.length() - ballastBytes;
+      if (full.isQuota()) {
+        metQuota(filesBytes + grownBytes, stepBytes - grownBytes);
+      }
+      ballast.setLength(ballastBytes);
+    }
+  }
+
+  private void extendBallast(int stepBytes) {
+    ballast.write(ballastBytes, MemorySegment.ofArray(new byte[stepBytes]));
+    ballastBytes += stepBytes;
+    freeBytes -= stepBytes;
+  }
+
+  private void spend(long sizeBytes) {
+    ballastBytes = Math.max(0, ballastBytes - sizeBytes);
+    ballast.setLength(ballastBytes);
+    spent = true;
+  }
+
+  /** What even a merge or the ballast leaves free, for the records that come meanwhile. */
+  private long leastBytes() {
+    return marginBytes / 4;
+  }
+
+  private long unwrittenBytes() {
+    return reservations.stream().mapToLong(Reservation::unwrittenBytes).sum();
+  }
+
+  /** They may take half of what no job was given, so that writes and snapshots keep the rest. */
+  private void limitOverruns() {
+    long takenBytes = reservations.stream().mapToLong(Reservation::measuredOverrunBytes).sum();
+    mostOverrunBytes = (mergeableBytes() + takenBytes) / 2;
+  }
+
+  /** Room for a job's files. What has been written is no longer free, and so counts no more. */
+  public final class Reservation {
+    private final long sizeBytes;
+    private final List<DataFile> files = new CopyOnWriteArrayList<>();
+    private long measuredBytes;
+
+    private Reservation(long sizeBytes) {
+      this.sizeBytes = sizeBytes;
+    }
+
+    public void isFor(DataFile file) {
+      files.add(file);
+    }
+
+    /**
+     * The same, for a file whose size could only be guessed. Its writes throw {@link
+     * DiskFullException} once the job has passed this reservation by more than can be spared.
+     */
+    public FileOutput outputTo(DataFile file, BooleanSupplier cancelled) {
+      isFor(file);
+      return new FileOutput(file, cancelled, () -> requireRoom(file));
+    }
+
+    /**
+     * Counts what was written since the disk was last measured, or the next merge would be given
+     * that room again. Safe to repeat.
+     */
+    public void release() {
+      if (reservations.remove(this)) {
+        long writtenBytes = Math.max(0, usedBytes() - measuredBytes);
+        took(writtenBytes);
+        passingBytes += writtenBytes; // Either the output or its inputs will go.
+        limitOverruns();
+      }
+    }
+
+    /** A small merge is not blamed for another's overrun, or for the fixed size of a segment. */
+    private void requireRoom(DataFile file) {
+      if (overrunBytes() > leastBytes()
+          && reservations.stream().mapToLong(Reservation::overrunBytes).sum() > mostOverrunBytes) {
+        throw new DiskFullException(file.name());
+      }
+    }
+
+    private void refresh() {
+      measuredBytes = usedBytes();
+    }
+
+    private long usedBytes() {
+      return files.stream().mapToLong(DataFile::usedBytes).sum();
+    }
+
+    private long overrunBytes() {
+      return Math.max(0, usedBytes() - sizeBytes);
+    }
+
+    private long measuredOverrunBytes() {
+      return Math.max(0, measuredBytes - sizeBytes);
+    }
+
+    private long unwrittenBytes() {
+      return Math.max(0, sizeBytes - measuredBytes);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package tessera.store.write;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tessera.store.log.Edit;
+import tessera.store.segment.StoredSegment;
+
+/** Gathers, in any order, the positions that a commit deletes from some segments. */
+final class DeleteCollector {
+  private final List<StoredSegment> segments;
+  private final Map<Integer, IntStream.Builder> bySegment = new TreeMap<>();
+
+  DeleteCollector(List<StoredSegment> segments) {
+    this.segments = segments;
+  }
+
+  /** Each position once. */
+  void add(int segment, int position) {
+    bySegment.computeIfAbsent(segment, _ -> IntStream.builder()).add(position);
+  }
+
+  Stream<Edit.Removal> edits() {
+    return bySegment.entrySet().stream()
+        .map(
+            each ->
+                new Edit.Removal(
+                    segments.get(each.getKey()).id(), each.getValue().build().sorted().toArray()));
+  }
+}

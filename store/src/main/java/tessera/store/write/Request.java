@@ -1,6 +1,0 @@
-package tessera.store.write;
-
-import java.util.function.Consumer;
-
-/** One try of a batch, and who waits for it. */
-record Request(Batch batch, Consumer<WriteOutcome> done) {}

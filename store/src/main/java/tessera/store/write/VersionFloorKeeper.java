@@ -1,0 +1,95 @@
+package tessera.store.write;
+
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+
+import java.time.Instant;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.store.config.ConfigChange;
+import tessera.store.config.Limits;
+import tessera.store.config.VersionFloor;
+import tessera.store.context.StoreContext;
+import tessera.store.manifest.Manifest;
+
+/**
+ * Raises the version floor if versions are times, and asks the operator to if they take much room.
+ *
+ * <p>A floor never falls, so it goes no further than the newest version that it forgets. A clock
+ * that is years ahead then refuses late operations for a while, and not new listings for years.
+ */
+final class VersionFloorKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(VersionFloorKeeper.class);
+
+  /** Each rise is a record of the whole configuration, so there are only so many in a distance. */
+  private static final int STEPS_PER_DISTANCE = 16;
+
+  /** A version that reads as an earlier time is a counter, or is in another unit. */
+  private static final Instant EARLIEST_TIME = Instant.parse("2000-01-01T00:00:00Z");
+
+  private final StoreContext context;
+  private final VersionSweeper sweeper;
+  private final BiConsumer<ConfigChange, Consumer<WriteOutcome>> reconfigure;
+  private boolean raising;
+  private boolean hasWarned;
+
+  VersionFloorKeeper(
+      StoreContext context,
+      VersionSweeper sweeper,
+      BiConsumer<ConfigChange, Consumer<WriteOutcome>> reconfigure) {
+    this.context = context;
+    this.sweeper = sweeper;
+    this.reconfigure = reconfigure;
+  }
+
+  /** Refuses a rise into the future, which would keep every new listing out until then. */
+  static void requireNotAhead(VersionFloor old, VersionFloor next, long wallMillis) {
+    long now = next.unit().versionAt(wallMillis);
+    if (next.unit() != VersionFloor.Unit.NONE && next.value() > Math.max(old.value(), now)) {
+      throw INVALID_REQUEST.because(
+          "version_floor: is ahead of the clock, which reads %d in the version_unit %s, so it would refuse new listings"
+              .formatted(now, next.unit().label()));
+    }
+  }
+
+  void review(Manifest staged) {
+    followClock(staged.config().limits());
+    long sizeBytes = staged.versionBytes();
+    boolean takesMuch = sizeBytes > context.space().sharedCapacityBytes() / (hasWarned ? 5 : 4);
+    if (takesMuch && !hasWarned) {
+      LOG.warn(
+          "Versions take {} MiB, over a quarter of the disk. Those of deleted listings stay until the version floor passes them: see --version-floor and --version-unit of `tessera set`",
+          sizeBytes >> 20);
+    }
+    hasWarned = takesMuch;
+  }
+
+  private void followClock(Limits limits) {
+    VersionFloor floor = limits.floor();
+    if (raising || floor.unit() == VersionFloor.Unit.NONE) {
+      return;
+    }
+    long distanceMillis = limits.keepDeletes().toMillis();
+    long dueMillis = context.jobs().wallMillis() - distanceMillis;
+    long overdue = floor.unit().versionAt(dueMillis - distanceMillis / STEPS_PER_DISTANCE);
+    if (sweeper.rememberedFrom(floor.value()).anyMatch(sample -> sample.least() < overdue)) {
+      long due = floor.unit().versionAt(dueMillis);
+      long next = newestBelow(due, floor) + 1;
+      if (next > floor.unit().versionAt(EARLIEST_TIME.toEpochMilli())) {
+        raising = true;
+        reconfigure.accept(ConfigChange.SetLimits.ofFloor(next, null), _ -> raising = false);
+      }
+    }
+  }
+
+  /** Those that the samples miss are left to a later rise. */
+  private long newestBelow(long due, VersionFloor floor) {
+    return sweeper
+        .rememberedFrom(floor.value())
+        .flatMapToLong(VersionSample::versions)
+        .filter(version -> version < due)
+        .max()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,28 @@
+package tessera.store.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class BulkLoadDetectorTest {
+  private long listings = 400_000_000;
+  private long nanos;
+  private final BulkLoadDetector bulkLoadDetector = new BulkLoadDetector(listings);
+
+  @Test
+  void onlyAFastRiseIsABulkLoadAndItSoonEnds() {
+    assertThat(growFor(60, 20_000)).isFalse();
+    assertThat(growFor(1, 100_000)).isTrue();
+    assertThat(growFor(2, 3_000)).isFalse();
+  }
+
+  private boolean growFor(int seconds, int perSecond) {
+    boolean bulk = false;
+    for (int flush = 0; flush < 50 * seconds; flush++) {
+      listings += perSecond / 50;
+      nanos += 20_000_000;
+      bulk = bulkLoadDetector.isBulk(listings, nanos);
+    }
+    return bulk;
+  }
+}
