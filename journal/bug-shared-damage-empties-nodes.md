@@ -27,3 +27,7 @@ come to the file counted as sound, although it had just sent a damaged copy.
 
 **Tests.** `RepairTest.theFirstToFindDamageThatAllShareKeepsItsLog`, `nodesThatAllStartWithADamagedCheckpointKeepTheirLogs` and
 `anOperatorCanGiveUpLogsThatAllLackTheirCheckpoint` each failed before its fix. `SharedDamageIT` is the tester's case on real processes.
+
+**Too careful.** A later fix keeps a damaged log whenever the coordinators' record names no group, since that record may have gone back.
+Seed 2527 then found two nodes that could never begin: the first claimant's second record was damaged before any group was listed.
+A log that has only the two records with which every log begins holds no write, and is given up there too.

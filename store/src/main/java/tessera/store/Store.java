@@ -151,6 +151,11 @@ public final class Store implements AutoCloseable {
     return damagedStore != null;
   }
 
+  /** Whether it {@linkplain #isDamaged is damaged}, and its log ends before any write. */
+  public boolean isDamagedBeforeAnyWrite() {
+    return damagedStore != null && damagedStore.holdsNoWrite(repairs.wanted());
+  }
+
   /**
    * Recovers a damaged store again, once nothing is wanted for its repair. It may find more damage.
    */

@@ -262,7 +262,7 @@ public final class Repairing implements Inactive {
   private boolean isDispensable(Map<Member, NodeReport> nodeReports, Set<Member> damaged) {
     // A log that cannot be opened names no group, and the coordinators' may have gone back.
     if (self.roster().members().isEmpty() || self.epoch().isAfter(self.roster().epoch())) {
-      return false;
+      return self.store().isDamagedBeforeAnyWrite();
     }
     List<Member> after = new ArrayList<>();
     nodeReports.forEach(

@@ -14,11 +14,13 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
+import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.AskChunk;
 import tessera.cluster.env.Message.Chunk;
 import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
 import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.SimulatedNetwork.Packet;
@@ -285,6 +287,26 @@ class RepairTest extends Scenario {
     s2.flipByte(file.name(), BODY);
     assertRecoversWith("batch1-0");
     assertThat(diskIds()).isEqualTo(diskIds);
+  }
+
+  @Test
+  void damageToALogThatNeverHeldAWriteDoesNotKeepAClusterFromBeginning() {
+    cluster = new Cluster(world, Layout.of(2));
+    drop(carrying(Append.class));
+    cluster.machines().forEach(Machine::start);
+    var config = new LogPosition(2);
+    cluster.await(
+        "the first epoch is opened",
+        () -> cluster.machines().stream().anyMatch(each -> hasSynced(each, config)));
+    cluster.runFor(ofSeconds(1));
+    Machine opener =
+        cluster.machines().stream().filter(each -> hasSynced(each, config)).findAny().orElseThrow();
+    cluster.machines().forEach(Machine::restart);
+    flipRecordAtRest(opener, config);
+    opener.start();
+    assertThat(opener.store().isDamaged()).isTrue();
+
+    recover();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package tessera.store.log;
 
+import java.util.List;
 import java.util.function.Function;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
@@ -14,6 +15,10 @@ import tessera.store.id.LogPosition;
 public record ValidLogEnd(LogId last, LogId beforeOpening) {
   /** The first epoch of a log opens with its configuration too. */
   private static final LogPosition FIRST_CONFIG = new LogPosition(2);
+
+  /** The names of those two records. */
+  public static final List<String> FIRST_RECORDS =
+      List.of(LogFile.recordName(1), LogFile.recordName(FIRST_CONFIG.value()));
 
   /** Reads only records after the {@code floor}. */
   public static ValidLogEnd of(

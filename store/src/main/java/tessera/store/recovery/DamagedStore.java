@@ -62,6 +62,13 @@ public final class DamagedStore implements ExpectedData {
     return validEnd;
   }
 
+  /** Whether it has just the two records that begin every log, and only these are damaged. */
+  public boolean holdsNoWrite(List<Blob> damaged) {
+    List<Blob> held = pieces.stream().map(RepairUnit::blob).toList();
+    return held.containsAll(damaged)
+        && held.stream().map(Blob::name).allMatch(ValidLogEnd.FIRST_RECORDS::contains);
+  }
+
   /** The same, for a log of which no prefix can be replayed. */
   public DamagedStore withoutLog() {
     return new DamagedStore(directory, pieces, new ValidLogEnd(LogId.START, LogId.START), gap);
