@@ -43,3 +43,21 @@ The ballast that now grows before patches is a guess for the primary's share.
 | Primary paused | 2,136 / 2,213, 2,124 / 2,166, 2,164 / 2,180 | 2,198 / 2,199, 2,211 / 2,226, 2,162 / 2,179 |
 
 Both gaps are about 60 ms longer, and within their targets of 1 and 2.5 s. No other node refused a read, and no run had a violation.
+
+## The fixes after 0.3.0
+
+`b0245f45` and `3f7403a9` took turns on such a machine, with 4M `market` listings. The second has the lease, the version floor, one queue for writes, analysis 4 and joined words that always match.
+
+    bin/tessera-bench capacity --listings 4000000 --phases flat --age 10s --warm-up 40s --duration 15s
+
+| | `b0245f45` | `3f7403a9` | ratio of the medians |
+| --- | --- | --- | --- |
+| Searches a second per core, flat out under 60,000 updates a second | 3,950, 3,930, 3,610 | 3,580, 2,740, 3,870 | 0.91 |
+| The primary's cores at those 60,000 | 2.16, 2.32, 2.14 | 2.12, 2.34, 2.18 | 1.01 |
+| Acknowledgement p99, ms | 70, 67, 69 | 69, 73, 68 | 1.01 |
+| Segments that a search reads | 20, 19, 17 | 23, 22, 24 | 1.20 |
+| First load, thousands of listings a second | 80, 119, 87 | 113, 90, 130 | 1.30, inside the spread |
+
+None of 11,502 checked answers was wrong. The worst run also missed 0.15% of its searches.
+The rate still rose in the last 10 s of every warm-up, so the compiler had not settled, and these figures show only the direction.
+The guesses cost [8% of the engine's time on `market`, and 55% on real queries](bug-joined-words-lose-hits.md). Why there are more segments in all three runs was not traced.
