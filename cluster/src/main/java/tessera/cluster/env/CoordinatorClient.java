@@ -70,13 +70,47 @@ public final class CoordinatorClient {
     polling = true;
     polledAt = self.now();
     if (joined) {
-      coordinator.members(this::registryRead);
+      coordinator.members(endingPoll(this::registryRead));
       if (lost) {
         glance();
       }
     } else {
-      coordinator.glance(this::join);
+      coordinator.glance(endingPoll(this::join));
     }
+  }
+
+  private <T> Consumer<T> endingPoll(Consumer<T> then) {
+    return answer -> {
+      polling = false;
+      then.accept(answer);
+    };
+  }
+
+  /** If the node is out of touch, does at once what its next polls would. That too may fail. */
+  public void tryToGetInTouch(Runnable done) {
+    if (isInTouch()) {
+      done.run();
+    } else if (joined) {
+      readRegistry(done);
+    } else {
+      coordinator.glance(
+          read -> {
+            join(read);
+            if (joined) {
+              readRegistry(done);
+            } else {
+              done.run();
+            }
+          });
+    }
+  }
+
+  private void readRegistry(Runnable done) {
+    coordinator.members(
+        members -> {
+          registryRead(members);
+          done.run();
+        });
   }
 
   /** Not before the registry has been read: a takeover may have to ask every node in it. */
@@ -255,7 +289,10 @@ public final class CoordinatorClient {
   }
 
   private void join(Optional<Versioned> read) {
-    polling = false;
+    if (joined) {
+      // A poll and an operator's request have both asked.
+      return;
+    }
     if (read.isEmpty()) {
       if (complaints.isDue()) {
         LOG.info(
@@ -306,7 +343,6 @@ public final class CoordinatorClient {
   }
 
   private void registryRead(Optional<List<Member>> members) {
-    polling = false;
     if (members.isPresent()) {
       reachedAt = self.now();
       hasRegistry = true;

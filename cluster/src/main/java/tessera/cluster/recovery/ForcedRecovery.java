@@ -97,6 +97,10 @@ public final class ForcedRecovery {
   }
 
   public void start() {
+    context.coordination().tryToGetInTouch(this::readKnownNodes);
+  }
+
+  private void readKnownNodes() {
     context
         .coordination()
         .coordinator()

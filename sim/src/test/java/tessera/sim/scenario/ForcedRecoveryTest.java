@@ -21,6 +21,8 @@ import tessera.cluster.group.Roster;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedCoordinator;
+import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.store.config.Formats;
 import tessera.store.id.Epoch;
@@ -109,6 +111,37 @@ class ForcedRecoveryTest extends Scenario {
     s1.pause();
     world.after(ofSeconds(5), s1::resume);
 
+    cluster.await(s2.call(Service::forceRecovery));
+
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aNodeThatHasNotYetJoinedRecoversAsSoonAsTheCoordinatorsAnswer() {
+    leaveBestLogOnS1();
+    var outage = cluster.coordinator().impose(Fate.LOST, call -> call.node().equals(s2.name()));
+    s2.restart();
+
+    assertS2RecoversRightAfter(outage);
+  }
+
+  @Test
+  void soDoesOneThatWasOutOfTouch() {
+    leaveBestLogOnS1();
+
+    assertS2RecoversRightAfter(
+        cluster.coordinator().impose(Fate.LOST, call -> call.node().equals(s2.name())));
+  }
+
+  private void assertS2RecoversRightAfter(SimulatedCoordinator.Rule outage) {
+    cluster.runFor(ofSeconds(6));
+    Roster before = roster();
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> cluster.await(s2.call(Service::forceRecovery)))
+        .withMessageContaining("the coordinators did not answer");
+    assertThat(roster()).isEqualTo(before);
+
+    outage.lift();
     cluster.await(s2.call(Service::forceRecovery));
 
     assertRecoversWith(W);
