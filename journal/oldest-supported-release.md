@@ -24,5 +24,8 @@ a node of 0.3.0 may have been started on the same old data. The readers all stay
 old nodes, but it keeps the answers of stored data as the manual describes them.
 
 **The upgrade test** asked the product which cursors to excuse, and so kept a third of them on their own node. It now sends every cursor to any node.
+Once joined words always matched, it failed: the checker held 0.3.0 to the new rules. The history now says which release each node ran, and only 0.3.0 may answer by the old ones.
+A page for the other release's cursor must be right by the rules of both. The cursor may be refused only if the oracle finds a listing with a joined, split or otherwise ended spelling,
+or a synonym that 0.3.0 may take otherwise. Over two thirds of the cursors with words that cross must be served. `MixedReleasesTest` plants wrong pages and wrong refusals.
 
 **What is left of `mixed-releases-differ`** is a limit: a node of 0.3.0 has its bugs until it is upgraded. Each of its answers is still of one committed prefix.

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.bench.cluster.Await;
 import tessera.client.NodeClient;
+import tessera.verify.history.History;
 import tools.jackson.databind.JsonNode;
 
 class RollingUpgradeIT extends Upgrade {
@@ -28,6 +29,8 @@ class RollingUpgradeIT extends Upgrade {
   @ValueSource(strings = {"market", "reference"})
   void aClusterTakesItOneNodeAtATimeUnderLoad(String workload) throws Exception {
     startOn(Release.THIRD, workload);
+    cluster.nodes.forEach(node -> noteRelease(node, previous));
+    noteRelease(Shop.CLIENT, previous);
     JsonNode oldFormats = formats();
     String first = cluster.withRole("standby").getFirst();
     String last = cluster.withRole("standby").getLast();
@@ -49,6 +52,7 @@ class RollingUpgradeIT extends Upgrade {
     replace(first, previous);
     makePrimary(first);
     shop.readEveryNode();
+    shop.browseEveryNode();
     assertThat(formats()).isEqualTo(oldFormats);
 
     for (String coordinator : cluster.coordinators) {
@@ -58,6 +62,7 @@ class RollingUpgradeIT extends Upgrade {
     }
     replace(last, THIS);
     replace(first, THIS);
+    noteRelease(Shop.CLIENT, THIS);
     shop.assertCursorsWithWordsPassed();
     Await.until("the newest formats", UNTIL_THE_FORMATS_RISE, () -> formats().equals(newest()));
     assertNothingIsForgotten("late on the newest formats");
@@ -69,6 +74,18 @@ class RollingUpgradeIT extends Upgrade {
     assertThePreviousReleaseRefusesToCopyInto(first);
     assertNothingIsForgotten("late at the end");
     assertPromisesKept();
+  }
+
+  @Override
+  void start(String node, Release release) throws Exception {
+    noteRelease(node, release);
+    super.start(node, release);
+  }
+
+  private void noteRelease(String node, Release release) {
+    shop.driver
+        .history()
+        .add(new History.ReleaseChange(node, shop.driver.nowNanos(), release.equals(previous)));
   }
 
   private void replaceWithEmpty(String node, Release release) throws Exception {

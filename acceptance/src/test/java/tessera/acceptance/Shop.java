@@ -41,7 +41,7 @@ final class Shop implements AutoCloseable {
 
   private static final int BATCH_LINES = 200;
   private static final Duration PAUSE = Duration.ofMillis(100);
-  private static final String CLIENT = "the Java client";
+  static final String CLIENT = "the Java client";
 
   /** The lines of one of the benchmarks' workloads, by their numbers. */
   record Lines(
@@ -67,6 +67,7 @@ final class Shop implements AutoCloseable {
   private final AtomicLong batches = new AtomicLong();
   private final AtomicLong searches = new AtomicLong();
   private final AtomicLong cursorsPassed = new AtomicLong();
+  private final AtomicLong cursorsRefused = new AtomicLong();
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> running = new ArrayList<>();
@@ -155,6 +156,15 @@ final class Shop implements AutoCloseable {
     }
   }
 
+  /** Random traffic alone takes too few cursors from one release to the other. */
+  void browseEveryNode() {
+    for (String node : driver.nodes()) {
+      for (int i = 0; i < 300; i++) {
+        browse(node);
+      }
+    }
+  }
+
   private void keep(Callable<?> request) {
     running.add(
         threads.submit(
@@ -182,18 +192,32 @@ final class Shop implements AutoCloseable {
   /** The second page comes from any node, so that cursors pass between the releases. */
   private Answer browse(String node) {
     ObjectNode request = nextSearch();
+    boolean fromPrevious = runsPreviousRelease(node);
     Answer first = driver.search(node, request);
     if (first.next() == null) {
       return first;
     }
-    if (!request.path("q").asString("").isBlank()) {
-      cursorsPassed.incrementAndGet();
+    String other = Driver.anyOf(driver.nodes());
+    boolean crosses = fromPrevious != runsPreviousRelease(other);
+    Answer second = driver.search(other, request.put("after", first.next()));
+    if (crosses && !request.path("q").asString("").isBlank()) {
+      cursorsPassed.addAndGet(second.isOk() ? 1 : 0);
+      cursorsRefused.addAndGet(second.status() == 400 ? 1 : 0);
     }
-    return driver.search(Driver.anyOf(driver.nodes()), request.put("after", first.next()));
+    return second;
+  }
+
+  private boolean runsPreviousRelease(String node) {
+    return driver.history().ranPreviousRelease(node, driver.nowNanos());
   }
 
   void assertCursorsWithWordsPassed() {
-    assertThat(cursorsPassed).as("cursors with words").hasValueGreaterThanOrEqualTo(20);
+    System.out.println(
+        "cursors across releases: " + cursorsPassed + " served, " + cursorsRefused + " refused");
+    assertThat(cursorsPassed)
+        .as("cursors with words that the other release served")
+        .hasValueGreaterThanOrEqualTo(20)
+        .hasValueGreaterThan(2 * cursorsRefused.get());
   }
 
   private ObjectNode nextSearch() {

@@ -66,7 +66,7 @@ public final class Checker {
 
   /** Everything that can be checked without knowing what the listings are. */
   private void checkTerms(List<Write> writes, List<Read> reads, Commits commits, Handles handles) {
-    Forms forms = new Forms(findings);
+    Forms forms = new Forms(findings, new Releases(history, handles));
     Freshness freshness = new Freshness(reads, history, rules, commits, findings);
     Pins pins = new Pins(reads, history.faults(), rules, commits, findings);
     forms.checkWrites(
@@ -97,7 +97,7 @@ public final class Checker {
 
   private Contents replay(Commits commits, Handles handles, Refusals refusals) {
 
-    Contents contents = new Contents(oracle, handles, findings);
+    Contents contents = new Contents(oracle, handles, new Releases(history, handles), findings);
     for (List<Commit> window :
         commits.gapless().stream()
             .gather(Gatherers.windowFixed(BATCHES_PREPARED_AT_ONCE))

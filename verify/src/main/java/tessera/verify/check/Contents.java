@@ -12,6 +12,7 @@ import tessera.verify.history.ExportTrace;
 import tessera.verify.history.Read;
 import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
+import tessera.verify.oracle.Oracle.Guessing;
 import tessera.verify.oracle.Page;
 import tessera.verify.oracle.Place;
 import tools.jackson.databind.JsonNode;
@@ -22,6 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class Contents {
   private final Oracle oracle;
   private final Handles handles;
+  private final Releases releases;
   private final Findings findings;
   private final LongAdder gets = new LongAdder();
   private final LongAdder searches = new LongAdder();
@@ -29,9 +31,10 @@ final class Contents {
   private final LongAdder exportedListings = new LongAdder();
   private final AtomicBoolean endStateCompared = new AtomicBoolean();
 
-  Contents(Oracle oracle, Handles handles, Findings findings) {
+  Contents(Oracle oracle, Handles handles, Releases releases, Findings findings) {
     this.oracle = oracle;
     this.handles = handles;
+    this.releases = releases;
     this.findings = findings;
   }
 
@@ -60,16 +63,16 @@ final class Contents {
 
   /** Skips a read past a gap in the seqs, which has been reported as such. */
   void compare(Read read) {
+    if (releases.refusedCursorOfTheOther(read)) {
+      checkRefusedCursor(read);
+    }
     if (!read.answer().isServed() || read.answer().body() == null || !isKnown(read)) {
       return;
     }
     switch (read) {
       case Read.Get get -> compareGet(get);
       case Read.Gets many -> compareGets(many);
-      case Read.Search search -> {
-        searches.increment();
-        page(search).differenceFrom(search.answer().json()).ifPresent(how -> wrong(search, how));
-      }
+      case Read.Search search -> compareSearch(search);
       case Read.Export export -> compareExport(export);
     }
   }
@@ -109,13 +112,37 @@ final class Contents {
     }
   }
 
-  private Page page(Read search) {
-    JsonNode request = Json.parse(search.request());
-    return oracle.search(search.answer().seq(), request, after(search, request));
+  /** A release must refuse the other's cursor unless the page is right by the rules of both. */
+  private void compareSearch(Read search) {
+    searches.increment();
+    Optional<String> fault = difference(search, Guessing.ALWAYS);
+    if (releases.hasCursorOfTheOther(search)
+        ? fault.isEmpty()
+        : fault.isPresent() && releases.wentToPrevious(search)) {
+      fault = difference(search, Guessing.AS_LAST_RESORT).map(how -> "as in 0.3.0, " + how);
+    }
+    fault.ifPresent(how -> wrong(search, how));
   }
 
-  private @Nullable Place after(Read search, JsonNode request) {
-    return request.has("after") ? page(handles.origin(search, request).read()).next() : null;
+  private void checkRefusedCursor(Read search) {
+    JsonNode request = Json.parse(search.request());
+    Read origin = handles.origin(search, request).read();
+    if (isKnown(origin)
+        && !oracle.mayMatchOtherwiseInPreviousRelease(origin.answer().seq(), request)) {
+      findings.add(
+          Promise.WELL_FORMED, search, "is the same in both releases, but got " + search.answer());
+    }
+  }
+
+  private Optional<String> difference(Read search, Guessing guessing) {
+    return page(search, guessing).differenceFrom(search.answer().json());
+  }
+
+  private Page page(Read search, Guessing guessing) {
+    JsonNode request = Json.parse(search.request());
+    Place after =
+        request.has("after") ? page(handles.origin(search, request).read(), guessing).next() : null;
+    return oracle.search(search.answer().seq(), request, after, guessing);
   }
 
   private void compareExport(Read.Export export) {

@@ -16,7 +16,7 @@ import tessera.verify.history.SentBatch;
 import tessera.verify.history.Write;
 
 /** Checks that answers have the documented form, and that each refusal fits its request. */
-record Forms(Findings findings) {
+record Forms(Findings findings, Releases releases) {
   private static final Map<String, Integer> STATUS_BY_CODE =
       Map.ofEntries(
           entry("invalid_request", 400),
@@ -96,12 +96,12 @@ record Forms(Findings findings) {
     return answer.code().equals("snapshot_expired");
   }
 
-  private static boolean fits(Read read, Terms terms, String code) {
+  private boolean fits(Read read, Terms terms, String code) {
     return switch (code) {
       case "" -> true;
       case "not_found" -> read instanceof Read.Get;
       case "too_stale" -> terms.mayWait();
-      case "invalid_request" -> terms.atUnnamedSeq();
+      case "invalid_request" -> terms.atUnnamedSeq() || releases.refusedCursorOfTheOther(read);
       default -> ANY_READ_MAY_GET.contains(code);
     };
   }

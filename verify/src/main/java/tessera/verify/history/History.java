@@ -42,6 +42,10 @@ public final class History {
   /** A time throughout which this lag limit was in force, in place of that of the rules. */
   public record LagLimit(long fromNanos, long toNanos, Duration maxLag) {}
 
+  /** From this moment on, 0.3.0 may answer what is sent to the node, or may no longer. */
+  public record ReleaseChange(String node, long nanos, boolean toPrevious) {}
+
+  private final Queue<ReleaseChange> releaseChanges = new ConcurrentLinkedQueue<>();
   private final Queue<LagLimit> lagLimits = new ConcurrentLinkedQueue<>();
   private final Queue<FloorChange> floorChanges = new ConcurrentLinkedQueue<>();
   private final Queue<LagChange> lagChanges = new ConcurrentLinkedQueue<>();
@@ -103,6 +107,18 @@ public final class History {
 
   public void add(ByEarlierRelease batch) {
     byEarlierReleases.add(batch);
+  }
+
+  /** Add a node's changes in order of time. Until its first, it runs this release. */
+  public void add(ReleaseChange change) {
+    releaseChanges.add(change);
+  }
+
+  public boolean ranPreviousRelease(String node, long nanos) {
+    return releaseChanges.stream()
+        .filter(change -> change.node().equals(node) && change.nanos() <= nanos)
+        .map(ReleaseChange::toPrevious)
+        .reduce(false, (_, later) -> later);
   }
 
   /** The first release made the cluster, and the second never ran it. */

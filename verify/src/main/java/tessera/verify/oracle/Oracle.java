@@ -32,7 +32,9 @@ public final class Oracle {
   /** When joined words, split words and other endings match. */
   public enum Guessing {
     ALWAYS,
-    /** Only if no listing matches exactly, as in 0.3.0, which benchmarks compare with. */
+    /**
+     * Only if no listing matches exactly, as in 0.3.0. Synonyms too are then taken as it took them.
+     */
     AS_LAST_RESORT
   }
 
@@ -434,6 +436,21 @@ public final class Oracle {
   public Page search(long snapshot, JsonNode request, @Nullable Place after, Unheld others) {
     long began = after == null ? snapshot : after.began;
     return pages(new Snapshot(snapshot, others, Guessing.ALWAYS), began, request).after(after);
+  }
+
+  /** The same, by either release's rules. */
+  public Page search(long snapshot, JsonNode request, @Nullable Place after, Guessing guessing) {
+    long began = after == null ? snapshot : after.began;
+    return pages(new Snapshot(snapshot, Unheld.NONE, guessing), began, request).after(after);
+  }
+
+  /**
+   * Whether some listing has a joined, split or otherwise ended spelling of the words or their
+   * synonyms; or a rule applies by another spelling, to an unfinished query, or to one with under
+   * ten exact matches. Any other search is the same in 0.3.0.
+   */
+  public boolean mayMatchOtherwiseInPreviousRelease(long snapshot, JsonNode request) {
+    return selection(snapshot, snapshot, Search.speltOut(request)).mayDifferFromPreviousRelease();
   }
 
   /** Those of a search whose first page was in the snapshot {@code began}. */

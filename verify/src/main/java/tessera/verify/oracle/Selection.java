@@ -108,6 +108,10 @@ final class Selection {
     return wording.unknownWords();
   }
 
+  boolean mayDifferFromPreviousRelease() {
+    return wording.mayDifferFromPreviousRelease();
+  }
+
   /** As typed. */
   List<String> missingWords(Item item) {
     List<Term> terms = wording.terms(item, searchedFields);

@@ -94,7 +94,7 @@ final class SynonymRules {
     return found;
   }
 
-  private List<Synonym> completing(List<TypedWord> words) {
+  List<Synonym> completing(List<TypedWord> words) {
     String start = words.getLast().word().typed();
     List<Synonym> found = completing(words, OptionalInt.empty());
     words()
@@ -110,7 +110,7 @@ final class SynonymRules {
   }
 
   /** Some words, with one replaced. */
-  private static List<TypedWord> with(List<TypedWord> words, int index, String form) {
+  static List<TypedWord> with(List<TypedWord> words, int index, String form) {
     return words.stream()
         .map(
             word ->
@@ -121,7 +121,7 @@ final class SynonymRules {
   }
 
   /** The synonyms of each range of some words that is a rule's phrase as it is written. */
-  private List<Synonym> of(List<TypedWord> words) {
+  List<Synonym> of(List<TypedWord> words) {
     return where(
         words,
         (range, phrase) ->

@@ -111,7 +111,7 @@ final class Wanted {
   }
 
   /** Whether it is a few edits from some spelling of a word. */
-  private boolean isSlipFor(String other) {
+  boolean isSlipFor(String other) {
     String typed = word.typed();
     int edits = typed.length() >= 9 ? 2 : 1;
     return typed.length() >= 4
@@ -167,6 +167,12 @@ final class Wanted {
         Stream.concat(alternatives.stream(), guesses.stream()).flatMap(List::stream);
     Stream<Term> ofSynonyms = allSynonyms().flatMap(List::stream).flatMap(Wanted::terms);
     return Stream.of(exact.stream(), slips.stream(), inPhrases, ofSynonyms).flatMap(terms -> terms);
+  }
+
+  /** Its own, and those of its synonyms. */
+  Stream<List<Term>> allGuesses() {
+    return Stream.concat(
+        guesses.stream(), allSynonyms().flatMap(List::stream).flatMap(Wanted::allGuesses));
   }
 
   private Stream<List<Wanted>> allSynonyms() {

@@ -48,6 +48,9 @@ final class Wording {
   /** For some words, a term that a listing has if its headline has the word. */
   private final Map<Term, Term> headlineTerms = new HashMap<>();
 
+  private boolean hasSynonyms;
+  private boolean synonymsMayDiffer;
+
   Wording(
       JsonNode request,
       JsonNode synonyms,
@@ -79,8 +82,15 @@ final class Wording {
     boolean alwaysGuesses = listings.guessing() == Oracle.Guessing.ALWAYS;
     addSpellings(query, inPlace, guesses && alwaysGuesses);
     addStartsAndIds();
+    List<Synonym> asWritten = rules.of(query.typed());
+    if (!alwaysGuesses) {
+      asWritten.forEach(synonym -> add(synonym, true, false, false));
+      if (extended && query.unfinished() != null) {
+        rules.completing(query.typed()).forEach(synonym -> add(synonym, true, false, false));
+      }
+    }
 
-    // All that depends on other listings is settled before any synonym is added.
+    // This release settles all that depends on other listings before it adds any synonym.
     long exact = extended ? countExact(distinct) + listings.unheld().exactMatches() : 1;
     boolean typos = request.path("typos").asBoolean(false) && exact < PLENTY;
     List<Wanted> lacked =
@@ -100,6 +110,11 @@ final class Wording {
       }
     }
 
+    if (!alwaysGuesses) {
+      lacked.forEach(this::addSynonymsOfCorrections);
+      query.wholeWords().forEach(whole -> addWhole(whole, asWritten));
+      return;
+    }
     List<Synonym> asTyped = rules.of(query);
     asTyped.forEach(synonym -> add(synonym, true, guesses, guesses && typos));
     rules.completing(query).forEach(synonym -> add(synonym, true, guesses, false));
@@ -107,6 +122,23 @@ final class Wording {
       addDespiteTypos(lacked);
     }
     query.wholeWords().forEach(whole -> addWhole(whole, asTyped));
+    synonymsMayDiffer =
+        hasSynonyms
+            && (exact < PLENTY || query.unfinished() != null || !asWritten.containsAll(asTyped));
+  }
+
+  /** See {@link Oracle#mayMatchOtherwiseInPreviousRelease}. */
+  boolean mayDifferFromPreviousRelease() {
+    return synonymsMayDiffer
+        || distinct.stream().flatMap(Wanted::allGuesses).anyMatch(this::isHeld);
+  }
+
+  /** In any field. */
+  private boolean isHeld(List<Term> guess) {
+    List<Term> words = guess.stream().filter(term -> !headlineTerms.containsValue(term)).toList();
+    return listings
+        .holding(List.of(), words.stream().map(List::of).toList(), 0)
+        .anyMatch(item -> terms(item, searchedFields).containsAll(words));
   }
 
   List<Wanted> words() {
@@ -165,6 +197,17 @@ final class Wording {
     }
   }
 
+  /** In 0.3.0, only a word that no listing has may be a slip for a rule's word. */
+  private void addSynonymsOfCorrections(Wanted lacked) {
+    int place = inPlace.indexOf(lacked);
+    rules
+        .words()
+        .filter(lacked::isSlipFor)
+        .flatMap(meant -> rules.of(SynonymRules.with(query.typed(), place, meant)).stream())
+        .filter(synonym -> synonym.from() <= place && place < synonym.to())
+        .forEach(synonym -> add(synonym, false, false, false));
+  }
+
   private List<Term> termsOf(Alternative other) {
     List<Term> terms = new ArrayList<>(termsOf(other.words()));
     if (other.needsHeadline() && searchedFields.stream().anyMatch(Field::headline)) {
@@ -192,6 +235,7 @@ final class Wording {
 
   /** A synonym is wanted as it would be if it were typed. */
   private void add(Synonym synonym, boolean isExact, boolean guesses, boolean typos) {
+    hasSynonyms = true;
     ParsedQuery phrase = analysis.parse(synonym.text(), false);
     List<Wanted> words = new ArrayList<>();
     for (QueryWord word : phrase.words()) {
