@@ -68,6 +68,10 @@ Every node now learns its words, as only those asked for typos did. That cost, u
 ## What followed
 
 - **The benchmark's check** assumed that only watched listings can have a watched word. It now also searches for the parts, and gives those listings to the oracle. Its limit on answers checked in part is unchanged.
+- **That check was still wrong under `most` and `relevance`**, and `BenchmarkIT` failed. An oracle of all 5,000 listings agreed with the engine on the failing search, and on the run's 23 others under `most`.
+  The check had scored a page's hits among themselves, but a score's `rank` part counts the whole window. It also missed that other matches can save giving up a word, so that fewer watched listings match.
+  A first page is now judged by an oracle of its hits and the watched candidates together. If it is full and by relevance, `PartialWindow` takes only the order of `rank` as known, and every other part as exact.
+  These answers count as checked in part: a missing match that is not watched would pass. Fetching every such match under `most` would tell more, and was not built.
 - **Cursors.** By its text alone nearly any `q` may differ from 0.3.0, and refusing them all would end every shopper's paging during an upgrade. So `PreviousMatching` asks the snapshot.
   Until the formats rise, each page with a cursor pays about one more search for that. It errs towards refusing.
 

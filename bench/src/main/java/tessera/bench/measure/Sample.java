@@ -339,9 +339,17 @@ final class Sample {
             : hits.stream()
                 .flatMap(hit -> oracle.get(search.snapshot(), hit.path("id").asString()).stream())
                 .toList();
-    Oracle ofHits = oracleOf(listings, search.snapshot());
     checkedInPart.incrementAndGet();
-    return search.confirms(hits, this::isWatched, ofHits);
+    if (!search.dependsOnOtherMatches()) {
+      return search.confirms(hits, this::isWatched, oracleOf(listings, search.snapshot()));
+    }
+    List<JsonNode> known = new ArrayList<>();
+    listings.forEach(known::add);
+    known.removeIf(this::isWatched);
+    hits.forEach(
+        hit -> oracle.get(search.snapshot(), hit.path("id").asString()).ifPresent(known::add));
+    search.watchedCandidates().forEach(known::add);
+    return search.confirmsFirstPage(hits, oracleOf(known, search.snapshot()));
   }
 
   /** If any is not watched, asks for them all while their snapshot is still kept. */

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -23,6 +24,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** What an oracle of the watched listings alone can tell of one search in one snapshot. */
 record SampledSearch(Oracle oracle, Watch watch, long snapshot, ObjectNode search) {
+  /** With fewer matches, {@code most} gives up all the words that it can. */
+  private static final int ENOUGH_MATCHES = 10;
+
   /** The answer if no other listing bears on the words. */
   ObjectNode answer() {
     return answer(Unheld.NONE);
@@ -109,8 +113,65 @@ record SampledSearch(Oracle oracle, Watch watch, long snapshot, ObjectNode searc
     long total = answer.at("/total/value").asLong();
     int hits = answer.path("hits").size();
     boolean hasAll = !search.has("after") && hits < search.path("limit").asInt(20);
+    // Enough other matches save giving up words, and then fewer of the watched match.
+    ObjectNode narrowest = total < ENOUGH_MATCHES ? search : search.deepCopy().without("match");
     return (!hasAll || total == hits)
-        && possibleAnswers().anyMatch(own -> own.at("/total/value").asLong() <= total);
+        && new SampledSearch(oracle, watch, snapshot, narrowest)
+            .possibleAnswers()
+            .anyMatch(own -> own.at("/total/value").asLong() <= total);
+  }
+
+  /**
+   * Whether it is a first page on which other matches bear on the watched: which, or in what order.
+   */
+  boolean dependsOnOtherMatches() {
+    return !search.has("after") && (search.has("match") || isByRelevance());
+  }
+
+  /** The watched listings that match if no other does. Others can only make them fewer. */
+  Stream<ObjectNode> watchedCandidates() {
+    return oracle.export(
+        snapshot,
+        search
+            .deepCopy()
+            .retain(
+                "q",
+                "synonyms",
+                "typos",
+                "prefix",
+                "match",
+                "filter",
+                "exclude",
+                "sort",
+                "window"));
+  }
+
+  /**
+   * Whether the hits of a first page are right, as far as they and the watched listings tell.
+   *
+   * @param known an oracle whose newest snapshot has these hits and the watched candidates
+   */
+  boolean confirmsFirstPage(List<JsonNode> hits, Oracle known) {
+    boolean mayHaveMore = hits.size() == search.path("limit").asInt(20);
+    Set<String> ofWatched = wordsOfWatched(known);
+    return withoutExactMatches()
+        .map(others -> Stream.concat(ofWatched.stream(), others.words().stream()).collect(toSet()))
+        .<Function<ObjectNode, JsonNode>>map(
+            had -> request -> known.search(known.seq(), request, null, new Unheld(0, had)).answer())
+        .anyMatch(
+            answerTo ->
+                (isByRelevance() && mayHaveMore)
+                    ? PartialWindow.allows(search, hits, answerTo)
+                    : areSame(answerTo.apply(search).path("hits").valueStream().toList(), hits));
+  }
+
+  private boolean isByRelevance() {
+    return search.path("sort").toString().contains("\"relevance\"");
+  }
+
+  private static boolean areSame(List<JsonNode> some, List<JsonNode> others) {
+    return some.size() == others.size()
+        && IntStream.range(0, some.size()).allMatch(n -> Json.same(some.get(n), others.get(n)));
   }
 
   /**
@@ -137,9 +198,7 @@ record SampledSearch(Oracle oracle, Watch watch, long snapshot, ObjectNode searc
                   hits(ofHits.search(ofHits.seq(), search, null, new Unheld(0, had)));
               return (first ? start == 0 : start >= 0)
                   && (whole || start + watched.size() == all.size())
-                  && own.size() == hits.size()
-                  && IntStream.range(0, own.size())
-                      .allMatch(n -> Json.same(own.get(n), hits.get(n)));
+                  && areSame(own, hits);
             });
   }
 

@@ -91,8 +91,54 @@ class SampledSearchTest {
     }
   }
 
+  @Test
+  void otherMatchesSaveGivingUpWords() {
+    var most = new Query("search", "{\"q\":\"rainjacket rainjackety\",\"match\":\"most\"}");
+    put("a", "watched", "Rainjacket rainjackety");
+    IntStream.range(0, 15).forEach(n -> put("w" + n, "watched", "Rainjacket"));
+    IntStream.range(0, 10).forEach(n -> put("o" + n, "other", "Rain jacket jackety"));
+    sample.applyWrites();
+
+    assertThat(engine.answer(most).path("hits")).hasSize(11);
+    assertThat(fault(most, _ -> {})).isEmpty();
+    assertThat(sample.checkedInPart()).isOne();
+    assertThat(fault(most, all -> all.set(0, listing("w0")))).isPresent();
+    assertThat(fault(most, all -> all.set(10, listing("w0")))).isPresent();
+  }
+
+  @Test
+  void otherMatchesInTheWindowReorderTheWatchedByRelevance() {
+    var scored =
+        new Query(
+            "search",
+            "{\"q\":\"rainjacket\",\"match\":\"most\",\"sort\":\"relevance\",\"limit\":4}");
+    put("best", "watched", "Rainjacket", 2);
+    put("short", "watched", "Rainjacket blue rainjacket warm dry", 1);
+    put("popular", "watched", "Rainjacket blue long warm light thin soft dry new big", 90);
+    IntStream.range(0, 30).forEach(n -> put("o" + n, "other", "Rain jacket", 10 + n));
+    put("top", "other", "Rain jacket", 99);
+    put("lamp", "other", "Lamp", 99);
+    sample.applyWrites();
+
+    assertThat(engine.answer(scored).path("hits").findValuesAsString("id"))
+        .containsExactly("best", "popular", "short", "top");
+    assertThat(fault(scored, _ -> {})).isEmpty();
+    assertThat(sample.checkedInPart()).isOne();
+    assertThat(fault(scored, all -> all.insert(0, all.remove(2)))).isPresent();
+    assertThat(fault(scored, all -> all.add(all.remove(2)))).isPresent();
+    assertThat(fault(scored, all -> all.add(listing("o29")).remove(0))).isPresent();
+    assertThat(fault(scored, all -> all.set(3, listing("lamp")))).isPresent();
+    assertThat(fault(scored, all -> all.set(3, listing("short")))).isPresent();
+    assertThat(fault(scored, all -> all.get(3).asObject().put("title", "Rain"))).isPresent();
+  }
+
   private void put(String id, String seller, String title) {
+    put(id, seller, title, 0);
+  }
+
+  private void put(String id, String seller, String title, int popularity) {
     ObjectNode listing = Json.object().put("id", id).put("title", title).put("seller", seller);
+    listing.put("popularity", popularity);
     sample.write(List.of(Update.put(listing.toString())), id).join();
   }
 
