@@ -49,3 +49,15 @@ Every full page with `typos` now looks for near words of the rules, so a Levensh
 
 **Left.** A rule does not apply to a part of a split word: under turnschuh/sneaker, `damensneaker` misses "Damen Turnschuhe".
 A phrase that ends in a stop word applies only as written, or with one typo. Both characters of a run of two cannot be replaced at once. With no dictionary, a rule applies inside longer unspaced words too.
+
+## What 9,600 simulator seeds found
+
+Three seeds set the engine against the oracle. `SynonymsWithTyposTest` keeps both kinds.
+
+- **1514 and 6134: the engine was wrong.** A listing that has a word exactly gets no marks on the word's guessed parts, so that
+  `carpet` does not mark a stray "car". The loose forms of synonyms sit among the guesses, so those of several words lost their marks
+  too, although the manual promises them. `WordForms` now remembers which phrases are a synonym's. Marking by offsets was wrongly suspected.
+- **4006: the oracle was wrong.** It took a word that is spelt right for a typo of itself. So it corrected `kettles s` to `kettle s`,
+  ran that together, and let a rule for `kettle` stand for the `s` too. The scores were only where it showed.
+
+Both still read a typed `kettle s` as `kettles` when they look for a rule. That only adds matches, and was left.

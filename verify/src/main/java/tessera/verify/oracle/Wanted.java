@@ -101,6 +101,9 @@ final class Wanted {
 
   /** Whether it may be a slip for a rule's word, given whether no listing has it. */
   boolean mayMean(String other, boolean isUnknown) {
+    if (other.equals(word.word())) {
+      return false;
+    }
     return (isUnknown && mayStartWithTypo())
         ? anySpelling(other, this::hasNearStart)
         : (isUnknown || word.typed().length() >= 5) && isSlipFor(other);

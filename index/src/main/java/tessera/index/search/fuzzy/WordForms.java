@@ -41,6 +41,9 @@ final class WordForms {
   /** A listing needs all the forms of one of these lists. Those forms have only phrases. */
   private Set<List<WordForms>> conjunctions = Set.of();
 
+  /** Those of the phrases that are a synonym's, and so not the parts of the word itself. */
+  private Set<List<String>> ofSynonyms = Set.of();
+
   // Each is made on first use, for all segments.
 
   /** The words of the phrases, in order, and then the starts. */
@@ -77,9 +80,13 @@ final class WordForms {
     conjunctions.add(all);
   }
 
-  /** Takes some that have no starts, and name no listing. */
+  /** Takes those of a synonym, which have no starts and name no listing. */
   void addAll(WordForms others) {
     phrases.addAll(others.phrases);
+    if (ofSynonyms.isEmpty()) {
+      ofSynonyms = new LinkedHashSet<>();
+    }
+    ofSynonyms.addAll(others.phrases);
     if (others.inHeadline != null) {
       inHeadline().addAll(others.inHeadline);
     }
@@ -99,14 +106,14 @@ final class WordForms {
    * Adds those of the words of one of a listing's texts that have a start, or are of a phrase that
    * the listing has whole.
    *
-   * @param inParts false if only phrases of one word count
+   * @param inParts false if only synonyms and phrases of one distinct word count
    */
   void addAmong(Set<String> ofText, Listing listing, boolean inParts, Set<String> found) {
     int term = 0;
     for (List<String> phrase : phrases) {
       List<String> here = phrase.stream().filter(ofText::contains).toList();
       boolean isAllHere = here.size() == phrase.size() && !needsHeadline;
-      if ((inParts || phrase.size() == 1)
+      if ((inParts || ofSynonyms.contains(phrase) || Set.copyOf(phrase).size() == 1)
           && (isAllHere || (!here.isEmpty() && has(listing, term, phrase.size())))) {
         found.addAll(here);
       }
@@ -119,8 +126,8 @@ final class WordForms {
       inHeadline.addAmong(ofText, listing, inParts, found);
     }
     for (List<WordForms> all : conjunctions) {
-      if (inParts && all.stream().allMatch(word -> word.isIn(listing))) {
-        all.forEach(word -> word.addAmong(ofText, listing, inParts, found));
+      if (all.stream().allMatch(word -> word.isIn(listing))) {
+        all.forEach(word -> word.addAmong(ofText, listing, true, found));
       }
     }
   }
