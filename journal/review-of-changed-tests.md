@@ -65,3 +65,20 @@ Each name also has an entry in this journal.
 | `reimport-restores-nothing`, `backslash-escapes`, `spreadsheet-codes`, `xml-repeats-dropped`, `options-skip-nested`, `import-guesses-across-columns` | `FaithfulValuesTest` |
 
 The last five rows run in one process, where their scripts started a cluster. None of them needs a fault.
+
+## From `c37f343d` to `52b07bf9`
+
+Another model, which wrote none of them, read these commits and `40bd6228`, but not the renaming. It ran only the scenario below.
+
+**`e5abfdf8` can delete saved writes.** `DamagedStore.holdsNoWrite` counts records only up to the first lost frame. In the simulator, three nodes had a byte of record 2 and the first 16 bytes
+from record 3's frame flipped, and the coordinators' record went back. All three gave up their logs, and no copy of an acknowledged write was left. They kept them if the coordinators' record was sound,
+or if record 3 was, since its frame is then mended. The commit's test has no log with a write.
+
+| commit | verdict |
+| --- | --- |
+| `40bd6228` | No fault found. The old test takes a wrong clock for a wrong unit, with the same assertions, and a new one has the unit. The guard cannot tell a counter that reads as a time after 2000. |
+| `35480050` | No fault found. The check for being in touch stays, and both new tests require the refusal during the outage. |
+| `52b07bf9` | No fault found. Only marks change in the engine, as the manual promises. The oracle rightly no longer takes a word for its own typo. |
+| `4394b85c`, `2a638526`, `8eceb298`, `9f166ad3`, `d7611088` | Nothing is eased. |
+| `e36b224c` | Accepted. This release is held to its own rules, and the count of cursors is stricter. It checks less in two ways. A node of 0.3.0 may answer by either release's rules, as may the Java client until the last node is upgraded. A cursor with a synonym may be refused across releases for any unfinished query, or one with under 10 exact matches, which is wider than the manual says. |
+| `71c24498` | Accepted. The old check refused right answers. A full first page by relevance now fixes only the order of `rank`, and the least total under `most` is lower. Such pages count as checked in part, whose limit is still 1 in 50. New tests plant eight wrong pages. |
