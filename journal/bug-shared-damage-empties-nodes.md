@@ -31,3 +31,6 @@ come to the file counted as sound, although it had just sent a damaged copy.
 **Too careful.** A later fix keeps a damaged log whenever the coordinators' record names no group, since that record may have gone back.
 Seed 2527 then found two nodes that could never begin: the first claimant's second record was damaged before any group was listed.
 A log that has only the two records with which every log begins holds no write, and is given up there too.
+
+**Too bold.** My first version of that exception counted the records by their frames. A model that reviewed it damaged record 2 and the frame of record 3 on
+every node, under a record that had gone back, and all three gave up logs full of writes. The synced marks and a search for sound records behind the frames must now agree.

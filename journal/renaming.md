@@ -507,3 +507,19 @@ A test is named after its class. A package is given only where it changed.
 | `WaitingForRoomTest` | the root | `WaitingForSpaceTest` |
 | `Wreck` | `upkeep` | `recovery.DamagedStore` |
 | `Writer` | `write` | `StoreWriter` |
+
+## Its cost is not settled
+
+`8eceb298`, just before the renaming, and `52b07bf9`, five small fixes after it, took turns with 4M `market` listings under 60,000 updates a second.
+
+    bin/tessera-bench capacity --listings 4000000 --phases flat --age 10s --warm-up 55s --duration 15s
+
+| | before | after |
+| --- | --- | --- |
+| Searches a second per core | 2,980, 2,790, 2,780 | 3,080, 1,900, 2,360 |
+| Seconds that the machine's cores waited for their host | 140, 5, 2 | 4, 106, 4 |
+| The primary's cores, in the order of the runs | 2.39, 2.69, 2.90 | 2.60, 3.26, 3.05 |
+| Wrong of checked answers | 0 of 12,807 | 0 of 10,826 |
+
+The medians' ratio is 0.85, which misses the goal of 3%. The run with 1,900 also missed 6.5% of its searches. The host grew slower from run to run, as the primary's cores show,
+and the compiler had not settled. That is my guess for the difference, and it needs another measurement.

@@ -310,6 +310,32 @@ class RepairTest extends Scenario {
   }
 
   @Test
+  void writesBehindALostFrameKeepALogThatSeemsToHoldNone() {
+    start(3);
+    cluster.leaveFaultModel();
+    for (Machine machine : cluster.machines()) {
+      String config = new String(machine.store().read(new LogPosition(2)).bytes(), ISO_8859_1);
+      machine.kill();
+      for (String file : machine.disk().list()) {
+        int offset = latin1(machine, file).indexOf(config);
+        if (file.startsWith("log-") && offset >= 0) {
+          machine.flipByte(file, offset + config.length() / 3);
+          for (int i = 0; i < 16; i++) {
+            machine.flipByte(file, offset + config.length() + i);
+          }
+        }
+      }
+    }
+    cluster.coordinator().loseAllToAnEarlierInit();
+    cluster.machines().forEach(Machine::start);
+    List<Long> diskIds = diskIds();
+    cluster.runFor(ofSeconds(40));
+
+    assertThat(diskIds()).as("the disk ids").isEqualTo(diskIds);
+    assertThat(cluster.machines()).allMatch(each -> each.store().isDamaged());
+  }
+
+  @Test
   void theFirstToFindDamageThatAllShareKeepsItsLog() {
     start(3);
     Blob file = largeFile();

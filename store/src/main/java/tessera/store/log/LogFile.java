@@ -260,6 +260,23 @@ final class LogFile {
     file.sync();
   }
 
+  /** Whether its header, or a sound record behind a lost frame, shows that it goes further. */
+  boolean mayGoBeyond(long position) {
+    long framedEnd =
+        HEADER.sizeBytes()
+            + framed().stream()
+                .mapToLong(
+                    record -> FRAME_BYTES + record.extent().lengthBytes() + LogRecord.TRAILER_BYTES)
+                .sum();
+    try {
+      return first() > position + 1
+          || syncedMark() > position
+          || soundRecordFrom(framedEnd).isPresent();
+    } catch (CorruptDataException unreadable) {
+      return true;
+    }
+  }
+
   private record Found(long frameOffset, LogRecord record) {
     long endOffset() {
       return frameOffset + FRAME_BYTES + record.bytes().length;

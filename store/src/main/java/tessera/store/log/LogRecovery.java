@@ -212,6 +212,11 @@ public final class LogRecovery {
     return framed;
   }
 
+  /** Whether the files may hold records after this position that are not {@link #framed}. */
+  public boolean mayGoBeyond(long position) {
+    return lacksNewestFile || chain.stream().anyMatch(file -> file.mayGoBeyond(position));
+  }
+
   /** How far the records that follow a checkpoint are sound. */
   public ValidLogEnd soundEnd(LogId checkpoint) {
     long floor = checkpoint.position().value();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import tessera.store.file.DataDirectory;
 import tessera.store.file.Extent;
 import tessera.store.id.LogId;
@@ -21,13 +22,16 @@ public final class DamagedStore implements ExpectedData {
   private final List<RepairUnit> pieces;
   private final ValidLogEnd validEnd;
   private final Optional<LogGap> gap;
+  private final LongPredicate mayGoBeyond;
   private final Map<Blob, RepairUnit> unmet = new HashMap<>();
 
   DamagedStore(
       DataDirectory directory,
       List<RepairUnit> pieces,
       ValidLogEnd validEnd,
-      Optional<LogGap> gap) {
+      Optional<LogGap> gap,
+      LongPredicate mayGoBeyond) {
+    this.mayGoBeyond = mayGoBeyond;
     this.gap = gap;
     this.directory = directory;
     this.pieces = pieces;
@@ -66,12 +70,14 @@ public final class DamagedStore implements ExpectedData {
   public boolean holdsNoWrite(List<Blob> damaged) {
     List<Blob> held = pieces.stream().map(RepairUnit::blob).toList();
     return held.containsAll(damaged)
-        && held.stream().map(Blob::name).allMatch(ValidLogEnd.FIRST_RECORDS::contains);
+        && held.stream().map(Blob::name).allMatch(ValidLogEnd.FIRST_RECORDS::contains)
+        && !mayGoBeyond.test(ValidLogEnd.FIRST_RECORDS.size());
   }
 
   /** The same, for a log of which no prefix can be replayed. */
   public DamagedStore withoutLog() {
-    return new DamagedStore(directory, pieces, new ValidLogEnd(LogId.START, LogId.START), gap);
+    return new DamagedStore(
+        directory, pieces, new ValidLogEnd(LogId.START, LogId.START), gap, mayGoBeyond);
   }
 
   private boolean hasFile(Blob blob) {

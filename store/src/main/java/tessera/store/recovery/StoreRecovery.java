@@ -194,7 +194,8 @@ public final class StoreRecovery {
         context.directory(),
         Stream.concat(met.stream(), log.framed().stream()).toList(),
         log.soundEnd(checkpointMet),
-        log.gap());
+        log.gap(),
+        log::mayGoBeyond);
   }
 
   /** After {@link #recover} has failed: an empty manifest log that touches no file, to stand in. */
