@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
+import tessera.index.SearchContext;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
 import tessera.index.listing.OperationReader;
@@ -116,7 +117,7 @@ final class Shop {
     json.append((byte) '}');
     requireJson(json);
 
-    Runnable cancels =
+    SearchContext cancels =
         () -> {
           if (checkpoints.addAndGet(-2) <= 0) {
             throw new CancellationException();

@@ -1,6 +1,7 @@
 package tessera.index.columns;
 
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 import tessera.index.updates.PatchIndex;
 
 /**
@@ -28,8 +29,8 @@ public final class ValueIndex {
    * Says whether it may be used. If it lacks some of the snapshot's patches it first files them,
    * for about as long as it would take to test so many docs instead.
    */
-  public boolean catchUp(long docsToTest, Runnable yieldPoint) {
-    return patched == null || patched.catchUp(seen, 1 + docsToTest / FILING_COST, yieldPoint);
+  public boolean catchUp(long docsToTest, SearchContext context) {
+    return patched == null || patched.catchUp(seen, 1 + docsToTest / FILING_COST, context);
   }
 
   /** No fewer than the candidates for the values from one to another. */

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 import tessera.index.listing.MisfitFinder;
 import tessera.index.memory.AllocationMeter;
 import tessera.index.search.collect.Hit;
@@ -39,7 +40,7 @@ public final class ExportScan {
   private final ExportRequest request;
   private final DocBatch batch = new DocBatch();
   private final BytesRefBuilder stored = new BytesRefBuilder();
-  private final Runnable yieldPoint;
+  private final SearchContext context;
 
   /** Runs while the plans are made or read, which is when they grow. */
   private AllocationMeter plans = new AllocationMeter();
@@ -50,11 +51,11 @@ public final class ExportScan {
   private @Nullable Hit last;
 
   /**
-   * @param yieldPoint as for {@link Searcher#search}. Once it has thrown, the export cannot go on.
+   * @param context once it has thrown, the export cannot go on
    */
   public ExportScan(
-      IndexView view, ExportRequest request, @Nullable SearchAfter after, Runnable yieldPoint) {
-    this.yieldPoint = yieldPoint;
+      IndexView view, ExportRequest request, @Nullable SearchAfter after, SearchContext context) {
+    this.context = context;
     this.view = view;
     this.request = request;
     this.after = after;
@@ -133,7 +134,7 @@ public final class ExportScan {
   private RankMerge plan() {
     List<RankMerge.Lane> lanes = new ArrayList<>();
     for (Matches matches :
-        MatchTiers.of(view.with(access.segments()), request.query, batch, yieldPoint).all()) {
+        MatchTiers.of(view.with(access.segments()), request.query, batch, context).all()) {
       lanes.add(new RankMerge.Lane(matches.plan, metered(sliced(matches.plan)), after));
     }
     return new RankMerge(lanes, batch);

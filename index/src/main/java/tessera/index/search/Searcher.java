@@ -7,6 +7,7 @@ import java.util.function.BiFunction;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
+import tessera.index.SearchContext;
 import tessera.index.listing.Projection;
 import tessera.index.memory.HeapBudget;
 import tessera.index.search.answer.DeferredHits;
@@ -74,8 +75,6 @@ public final class Searcher {
    * it throws, what it has appended is to be discarded; the searcher can be used again.
    *
    * @param after where the page before stopped
-   * @param yieldPoint run between batches of work, so it must be cheap; it cancels by throwing. It
-   *     may wait, so no lock is held while it runs.
    * @return where the next page starts, if this one is full
    * @throws Refusal if the answer would be too large
    */
@@ -83,10 +82,10 @@ public final class Searcher {
       IndexView view,
       SearchRequest request,
       @Nullable SearchAfter after,
-      Runnable yieldPoint,
+      SearchContext context,
       BytesRefBuilder json) {
     return read(
-        view, (readers, scratch) -> answer(readers, scratch, request, after, yieldPoint, json));
+        view, (readers, scratch) -> answer(readers, scratch, request, after, context, json));
   }
 
   /** See {@link PreviousMatching#isTheSame}. */
@@ -95,12 +94,12 @@ public final class Searcher {
       Query query,
       boolean isScored,
       @Nullable SearchAfter after,
-      Runnable yieldPoint) {
+      SearchContext context) {
     CursorSynonyms synonyms = after == null ? null : after.synonyms();
     return read(
         view,
         (readers, scratch) ->
-            new PreviousMatching(readers, scratch.batch, yieldPoint)
+            new PreviousMatching(readers, scratch.batch, context)
                 .isTheSame(query, isScored, synonyms));
   }
 
@@ -139,17 +138,17 @@ public final class Searcher {
       Scratch scratch,
       SearchRequest request,
       @Nullable SearchAfter after,
-      Runnable yieldPoint,
+      SearchContext context,
       BytesRefBuilder json) {
     DocBatch batch = scratch.batch;
     FrequentRanges.of(view).note(request.query);
     CursorSynonyms synonyms = after == null ? null : after.synonyms();
-    MatchTiers strata = MatchTiers.of(view, request.query, synonyms, batch, yieldPoint);
+    MatchTiers strata = MatchTiers.of(view, request.query, synonyms, batch, context);
     RankOrder ranked = new RankOrder(view, batch);
     FacetCollector facetCollector =
-        new FacetCollector(view, request, ranked, scratch.facets, yieldPoint);
+        new FacetCollector(view, request, ranked, scratch.facets, context);
     long count = facetCollector.count(request.facets.orElse(List.of()), strata);
-    Collectors collectors = new Collectors(ranked, batch, scratch.values, yieldPoint);
+    Collectors collectors = new Collectors(ranked, batch, scratch.values, context);
     Pager pager = new Pager(view, request, new MatchSet(request.query, strata), collectors, budget);
     List<SortedHit> hits = pager.page(after);
 
@@ -161,11 +160,11 @@ public final class Searcher {
     scratch.hitWriter.writePage(request.fields, out, json);
     pager.writeScores(hits, out);
     if (request.highlight.isPresent()) {
-      new Highlighter(view.schema().analysis(), strata.queryTerms(), yieldPoint)
+      new Highlighter(view.schema().analysis(), strata.queryTerms(), context)
           .write(hits.stream().map(SortedHit::hit).toList(), request.highlight.get(), out);
     }
     if (request.explain.isPresent()) {
-      new Explainer(view, strata, batch, yieldPoint).write(request.explain.get(), out);
+      new Explainer(view, strata, batch, context).write(request.explain.get(), out);
     }
     out.raw(",\"total\":").total(count, request.countUpTo);
     pager.writeDistinctTotal(out);

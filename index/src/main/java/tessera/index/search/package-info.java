@@ -16,9 +16,9 @@
  * into exact and near ones, with several plans for a segment; a {@code GradedPage} orders the near
  * ones.
  *
- * <p>A search runs its <i>yield point</i> between steps that are short and take little memory. That
- * may throw, or wait for other searches. So no lock is held there, and a table that searches share
- * is either whole there or marked as unusable.
+ * <p>A search checks its {@code SearchContext} between steps that are short and take little memory.
+ * That may throw, or wait for other searches. So no lock is held there, and a table that searches
+ * share is either whole there or marked as unusable.
  *
  * <p>Requests and places are immutable. A {@link tessera.index.search.Searcher} belongs to one
  * thread; an {@link tessera.index.search.ExportScan} may move between threads. The caller keeps the

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import tessera.index.SearchContext;
 
 /** Finds the phrases that some part of a query equals but for its spelling. Immutable. */
 final class LatticeIndex {
@@ -61,11 +62,11 @@ final class LatticeIndex {
     return packed.toString();
   }
 
-  void find(SpellingLattice query, Matches matches, Runnable checkpoint) {
+  void find(SpellingLattice query, Matches matches, SearchContext context) {
     long[] reached = new long[query.size() + 1];
     for (int from = 0; from < query.size(); from++) {
       for (int phrase : thatMayBeginWith(query.edgesFrom(from))) {
-        checkpoint.run();
+        context.check();
         walk(query, from, phrase, reached, matches);
       }
     }

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.UnicodeUtil;
 import tessera.index.Json;
 import tessera.index.Refusal;
+import tessera.index.SearchContext;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -114,13 +115,13 @@ final class SynonymTable {
         SpellingLattice query,
         Consumer<Synonym> found,
         Consumer<Synonym> completed,
-        Runnable checkpoint) {
+        SearchContext context) {
       lattices.find(
           query,
           (from, to, phrase, isStart) ->
               textsOf(IntStream.of(rulesOfLattices[phrase]))
                   .forEach(text -> query.replace(from, to, text, isStart ? completed : found)),
-          checkpoint);
+          context);
     }
 
     /** Takes the keys that start with a phrase's text, and whose next char is below a bound. */

@@ -13,6 +13,7 @@ import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
+import tessera.index.SearchContext;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -88,14 +89,14 @@ public final class Synonyms {
       ParsedQuery query,
       Consumer<Synonym> found,
       Consumer<Synonym> completed,
-      Runnable checkpoint) {
+      SearchContext context) {
     if (query.words().isEmpty() || table().isEmpty()) {
       return;
     }
     forEachAsWritten(query, found, completed);
     if (table().needsLattice(query)) {
       Consumer<Synonym> ofStarts = analysis.isExtended() ? completed : _ -> {};
-      table().reader().ofSpellings(new SpellingLattice(query), found, ofStarts, checkpoint);
+      table().reader().ofSpellings(new SpellingLattice(query), found, ofStarts, context);
     }
   }
 
@@ -111,20 +112,20 @@ public final class Synonyms {
    * for it to count, or {@link #ANY_CATALOGUE}.
    */
   public void forEachDespiteTypos(
-      ParsedQuery query, ObjIntConsumer<Synonym> found, Runnable checkpoint) {
+      ParsedQuery query, ObjIntConsumer<Synonym> found, SearchContext context) {
     if (!analysis.isExtended() || table().isEmpty()) {
       return;
     }
     List<QueryWord> words = query.words();
     List<Set<String>> usual = new ArrayList<>(words.size());
     for (QueryWord word : words) {
-      checkpoint.run();
+      context.check();
       usual.add(word.maxTypos() == 0 ? Set.of() : table().words.near(word, word.maxTypos(), false));
     }
     Consumer<Synonym> always = synonym -> found.accept(synonym, ANY_CATALOGUE);
-    addOfAll(query, usual, always, checkpoint);
+    addOfAll(query, usual, always, context);
     for (int place = 0; place < words.size(); place++) {
-      addOfEach(query, place, usual.get(place), always, checkpoint);
+      addOfEach(query, place, usual.get(place), always, context);
     }
     for (int place = 0; place < words.size(); place++) {
       QueryWord word = words.get(place);
@@ -136,15 +137,15 @@ public final class Synonyms {
         Consumer<Synonym> ifUnknown = synonym -> found.accept(synonym, unknown);
         List<Set<String>> meant = new ArrayList<>(usual);
         meant.set(place, table().words.near(word, 1, asStart));
-        addOfAll(query, meant, over(place, ifUnknown), checkpoint);
-        addOfEach(query, place, meant.get(place), ifUnknown, checkpoint);
+        addOfAll(query, meant, over(place, ifUnknown), context);
+        addOfEach(query, place, meant.get(place), ifUnknown, context);
       }
     }
   }
 
   /** With any of the words replaced at once, each by one of those that it may be a slip for. */
   private void addOfAll(
-      ParsedQuery query, List<Set<String>> meant, Consumer<Synonym> found, Runnable checkpoint) {
+      ParsedQuery query, List<Set<String>> meant, Consumer<Synonym> found, SearchContext context) {
     if (meant.stream().allMatch(Set::isEmpty)) {
       return;
     }
@@ -154,7 +155,7 @@ public final class Synonyms {
         lattice.add(place, word, false);
       }
     }
-    table().reader().ofSpellings(lattice, found, found, checkpoint);
+    table().reader().ofSpellings(lattice, found, found, context);
   }
 
   /** With one replaced. The phrase may then have stop words, or be run together. */
@@ -163,11 +164,11 @@ public final class Synonyms {
       int place,
       Set<String> meant,
       Consumer<Synonym> found,
-      Runnable checkpoint) {
+      SearchContext context) {
     boolean unfinished = query.unfinished() != null && place < query.words().size() - 1;
     Consumer<Synonym> over = over(place, found);
     for (String word : meant) {
-      checkpoint.run();
+      context.check();
       List<TypedWord> words = with(query.typed(), place, word);
       addAsWritten(words, unfinished && endOf(words) == query.words().size(), over, over);
     }

@@ -7,6 +7,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import org.apache.lucene.util.IntroSorter;
+import tessera.index.SearchContext;
 
 /**
  * The docs whose value in one field has been patched, in order of the values that they were given.
@@ -49,10 +50,10 @@ public final class PatchIndex {
   }
 
   /** Files about so many more entries at most, and says whether it then covers this snapshot. */
-  public boolean catchUp(int seen, long maxEntries, Runnable yieldPoint) {
+  public boolean catchUp(int seen, long maxEntries, SearchContext context) {
     int needed = log.sizeAt(seen);
     for (long done = 0; filed < needed && done < maxEntries; done += ENTRIES_PER_TURN) {
-      yieldPoint.run();
+      context.check();
       fileSome(needed);
     }
     return filed >= needed;

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Json;
+import tessera.index.SearchContext;
 import tessera.index.listing.Overlay;
 import tessera.index.memory.HeapBudget;
 import tessera.index.schema.Field;
@@ -166,7 +167,7 @@ class FacetsTest {
     int checks = assertCounts(searcher, snapshot, selection, "tags", /* withRanges= */ false);
     for (int at = 0; at < checks; at++) {
       AtomicInteger left = new AtomicInteger(at);
-      Runnable cancelling =
+      SearchContext cancelling =
           () -> {
             if (left.getAndDecrement() == 0) {
               throw new CancellationException();
@@ -222,9 +223,9 @@ class FacetsTest {
   }
 
   private static JsonNode answer(
-      Searcher searcher, IndexView view, String body, Runnable yieldPoint) {
+      Searcher searcher, IndexView view, String body, SearchContext context) {
     var json = new BytesRefBuilder();
-    searcher.search(view, RequestsTest.search(body), null, yieldPoint, json);
+    searcher.search(view, RequestsTest.search(body), null, context, json);
     return Json.read(("{" + json.get().utf8ToString() + "}").getBytes(UTF_8));
   }
 

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.Test;
 import tessera.index.Json;
+import tessera.index.SearchContext;
 import tessera.index.listing.Projection;
 import tessera.index.schema.Schema;
 import tessera.index.search.request.GetsRequest;
@@ -99,7 +100,7 @@ class IsolationTest {
         loaded(IntStream.range(0, 20_000).mapToObj("{\"id\":%1$d,\"price\":%1$d}"::formatted));
     String body = "{\"filter\":{\"price\":{\"gte\":100}},\"count_up_to\":\"all\"}";
     AtomicInteger waits = new AtomicInteger();
-    Runnable waitsForAnother =
+    SearchContext waitsForAnother =
         () -> {
           // That other is cancelled early, and so leaves the building to the one that waits.
           var other = CompletableFuture.runAsync(() -> countUpToFirstBuild(view, body));
@@ -147,13 +148,13 @@ class IsolationTest {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     SearchRequest request = search(body);
     long[] last = {threads.getCurrentThreadAllocatedBytes()};
-    Runnable yieldPoint =
+    SearchContext context =
         () -> {
           long now = threads.getCurrentThreadAllocatedBytes();
           assertThat(now - last[0]).as("bytes between checkpoints").isLessThan(30 << 20);
           last[0] = now;
         };
-    var _ = searcher.search(view, request, null, yieldPoint, new BytesRefBuilder());
+    var _ = searcher.search(view, request, null, context, new BytesRefBuilder());
     List<Synonym> found = new ArrayList<>();
     synonyms.forEachOf(request.query.parsed(), found::add, found::add, () -> {});
     assertThat(found.getLast().text()).isSameAs(found.get(found.size() / 5_000 - 1).text());
@@ -197,9 +198,9 @@ class IsolationTest {
     return word.toString();
   }
 
-  private static long total(Searcher searcher, IndexView view, String body, Runnable yieldPoint) {
+  private static long total(Searcher searcher, IndexView view, String body, SearchContext context) {
     BytesRefBuilder json = new BytesRefBuilder();
-    searcher.search(view, search(body), null, yieldPoint, json);
+    searcher.search(view, search(body), null, context, json);
     JsonNode answer = Json.read(("{" + json.get().utf8ToString() + "}").getBytes(UTF_8));
     return answer.at("/total/value").longValue();
   }

@@ -16,6 +16,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.index.SearchContext;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.CorruptDataException;
 import tessera.index.listing.Operation;
@@ -57,7 +58,7 @@ class LateDamageTest {
     IndexView view = view(loaded);
     flipEachByteDuring(
         damage -> {
-          damage.run();
+          damage.check();
           BytesRefBuilder json = new BytesRefBuilder();
           var _ = new Searcher().get(view, "14".getBytes(UTF_8), Projection.all(SCHEMA), json);
           return json.get().utf8ToString();
@@ -76,7 +77,7 @@ class LateDamageTest {
           try {
             for (ExportScan.Step step;
                 (step = export.advance()) != ExportScan.Step.DONE;
-                damage.run()) {
+                damage.check()) {
               if (step == ExportScan.Step.LISTING) {
                 export.write(json);
               }
@@ -111,7 +112,7 @@ class LateDamageTest {
   }
 
   /** Runs a read once for each byte of the file, with the means to flip that byte. */
-  private void flipEachByteDuring(Function<Runnable, String> read) {
+  private void flipEachByteDuring(Function<SearchContext, String> read) {
     String sound = read.apply(() -> {});
     assertThat(sound).contains("\"title\":\"mug\"");
     int refused = 0;

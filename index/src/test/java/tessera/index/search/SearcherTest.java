@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Json;
+import tessera.index.SearchContext;
 import tessera.index.listing.Operation;
 import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
@@ -182,7 +183,7 @@ class SearcherTest {
     assertThat(yieldPoints.get()).isGreaterThan(2);
     for (int last = 1; last <= yieldPoints.get(); last++) {
       AtomicInteger left = new AtomicInteger(last);
-      Runnable cancels =
+      SearchContext cancels =
           () -> {
             if (left.decrementAndGet() == 0) {
               throw new CancellationException();

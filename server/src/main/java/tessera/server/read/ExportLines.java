@@ -7,6 +7,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
+import tessera.index.SearchContext;
 import tessera.index.io.GracePeriods;
 import tessera.index.listing.FieldVersions;
 import tessera.index.listing.MisfitFinder;
@@ -50,7 +51,7 @@ final class ExportLines {
   private boolean done;
 
   /** That of the slice in the making. */
-  private Runnable yieldPoint = () -> {};
+  private SearchContext context = () -> {};
 
   ExportLines(
       ExportRequest request,
@@ -96,7 +97,7 @@ final class ExportLines {
     GracePeriods.Visit visit =
         SegmentAccess.visit(view.segments().isEmpty() ? versionRows.segments() : view.segments());
     try (var turns = new HeavyWorkTurns(share, check, System.nanoTime())) {
-      yieldPoint =
+      context =
           () -> {
             check.run();
             coverMemory.run();
@@ -111,7 +112,7 @@ final class ExportLines {
   private AnswerBuffer produce(
       IndexView view, ExportVersions.Rows versionRows, HeavyWorkTurns turns) {
     if (export == null) {
-      export = new ExportScan(view, request, sent.place(), () -> yieldPoint.run());
+      export = new ExportScan(view, request, sent.place(), () -> context.check());
     }
     slice.clear();
     count = sent.count();

@@ -9,6 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
+import tessera.index.SearchContext;
 import tessera.index.memory.HeapBudget;
 import tessera.index.search.request.GetsRequest;
 import tessera.index.search.request.SearchAfter;
@@ -28,7 +29,7 @@ final class Pages {
     boolean isHeavy();
 
     /** Appends its members to the workspace's answer. */
-    void write(PinnedRead read, Workspace workspace, Runnable yieldPoint);
+    void write(PinnedRead read, Workspace workspace, SearchContext context);
   }
 
   private record Hits(
@@ -53,18 +54,17 @@ final class Pages {
     }
 
     @Override
-    public void write(PinnedRead read, Workspace workspace, Runnable yieldPoint) {
+    public void write(PinnedRead read, Workspace workspace, SearchContext context) {
       AnswerBuffer answer = workspace.answer();
       boolean isScored = request.relevance.isPresent();
       BooleanSupplier matchesAsBefore =
           () ->
               workspace
                   .searcher()
-                  .matchesAsPreviousRelease(
-                      read.index(), request.query, isScored, after, yieldPoint);
+                  .matchesAsPreviousRelease(read.index(), request.query, isScored, after, context);
       cursors.requireSameMatching(cursor, matchesAsBefore);
       Optional<SearchAfter> next =
-          workspace.searcher().search(read.index(), request, after, yieldPoint, answer.json());
+          workspace.searcher().search(read.index(), request, after, context, answer.json());
       if (next.isPresent()) {
         Cursor made =
             cursors
@@ -82,7 +82,7 @@ final class Pages {
     }
 
     @Override
-    public void write(PinnedRead read, Workspace workspace, Runnable yieldPoint) {
+    public void write(PinnedRead read, Workspace workspace, SearchContext context) {
       workspace.searcher().getAll(read.index(), request, workspace.answer().json());
     }
   }
@@ -164,17 +164,17 @@ final class Pages {
     parsed.clear();
   }
 
-  /** Writes the whole answer into the workspace. The yield point cancels by throwing. */
+  /** Writes the whole answer into the workspace. The context cancels by throwing. */
   AnswerBuffer answer(
-      PinnedRead read, Workspace workspace, SearchMemory.Account memory, Runnable yieldPoint) {
+      PinnedRead read, Workspace workspace, SearchMemory.Account memory, SearchContext context) {
     while (asList && validCount < count()) {
-      yieldPoint.run();
+      context.check();
       var _ = parse(validCount++);
     }
     AnswerBuffer answer = workspace.answer().open(read.token());
     answer.watch(
         bytes -> {
-          yieldPoint.run();
+          context.check();
           if (bytes > HeapBudget.LARGEST_ANSWER_BYTES && asList) {
             throw TOO_LARGE.because("searches: their answers together are too large");
           }
@@ -185,13 +185,13 @@ final class Pages {
       answer.append(",\"results\":[");
       for (int i = 0; i < count(); i++) {
         answer.append(i == 0 ? "{" : ",{");
-        page(i, yieldPoint).write(read, workspace, yieldPoint);
+        page(i, context).write(read, workspace, context);
         answer.append("}");
       }
       return answer.append("]}");
     }
     answer.append(",");
-    page(0, yieldPoint).write(read, workspace, yieldPoint);
+    page(0, context).write(read, workspace, context);
     return answer.append("}");
   }
 
@@ -214,11 +214,11 @@ final class Pages {
     return validCount == count();
   }
 
-  private Page page(int index, Runnable yieldPoint) {
+  private Page page(int index, SearchContext context) {
     if (index < parsed.size()) {
       return parsed.get(index);
     }
-    yieldPoint.run();
+    context.check();
     return parse(index);
   }
 

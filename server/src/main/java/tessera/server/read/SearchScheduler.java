@@ -3,6 +3,7 @@ package tessera.server.read;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.function.LongPredicate;
+import tessera.index.SearchContext;
 import tessera.index.memory.AllocationMeter;
 import tessera.index.search.answer.DeferredHits;
 import tessera.index.segment.ColdListing;
@@ -104,8 +105,8 @@ final class SearchScheduler implements AutoCloseable {
     try (Workspace workspace = Workspace.ofThisThread();
         SearchMemory.Account account = memory.open()) {
       DeferredHits deferred = leavesGaps ? workspace.leaveDeferred() : new DeferredHits();
-      var yieldPoint = new YieldPoint(read, workspace.answer(), account, mayGoOn);
-      disk.send(read, pages.answer(read, workspace, account, yieldPoint), deferred);
+      var context = new Attempt(read, workspace.answer(), account, mayGoOn);
+      disk.send(read, pages.answer(read, workspace, account, context), deferred);
       return true;
     } catch (OutOfTime e) {
       read.exchange().reserveAnswer(0);
@@ -123,7 +124,7 @@ final class SearchScheduler implements AutoCloseable {
   }
 
   /** Ends one try of a search once nobody wants it, or it has no more time or memory. */
-  private static final class YieldPoint implements Runnable {
+  private static final class Attempt implements SearchContext {
     private final PinnedRead read;
     private final AnswerBuffer answer;
     private final SearchMemory.Account account;
@@ -131,7 +132,7 @@ final class SearchScheduler implements AutoCloseable {
     private final AllocationMeter meter = AllocationMeter.started();
     private long meteredNanos = System.nanoTime();
 
-    YieldPoint(
+    Attempt(
         PinnedRead read, AnswerBuffer answer, SearchMemory.Account account, LongPredicate mayGoOn) {
       this.answer = answer;
       this.read = read;
@@ -140,7 +141,7 @@ final class SearchScheduler implements AutoCloseable {
     }
 
     @Override
-    public void run() {
+    public void check() {
       read.check();
       long nowNanos = System.nanoTime();
       if (nowNanos - meteredNanos > METER_NANOS) {

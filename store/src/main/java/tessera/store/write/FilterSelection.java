@@ -295,7 +295,8 @@ final class FilterSelection {
     private @Nullable Plan plan(int line, int segment) {
       checkpoint.run();
       Query query = Objects.requireNonNull(lines.get(line).where()).query();
-      return Planner.plan(view, view.segments().get(segment), query, NO_WORDS, docs, checkpoint);
+      return Planner.plan(
+          view, view.segments().get(segment), query, NO_WORDS, docs, checkpoint::run);
     }
 
     private void take(int line, int segment, LongStream.Builder found) {

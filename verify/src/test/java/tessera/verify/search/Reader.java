@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 import tessera.index.listing.Projection;
 import tessera.index.search.ExportScan;
 import tessera.index.search.Searcher;
@@ -59,7 +60,7 @@ final class Reader {
   boolean abandon(Snapshot snapshot, JsonNode body, int atYieldPoint, int atByte) {
     SearchRequest request = SearchRequest.parse(body, snapshot.index().schema());
     AtomicInteger passed = new AtomicInteger();
-    Runnable yieldPoint =
+    SearchContext context =
         () -> {
           long[] self = {Thread.currentThread().threadId()};
           ThreadInfo info = ManagementFactory.getThreadMXBean().getThreadInfo(self, true, false)[0];
@@ -79,7 +80,7 @@ final class Reader {
           }
         };
     try {
-      var _ = searcher.search(snapshot.index(), request, null, yieldPoint, json);
+      var _ = searcher.search(snapshot.index(), request, null, context, json);
       return false;
     } catch (CancellationException asked) {
       return true;

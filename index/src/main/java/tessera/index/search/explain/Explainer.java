@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import tessera.index.SearchContext;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.fuzzy.MatchTiers;
 import tessera.index.search.plan.DocBatch;
@@ -16,7 +17,7 @@ import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 
 /** Says, of chosen listings, which words they lack and which entries keep them out. */
-public record Explainer(IndexView view, MatchTiers matches, DocBatch batch, Runnable yieldPoint) {
+public record Explainer(IndexView view, MatchTiers matches, DocBatch batch, SearchContext context) {
   /** Appends {@code ,"explanations":[...]}. */
   public void write(Explain asked, JsonOutput out) {
     List<String> ids = asked.ids();
@@ -50,7 +51,7 @@ public record Explainer(IndexView view, MatchTiers matches, DocBatch batch, Runn
     List<String> names = new ArrayList<>();
     all.forEach(
         (name, entry) -> {
-          if (new ListingMatcher(view, entry, batch, yieldPoint).includes(live, doc) == holding) {
+          if (new ListingMatcher(view, entry, batch, context).includes(live, doc) == holding) {
             names.add(name);
           }
         });

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.Refusal;
+import tessera.index.SearchContext;
 import tessera.index.listing.StoredText;
 import tessera.index.schema.Field;
 import tessera.index.search.answer.JsonOutput;
@@ -30,13 +31,13 @@ public final class Highlighter {
 
   private final Analysis analysis;
   private final QueryTerms sought;
-  private final Runnable yieldPoint;
+  private final SearchContext context;
   private long work;
 
-  public Highlighter(Analysis analysis, QueryTerms sought, Runnable yieldPoint) {
+  public Highlighter(Analysis analysis, QueryTerms sought, SearchContext context) {
     this.analysis = analysis;
     this.sought = sought;
-    this.yieldPoint = yieldPoint;
+    this.context = context;
   }
 
   /** Appends {@code ,"highlights":[...]}, with an object for each hit. */
@@ -73,7 +74,7 @@ public final class Highlighter {
     for (int left = MAX_MARKED_CHARS; left > 0 && end < text.length(); left--) {
       end += Character.charCount(text.codePointAt(end));
     }
-    yieldPoint.run();
+    context.check();
     var offsets = new WordOffsets(text, end + CONTEXT_CHARS, field.language(), analysis);
     work += offsets.work();
     return WordOccurrences.in(

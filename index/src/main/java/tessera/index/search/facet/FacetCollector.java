@@ -3,6 +3,7 @@ package tessera.index.search.facet;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import tessera.index.SearchContext;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.collect.RankOrder;
 import tessera.index.search.fuzzy.MatchTiers;
@@ -23,7 +24,7 @@ public final class FacetCollector {
   private final SearchRequest request;
   private final RankOrder order;
   private final FacetCounter counter;
-  private final Runnable yieldPoint;
+  private final SearchContext context;
   private final List<Entry> entries = new ArrayList<>();
 
   public FacetCollector(
@@ -31,12 +32,12 @@ public final class FacetCollector {
       SearchRequest request,
       RankOrder order,
       FacetCounter counter,
-      Runnable yieldPoint) {
+      SearchContext context) {
     this.view = view;
     this.request = request;
     this.order = order;
     this.counter = counter;
-    this.yieldPoint = yieldPoint;
+    this.context = context;
   }
 
   /** Counts any facets, and returns the search's own {@link MatchTiers#count}. */
@@ -116,13 +117,13 @@ public final class FacetCollector {
     for (int i = 0; i < ends.length; i++) {
       ends[i] = parts.get(i).plan.end();
     }
-    return new FacetScope(view, query, matches.isLiteral(), parts, ends, yieldPoint);
+    return new FacetScope(view, query, matches.isLiteral(), parts, ends, context);
   }
 
   private FacetScope scopeOfFirst(long count, Query query, MatchTiers matches) {
     List<Matches> parts = matches.all();
     return new FacetScope(
-        view, query, matches.isLiteral(), parts, order.ends(parts, count), yieldPoint);
+        view, query, matches.isLiteral(), parts, order.ends(parts, count), context);
   }
 
   private long listingCount() {

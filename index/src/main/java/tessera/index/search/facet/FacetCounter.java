@@ -166,7 +166,7 @@ public final class FacetCounter {
         SlotCounts.Slice slice = counts.slice(base, end);
         if (inRanges[i].length == 0) {
           for (int from = 0; from < slice.length(); from += DocBatch.CAPACITY) {
-            scope.yieldPoint().run();
+            scope.context().check();
             SlotCounts.Slice piece = slice.piece(from, DocBatch.CAPACITY);
             idReader.read(facets.get(i).field(), segment, piece, table);
             valueCounts.add(idReader.ids, piece, table, met.get(i));

@@ -1,6 +1,7 @@
 package tessera.index.search.facet;
 
 import java.util.List;
+import tessera.index.SearchContext;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
@@ -10,7 +11,6 @@ import tessera.index.segment.IndexView;
  *
  * @param isLiteral whether the parts are just the query's plans, one for each segment
  * @param ends for each part, the doc before which its covered matches lie
- * @param yieldPoint run between batches of work
  */
 @SuppressWarnings("ArrayRecordComponent") // It lasts for one pass, and is never compared.
 record FacetScope(
@@ -19,4 +19,4 @@ record FacetScope(
     boolean isLiteral,
     List<Matches> parts,
     int[] ends,
-    Runnable yieldPoint) {}
+    SearchContext context) {}

@@ -59,7 +59,7 @@ final class Recount {
   void correct(FacetScope scope, FacetCountCache.Entry kept, Plan now, SegmentCounter counter) {
     Plan then = planAt(kept, scope, now.live());
     for (int from = 0; from < changed.length(); from += DocBatch.CAPACITY) {
-      scope.yieldPoint().run();
+      scope.context().check();
       if (then != null) {
         count(then, from, -1, counter);
       }
@@ -72,7 +72,7 @@ final class Recount {
         new LiveSegment(
             live.segment(), live.deletes(), kept.deleted(), live.patches(), kept.patched());
     IndexView alone = scope.view().with(List.of(then));
-    List<Plan> plans = Planner.plans(alone, scope.query(), batch, scope.yieldPoint());
+    List<Plan> plans = Planner.plans(alone, scope.query(), batch, scope.context());
     return plans.isEmpty() ? null : plans.getFirst();
   }
 

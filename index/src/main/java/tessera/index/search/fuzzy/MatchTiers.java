@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.plan.Plan;
@@ -37,7 +38,7 @@ public final class MatchTiers {
   private final IndexView view;
   private final Query query;
   private final DocBatch batch;
-  private final Runnable yieldPoint;
+  private final SearchContext context;
   private final QueryExpansion queryExpansion;
   private final List<Matches> exact;
   private @Nullable List<Near> near;
@@ -61,8 +62,8 @@ public final class MatchTiers {
   /** The matches of which these are a {@linkplain #part part}, or else these. */
   private MatchTiers requested = this;
 
-  public static MatchTiers of(IndexView view, Query query, DocBatch batch, Runnable yieldPoint) {
-    return of(view, query, null, batch, yieldPoint);
+  public static MatchTiers of(IndexView view, Query query, DocBatch batch, SearchContext context) {
+    return of(view, query, null, batch, context);
   }
 
   /** For a later page, whose cursor may have kept the synonyms of earlier rules. */
@@ -71,9 +72,9 @@ public final class MatchTiers {
       Query query,
       @Nullable CursorSynonyms ofCursor,
       DocBatch batch,
-      Runnable yieldPoint) {
-    QueryExpansion queryExpansion = new QueryExpansion(view, query, ofCursor, batch, yieldPoint);
-    return new MatchTiers(view, query, queryExpansion, batch, yieldPoint);
+      SearchContext context) {
+    QueryExpansion queryExpansion = new QueryExpansion(view, query, ofCursor, batch, context);
+    return new MatchTiers(view, query, queryExpansion, batch, context);
   }
 
   private MatchTiers(
@@ -81,21 +82,21 @@ public final class MatchTiers {
       Query query,
       QueryExpansion queryExpansion,
       DocBatch batch,
-      Runnable yieldPoint) {
+      SearchContext context) {
     this.view = view;
     this.query = query;
     this.queryExpansion = queryExpansion;
     this.batch = batch;
-    this.yieldPoint = yieldPoint;
+    this.context = context;
     exact = new ArrayList<>(view.segments().size());
     if (queryExpansion.isLiteral()) {
-      for (Plan plan : Planner.plans(view, query, batch, yieldPoint)) {
-        exact.add(new Matches(plan, yieldPoint));
+      for (Plan plan : Planner.plans(view, query, batch, context)) {
+        exact.add(new Matches(plan, context));
       }
       return;
     }
     for (SegmentTerms terms : queryExpansion.segments()) {
-      yieldPoint.run();
+      context.check();
       Requirement requirement = terms.allExactly();
       Matches matches = requirement == null ? null : matches(terms, requirement);
       if (matches != null) {
@@ -106,7 +107,7 @@ public final class MatchTiers {
 
   /** The matches of the same words under other filters. */
   public MatchTiers under(Query other) {
-    MatchTiers under = new MatchTiers(view, other, queryExpansion, batch, yieldPoint);
+    MatchTiers under = new MatchTiers(view, other, queryExpansion, batch, context);
     under.unfiltered = unfiltered;
     under.asTyped = view.countsWithinFilters() ? null : asTyped;
     return under;
@@ -257,7 +258,7 @@ public final class MatchTiers {
     }
     if (asTyped == null) {
       Query deciding = view.countsWithinFilters() ? query : query.unfiltered();
-      asTyped = new MatchTiers(view, deciding, queryExpansion.withoutSynonyms(), batch, yieldPoint);
+      asTyped = new MatchTiers(view, deciding, queryExpansion.withoutSynonyms(), batch, context);
     }
     return asTyped;
   }
@@ -283,7 +284,7 @@ public final class MatchTiers {
   private List<Near> lacking(int missing) {
     List<Near> level = new ArrayList<>();
     for (SegmentTerms terms : queryExpansion.segments()) {
-      yieldPoint.run();
+      context.check();
       terms.near(
           missing,
           (requirement, leastGrade) -> {
@@ -308,8 +309,8 @@ public final class MatchTiers {
   }
 
   private @Nullable Matches matches(SegmentTerms terms, Requirement requirement) {
-    Plan plan = Planner.plan(view, terms.live, query, requirement, batch, yieldPoint);
-    return plan == null ? null : new Matches(plan, yieldPoint);
+    Plan plan = Planner.plan(view, terms.live, query, requirement, batch, context);
+    return plan == null ? null : new Matches(plan, context);
   }
 
   /** The parts share one budget, so those after the one that exhausts it are not read. */

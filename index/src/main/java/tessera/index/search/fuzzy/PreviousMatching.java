@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.request.CursorSynonyms;
 import tessera.index.search.request.MatchOptions;
@@ -20,7 +21,7 @@ import tessera.index.text.Synonym;
  * <p>That release guesses only when nothing matches, takes rules only as they are written, and lets
  * synonyms rule out typos and the giving up of words.
  */
-public record PreviousMatching(IndexView view, DocBatch batch, Runnable yieldPoint) {
+public record PreviousMatching(IndexView view, DocBatch batch, SearchContext context) {
   /**
    * Takes about as long as the search.
    *
@@ -28,7 +29,7 @@ public record PreviousMatching(IndexView view, DocBatch batch, Runnable yieldPoi
    */
   public boolean isTheSame(Query query, boolean isScored, @Nullable CursorSynonyms ofCursor) {
     MatchOptions matchOptions = query.matchOptions();
-    MatchTiers matches = MatchTiers.of(view, query.unfiltered(), ofCursor, batch, yieldPoint);
+    MatchTiers matches = MatchTiers.of(view, query.unfiltered(), ofCursor, batch, context);
     QueryExpansion queryExpansion = matches.queryExpansion();
     List<ParsedQuery> texts = new ArrayList<>(List.of(query.parsed()));
     if (queryExpansion.hasSynonyms()) {
@@ -68,9 +69,9 @@ public record PreviousMatching(IndexView view, DocBatch batch, Runnable yieldPoi
   private boolean hasHolderOfAGuess(List<ParsedQuery> texts) {
     WordForms guesses = new WordForms(view);
     for (ParsedQuery text : texts) {
-      yieldPoint.run();
+      context.check();
       GuessFilter.guessesAt(text, view).forEach(guess -> guesses.add(guess.words()));
     }
-    return guesses.haveHolders(1, batch, yieldPoint);
+    return guesses.haveHolders(1, batch, context);
   }
 }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.request.CursorSynonyms;
 import tessera.index.search.request.MatchOptions;
@@ -38,7 +39,7 @@ final class QueryExpansion {
   private final MatchOptions matchOptions;
   private final QuerySynonyms synonyms;
   private final DocBatch batch;
-  private final Runnable yieldPoint;
+  private final SearchContext context;
   private final TypoFinder typoFinder;
   private final SynonymForms synonymForms;
   private final boolean hasSynonyms;
@@ -60,14 +61,14 @@ final class QueryExpansion {
       Query query,
       @Nullable CursorSynonyms ofCursor,
       DocBatch batch,
-      Runnable yieldPoint) {
+      SearchContext context) {
     this(
         view,
         query,
         query.matchOptions().synonyms() ? view.synonyms() : Synonyms.NONE,
         ofCursor,
         batch,
-        yieldPoint);
+        context);
   }
 
   private QueryExpansion(
@@ -76,16 +77,16 @@ final class QueryExpansion {
       Synonyms rules,
       @Nullable CursorSynonyms ofCursor,
       DocBatch batch,
-      Runnable yieldPoint) {
+      SearchContext context) {
     this.view = view;
     this.query = query.parsed();
     request = query;
     this.batch = batch;
-    this.yieldPoint = yieldPoint;
+    this.context = context;
     matchOptions = query.matchOptions();
-    typoFinder = new TypoFinder(view, yieldPoint);
-    synonymForms = new SynonymForms(view, typoFinder, batch, yieldPoint);
-    synonyms = new QuerySynonyms(this.query, rules, ofCursor, yieldPoint);
+    typoFinder = new TypoFinder(view, context);
+    synonymForms = new SynonymForms(view, typoFinder, batch, context);
+    synonyms = new QuerySynonyms(this.query, rules, ofCursor, context);
     // They are not listed, since a long query that repeats a phrase may have millions.
     synonyms.forEach(_ -> countAlternative(), _ -> countAlternative());
     hasSynonyms = alternativeCount > 0;
@@ -117,7 +118,7 @@ final class QueryExpansion {
       return this;
     }
     if (withoutSynonyms == null) {
-      withoutSynonyms = new QueryExpansion(view, request, Synonyms.NONE, null, batch, yieldPoint);
+      withoutSynonyms = new QueryExpansion(view, request, Synonyms.NONE, null, batch, context);
     }
     return withoutSynonyms;
   }
@@ -127,7 +128,7 @@ final class QueryExpansion {
     if (byPlace.isEmpty() && segments.isEmpty()) {
       makeTerms();
       for (LiveSegment live : view.segments()) {
-        segments.add(new SegmentTerms(live, segments.size(), distinct, batch, yieldPoint));
+        segments.add(new SegmentTerms(live, segments.size(), distinct, batch, context));
       }
     }
     return segments;
@@ -316,7 +317,7 @@ final class QueryExpansion {
 
   private void countAlternative() {
     if (++alternativeCount % ALTERNATIVES_PER_YIELD_POINT == 0) {
-      yieldPoint.run();
+      context.check();
     }
   }
 

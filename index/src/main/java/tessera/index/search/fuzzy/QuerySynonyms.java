@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 import tessera.index.search.request.CursorSynonyms;
 import tessera.index.text.ParsedQuery;
 import tessera.index.text.Synonym;
@@ -16,7 +17,7 @@ import tessera.index.text.Synonyms;
  */
 final class QuerySynonyms {
   private final CursorSynonyms kept;
-  private final Runnable yieldPoint;
+  private final SearchContext context;
   private final ParsedQuery query;
 
   /** Null if they have changed. */
@@ -25,8 +26,8 @@ final class QuerySynonyms {
   private boolean hasTypos;
 
   QuerySynonyms(
-      ParsedQuery query, Synonyms rules, @Nullable CursorSynonyms ofCursor, Runnable yieldPoint) {
-    this.yieldPoint = yieldPoint;
+      ParsedQuery query, Synonyms rules, @Nullable CursorSynonyms ofCursor, SearchContext context) {
+    this.context = context;
     this.query = query;
     if (ofCursor != null && ofCursor.areAll() && !ofCursor.areOf(rules.fingerprint())) {
       this.rules = null;
@@ -47,7 +48,7 @@ final class QuerySynonyms {
           query,
           found.andThen(synonym -> kept.add(CursorSynonyms.AS_TYPED, synonym)),
           completed.andThen(synonym -> kept.add(CursorSynonyms.COMPLETED, synonym)),
-          yieldPoint);
+          context);
     }
   }
 
@@ -75,7 +76,7 @@ final class QuerySynonyms {
           kept.add(unknown, synonym);
           found.accept(synonym, unknown);
         },
-        yieldPoint);
+        context);
     hasTypos = true;
   }
 
@@ -88,6 +89,6 @@ final class QuerySynonyms {
     Synonyms present = rules;
     return present == null || hasTypos || !typos
         ? kept
-        : kept.withTypos(found -> present.forEachDespiteTypos(query, found, yieldPoint));
+        : kept.withTypos(found -> present.forEachDespiteTypos(query, found, context));
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 import tessera.index.postings.PostingList;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.DocFilter;
@@ -55,7 +56,7 @@ public final class SegmentTerms {
 
   private final List<QueryTerm> words;
   private final DocBatch batch;
-  private final Runnable yieldPoint;
+  private final SearchContext context;
   private final @Nullable UnionPostings[] exact;
   private final @Nullable UnionPostings[] loose;
   private final int allLetters;
@@ -67,9 +68,9 @@ public final class SegmentTerms {
   private long spent;
 
   SegmentTerms(
-      LiveSegment live, int index, List<QueryTerm> words, DocBatch batch, Runnable yieldPoint) {
+      LiveSegment live, int index, List<QueryTerm> words, DocBatch batch, SearchContext context) {
     this.index = index;
-    this.yieldPoint = yieldPoint;
+    this.context = context;
     this.live = live;
     this.words = words;
     this.batch = batch;
@@ -116,7 +117,7 @@ public final class SegmentTerms {
 
   /** Whether any listing that is not deleted has a word with no typo. */
   boolean hasLiveHolder(int word) {
-    return exact(word).countLive(live, 1, batch, yieldPoint) > 0;
+    return exact(word).countLive(live, 1, batch, context) > 0;
   }
 
   /**
@@ -241,7 +242,7 @@ public final class SegmentTerms {
     if (counts == null) {
       spent += costOfPlans(all.size() - held + 1);
       if (spent > WordCounts.cost(all, live.segment().size())) {
-        counts = new WordCounts(live, all, batch.aside(), yieldPoint);
+        counts = new WordCounts(live, all, batch.aside(), context);
       }
     }
     int[] docs = counts == null ? null : counts.docsWith(held);
@@ -377,7 +378,7 @@ public final class SegmentTerms {
     UnionPostings holders = exact[word];
     if (holders == null) {
       if ((word + 1) % WORDS_PER_YIELD_POINT == 0) {
-        yieldPoint.run();
+        context.check();
       }
       holders = measured(words.get(word).exactlyIn(index, batch));
       exact[word] = holders;
@@ -388,7 +389,7 @@ public final class SegmentTerms {
   private UnionPostings loose(int word) {
     UnionPostings holders = loose[word];
     if (holders == null) {
-      yieldPoint.run();
+      context.check();
       holders = measured(words.get(word).looselyIn(index, exact(word), batch));
       loose[word] = holders;
     }

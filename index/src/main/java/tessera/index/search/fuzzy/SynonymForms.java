@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import tessera.index.SearchContext;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.segment.IndexView;
 import tessera.index.terms.Term;
@@ -31,16 +32,16 @@ final class SynonymForms {
   private final IndexView view;
   private final TypoFinder typoFinder;
   private final DocBatch batch;
-  private final Runnable yieldPoint;
+  private final SearchContext context;
   private final Map<String, SynonymPhrase> phrases = new HashMap<>();
   private final Map<Key, WordForms> made = new HashMap<>();
   private boolean hasLooseForms;
 
-  SynonymForms(IndexView view, TypoFinder typoFinder, DocBatch batch, Runnable yieldPoint) {
+  SynonymForms(IndexView view, TypoFinder typoFinder, DocBatch batch, SearchContext context) {
     this.view = view;
     this.typoFinder = typoFinder;
     this.batch = batch;
-    this.yieldPoint = yieldPoint;
+    this.context = context;
   }
 
   WordForms exactly(Synonym synonym) {
@@ -67,7 +68,7 @@ final class SynonymForms {
   }
 
   private WordForms make(Key key) {
-    yieldPoint.run();
+    context.check();
     SynonymPhrase phrase = phraseOf(key.text);
     List<Alternative> others = new ArrayList<>(0);
     WordForms forms = new WordForms(view);
@@ -106,7 +107,7 @@ final class SynonymForms {
       QueryWord word = words.get(place);
       int enough = word.maxTypos() > 0 ? MatchTiers.ENOUGH : 1;
       if (word.mayHaveTypoIfUnknown()
-          && !justWord(word.word()).haveHolders(enough, batch, yieldPoint)) {
+          && !justWord(word.word()).haveHolders(enough, batch, context)) {
         for (Term typo : typoFinder.typosOf(word)) {
           byte[] key = typo.key();
           String text = new String(key, Term.KIND_BYTES, key.length - Term.KIND_BYTES, UTF_8);

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import tessera.index.SearchContext;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.terms.Term;
@@ -19,16 +20,16 @@ final class TypoFinder {
   private static final int COST_OF_TWO_EDITS = 32_000;
 
   private final IndexView view;
-  private final Runnable yieldPoint;
+  private final SearchContext context;
 
   /** Between them they cover every segment. Usually there is one. */
   private final List<WordFilter> filters = new ArrayList<>(2);
 
   private int unlearntCount;
 
-  TypoFinder(IndexView view, Runnable yieldPoint) {
+  TypoFinder(IndexView view, SearchContext context) {
     this.view = view;
-    this.yieldPoint = yieldPoint;
+    this.context = context;
   }
 
   /** The terms of every word in the snapshot that this may be a slip for, and perhaps of others. */
@@ -43,7 +44,7 @@ final class TypoFinder {
     }
     Set<Term> found = new LinkedHashSet<>();
     for (WordFilter filter : filters) {
-      yieldPoint.run();
+      context.check();
       Typos.find(word, filter, found);
     }
     return found;
@@ -56,7 +57,7 @@ final class TypoFinder {
     }
     Set<String> found = new TreeSet<>();
     for (WordFilter filter : filters) {
-      yieldPoint.run();
+      context.check();
       StartTypos.find(word.typed(), filter, found);
     }
     List<String> shortest = new ArrayList<>();
@@ -69,7 +70,7 @@ final class TypoFinder {
   }
 
   private void learn() {
-    yieldPoint.run();
+    context.check();
     Vocabulary.of(view).learn(view.segments(), LESSON_WORDS);
     filters.clear();
     unlearntCount = 0;

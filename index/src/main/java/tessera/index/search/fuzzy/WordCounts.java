@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.search.plan.UnionScratch;
 import tessera.index.segment.LiveSegment;
@@ -50,7 +51,7 @@ final class WordCounts {
   }
 
   WordCounts(
-      LiveSegment live, List<UnionPostings> words, UnionScratch scratch, Runnable yieldPoint) {
+      LiveSegment live, List<UnionPostings> words, UnionScratch scratch, SearchContext context) {
     this.live = live;
     digitCount = digitsOf(words.size());
     maxKept = Math.min(MAX_KEPT, KEPT_PER_SQUARED_WORD * words.size() * words.size());
@@ -65,7 +66,7 @@ final class WordCounts {
         Arrays.fill(digits[digit], 0, count, 0);
       }
       for (int word = 0; word < words.size(); word++) {
-        yieldPoint.run();
+        context.check();
         words.get(word).readBits(first, spare, count);
         for (int digit = 0; digit < digitsOf(word + 1); digit++) {
           addWithCarry(digits[digit], spare, count);

@@ -7,6 +7,7 @@ import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
 import tessera.index.schema.Field;
@@ -201,11 +202,11 @@ final class WordForms {
   }
 
   /** Whether at least so many listings that are not deleted have any of them. */
-  boolean haveHolders(int wanted, DocBatch batch, Runnable yieldPoint) {
+  boolean haveHolders(int wanted, DocBatch batch, SearchContext context) {
     int count = 0;
     for (int index = 0; index < view.segments().size() && count < wanted; index++) {
       LiveSegment live = view.segments().get(index);
-      count += holdersIn(index, batch).countLive(live, wanted - count, batch, yieldPoint);
+      count += holdersIn(index, batch).countLive(live, wanted - count, batch, context);
     }
     return count >= wanted;
   }

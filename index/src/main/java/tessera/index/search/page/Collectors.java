@@ -3,6 +3,7 @@ package tessera.index.search.page;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 import tessera.index.search.collect.GradedPage;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.RankOrder;
@@ -22,14 +23,14 @@ public final class Collectors {
   /** Room for a batch's values. */
   final long[] values;
 
-  final Runnable yieldPoint;
+  final SearchContext context;
   private final RankOrder ranked;
 
-  public Collectors(RankOrder ranked, DocBatch batch, long[] values, Runnable yieldPoint) {
+  public Collectors(RankOrder ranked, DocBatch batch, long[] values, SearchContext context) {
     this.ranked = ranked;
     this.batch = batch;
     this.values = values;
-    this.yieldPoint = yieldPoint;
+    this.context = context;
   }
 
   /**
@@ -40,7 +41,7 @@ public final class Collectors {
     MatchTiers tiers = matches.tiers();
     return switch (order) {
       case Order.ByValue byValue ->
-          new SortedPage(byValue, count, batch, values, yieldPoint)
+          new SortedPage(byValue, count, batch, values, context)
               .collect(tiers.all(), matches.query(), after);
       case Order.BestMatch _ when !matches.query().words().isEmpty() ->
           bestMatches(count, tiers, after, needsKeys);

@@ -78,7 +78,7 @@ public final class Pager {
     HitSequence sequence = sort(request.sort, request.hasPlainOrder());
     if (request.relevance.isPresent()) {
       Relevance relevance = request.relevance.get();
-      Scorer scorer = new Scorer(view, collectors.batch, collectors.yieldPoint);
+      Scorer scorer = new Scorer(view, collectors.batch, collectors.context);
       reranked = new RerankedSequence(sequence, matches, relevance, scorer);
       sequence = reranked;
     }

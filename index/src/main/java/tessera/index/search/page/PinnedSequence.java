@@ -32,7 +32,7 @@ final class PinnedSequence implements HitSequence {
     this.inner = inner;
     IdFinder finder = new IdFinder(view.segments(), pins.ids());
     ListingMatcher passes =
-        new ListingMatcher(view, pins.filters(), collectors.batch, collectors.yieldPoint);
+        new ListingMatcher(view, pins.filters(), collectors.batch, collectors.context);
     List<SortKey> unused = Collections.nCopies(innerKeyCount, SortKey.LAST);
     for (int i = 0; i < pins.ids().size(); i++) {
       LiveSegment live =

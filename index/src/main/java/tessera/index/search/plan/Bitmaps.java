@@ -5,6 +5,7 @@ import java.util.List;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
+import tessera.index.SearchContext;
 import tessera.index.postings.Postings;
 
 /**
@@ -45,13 +46,13 @@ record Bitmaps(List<Postings> lists, List<Postings> inHeadline, List<Mask> masks
   }
 
   /** The members of a range, or any number past the budget if there are more than that. */
-  long count(int from, int to, long budget, DocBatch batch, Runnable yieldPoint) {
+  long count(int from, int to, long budget, DocBatch batch, SearchContext context) {
     long[] bits = batch.bits;
     long words = Math.min(budget, segmentSize) * segmentSize / size() / Long.SIZE;
     int wanted = Math.clamp(2 * words, 1, bits.length);
     long count = 0;
     for (int next = from; next < to && count <= budget; ) {
-      yieldPoint.run();
+      context.check();
       int end = (int) Math.min(to, (long) ((next >>> 6) + wanted) << 6);
       count += countBits(bits, intersect(next, end, bits));
       next = end;

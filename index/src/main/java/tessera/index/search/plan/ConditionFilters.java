@@ -3,6 +3,7 @@ package tessera.index.search.plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import tessera.index.SearchContext;
 import tessera.index.columns.KeywordColumn;
 import tessera.index.columns.NumericColumn;
 import tessera.index.postings.Postings;
@@ -19,7 +20,7 @@ import tessera.index.segment.LiveSegment;
  * complement of "all fail", so there each part sees only the docs that no earlier one has admitted.
  */
 record ConditionFilters(
-    LiveSegment live, KeywordLists keywordLists, DocBatch batch, Runnable yieldPoint) {
+    LiveSegment live, KeywordLists keywordLists, DocBatch batch, SearchContext context) {
   private static final DocFilter NONE = (_, _) -> 0;
 
   /** Keeps the docs for which the condition holds, or those for which it does not. */
@@ -125,7 +126,7 @@ record ConditionFilters(
       return constant(holds);
     }
     if (field.type() == FieldType.TEXT) {
-      return (docs, count) -> batch.text().keep(live, field, holds, docs, count, yieldPoint);
+      return (docs, count) -> batch.text().keep(live, field, holds, docs, count, context);
     }
     KeywordColumn column = live.segment().keywords(field);
     if (column.valueCount() == 0) {

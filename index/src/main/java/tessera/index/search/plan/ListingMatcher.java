@@ -1,6 +1,7 @@
 package tessera.index.search.plan;
 
 import java.util.IdentityHashMap;
+import tessera.index.SearchContext;
 import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
@@ -11,10 +12,9 @@ public final class ListingMatcher {
   private final IdentityHashMap<Segment, Plan> plans = new IdentityHashMap<>();
   private final DocBatch batch;
 
-  public ListingMatcher(IndexView view, Query filters, DocBatch batch, Runnable yieldPoint) {
+  public ListingMatcher(IndexView view, Query filters, DocBatch batch, SearchContext context) {
     this.batch = batch;
-    Planner.plans(view, filters, batch, yieldPoint)
-        .forEach(plan -> plans.put(plan.segment(), plan));
+    Planner.plans(view, filters, batch, context).forEach(plan -> plans.put(plan.segment(), plan));
   }
 
   public boolean includes(LiveSegment live, int doc) {

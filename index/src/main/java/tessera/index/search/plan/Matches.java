@@ -3,6 +3,7 @@ package tessera.index.search.plan;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 import tessera.index.segment.Segment;
 
 /**
@@ -20,7 +21,7 @@ public final class Matches {
 
   public final Plan plan;
 
-  private final Runnable yieldPoint;
+  private final SearchContext context;
 
   /** Every match before the frontier, ascending. */
   private int[] remembered = NONE;
@@ -28,9 +29,9 @@ public final class Matches {
   private int rememberedCount;
   private int frontier;
 
-  public Matches(Plan plan, Runnable yieldPoint) {
+  public Matches(Plan plan, SearchContext context) {
     this.plan = plan;
-    this.yieldPoint = yieldPoint;
+    this.context = context;
     frontier = plan.start();
   }
 
@@ -69,7 +70,7 @@ public final class Matches {
 
   /** As {@link Plan#read}, for a range within the plan's. */
   public int read(int from, int to, int want, DocBatch batch) {
-    yieldPoint.run();
+    context.check();
     if (from < frontier) {
       return batch.copy(remembered, rememberedCount, from, Math.min(to, frontier), want);
     }
@@ -83,7 +84,7 @@ public final class Matches {
   /** As {@link #read}, for the matches that pass a filter. It remembers no new ones. */
   public int read(int from, int to, int want, DocFilter also, DocBatch batch) {
     if (from >= frontier) {
-      yieldPoint.run();
+      context.check();
       return plan.read(from, to, want, also, batch);
     }
     int next = read(from, to, want, batch);
@@ -100,13 +101,13 @@ public final class Matches {
       return plan.live().liveCount();
     }
     RangeFilter range = rangeForHistogram(budget);
-    long counted = range == null ? -1 : ValueHistogram.count(plan.live(), range, batch, yieldPoint);
+    long counted = range == null ? -1 : ValueHistogram.count(plan.live(), range, batch, context);
     if (counted >= 0) {
       return counted;
     }
     long count = rememberedCount;
     if (plan.filters().isEmpty() && plan.lead() instanceof Bitmaps bitmaps) {
-      return count + bitmaps.count(frontier, plan.end(), budget - count, batch, yieldPoint);
+      return count + bitmaps.count(frontier, plan.end(), budget - count, batch, context);
     }
     int want = Math.clamp(budget - count, 0, DocBatch.CAPACITY / 2) + DocBatch.FIRST_WANT;
     for (int next = frontier; next < plan.end() && count <= budget; ) {
@@ -192,7 +193,7 @@ public final class Matches {
 
   /** Fills the batch from the frontier on. See {@link Plan#readCandidates}. */
   int readCandidates(int to, int want, int early, DocBatch batch) {
-    yieldPoint.run();
+    context.check();
     return plan.readCandidates(frontier, to, want, early, batch);
   }
 
@@ -211,7 +212,7 @@ public final class Matches {
   }
 
   private Matches subset(int start, boolean inHeadline, List<DocFilter> filters, double share) {
-    return new Matches(plan.of(start, new AsLead(inHeadline), filters, share), yieldPoint);
+    return new Matches(plan.of(start, new AsLead(inHeadline), filters, share), context);
   }
 
   /** These matches as the lead of another plan. */

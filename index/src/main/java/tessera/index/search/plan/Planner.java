@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 import tessera.index.columns.NumericColumn;
 import tessera.index.columns.ValueIndex;
 import tessera.index.postings.Postings;
@@ -58,32 +59,33 @@ public final class Planner {
       LiveSegment live,
       KeywordLists keywordLists,
       DocBatch batch,
-      Runnable yieldPoint) {
+      SearchContext context) {
     this.keywordLists = keywordLists;
     this.view = view;
     this.live = live;
     this.segment = live.segment();
     this.rank = view.schema().rank();
     this.batch = batch;
-    conditions = new ConditionFilters(live, keywordLists, batch, yieldPoint);
+    conditions = new ConditionFilters(live, keywordLists, batch, context);
     end = segment.size();
   }
 
   /** The plans of the segments that may hold a match, in the view's order. */
-  public static List<Plan> plans(IndexView view, Query query, DocBatch batch, Runnable yieldPoint) {
+  public static List<Plan> plans(
+      IndexView view, Query query, DocBatch batch, SearchContext context) {
     List<Plan> plans = new ArrayList<>(view.segments().size());
     if (query.isWordless()) {
       return plans;
     }
     List<Term> terms = requiredTerms(query);
     List<RequiredLists> shortlist =
-        SegmentShortlist.of(view, terms, query.words().size(), batch, yieldPoint);
+        SegmentShortlist.of(view, terms, query.words().size(), batch, context);
     KeywordLists keywordLists = new KeywordLists(view, shortlist);
     for (RequiredLists opened : shortlist) {
       if (!plans.isEmpty()) {
-        yieldPoint.run();
+        context.check();
       }
-      Planner planner = new Planner(view, opened.live(), keywordLists, batch, yieldPoint);
+      Planner planner = new Planner(view, opened.live(), keywordLists, batch, context);
       Plan plan = planner.plan(query, opened, List.of(), List.of());
       if (plan != null) {
         plans.add(plan);
@@ -99,8 +101,8 @@ public final class Planner {
       Query query,
       Requirement requirement,
       DocBatch batch,
-      Runnable yieldPoint) {
-    Planner planner = new Planner(view, live, new KeywordLists(live), batch, yieldPoint);
+      SearchContext context) {
+    Planner planner = new Planner(view, live, new KeywordLists(live), batch, context);
     List<UnionPostings> unions = new ArrayList<>(1);
     List<Postings> lists = new ArrayList<>();
     for (UnionPostings holders : requirement.words()) {

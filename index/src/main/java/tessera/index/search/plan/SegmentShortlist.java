@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.RequiredLists.Pair;
@@ -55,19 +56,19 @@ final class SegmentShortlist {
 
   /** In the view's order. Of the terms, the first so many are words. */
   static List<RequiredLists> of(
-      IndexView view, List<Term> terms, int wordCount, DocBatch batch, Runnable yieldPoint) {
-    return new SegmentShortlist(view, terms, batch).find(wordCount, yieldPoint);
+      IndexView view, List<Term> terms, int wordCount, DocBatch batch, SearchContext context) {
+    return new SegmentShortlist(view, terms, batch).find(wordCount, context);
   }
 
-  private List<RequiredLists> find(int wordCount, Runnable yieldPoint) {
-    yieldPoint.run();
+  private List<RequiredLists> find(int wordCount, SearchContext context) {
+    context.check();
     finder.findAll(order, 0, Math.min(FIRST_TERMS, order.length));
     if (order.length >= FIRST_TERMS) {
       openPairs();
       intersectPairs();
     }
     for (int from = FIRST_TERMS; from < order.length; from += LATER_TERMS) {
-      yieldPoint.run();
+      context.check();
       finder.findAll(order, from, Math.min(from + LATER_TERMS, order.length));
     }
     List<RequiredLists> found = new ArrayList<>();

@@ -1,5 +1,6 @@
 package tessera.index.search.plan;
 
+import tessera.index.SearchContext;
 import tessera.index.listing.TextPresence;
 import tessera.index.schema.Field;
 import tessera.index.segment.ListingReader;
@@ -15,14 +16,15 @@ final class TextTester {
   private final TextPresence presence = new TextPresence();
 
   /** As {@link DocFilter#keep}, for the docs that have text, or for those that have none. */
-  int keep(LiveSegment live, Field field, boolean has, int[] docs, int count, Runnable yieldPoint) {
+  int keep(
+      LiveSegment live, Field field, boolean has, int[] docs, int count, SearchContext context) {
     listings.clear();
     for (int i = 0; i < count; i++) {
       listings.add(live, docs[i]);
     }
     int kept = 0;
     for (int i = 0; listings.next(); i++) {
-      yieldPoint.run();
+      context.check();
       docs[kept] = docs[i];
       kept += presence.isIn(field, listings.written()) == has ? 1 : 0;
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.postings.DensePostings;
 import tessera.index.postings.InlinePostings;
@@ -292,10 +293,10 @@ public final class UnionPostings implements Clause {
   }
 
   /** How many members are not deleted, or any number from {@code enough} on if that many are. */
-  public int countLive(LiveSegment live, int enough, DocBatch batch, Runnable yieldPoint) {
+  public int countLive(LiveSegment live, int enough, DocBatch batch, SearchContext context) {
     int count = 0;
     for (int from = 0, want = enough; from < segmentSize && count < enough && !isEmpty(); ) {
-      yieldPoint.run();
+      context.check();
       want = Math.min(4 * want, DocBatch.CAPACITY);
       from = read(from, segmentSize, want, batch);
       for (int i = 0; i < batch.count; i++) {

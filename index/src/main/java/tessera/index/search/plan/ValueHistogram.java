@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 import tessera.index.columns.NumericColumn;
 import tessera.index.columns.ValueIndex;
 import tessera.index.io.OffHeapInts;
@@ -70,11 +71,11 @@ final class ValueHistogram {
   }
 
   /** The live docs with a value in a range, or -1 if they must be counted by a scan. */
-  static long count(LiveSegment live, RangeFilter range, DocBatch batch, Runnable yieldPoint) {
+  static long count(LiveSegment live, RangeFilter range, DocBatch batch, SearchContext context) {
     ValueIndex index = range.column().index();
     if (index == null
         || !live.segment().bytes().isLoaded()
-        || !index.catchUp(live.segment().size(), yieldPoint)) {
+        || !index.catchUp(live.segment().size(), context)) {
       return -1;
     }
     ValueHistogram histogram =
@@ -95,8 +96,7 @@ final class ValueHistogram {
         to > histogram.lastBucket
             ? 0
             : countListed(live, range, index, histogram.least(to), range.max(), batch);
-    long within =
-        Math.min(below, above) < 0 ? -1 : histogram.sum(live, from, to, batch, yieldPoint);
+    long within = Math.min(below, above) < 0 ? -1 : histogram.sum(live, from, to, batch, context);
     return within < 0 ? -1 : below + within + above;
   }
 
@@ -115,7 +115,7 @@ final class ValueHistogram {
   }
 
   @SuppressWarnings("ReferenceEquality") // Places mean nothing in other journals.
-  private long sum(LiveSegment live, int from, int to, DocBatch batch, Runnable yieldPoint) {
+  private long sum(LiveSegment live, int from, int to, DocBatch batch, SearchContext context) {
     if (counts == null || first.deletes() != live.deletes() || first.patches() != live.patches()) {
       return -1;
     }
@@ -135,7 +135,7 @@ final class ValueHistogram {
     }
     LiveSegment built = null;
     try {
-      build(counts, live, batch, yieldPoint);
+      build(counts, live, batch, context);
       built = live;
       return sum(counts, from, to);
     } finally {
@@ -188,12 +188,12 @@ final class ValueHistogram {
     column.value(doc).ifPresent(value -> buckets.getAndAdd(bucketOf(value), weight));
   }
 
-  private void build(OffHeapInts buckets, LiveSegment live, DocBatch batch, Runnable yieldPoint) {
+  private void build(OffHeapInts buckets, LiveSegment live, DocBatch batch, SearchContext context) {
     buckets.memory().fill((byte) 0);
     NumericColumn column = live.numbers(field);
     int size = live.segment().size();
     for (int start = 0; start < size; start += DocBatch.CAPACITY) {
-      yieldPoint.run();
+      context.check();
       int count = Math.min(DocBatch.CAPACITY, size - start);
       for (int i = 0; i < count; i++) {
         batch.docs[i] = start + i;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
+import tessera.index.SearchContext;
 import tessera.index.listing.StoredText;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
@@ -19,7 +20,7 @@ import tessera.index.segment.IndexView;
 import tessera.index.segment.ListingReader;
 
 /** Scores a window of matches. */
-public record Scorer(IndexView view, DocBatch batch, Runnable yieldPoint) {
+public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
   /**
    * A score for each, in their order.
    *
@@ -38,7 +39,7 @@ public record Scorer(IndexView view, DocBatch batch, Runnable yieldPoint) {
     }
     addRanks(window, scores);
     for (Relevance.Boost boost : relevance.boosts) {
-      ListingMatcher holders = new ListingMatcher(view, boost.holders(), batch, yieldPoint);
+      ListingMatcher holders = new ListingMatcher(view, boost.holders(), batch, context);
       for (int i = 0; i < window.size(); i++) {
         if (holders.includes(window.get(i).live(), window.get(i).doc())) {
           scores.get(i).boost(boost.points());
@@ -69,7 +70,7 @@ public record Scorer(IndexView view, DocBatch batch, Runnable yieldPoint) {
     ListingReader listings = new ListingReader();
     window.forEach(hit -> listings.add(hit.live(), hit.doc()));
     for (int i = 0; listings.next(); i++) {
-      yieldPoint.run();
+      context.check();
       BytesRef stored = listings.written();
       for (Field field : headline) {
         for (String value : text.of(stored, field)) {

@@ -141,7 +141,7 @@ final class SortedCollector {
     narrowTie();
     ValueIndex index = isSettled() || onlyLowerTier || !favoursWalk() ? null : column.index();
     long credit = 0;
-    if (index != null && index.catchUp(scanCost, page.yieldPoint)) {
+    if (index != null && index.catchUp(scanCost, page.context)) {
       credit = walk(index.walk(leastKey ^ flip, flip != 0)) / WALK_COST;
     }
     if (!isSettled() && !onlyLowerTier) {
@@ -149,7 +149,7 @@ final class SortedCollector {
       credit += 2 * (long) (scanCost * Math.min(1, plan.likelyShare() / SHARE_FOR_WHOLE_BUILD));
     }
     for (; unbuilt != null && credit > 0; credit -= BUILD_STEP) {
-      page.yieldPoint.run();
+      page.context.check();
       unbuilt = offerPrefix(unbuilt, (int) Math.min(credit, BUILD_STEP)) ? null : unbuilt;
     }
     for (int want = FIRST_WANT; !isSettled(); want = DocBatch.nextWant(want)) {
@@ -201,7 +201,7 @@ final class SortedCollector {
 
   /** Returns how many candidates it tested. */
   private int step(ValueWalk walk, int want) {
-    page.yieldPoint.run();
+    page.context.check();
     narrowTie();
     int listed = walk.read(best.worstKey(), want, batch.docs);
     int count = 0;

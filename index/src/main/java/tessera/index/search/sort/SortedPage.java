@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.TopHits;
 import tessera.index.search.plan.DocBatch;
@@ -23,7 +24,7 @@ public final class SortedPage {
 
   final Order.ByValue order;
   final DocBatch batch;
-  final Runnable yieldPoint;
+  final SearchContext context;
   final TopHits best;
 
   /** Room for a batch's keys. */
@@ -40,12 +41,12 @@ public final class SortedPage {
 
   /** The limit is at least 1. */
   public SortedPage(
-      Order.ByValue order, int limit, DocBatch batch, long[] values, Runnable yieldPoint) {
+      Order.ByValue order, int limit, DocBatch batch, long[] values, SearchContext context) {
     this.order = order;
     this.batch = batch;
     this.keys = values;
     this.limit = limit;
-    this.yieldPoint = yieldPoint;
+    this.context = context;
     flip = order.descending() ? -1 : 0;
     best = new TopHits(limit);
   }
