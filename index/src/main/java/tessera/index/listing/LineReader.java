@@ -32,7 +32,7 @@ import tools.jackson.core.TokenStreamLocation;
 
 /** Checks one line of a batch in one pass, noting where each value's bytes lie. Used once. */
 final class LineReader implements AutoCloseable {
-  private static final List<String> VERBS =
+  static final List<String> VERBS =
       List.of("put", "patch", "delete", "patch_where", "delete_where", "restore");
   private static final List<String> RESTORE_PARTS = List.of("restore", "versions", "misfits");
   private static final String SHAPE =
@@ -43,8 +43,7 @@ final class LineReader implements AutoCloseable {
   private static final int MAX_LINE_BYTES = OperationReader.MAX_LISTING_BYTES + 1024;
 
   /** As JSON, versions take up to four times their room in a row. */
-  private static final int MAX_RESTORE_BYTES =
-      MAX_LINE_BYTES + 4 * OperationReader.MAX_VERSIONS_BYTES;
+  static final int MAX_RESTORE_BYTES = MAX_LINE_BYTES + 4 * OperationReader.MAX_VERSIONS_BYTES;
 
   /** An exponent needs ten digits to be out of range. */
   private static final int MIN_VAST_CHARS = 12;

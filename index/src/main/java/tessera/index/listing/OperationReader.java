@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import tessera.index.ByteSearch;
@@ -44,19 +45,29 @@ public final class OperationReader {
   /** Returns at least one operation, or throws a {@link Refusal} naming line and field. */
   public static List<Operation> parse(byte[] ndjson, Schema schema) {
     List<Operation> operations = new ArrayList<>();
-    parse(ndjson, schema, _ -> {}, operations::add);
+    parse(ndjson, IntUnaryOperator.identity(), schema, _ -> {}, operations::add);
     return operations;
   }
 
-  /** The same, one at a time. {@code beforeLine} hears each line's length before it is read. */
+  /**
+   * The same, one at a time.
+   *
+   * @param numbering from a line's number here, counted from 1, to the one that its client knows
+   * @param beforeLine hears each line's length before it is read
+   */
   public static void parse(
-      byte[] ndjson, Schema schema, IntConsumer beforeLine, Consumer<Operation> each) {
+      byte[] ndjson,
+      IntUnaryOperator numbering,
+      Schema schema,
+      IntConsumer beforeLine,
+      Consumer<Operation> each) {
     if (ndjson.length > MAX_BATCH_BYTES) {
       throw TOO_LARGE.because("a batch may hold up to " + MAX_BATCH_BYTES + " bytes");
     }
     int malformedAt = Json.firstMalformed(ndjson);
     int count = 0;
-    for (int line = 1, from = textStart(ndjson); from < ndjson.length; line++) {
+    for (int place = 1, from = textStart(ndjson); from < ndjson.length; place++) {
+      int line = numbering.applyAsInt(place);
       int start = skipBlanks(ndjson, from);
       int end = ByteSearch.indexOf(ndjson, start, ndjson.length, '\n');
       beforeLine.accept(end - start);
@@ -150,11 +161,11 @@ public final class OperationReader {
     return new String(body, UTF_8).isBlank();
   }
 
-  private static int textStart(byte[] bytes) {
+  static int textStart(byte[] bytes) {
     return StringHelper.startsWith(bytes, BYTE_ORDER_MARK) ? BYTE_ORDER_MARK.length : 0;
   }
 
-  private static int skipBlanks(byte[] bytes, int from) {
+  static int skipBlanks(byte[] bytes, int from) {
     int at = from;
     while (at < bytes.length && (bytes[at] == ' ' || bytes[at] == '\t' || bytes[at] == '\r')) {
       at++;

@@ -1,7 +1,7 @@
 package tessera.index.search.request;
 
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.StringHelper;
+import tessera.index.listing.Partitioner;
 import tools.jackson.databind.JsonNode;
 
 /** One of {@code count} disjoint slices of all listings, chosen by a hash of the id alone. */
@@ -9,9 +9,6 @@ public record Slice(int index, int count) {
   static final Slice WHOLE = new Slice(0, 1);
 
   private static final int MAX_COUNT = 65_536;
-
-  /** Nodes of different versions share an export, so neither the hash nor its seed may change. */
-  private static final int SEED = 0;
 
   static Slice parse(JsonNode pair) {
     RequestBody.require(
@@ -26,6 +23,6 @@ public record Slice(int index, int count) {
   }
 
   public boolean contains(BytesRef id) {
-    return Integer.remainderUnsigned(StringHelper.murmurhash3_x86_32(id, SEED), count) == index;
+    return Partitioner.partitionOf(id, count) == index;
   }
 }
