@@ -2,10 +2,14 @@ package tessera.store.write;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
+import tessera.index.listing.BatchShare;
+import tessera.index.listing.BatchSplitter;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Overlay;
+import tessera.index.listing.SplitBatch;
 import tessera.index.memory.HeapBudget;
 import tessera.index.memory.HeapPool;
 import tessera.index.schema.Schema;
@@ -31,12 +35,17 @@ public final class Batch {
   final int sizeBytes;
   final Schema schema;
   final @Nullable Refusal refusal;
-  private final byte[] ndjson;
+
+  /** Of a share that could not be read: the client's number of the line at fault. */
+  final int refusedLine;
+
+  /** On the primary of several partitions, this stands in for its lines. */
+  final @Nullable SplitBatch split;
 
   /** What its account holds for its lines, and for indexing those that are puts. */
   final long heapBytes;
 
-  private final HeapPool.Account heap;
+  private final Source source;
 
   /**
    * An operation, prepared.
@@ -84,28 +93,51 @@ public final class Batch {
     }
   }
 
-  private Batch(
+  /**
+   * What was sent.
+   *
+   * @param share if this is one partition's share of a batch
+   * @param partitions if more than 1, the batch is to be split among so many
+   */
+  private record Source(
       byte[] ndjson,
       @Nullable IdempotencyKey key,
       long digest,
+      @Nullable BatchShare share,
+      int partitions,
+      HeapPool.Account heap) {
+    int lineNumber(int place) {
+      return share == null
+          ? place
+          : share.lineNumbers()[Math.min(place, share.lineNumbers().length) - 1];
+    }
+  }
+
+  private Batch(
+      Source source,
       Schema schema,
       List<Line> read,
-      HeapPool.Account heap,
+      @Nullable SplitBatch split,
       long heapBytes,
-      @Nullable Refusal refusal) {
-    this.heap = heap;
+      @Nullable Refusal refusal,
+      int refusedLine) {
+    this.source = source;
     this.heapBytes = heapBytes;
     this.lines = read;
+    this.split = split;
     this.idHashes = new int[read.size()];
     Arrays.setAll(idHashes, line -> lines.get(line).id.hashCode());
     this.hasRules = read.stream().anyMatch(line -> line.rule != null);
-    this.isBulk = hasRules && read.stream().anyMatch(line -> line.where() != null);
+    this.isBulk =
+        split != null
+            ? split.hasFilter()
+            : hasRules && read.stream().anyMatch(line -> line.where() != null);
     this.rewrites = (int) read.stream().filter(Line::isRewrite).count();
     this.refusal = refusal;
-    this.ndjson = ndjson;
-    this.key = key;
-    this.digest = digest;
-    this.sizeBytes = ndjson.length;
+    this.refusedLine = refusedLine;
+    this.key = source.key;
+    this.digest = source.digest;
+    this.sizeBytes = source.ndjson.length;
     this.schema = schema;
   }
 
@@ -113,14 +145,24 @@ public final class Batch {
    * Does the slow, stateless part of a write, on any thread. An invalid batch is refused when it is
    * submitted, unless it repeats one that an older schema took.
    *
+   * @param partitions the cluster's. With more than one, it is only split among them.
    * @param heap is charged for it. The caller closes that when the batch has its outcome.
    */
   public static Batch parse(
+      byte[] ndjson,
+      @Nullable String idempotencyKey,
+      Schema schema,
+      int partitions,
+      HeapPool.Account heap) {
+    IdempotencyKey key = idempotencyKey == null ? null : IdempotencyKey.of(idempotencyKey);
+    long digest = key == null ? 0 : IdempotencyKey.digest(ndjson);
+    return read(new Source(ndjson, key, digest, null, partitions, heap), schema);
+  }
+
+  /** The same, in a cluster of one partition. */
+  public static Batch parse(
       byte[] ndjson, @Nullable String idempotencyKey, Schema schema, HeapPool.Account heap) {
-    return idempotencyKey == null
-        ? read(ndjson, null, 0, schema, heap)
-        : read(
-            ndjson, IdempotencyKey.of(idempotencyKey), IdempotencyKey.digest(ndjson), schema, heap);
+    return parse(ndjson, idempotencyKey, schema, 1, heap);
   }
 
   /** For a store without a node, whose caller bounds how many batches are under way. */
@@ -128,22 +170,50 @@ public final class Batch {
     return parse(ndjson, idempotencyKey, schema, new HeapPool(HeapBudget.OF_THIS_JVM).open());
   }
 
-  private static Batch read(
-      byte[] ndjson,
-      @Nullable IdempotencyKey key,
-      long digest,
-      Schema schema,
-      HeapPool.Account heap) {
+  /** One partition's share of a batch, whose lines keep the numbers that the client knows. */
+  static Batch parse(BatchShare share, Schema schema, HeapPool.Account heap) {
+    return read(new Source(share.ndjson(), null, 0, share, 1, heap), schema);
+  }
+
+  private static Batch read(Source source, Schema schema) {
+    BatchReader reader = new BatchReader(schema, source.heap);
     try {
-      BatchReader reader = new BatchReader(schema, heap);
-      List<Line> lines = reader.read(ndjson);
-      return new Batch(ndjson, key, digest, schema, lines, heap, reader.heapBytes(), null);
+      if (source.partitions > 1) {
+        return new Batch(source, schema, List.of(), split(source, reader), 0, null, 0);
+      }
+      List<Line> lines = reader.read(source.ndjson, source::lineNumber);
+      BatchShare share = source.share;
+      if (share != null) {
+        lines.stream()
+            .filter(line -> line.where() == null)
+            .forEach(line -> share.requireOwn(line.id.bytes()));
+      }
+      return new Batch(source, schema, lines, null, reader.heapBytes(), null, 0);
     } catch (RuntimeException failure) {
-      var _ = heap.resize(0);
+      var _ = source.heap.resize(0);
       Refusal why =
           failure instanceof Refusal refusal ? refusal : InternalErrors.refusalFor(failure);
-      return new Batch(ndjson, key, digest, schema, List.of(), heap, 0, why);
+      return new Batch(
+          source, schema, List.of(), null, 0, why, source.lineNumber(reader.count() + 1));
     }
+  }
+
+  /** Reads the batch whole only if it may break a limit that no one partition can check. */
+  private static SplitBatch split(Source source, BatchReader reader) {
+    SplitBatch split =
+        BatchSplitter.split(source.ndjson, source.partitions, source.heap::cover).orElse(null);
+    if (split == null
+        || split.hasFilter()
+        || split.conditionalBytes() > BatchReader.MAX_FILTER_VALUES) {
+      reader.read(source.ndjson, source::lineNumber);
+      var _ = source.heap.resize(Objects.requireNonNull(split, "a valid batch splits").sizeBytes());
+    }
+    return Objects.requireNonNull(split);
+  }
+
+  /** How many operations it has. */
+  int lineCount() {
+    return split == null ? lines.size() : split.lineCount();
   }
 
   /** Whether it selects listings by a filter, and so may take long however short it is. */
@@ -157,18 +227,21 @@ public final class Batch {
   }
 
   boolean onlyDeletes() {
-    return lines.stream()
-        .allMatch(line -> line.operation instanceof Operation.Delete && line.restored() == null);
+    return split != null
+        ? split.onlyDeletes()
+        : lines.stream()
+            .allMatch(
+                line -> line.operation instanceof Operation.Delete && line.restored() == null);
   }
 
   /** The same request, parsed for another schema. */
   Batch under(Schema other) {
-    return read(ndjson, key, digest, other, heap);
+    return read(source, other);
   }
 
   /** The same request without its lines. Flushing it only puts the refusal under its key. */
   Batch refusedFor(Refusal why) {
-    return new Batch(ndjson, key, digest, schema, List.of(), heap, 0, why);
+    return new Batch(source, schema, List.of(), null, 0, why, 0);
   }
 
   static Line line(Operation operation, Schema schema) {

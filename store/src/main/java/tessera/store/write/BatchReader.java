@@ -4,6 +4,7 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Operation;
 import tessera.index.listing.OperationReader;
@@ -17,7 +18,7 @@ final class BatchReader {
   /** Each is put again to every listing that an earlier one has changed. */
   private static final int MAX_SELECTING_LINES = 32;
 
-  private static final int MAX_FILTER_VALUES = 100_000;
+  static final int MAX_FILTER_VALUES = 100_000;
 
   /** A line's objects, here and in its flush. */
   private static final int LINE_BYTES = 512;
@@ -45,14 +46,19 @@ final class BatchReader {
   }
 
   /** Throws the batch's refusal, which is {@code overloaded} if the heap has no room for it. */
-  List<Batch.Line> read(byte[] ndjson) {
+  List<Batch.Line> read(byte[] ndjson, IntUnaryOperator numbering) {
     try {
-      OperationReader.parse(ndjson, schema, this::expect, this::add);
+      OperationReader.parse(ndjson, numbering, schema, this::expect, this::add);
     } finally {
       heap.stopGrowing();
     }
     var _ = heap.resize(heapBytes());
     return lines;
+  }
+
+  /** How many operations it has read whole. */
+  int count() {
+    return lines.size();
   }
 
   long heapBytes() {
