@@ -1,0 +1,20 @@
+package tessera.store.round;
+
+import java.util.List;
+import tessera.index.listing.BatchShare;
+
+/**
+ * Asks a builder to judge batches in order, on top of the round before this one.
+ *
+ * @param prepares whether it must also commit what they would do, before it votes
+ */
+public record Proposal(Attempt attempt, long round, boolean prepares, List<Entry> entries) {
+  /**
+   * One batch's lines for the partition.
+   *
+   * @param batchId names the same lines in every attempt of one epoch
+   * @param supposedRefused if so it is judged, but later batches do not see it and it is not
+   *     applied
+   */
+  public record Entry(long batchId, BatchShare lines, boolean supposedRefused) {}
+}

@@ -1,0 +1,31 @@
+package tessera.store.round;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.store.config.Config;
+import tessera.store.id.Epoch;
+
+/**
+ * The primary's decision, which every partition publishes once the primary has committed it.
+ *
+ * @param number from 1, with no gaps. It is apart from the seqs, since a round may take none.
+ * @param attempt the one that was decided. Its epoch is that of the round's seqs.
+ * @param firstSeq the one after those of the rounds before
+ * @param lastSeq {@code firstSeq - 1} if it takes none. It counts any that the configuration takes.
+ * @param prepared the partitions that apply their {@code PREPARE} of that attempt. Others drop any
+ *     that they have.
+ * @param config the configuration from the end of this round on, if it sets one
+ */
+public record Round(
+    long number,
+    Attempt attempt,
+    long firstSeq,
+    long lastSeq,
+    long servedMillis,
+    List<Integer> prepared,
+    @Nullable Config config) {
+  /** Of the primary that logged it, whichever delivers it. */
+  public Epoch epoch() {
+    return attempt.epoch();
+  }
+}

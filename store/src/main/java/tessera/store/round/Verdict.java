@@ -1,0 +1,37 @@
+package tessera.store.round;
+
+import java.util.List;
+import tessera.index.Refusal;
+
+/**
+ * What one partition makes of its lines of one batch. Lines are numbered as the client sent them.
+ */
+public sealed interface Verdict {
+  record LineId(int line, String id) {}
+
+  /**
+   * The lines can be applied.
+   *
+   * @param hasVersions whether any has a version, so that the answer lists the stale ones
+   */
+  record Accepted(List<LineId> missing, List<LineId> stale, boolean hasVersions)
+      implements Verdict {}
+
+  /**
+   * They cannot.
+   *
+   * @param line the one that was being read or applied, or {@link #AFTER_ALL_LINES}
+   * @param isInvalid whether reading them showed it, before any was put to a listing
+   */
+  record Refused(Refusal.Code code, String detail, int line, boolean isInvalid) implements Verdict {
+    public static final int AFTER_ALL_LINES = Integer.MAX_VALUE;
+
+    /** For a reason that lies in no one line. */
+    public static Refused of(Refusal refusal) {
+      return new Refused(refusal.code(), refusal.detail(), AFTER_ALL_LINES, false);
+    }
+  }
+
+  /** They were not judged, as the round can take no more. Never the first entry's verdict. */
+  record Deferred() implements Verdict {}
+}
