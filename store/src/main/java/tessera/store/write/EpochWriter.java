@@ -49,7 +49,7 @@ public final class EpochWriter implements StoreWriter {
   private final BlobStore blobs;
   private final WriteQueue queue = new WriteQueue();
   private final PendingAnswers answers;
-  private final Flusher flusher;
+  private final BatchLogger flusher;
   private final BulkWriter bulk;
   private final MergeScheduler merges;
   private final Reconfigurer reconfigurer;
@@ -75,12 +75,19 @@ public final class EpochWriter implements StoreWriter {
     this.blobs = blobs;
     this.servedMillis = tail.staged().servedMillis();
     this.answers = new PendingAnswers(context, tail, clusterId);
+    answers.rememberRefusalsBy(this::addRefused);
     this.flusher =
         new Flusher(context, tail, queue, answers, () -> servedMillis, this::logged, this::advance);
     this.merges = new MergeScheduler(context, tail, blobs, this::advance);
     this.reconfigurer =
         new Reconfigurer(
-            context, tail, queue, clusterId, () -> servedMillis, merges::nextSchemaLacksRoom);
+            context,
+            tail,
+            queue,
+            clusterId,
+            () -> servedMillis,
+            merges::nextSchemaLacksRoom,
+            flusher::configure);
     this.settlements = new KeySettlements(context, tail, clusterId);
     this.reparser = new BatchReparser(context, tail, queue, answers, this::admit, this::advance);
     this.bulk =
@@ -140,6 +147,15 @@ public final class EpochWriter implements StoreWriter {
       } else {
         queue.add(new WriteQueue.Plain(request));
       }
+    }
+  }
+
+  private void addRefused(WriteRequest request) {
+    if (queue.isFull()) {
+      answers.refuse(request, OVERLOADED, "too many writes are queued");
+    } else {
+      queue.add(new WriteQueue.Plain(request));
+      context.jobs().later(this::advance);
     }
   }
 

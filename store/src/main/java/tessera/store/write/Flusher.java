@@ -1,10 +1,8 @@
 package tessera.store.write;
 
-import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -23,9 +21,9 @@ import tessera.store.log.RecordTooLargeException;
 import tessera.store.manifest.LogTail;
 
 /** Group commit: runs one {@link Flush} at a time, of the plain batches that are first in order. */
-final class Flusher {
+final class Flusher implements BatchLogger {
   /** No further batch joins a flush of this many lines. */
-  private static final int FULL_LINES = 16_384;
+  static final int FULL_LINES = 16_384;
 
   private final StoreContext context;
   private final LogTail tail;
@@ -34,9 +32,8 @@ final class Flusher {
   private final Consumer<Batch> onLogged;
   private final Runnable onGap;
   private final WriteQueue queue;
+  private final FlushTimer timer;
   private @Nullable Run running;
-  private long dueNanos;
-  private boolean timerSet;
 
   private boolean lastWasAlone = true;
 
@@ -59,21 +56,12 @@ final class Flusher {
     this.answers = answers;
     this.servedMillis = servedMillis;
     this.onGap = onGap;
-    this.dueNanos = context.jobs().nanos();
-    answers.rememberRefusalsBy(this::addRefused);
+    this.timer = new FlushTimer(context, onGap);
   }
 
-  boolean isFlushing() {
+  @Override
+  public boolean isFlushing() {
     return running != null;
-  }
-
-  private void addRefused(WriteRequest request) {
-    if (queue.isFull()) {
-      answers.refuse(request, OVERLOADED, "too many writes are queued");
-    } else {
-      queue.add(new WriteQueue.Plain(request));
-      context.jobs().later(onGap);
-    }
   }
 
   /**
@@ -81,33 +69,24 @@ final class Flusher {
    * when there are several, waiting out the interval makes fewer and larger segments, unless
    * nothing more can join.
    */
-  void flushIfDue() {
+  @Override
+  public void flushIfDue() {
     if (tail.isFull()) {
       return;
     }
-    long now = context.jobs().nanos();
     boolean idle = lastWasAlone && answers.isEmpty();
-    if (idle || now - dueNanos >= 0 || queue.plainLines() >= FULL_LINES || !queue.isAllPlain()) {
-      dueNanos = now + context.tuning().flushInterval().toNanos();
+    if (timer.tryStart(idle || queue.plainLines() >= FULL_LINES || !queue.isAllPlain())) {
       Run run = new Run(take());
       running = run;
       run.resolve();
-    } else if (!timerSet) {
-      timerSet = true;
-      context.jobs().after(Duration.ofNanos(dueNanos - now), this::onTimer);
     }
   }
 
-  /** Refuses the batches of the flush that is under way, if one is. */
-  void refuseRunning(String why) {
+  @Override
+  public void refuseRunning(String why) {
     if (running != null) {
       running.refuse(why);
     }
-  }
-
-  private void onTimer() {
-    timerSet = false;
-    onGap.run();
   }
 
   private List<WriteRequest> take() {

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -50,6 +51,7 @@ final class Reconfigurer {
 
   private final LongSupplier servedMillis;
   private final BooleanSupplier nextSchemaLacksRoom;
+  private final BiFunction<Config, Optional<Part>, Edit> editFor;
   private final WriteQueue queue;
   private final CommitWaiters logged;
   private OptionalLong exhaustedSince = OptionalLong.empty();
@@ -62,7 +64,9 @@ final class Reconfigurer {
       WriteQueue queue,
       long clusterId,
       LongSupplier servedMillis,
-      BooleanSupplier nextSchemaLacksRoom) {
+      BooleanSupplier nextSchemaLacksRoom,
+      BiFunction<Config, Optional<Part>, Edit> editFor) {
+    this.editFor = editFor;
     this.servedMillis = servedMillis;
     this.nextSchemaLacksRoom = nextSchemaLacksRoom;
     this.context = context;
@@ -106,7 +110,7 @@ final class Reconfigurer {
       return false;
     }
     try {
-      tail.append(new Edit.Configure(staged.config().underNextSchema(staged.seq() + 1)), List.of());
+      append(staged.config().underNextSchema(staged.seq() + 1), new TreeMap<>());
     } catch (DiskFullException evenWithBallast) {
       return false;
     }
@@ -154,7 +158,7 @@ final class Reconfigurer {
       Config next =
           config.withPendingLag(null).withLimits(config.limits().withMaxLag(pending.maxLag()));
       try {
-        tail.append(new Edit.Configure(next), List.of());
+        append(next, new TreeMap<>());
         LOG.info("The lag limit of {} ms now binds every replica", pending.maxLag().toMillis());
       } catch (DiskFullException evenWithBallast) {
         LOG.debug("The lag limit stays pending until there is room to log it", evenWithBallast);
@@ -248,6 +252,6 @@ final class Reconfigurer {
             : List.of(KeyRunWriter.build(remembered, servedMillis.getAsLong()));
     Optional<Part> keys =
         runs.stream().findAny().map(run -> Part.inline(tail.newPartId(PartId.Kind.KEYS), run));
-    tail.append(new Edit.Configure(config, keys), runs);
+    tail.append(editFor.apply(config, keys), runs);
   }
 }

@@ -102,7 +102,7 @@ final class WriteQueue {
   private void count(Entry entry, int sign) {
     if (entry instanceof Plain(WriteRequest request)) {
       plainCount += sign;
-      plainLines += (long) sign * request.batch().lines.size();
+      plainLines += (long) sign * request.batch().lineCount();
       plainBytes += (long) sign * request.batch().sizeBytes;
     }
   }

@@ -1,0 +1,23 @@
+package tessera.store.write;
+
+import java.util.Optional;
+import tessera.store.config.Config;
+import tessera.store.log.Edit;
+import tessera.store.part.Part;
+
+/** Turns the plain batches at the head of the {@link WriteQueue} into records, a turn at a time. */
+interface BatchLogger {
+  /** Whether a turn is under way. Nothing else may then take a seq or log a key. */
+  boolean isFlushing();
+
+  /** Starts a turn if one is due. None may be under way. */
+  void flushIfDue();
+
+  /** Refuses the batches of the turn that is under way, if one is. */
+  void refuseRunning(String why);
+
+  /** The record that would set this configuration next. */
+  default Edit configure(Config config, Optional<Part> keys) {
+    return new Edit.Configure(config, keys);
+  }
+}
