@@ -17,9 +17,11 @@ import tessera.index.search.collect.RankOrder;
 import tessera.index.search.explain.Explainer;
 import tessera.index.search.explain.Highlighter;
 import tessera.index.search.facet.FacetCollector;
-import tessera.index.search.facet.FacetCounter;
 import tessera.index.search.fuzzy.MatchTiers;
 import tessera.index.search.fuzzy.PreviousMatching;
+import tessera.index.search.gather.Gather;
+import tessera.index.search.gather.MalformedMessageException;
+import tessera.index.search.gather.Responder;
 import tessera.index.search.page.Collectors;
 import tessera.index.search.page.MatchSet;
 import tessera.index.search.page.Pager;
@@ -31,6 +33,7 @@ import tessera.index.search.request.GetsRequest;
 import tessera.index.search.request.Query;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
+import tessera.index.search.result.SearchBuffers;
 import tessera.index.segment.IdFinder;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
@@ -40,22 +43,11 @@ import tessera.index.segment.LiveSegment;
  * has succeeded: one that throws, wherever and for whatever reason, takes them with it.
  */
 public final class Searcher {
-  private static final class Scratch {
-    final DocBatch batch = new DocBatch();
-    final long[] values = new long[DocBatch.CAPACITY];
-    final HitWriter hitWriter = new HitWriter();
-    final FacetCounter facets;
-
-    Scratch(HeapBudget budget) {
-      facets = new FacetCounter(batch, values, budget);
-    }
-  }
-
   private final HeapBudget budget;
   private @Nullable DeferredHits deferred;
 
   /** Null while a read has it. */
-  private @Nullable Scratch spare;
+  private @Nullable SearchBuffers spare;
 
   public Searcher() {
     this(HeapBudget.OF_THIS_JVM);
@@ -86,6 +78,24 @@ public final class Searcher {
       BytesRefBuilder json) {
     return read(
         view, (readers, scratch) -> answer(readers, scratch, request, after, context, json));
+  }
+
+  /**
+   * Appends one partition's reply to an ask of a {@link Gather}. It keeps nothing between asks, so
+   * any node of the partition gives the same reply at the same snapshot. It reads stored listings,
+   * and defers none.
+   *
+   * @throws Refusal which is then the answer to the whole read
+   * @throws MalformedMessageException if no gatherer wrote the ask
+   */
+  public void reply(IndexView view, byte[] ask, SearchContext context, BytesRefBuilder reply) {
+    var _ =
+        read(
+            view,
+            (readers, scratch) -> {
+              Responder.reply(readers, scratch, ask, context, reply);
+              return reply;
+            });
   }
 
   /** See {@link PreviousMatching#isTheSame}. */
@@ -123,8 +133,8 @@ public final class Searcher {
             });
   }
 
-  private <T> T read(IndexView view, BiFunction<IndexView, Scratch, T> work) {
-    Scratch scratch = spare == null ? new Scratch(budget) : spare;
+  private <T> T read(IndexView view, BiFunction<IndexView, SearchBuffers, T> work) {
+    SearchBuffers scratch = spare == null ? new SearchBuffers(budget) : spare;
     spare = null;
     scratch.hitWriter.leaveDeferred(deferred);
     T result = view.read(readers -> work.apply(readers, scratch));
@@ -135,7 +145,7 @@ public final class Searcher {
 
   private Optional<SearchAfter> answer(
       IndexView view,
-      Scratch scratch,
+      SearchBuffers scratch,
       SearchRequest request,
       @Nullable SearchAfter after,
       SearchContext context,
@@ -205,10 +215,6 @@ public final class Searcher {
     }
     JsonOutput out = new JsonOutput(json).raw("\"listings\":");
     hitWriter.writePage(request.fields(), out, json);
-    out.raw(",\"missing\":[");
-    for (int i = 0; i < missing.size(); i++) {
-      out.commaUnlessFirst(i).string(missing.get(i), 0, missing.get(i).length);
-    }
-    out.raw("]");
+    out.missing(missing);
   }
 }

@@ -1,5 +1,7 @@
 package tessera.index.search.answer;
 
+import java.util.function.Predicate;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Projection;
@@ -34,6 +36,17 @@ public final class HitWriter {
       out.requireRoom();
     }
     out.raw("]");
+    listings.clear();
+  }
+
+  /** Gives the JSON of each hit that was added, while the taker wants more, and forgets them. */
+  public void writeEach(Projection fields, Predicate<BytesRef> taker) {
+    BytesRefBuilder json = new BytesRefBuilder();
+    for (boolean wantsMore = true; wantsMore && listings.next(); ) {
+      json.clear();
+      fields.write(listings.written(), listings.overlay(), json);
+      wantsMore = taker.test(json.get());
+    }
     listings.clear();
   }
 

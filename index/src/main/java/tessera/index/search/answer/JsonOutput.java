@@ -4,12 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.List;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /** Appends the pieces of a search's answer, and bounds its size. */
 public final class JsonOutput {
-  private static final int MAX_BYTES = 64 << 20;
+  public static final int MAX_BYTES = 64 << 20;
 
   private final BytesRefBuilder json;
   private final int start;
@@ -28,6 +29,20 @@ public final class JsonOutput {
     }
     json.setLength(at + ascii.length());
     return this;
+  }
+
+  public JsonOutput raw(BytesRef written) {
+    json.append(written);
+    return this;
+  }
+
+  /** Appends {@code ,"missing":[...]}. */
+  public void missing(List<byte[]> ids) {
+    raw(",\"missing\":[");
+    for (int i = 0; i < ids.size(); i++) {
+      commaUnlessFirst(i).string(ids.get(i), 0, ids.get(i).length);
+    }
+    raw("]");
   }
 
   public JsonOutput commaUnlessFirst(int index) {
@@ -74,7 +89,11 @@ public final class JsonOutput {
   }
 
   public void requireRoom() {
-    if (json.length() - start > MAX_BYTES) {
+    requireRoomFor(json.length() - start);
+  }
+
+  public static void requireRoomFor(long answerBytes) {
+    if (answerBytes > MAX_BYTES) {
       throw TOO_LARGE.because(
           "the answer would pass %d MiB; lower limit or name fewer fields, or use an export"
               .formatted(MAX_BYTES >> 20));

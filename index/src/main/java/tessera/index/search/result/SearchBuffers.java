@@ -1,0 +1,18 @@
+package tessera.index.search.result;
+
+import tessera.index.memory.HeapBudget;
+import tessera.index.search.answer.HitWriter;
+import tessera.index.search.facet.FacetCounter;
+import tessera.index.search.plan.DocBatch;
+
+/** What one thread reuses from read to read. A read that throws leaves them unusable. */
+public final class SearchBuffers {
+  public final DocBatch batch = new DocBatch();
+  public final long[] values = new long[DocBatch.CAPACITY];
+  public final HitWriter hitWriter = new HitWriter();
+  public final FacetCounter facets;
+
+  public SearchBuffers(HeapBudget budget) {
+    facets = new FacetCounter(batch, values, budget);
+  }
+}
