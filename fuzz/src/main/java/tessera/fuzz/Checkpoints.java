@@ -27,10 +27,15 @@ import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
 import tessera.store.log.SeqJump;
 import tessera.store.manifest.EpochHistory;
+import tessera.store.manifest.IndexState;
+import tessera.store.manifest.LogState;
 import tessera.store.manifest.LostParts;
 import tessera.store.manifest.Manifest;
+import tessera.store.manifest.Prepared;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
+import tessera.store.round.Attempt;
+import tessera.store.round.Round;
 import tessera.store.segment.StoredSegment;
 
 /**
@@ -61,27 +66,35 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
       var segment =
           StoredSegment.open(Part.filling(SEGMENT, segmentFile), segmentFile, null, Shop.SCHEMA);
       var id = new LogId(new Epoch(1), new LogPosition(9));
+      var round = new Round(2, new Attempt(id.epoch(), 3), 4, 5, 10, List.of(1), null);
+      var prepare = new Edit.Prepare(3, round.attempt(), segment.part(), List.of(), 0);
       var manifest =
           new Manifest(
-              id,
-              5,
-              100,
-              10,
-              3,
-              new Edit.Reclaim(new LogPosition(2), 1),
-              new EpochHistory(
-                  List.of(new EpochHistory.Term(id, 0, SeqJump.NONE)),
-                  List.of(new AncestorCluster(7, 0))),
+              new LogState(
+                  id,
+                  5,
+                  100,
+                  10,
+                  new Edit.Reclaim(new LogPosition(2), 1),
+                  new EpochHistory(
+                      List.of(new EpochHistory.Term(id, 0, SeqJump.NONE)),
+                      List.of(new AncestorCluster(7, 0)),
+                      List.of(new EpochHistory.RoundTerm(id.epoch(), 1))),
+                  Optional.of(new Edit.Group(new byte[] {1})),
+                  List.of(new KeyRun(Part.filling(KeyRunFiles.ID, keysFile), keysFile)),
+                  round.number(),
+                  List.of(round)),
               new Manifest.Settings(
                   new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT),
                   Shop.SCHEMA,
                   null,
                   Synonyms.NONE,
                   LogPosition.START),
-              Optional.of(new Edit.Group(new byte[] {1})),
-              List.of(segment.delete(new int[] {1, 7}).patch(PatchSets.sound())),
-              List.of(),
-              List.of(new KeyRun(Part.filling(KeyRunFiles.ID, keysFile), keysFile)));
+              new IndexState(
+                  List.of(segment.delete(new int[] {1, 7}).patch(PatchSets.sound())),
+                  List.of(),
+                  3,
+                  new Prepared(prepare, List.of(segment))));
       DataFile file = scratch.create("checkpoint");
       CheckpointCodec.write(manifest, CheckpointCodec.Use.ANY_NODE, file, () -> false);
       return List.of(CheckpointCodec.verify(file).orElseThrow().bytes().toArray(JAVA_BYTE));

@@ -15,6 +15,8 @@ import tessera.store.log.LogRecord;
 import tessera.store.log.SeqJump;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
+import tessera.store.round.Attempt;
+import tessera.store.round.Round;
 
 /** A log record is read, or is called damaged or of another version. */
 final class LogRecords implements Target {
@@ -35,8 +37,14 @@ final class LogRecords implements Target {
             List.of(new Edit.Removal(SEGMENT, new int[] {0, 7, 900})),
             List.of(new Edit.Patching(SEGMENT, patches)));
     var merged = new Part(SEGMENT, 5L << 30, -1, false);
+    var attempt = new Attempt(EPOCH, 2);
+    var round = new Round(4, attempt, 6, 8, 9, List.of(0, 2), new Config("{}", Limits.DEFAULT));
     return List.of(
         record(commit, inline),
+        record(
+            new Edit.Prepare(4, attempt, Part.inline(SEGMENT, inline), List.of(merged), 7), inline),
+        record(new Edit.Publish(round, true)),
+        record(new Edit.Decide(round, Optional.of(Part.inline(SEGMENT, inline)), 3), inline),
         record(
             new Edit.Merge(
                 List.of(SEGMENT),

@@ -311,7 +311,7 @@ public final class ForcedRecovery {
                   case KEYS -> "idempotency keys";
                   case VERSIONS -> "versions";
                   case CHANGES -> "changes, without which their segment goes too";
-                  case SEGMENT, IMAGE -> "listings";
+                  case SEGMENT, PREPARED, IMAGE -> "listings";
                 })
         .map(content -> "%s (%d bytes of %s)".formatted(lost.name(), lost.lengthBytes(), content))
         .orElse(lost.name() + " (of the log, without which all later writes go too)");

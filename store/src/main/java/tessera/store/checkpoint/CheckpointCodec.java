@@ -36,11 +36,15 @@ import tessera.store.log.Edit;
 import tessera.store.log.EditCodec;
 import tessera.store.log.SeqJump;
 import tessera.store.manifest.EpochHistory;
+import tessera.store.manifest.IndexState;
+import tessera.store.manifest.LogState;
 import tessera.store.manifest.LostParts;
 import tessera.store.manifest.Manifest;
+import tessera.store.manifest.Prepared;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
+import tessera.store.part.UnopenedPart;
 import tessera.store.segment.StoredSegment;
 
 /**
@@ -50,6 +54,8 @@ import tessera.store.segment.StoredSegment;
  * file    = logId seq turnoverBytes servedMillis RECLAIM CONFIG
  *           deletesKeptFromMillis    only if CONFIG has log format 3 or later
  *           has:i8 GROUP? ancestor...? term...     has: 1 for the GROUP, and 2 for ancestors
+ *           (number (epoch firstSeq)... round...)?         has: 4; the rounds that are not trimmed
+ *           (PREPARE placed*)?                             has: 8; one placed for each of its parts
  *           (placed deletes patches)... placed... footer   segments of both kinds, then runs of keys
  * logId   = epoch position
  * term    = logId seqBefore jump:i8
@@ -68,6 +74,8 @@ public final class CheckpointCodec {
   private static final HeaderFormat FOOTER = footer(Formats.LOG);
   private static final int HAS_GROUP = 1;
   private static final int HAS_ANCESTORS = 2;
+  private static final int HAS_ROUNDS = 4;
+  private static final int HAS_PREPARED = 8;
   private static final long BLOCK_BYTES = 1 << 16;
 
   /** So much of a segment's patches is on the heap at a time. */
@@ -106,8 +114,12 @@ public final class CheckpointCodec {
       out.writeVLong(manifest.deletesKeptFromMillis());
     }
     List<AncestorCluster> ancestors = manifest.history().ancestors();
+    Prepared prepared = manifest.prepared();
     out.writeVInt(
-        (manifest.group().isPresent() ? HAS_GROUP : 0) | (ancestors.isEmpty() ? 0 : HAS_ANCESTORS));
+        (manifest.group().isPresent() ? HAS_GROUP : 0)
+            | (ancestors.isEmpty() ? 0 : HAS_ANCESTORS)
+            | (manifest.round() == 0 ? 0 : HAS_ROUNDS)
+            | (prepared == null ? 0 : HAS_PREPARED));
     if (manifest.group().isPresent()) {
       EditCodec.write(out, manifest.group().get());
     }
@@ -115,6 +127,15 @@ public final class CheckpointCodec {
       writeAncestors(out, ancestors);
     }
     writeHistory(out, manifest.history());
+    if (manifest.round() != 0) {
+      CheckpointRounds.of(manifest.log()).write(out);
+    }
+    if (prepared != null) {
+      EditCodec.write(out, prepared.edit());
+      for (StoredPart part : prepared.parts()) {
+        writePlaced(out, part, use);
+      }
+    }
     out.writeVInt(manifest.allSegments().size());
     for (StoredSegment segment : manifest.allSegments()) {
       writePlaced(out, segment, use);
@@ -193,7 +214,11 @@ public final class CheckpointCodec {
     Optional<Edit.Group> group =
         (has & HAS_GROUP) == 0 ? Optional.empty() : Optional.of((Edit.Group) EditCodec.read(in));
     List<AncestorCluster> ancestors = (has & HAS_ANCESTORS) == 0 ? List.of() : readAncestors(in);
-    EpochHistory history = new EpochHistory(readTerms(in), ancestors);
+    List<EpochHistory.Term> terms = readTerms(in);
+    CheckpointRounds rounds =
+        (has & HAS_ROUNDS) == 0 ? CheckpointRounds.NONE : CheckpointRounds.read(in);
+    EpochHistory history = new EpochHistory(terms, ancestors, rounds.terms());
+    Prepared prepared = (has & HAS_PREPARED) == 0 ? null : readPrepared(in, locator);
     List<StoredSegment> segments = new ArrayList<>();
     for (int left = in.readVInt(); left > 0; left--) {
       Part part = Part.read(in);
@@ -211,18 +236,35 @@ public final class CheckpointCodec {
           .ifPresent(place -> keyRuns.add(new KeyRun(part, place)));
     }
     return new Manifest(
-        id,
-        seq,
-        turnoverBytes,
-        servedMillis,
-        deletesKeptFromMillis,
-        reclaimed,
-        history,
+        new LogState(
+            id,
+            seq,
+            turnoverBytes,
+            servedMillis,
+            reclaimed,
+            history,
+            group,
+            keyRuns,
+            rounds.last(),
+            rounds.untrimmed()),
         settings,
-        group,
-        ofKind(PartId.Kind.SEGMENT, segments),
-        ofKind(PartId.Kind.VERSIONS, segments),
-        keyRuns);
+        new IndexState(
+            ofKind(PartId.Kind.SEGMENT, segments),
+            ofKind(PartId.Kind.VERSIONS, segments),
+            deletesKeptFromMillis,
+            prepared));
+  }
+
+  private static Prepared readPrepared(DataInput in, Locator locator) throws IOException {
+    if (!(EditCodec.read(in) instanceof Edit.Prepare edit)) {
+      throw new IOException("a PREPARE is missing");
+    }
+    List<StoredPart> parts = new ArrayList<>();
+    for (int left = edit.parts().size(); left > 0; left--) {
+      Part part = Part.read(in);
+      parts.add(new UnopenedPart(part, readPlace(in, part, locator, LostParts.NONE).orElseThrow()));
+    }
+    return new Prepared(edit, List.copyOf(parts));
   }
 
   private static List<StoredSegment> ofKind(PartId.Kind kind, List<StoredSegment> segments) {

@@ -24,7 +24,8 @@ import tessera.store.memory.MemoryUse;
  */
 public final class DataDirectory {
   private static final Pattern OURS =
-      Pattern.compile("(log|checkpoint|segment|versions|keys|changes|image|scratch)(-[0-9a-f]+)+");
+      Pattern.compile(
+          "(log|checkpoint|segment|versions|keys|changes|prepared|image|scratch)(-[0-9a-f]+)+");
 
   private final Disk disk;
   private final long mostOpenFiles;

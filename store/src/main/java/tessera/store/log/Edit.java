@@ -10,6 +10,8 @@ import tessera.store.id.LogPosition;
 import tessera.store.part.MergeChanges;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
+import tessera.store.round.Attempt;
+import tessera.store.round.Round;
 
 /** What one record does to the manifest. */
 public sealed interface Edit {
@@ -21,6 +23,24 @@ public sealed interface Edit {
   /** The first version of the log that can express it, which is the one that its record has. */
   default int logFormat() {
     return Formats.FIRST_LOG;
+  }
+
+  /** The size of the overlays that it brings, for which checkpoints will need room too. */
+  default long patchBytes() {
+    return 0;
+  }
+
+  /**
+   * Whether it adds listings or keys to the log, as opposed to steering the cluster. A change of
+   * the configuration may be what frees a full disk, so its one key does not count.
+   */
+  default boolean carriesData() {
+    return switch (this) {
+      case Commit _, Prepare _ -> true;
+      case Merge _ -> parts().stream().anyMatch(Part::inline);
+      case Decide decide -> decide.keys.isPresent() && decide.round.config() == null;
+      case Reclaim _, Configure _, Lead _, Ancestors _, Group _, Publish _ -> false;
+    };
   }
 
   /**
@@ -43,6 +63,11 @@ public sealed interface Edit {
     @Override
     public List<Part> parts() {
       return Stream.concat(segments.stream(), keys.stream()).toList();
+    }
+
+    @Override
+    public long patchBytes() {
+      return patchings.stream().mapToLong(each -> each.patches.bytes().length).sum();
     }
 
     /** Whether it has no batch, and just drops forgotten versions or old keys. */
@@ -155,4 +180,50 @@ public sealed interface Edit {
   }
 
   record Group(byte[] group) implements Edit {}
+
+  /** A step of a write across partitions. */
+  sealed interface OfRound extends Edit {
+    int LOG_FORMAT = 4;
+
+    @Override
+    default int logFormat() {
+      return LOG_FORMAT;
+    }
+  }
+
+  /**
+   * In a partition: holds a commit back until its round is published, and applies nothing. It
+   * replaces any earlier attempt at that round.
+   *
+   * @param commit holds the encoded {@link Commit}, whose seqs and time mean nothing. Being a part
+   *     keeps it off the heap, in all the old states that have it.
+   * @param segments those of that commit
+   */
+  record Prepare(long round, Attempt attempt, Part commit, List<Part> segments, long patchBytes)
+      implements OfRound {
+    @Override
+    public List<Part> parts() {
+      return Stream.concat(segments.stream(), Stream.of(commit)).toList();
+    }
+  }
+
+  /**
+   * In a partition: ends a round that the primary has committed.
+   *
+   * @param appliesPrepared whether the pending {@link Prepare} is applied. If not, any is dropped.
+   */
+  record Publish(Round round, boolean appliesPrepared) implements OfRound {}
+
+  /**
+   * In the primary's group: decides a round, and keeps it for the partitions.
+   *
+   * @param keys the answers to those of its batches that had idempotency keys
+   * @param trimmedThrough every partition has committed this round, so those up to it are dropped
+   */
+  record Decide(Round round, Optional<Part> keys, long trimmedThrough) implements OfRound {
+    @Override
+    public List<Part> parts() {
+      return keys.stream().toList();
+    }
+  }
 }

@@ -1,12 +1,14 @@
 package tessera.store.log;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +20,12 @@ import tessera.store.config.Limits;
 import tessera.store.config.PendingLag;
 import tessera.store.config.SynonymRules;
 import tessera.store.config.VersionFloor;
+import tessera.store.id.Epoch;
 import tessera.store.id.LogPosition;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
+import tessera.store.round.Attempt;
+import tessera.store.round.Round;
 
 /**
  * The encoding of edits. Numbers are variable-length; lists and strings follow their length.
@@ -42,7 +47,12 @@ import tessera.store.part.PartId;
  * CONFIG  = 8 as 4                                                     if the log skipped format 2
  * CONFIG  = 14 keys:part CONFIG                                        if the change had a key
  * ANCESTORS = 10 clusterId:i64...
+ * PREPARE = 11 number attempt commit:part part... patchBytes
+ * PUBLISH = 12 round appliesPrepared:i8
+ * ROUND   = 13 round keys:part? trimmedThrough
  *
+ * round     = number attempt firstSeq lastSeq servedMillis partition... CONFIG?
+ * attempt   = epoch number
  * part      = partId length crc32c:i32 inline:i8
  * partId    = kind:i8 epoch number
  * positions = the gaps between them, ascending
@@ -59,6 +69,9 @@ public final class EditCodec {
   private static final byte MERGE_WITH_ROUNDS = 7;
   private static final byte CONFIG_PAST_SECOND_RELEASE = 8;
   private static final byte ANCESTORS = 10;
+  private static final byte PREPARE = 11;
+  private static final byte PUBLISH = 12;
+  private static final byte ROUND = 13;
   private static final byte CONFIG_WITH_KEY = 14;
 
   private static final List<VersionFloor.Unit> UNITS = List.of(VersionFloor.Unit.values());
@@ -97,6 +110,18 @@ public final class EditCodec {
         out.writeVInt(group.length);
         out.writeBytes(group, group.length);
       }
+      case Edit.Prepare prepare -> writePrepare(out, prepare);
+      case Edit.Publish(Round round, boolean appliesPrepared) -> {
+        out.writeByte(PUBLISH);
+        writeRound(out, round);
+        out.writeByte((byte) (appliesPrepared ? 1 : 0));
+      }
+      case Edit.Decide(Round round, Optional<Part> keys, long trimmedThrough) -> {
+        out.writeByte(ROUND);
+        writeRound(out, round);
+        writePart(out, keys);
+        out.writeVLong(trimmedThrough);
+      }
     }
   }
 
@@ -114,8 +139,73 @@ public final class EditCodec {
         yield new Edit.Configure(readConfig(in, in.readByte() != CONFIG), keys);
       }
       case GROUP -> new Edit.Group(LengthPrefixed.bytes(in));
+      case PREPARE ->
+          new Edit.Prepare(
+              in.readVLong(), readAttempt(in), Part.read(in), readParts(in), in.readVLong());
+      case PUBLISH -> new Edit.Publish(readRound(in), in.readByte() != 0);
+      case ROUND -> new Edit.Decide(readRound(in), readPart(in), in.readVLong());
       default -> throw new IOException("unknown record type " + type);
     };
+  }
+
+  public static byte[] toBytes(Edit edit) {
+    ByteBuffersDataOutput out = new ByteBuffersDataOutput();
+    try {
+      write(out, edit);
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    return out.toArrayCopy();
+  }
+
+  private static void writePrepare(DataOutput out, Edit.Prepare prepare) throws IOException {
+    out.writeByte(PREPARE);
+    out.writeVLong(prepare.round());
+    writeAttempt(out, prepare.attempt());
+    prepare.commit().write(out);
+    writeParts(out, prepare.segments());
+    out.writeVLong(prepare.patchBytes());
+  }
+
+  public static void writeRound(DataOutput out, Round round) throws IOException {
+    out.writeVLong(round.number());
+    writeAttempt(out, round.attempt());
+    out.writeVLong(round.firstSeq());
+    out.writeVLong(round.lastSeq());
+    out.writeVLong(round.servedMillis());
+    out.writeVInt(round.prepared().size());
+    for (int partition : round.prepared()) {
+      out.writeVInt(partition);
+    }
+    Config config = round.config();
+    out.writeByte((byte) (config == null ? 0 : 1));
+    if (config != null) {
+      writeConfig(out, config);
+    }
+  }
+
+  public static Round readRound(DataInput in) throws IOException {
+    long number = in.readVLong();
+    Attempt attempt = readAttempt(in);
+    long firstSeq = in.readVLong();
+    long lastSeq = in.readVLong();
+    long servedMillis = in.readVLong();
+    List<Integer> prepared = new ArrayList<>();
+    for (int left = in.readVInt(); left > 0; left--) {
+      prepared.add(in.readVInt());
+    }
+    Config config = in.readByte() == 0 ? null : readConfig(in, in.readByte() != CONFIG);
+    return new Round(
+        number, attempt, firstSeq, lastSeq, servedMillis, List.copyOf(prepared), config);
+  }
+
+  private static void writeAttempt(DataOutput out, Attempt attempt) throws IOException {
+    out.writeVLong(attempt.epoch().value());
+    out.writeVLong(attempt.number());
+  }
+
+  private static Attempt readAttempt(DataInput in) throws IOException {
+    return new Attempt(new Epoch(in.readVLong()), in.readVLong());
   }
 
   private static Edit readAncestors(DataInput in) throws IOException {

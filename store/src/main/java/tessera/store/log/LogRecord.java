@@ -127,13 +127,8 @@ public final class LogRecord {
     return edit;
   }
 
-  /**
-   * Whether it adds listings or keys to the log, as opposed to steering the cluster. A change of
-   * the configuration may be what frees a full disk, so its one key does not count.
-   */
   public boolean carriesData() {
-    return edit instanceof Edit.Commit
-        || (edit instanceof Edit.Merge && edit.parts().stream().anyMatch(Part::inline));
+    return edit.carriesData();
   }
 
   /** How a record with this checksum ends. */

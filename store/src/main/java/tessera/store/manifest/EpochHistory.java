@@ -10,10 +10,20 @@ import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
 import tessera.store.log.SeqJump;
+import tessera.store.round.Round;
 
-/** The epochs and the earlier clusters that a log has passed through, oldest first. */
-public record EpochHistory(List<Term> terms, List<AncestorCluster> ancestors) {
-  static final EpochHistory EMPTY = new EpochHistory(List.of(), List.of());
+/**
+ * The epochs and the earlier clusters that a log has passed through, oldest first.
+ *
+ * @param roundTerms in a partitioned cluster, the primaries that logged its rounds. Seqs belong to
+ *     these, so that all groups agree, and only records belong to the group's own terms.
+ */
+public record EpochHistory(
+    List<Term> terms, List<AncestorCluster> ancestors, List<RoundTerm> roundTerms) {
+  static final EpochHistory EMPTY = new EpochHistory(List.of(), List.of(), List.of());
+
+  /** A primary's epoch, and the first seq that it gave or would have given. */
+  public record RoundTerm(Epoch epoch, long firstSeq) {}
 
   /**
    * One epoch.
@@ -48,7 +58,24 @@ public record EpochHistory(List<Term> terms, List<AncestorCluster> ancestors) {
   }
 
   EpochHistory with(Term term) {
-    return new EpochHistory(Stream.concat(terms.stream(), Stream.of(term)).toList(), ancestors);
+    return new EpochHistory(
+        Stream.concat(terms.stream(), Stream.of(term)).toList(), ancestors, roundTerms);
+  }
+
+  EpochHistory with(Round round) {
+    if (round.epoch().equals(lastRoundEpoch())) {
+      return this;
+    }
+    RoundTerm term = new RoundTerm(round.epoch(), round.firstSeq());
+    return new EpochHistory(
+        terms, ancestors, Stream.concat(roundTerms.stream(), Stream.of(term)).toList());
+  }
+
+  /**
+   * The epoch of the last round, or {@link Epoch#NONE}. No earlier epoch has a seq still to come.
+   */
+  public Epoch lastRoundEpoch() {
+    return roundTerms.isEmpty() ? Epoch.NONE : roundTerms.getLast().epoch;
   }
 
   /** With just these ancestors. A new one passes on what the last epoch inherited. */
@@ -58,7 +85,8 @@ public record EpochHistory(List<Term> terms, List<AncestorCluster> ancestors) {
         terms,
         clusterIds.stream()
             .map(id -> ancestor(id).orElse(new AncestorCluster(id, inherited)))
-            .toList());
+            .toList(),
+        roundTerms);
   }
 
   public List<Long> ancestorIds() {
@@ -76,6 +104,9 @@ public record EpochHistory(List<Term> terms, List<AncestorCluster> ancestors) {
 
   /** The first version of the log that can express it. */
   public int logFormat() {
+    if (!roundTerms.isEmpty()) {
+      return Edit.OfRound.LOG_FORMAT;
+    }
     if (!ancestors.isEmpty()) {
       return Edit.Ancestors.LOG_FORMAT;
     }
@@ -104,6 +135,14 @@ public record EpochHistory(List<Term> terms, List<AncestorCluster> ancestors) {
 
   /** The epoch in which a seq up to the newest was logged, unless a jump passed over it. */
   public Optional<Epoch> epochOf(long seq) {
+    for (RoundTerm term : roundTerms.reversed()) {
+      if (seq >= term.firstSeq) {
+        return Optional.of(term.epoch);
+      }
+    }
+    if (seq == 0 && !roundTerms.isEmpty()) {
+      return Optional.of(roundTerms.getFirst().epoch);
+    }
     for (Term term : terms.reversed()) {
       if (seq >= term.firstSeq()) {
         return Optional.of(term.start.epoch());

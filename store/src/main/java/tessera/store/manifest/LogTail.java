@@ -11,12 +11,14 @@ import tessera.store.env.DiskFullException;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
+import tessera.store.log.EditCodec;
 import tessera.store.log.LogRecord;
 import tessera.store.log.RecordTooLargeException;
 import tessera.store.log.SeqJump;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
+import tessera.store.round.Attempt;
 
 /** The end of the log at which one epoch's primary writes. Each record is staged as it is added. */
 public final class LogTail {
@@ -109,18 +111,45 @@ public final class LogTail {
    * {@link RecordTooLargeException}.
    */
   public void append(Edit edit, List<byte[]> parts) {
-    if (edit instanceof Edit.Commit commit && !hasRoomFor(commit)) {
+    if (edit instanceof Edit.Commit commit) {
+      requireRoom(hasRoomFor(commit));
+    } else if (edit instanceof Edit.Decide && edit.carriesData()) {
+      requireRoom(!context.space().isDownToHeadroom() && manifestLog.fits(edit));
+    }
+    appendIntoMargin(edit, parts);
+  }
+
+  /** Appends a commit as a {@code PREPARE} for the next round. Throws as {@link #append} does. */
+  public void prepare(Attempt attempt, Edit.Commit commit, List<byte[]> parts) {
+    requireRoom(hasRoomFor(commit));
+    byte[] encoded = EditCodec.toBytes(commit);
+    appendIntoMargin(
+        new Edit.Prepare(
+            staged().round() + 1,
+            attempt,
+            Part.inline(newPartId(PartId.Kind.PREPARED), encoded),
+            commit.segments(),
+            commit.patchBytes()),
+        Stream.concat(parts.stream(), Stream.of(encoded)).toList());
+    countFlushed(commit);
+  }
+
+  private void requireRoom(boolean hasRoom) {
+    if (!hasRoom) {
       context.space().refused();
       throw new DiskFullException("the log");
     }
-    appendIntoMargin(edit, parts);
+  }
+
+  private void countFlushed(Edit.Commit commit) {
+    flushedBytes += commit.segments().stream().mapToLong(Part::lengthBytes).sum();
   }
 
   /** The same, whatever room is left. The caller bounds what it takes. */
   public void appendIntoMargin(Edit edit, List<byte[]> parts) {
     write(edit, parts);
     if (edit instanceof Edit.Commit commit) {
-      flushedBytes += commit.segments().stream().mapToLong(Part::lengthBytes).sum();
+      countFlushed(commit);
     }
     if (!announcing) {
       announcing = true;

@@ -1,5 +1,6 @@
 package tessera.store.manifest;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,44 +26,10 @@ import tessera.store.segment.StoredSegment;
 
 /**
  * The whole state after one record. Immutable, and the same on every node but for where parts lie.
- *
- * @param turnoverBytes all the log that commits and merges have written and all the files that they
- *     have retired. The difference between two states is what keeping the older one costs.
- * @param servedMillis for how long primaries have served, by which keys age
- * @param deletesKeptFromMillis the served time before which 0.3.0 forgot deletes. It moves only
- *     with the seq, and only in that release's log format, 3.
- * @param reclaimed the cluster's reclaim point
- * @param segments largest first
- * @param versions segments of rows, largest first, which only a primary reads
  */
-public record Manifest(
-    LogId id,
-    long seq,
-    long turnoverBytes,
-    long servedMillis,
-    long deletesKeptFromMillis,
-    Edit.Reclaim reclaimed,
-    EpochHistory history,
-    @Nullable Settings settings,
-    Optional<Edit.Group> group,
-    List<StoredSegment> segments,
-    List<StoredSegment> versions,
-    List<KeyRun> keyRuns) {
+public record Manifest(LogState log, @Nullable Settings settings, IndexState index) {
   /** The state before the first record. */
-  public static final Manifest EMPTY =
-      new Manifest(
-          LogId.START,
-          0,
-          0,
-          0,
-          0,
-          new Edit.Reclaim(LogPosition.START, 0),
-          EpochHistory.EMPTY,
-          null,
-          Optional.empty(),
-          List.of(),
-          List.of(),
-          List.of());
+  public static final Manifest EMPTY = new Manifest(LogState.EMPTY, null, IndexState.EMPTY);
 
   /**
    * A configuration, with its JSON parsed.
@@ -98,14 +65,60 @@ public record Manifest(
     }
   }
 
-  public Manifest {
-    segments = List.copyOf(segments);
-    versions = List.copyOf(versions);
-    keyRuns = List.copyOf(keyRuns);
+  public LogId id() {
+    return log.id();
+  }
+
+  public long seq() {
+    return log.seq();
+  }
+
+  public long turnoverBytes() {
+    return log.turnoverBytes();
+  }
+
+  public long servedMillis() {
+    return log.servedMillis();
+  }
+
+  public Edit.Reclaim reclaimed() {
+    return log.reclaimed();
+  }
+
+  public EpochHistory history() {
+    return log.history();
+  }
+
+  public Optional<Edit.Group> group() {
+    return log.group();
+  }
+
+  public List<KeyRun> keyRuns() {
+    return log.keyRuns();
+  }
+
+  public long round() {
+    return log.round();
+  }
+
+  public List<StoredSegment> segments() {
+    return index.segments();
+  }
+
+  public List<StoredSegment> versions() {
+    return index.versions();
+  }
+
+  public long deletesKeptFromMillis() {
+    return index.deletesKeptFromMillis();
+  }
+
+  public @Nullable Prepared prepared() {
+    return index.prepared();
   }
 
   public LogPosition position() {
-    return id.position();
+    return id().position();
   }
 
   /** Whether it is a snapshot, which it is from the first configuration on. */
@@ -146,22 +159,23 @@ public record Manifest(
     Schema next = nextSchema();
     return next == null
         ? List.of()
-        : segments.stream().filter(each -> !each.hasEdition(next)).toList();
+        : segments().stream().filter(each -> !each.hasEdition(next)).toList();
   }
 
   /** The token of a seq that this state holds. No node honours one from before a salvage. */
   public Token token(long clusterId, long heldSeq) {
-    Epoch epoch = history.isSalvaged(heldSeq) ? Epoch.NONE : history.epochOf(heldSeq).orElseThrow();
+    Epoch epoch =
+        history().isSalvaged(heldSeq) ? Epoch.NONE : history().epochOf(heldSeq).orElseThrow();
     return new Token(clusterId, epoch, heldSeq);
   }
 
   public long listings() {
-    return liveCount(segments);
+    return liveCount(segments());
   }
 
   /** What the rows of versions take on the disk. */
   public long versionBytes() {
-    return versions.stream().mapToLong(rows -> rows.part().lengthBytes()).sum();
+    return versions().stream().mapToLong(rows -> rows.part().lengthBytes()).sum();
   }
 
   static long liveCount(List<StoredSegment> segments) {
@@ -170,7 +184,7 @@ public record Manifest(
 
   /** Those of versions, and then those of listings. */
   public List<StoredSegment> allSegments() {
-    return Stream.concat(versions.stream(), segments.stream()).toList();
+    return Stream.concat(versions().stream(), segments().stream()).toList();
   }
 
   public Optional<StoredSegment> segment(PartId part) {
@@ -186,7 +200,7 @@ public record Manifest(
   public Map<IdempotencyKey, Receipt> receipts(List<IdempotencyKey> keys) {
     Map<IdempotencyKey, Receipt> known = new HashMap<>();
     // Run by run, so that the cache misses in a large filter overlap.
-    for (KeyRun run : keyRuns) {
+    for (KeyRun run : keyRuns()) {
       for (IdempotencyKey key : keys) {
         if (!known.containsKey(key)) {
           run.find(key).ifPresent(receipt -> known.put(key, receipt));
@@ -196,8 +210,16 @@ public record Manifest(
     return known;
   }
 
+  /** All that must stay on the disk for it, and that a copy of it needs. */
   public List<StoredPart> parts() {
-    return Stream.<StoredPart>concat(allSegments().stream(), keyRuns.stream()).toList();
+    List<StoredPart> parts = new ArrayList<>(versions());
+    parts.addAll(segments());
+    parts.addAll(keyRuns());
+    Prepared prepared = prepared();
+    if (prepared != null) {
+      parts.addAll(prepared.parts());
+    }
+    return parts;
   }
 
   /** The files in which its parts lie, with repeats. */

@@ -84,27 +84,21 @@ public final class ManifestLog {
   }
 
   /** Whether its record would leave the room that must stay free. */
-  public boolean fits(Edit.Commit commit) {
-    long partsBytes =
-        commit.parts().stream().filter(Part::inline).mapToLong(Part::lengthBytes).sum();
+  public boolean fits(Edit edit) {
+    long partsBytes = edit.parts().stream().filter(Part::inline).mapToLong(Part::lengthBytes).sum();
     boolean onlyDeletes =
-        commit.patchings().isEmpty()
-            && commit.segments().stream()
-                .noneMatch(part -> part.id().kind() == PartId.Kind.SEGMENT);
+        edit.patchBytes() == 0
+            && edit.parts().stream().noneMatch(part -> part.id().kind() == PartId.Kind.SEGMENT);
     return onlyDeletes
         ? context.space().fitsDeletes(partsBytes)
-        : context.space().fitsListings(partsBytes, patchBytesOf(commit));
-  }
-
-  private static long patchBytesOf(Edit.Commit commit) {
-    return commit.patchings().stream().mapToLong(each -> each.patches().bytes().length).sum();
+        : context.space().fitsListings(partsBytes, edit.patchBytes());
   }
 
   public void append(LogRecord record) {
     if (!record.needs().stream().allMatch(blobs::holds)) {
       throw new IllegalStateException("record " + record.id() + " needs " + record.needs());
     }
-    long patchBytes = record.edit() instanceof Edit.Commit commit ? patchBytesOf(commit) : 0;
+    long patchBytes = record.edit().patchBytes();
     try {
       if (record.edit() instanceof Edit.Commit commit && commit.onlyFrees()) {
         // It may be the way to get spent ballast back. There can be many, so it spends none.

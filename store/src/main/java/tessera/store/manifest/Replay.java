@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.LegacyPatches;
 import tessera.index.segment.LiveSegment;
@@ -21,6 +22,8 @@ import tessera.store.part.MergeChanges;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
+import tessera.store.part.UnopenedPart;
+import tessera.store.round.Round;
 import tessera.store.segment.SegmentJournals;
 import tessera.store.segment.StoredSegment;
 
@@ -59,6 +62,9 @@ public final class Replay {
   private EpochHistory history;
   private Manifest.@Nullable Settings settings;
   private Optional<Edit.Group> group;
+  private long round;
+  private List<Round> untrimmed;
+  private @Nullable Prepared prepared;
 
   private Replay(Manifest before, LogRecord record, Parts parts) {
     this.record = record;
@@ -74,6 +80,9 @@ public final class Replay {
     history = before.history();
     settings = before.settings();
     group = before.group();
+    round = before.round();
+    untrimmed = before.log().untrimmed();
+    prepared = before.prepared();
   }
 
   public static Manifest apply(Manifest before, LogRecord record, Parts parts) {
@@ -94,32 +103,124 @@ public final class Replay {
         seq++;
       }
       case Edit.Group next -> group = Optional.of(next);
+      case Edit.Prepare prepare -> prepare(prepare);
+      case Edit.Publish publish -> publish(publish);
+      case Edit.Decide decide -> decide(decide);
     }
     segments.sort(LARGEST_FIRST);
     versions.sort(LARGEST_FIRST);
     return new Manifest(
-        record.id(),
-        seq,
-        turnoverBytes,
-        servedMillis,
-        deletesKeptFromMillis,
-        reclaimed,
-        history,
+        new LogState(
+            record.id(),
+            seq,
+            turnoverBytes,
+            servedMillis,
+            reclaimed,
+            history,
+            group,
+            keyRuns,
+            round,
+            untrimmed),
         settings,
-        group,
-        segments,
-        versions,
-        keyRuns);
+        new IndexState(segments, versions, deletesKeptFromMillis, prepared));
   }
 
   private void commit(Edit.Commit commit) {
     require(commit.firstSeq() == seq + 1, "leaves a gap in the seqs");
+    requireNonePrepared();
+    applyChanges(commit);
+    Config config = Objects.requireNonNull(settings).config();
+    if (commit.lastSeq() > seq && config.formats().log() == Formats.THIRD_LOG) {
+      long keptFrom = commit.servedMillis() - config.limits().keepDeletes().toMillis();
+      deletesKeptFromMillis = Math.max(deletesKeptFromMillis, keptFrom);
+    }
+    advanceTo(commit.lastSeq(), commit.servedMillis());
+  }
+
+  private void prepare(Edit.Prepare prepare) {
+    require(prepare.round() == round + 1, "prepares a round that is not the next");
+    require(
+        prepared == null || prepare.attempt().isAfter(prepared.attempt()),
+        "replaces a later attempt");
+    dropPrepared();
+    prepared =
+        new Prepared(
+            prepare,
+            prepare.parts().stream()
+                .<StoredPart>map(part -> new UnopenedPart(part, locate(part)))
+                .toList());
+    turnoverBytes += record.bytes().length;
+  }
+
+  private void publish(Edit.Publish publish) {
+    requireNext(publish.round());
+    if (publish.appliesPrepared()) {
+      require(
+          prepared != null && prepared.attempt().equals(publish.round().attempt()),
+          "applies an attempt that was not prepared");
+      applyChanges(Objects.requireNonNull(prepared).readCommit());
+      prepared = null;
+    } else {
+      dropPrepared();
+    }
+    end(publish.round());
+  }
+
+  private void decide(Edit.Decide decide) {
+    requireNext(decide.round());
+    addKeys(decide.keys());
+    untrimmed =
+        Stream.concat(untrimmed.stream(), Stream.of(decide.round()))
+            .filter(each -> each.number() > decide.trimmedThrough())
+            .toList();
+    end(decide.round());
+  }
+
+  private void requireNext(Round next) {
+    require(next.number() == round + 1, "leaves a gap in the rounds");
+    require(next.firstSeq() == seq + 1, "leaves a gap in the seqs");
+  }
+
+  /** What is prepared names positions in the segments as they are. */
+  private void requireNonePrepared() {
+    require(prepared == null, "changes the index under a prepared round");
+  }
+
+  private void dropPrepared() {
+    if (prepared != null) {
+      retire(new ArrayList<>(prepared.parts()), _ -> true);
+      prepared = null;
+    }
+  }
+
+  private void end(Round ended) {
+    Config config = ended.config();
+    if (config != null) {
+      setConfig(config);
+    }
+    round = ended.number();
+    history = history.with(ended);
+    advanceTo(ended.lastSeq(), ended.servedMillis());
+  }
+
+  private void advanceTo(long lastSeq, long millis) {
+    seq = lastSeq;
+    servedMillis = millis;
+    turnoverBytes += record.bytes().length;
+    retire(keyRuns, run -> run.isExpired(servedMillis));
+  }
+
+  private void addKeys(Optional<Part> keys) {
+    keys.filter(part -> !isLost(part)).ifPresent(part -> keyRuns.add(openKeys(part)));
+  }
+
+  private void applyChanges(Edit.Commit commit) {
     for (Part part : commit.segments()) {
       if (!isLost(part)) {
         segmentsOf(part.id().kind()).add(openSegment(part, parts.loadedJournals(part)));
       }
     }
-    commit.keys().filter(part -> !isLost(part)).ifPresent(part -> keyRuns.add(openKeys(part)));
+    addKeys(commit.keys());
     List<Edit.Patching> patchings =
         commit.patchings().stream()
             .filter(patching -> !parts.lostParts().has(patching.segment()))
@@ -133,18 +234,10 @@ public final class Replay {
     for (Edit.Patching patching : patchings) {
       change(patching.segment(), segment -> segment.patch(patching.patches()));
     }
-    Config config = Objects.requireNonNull(settings).config();
-    if (commit.lastSeq() > seq && config.formats().log() == Formats.THIRD_LOG) {
-      long keptFrom = commit.servedMillis() - config.limits().keepDeletes().toMillis();
-      deletesKeptFromMillis = Math.max(deletesKeptFromMillis, keptFrom);
-    }
-    seq = commit.lastSeq();
-    servedMillis = commit.servedMillis();
-    turnoverBytes += record.bytes().length;
-    retire(keyRuns, run -> run.isExpired(servedMillis));
   }
 
   private void merge(Edit.Merge merge) {
+    requireNonePrepared();
     Predicate<StoredPart> isInput = part -> merge.inputs().contains(part.id());
     if (merge.inputs().stream().anyMatch(parts.lostParts()::has)
         || merge.parts().stream().anyMatch(this::isLost)) {
@@ -180,8 +273,15 @@ public final class Replay {
     }
   }
 
+  /** Finds a part of this record, or of the one that it publishes. */
+  private Extent locate(Part part) {
+    return prepared != null && record.edit() instanceof Edit.Publish
+        ? prepared.locate(part)
+        : parts.locate(record, part);
+  }
+
   private boolean isLost(Part part) {
-    return parts.lostParts().claims(part, () -> parts.locate(record, part));
+    return parts.lostParts().claims(part, () -> locate(part));
   }
 
   private void configure(Edit.Configure configure) {
@@ -191,13 +291,16 @@ public final class Replay {
       seq += configure.config().takesSeqAfter(settings.config()) ? 1 : 0;
       turnoverBytes += record.bytes().length;
     }
-    Manifest.Settings next =
-        Manifest.Settings.of(configure.config(), settings, record.id().position());
+    setConfig(configure.config());
+    addKeys(configure.keys());
+  }
+
+  private void setConfig(Config config) {
+    Manifest.Settings next = Manifest.Settings.of(config, settings, record.id().position());
     if (settings != null && !next.schema().equals(settings.schema())) {
       segments.replaceAll(segment -> segment.under(next.schema()));
     }
     settings = next;
-    configure.keys().filter(part -> !isLost(part)).ifPresent(part -> keyRuns.add(openKeys(part)));
   }
 
   private void lead(Edit.Lead lead) {
@@ -224,8 +327,8 @@ public final class Replay {
     SegmentJournals usable = rest.isPresent() ? loaded : null;
     MergeChanges due = rest.orElse(merge.changes());
     StoredSegment output = openSegment(part, usable);
-    for (Part round : rounds.subList(usable == null ? 0 : usable.rounds(), rounds.size())) {
-      output = output.withRound(parts.locate(record, round));
+    for (Part changes : rounds.subList(usable == null ? 0 : usable.rounds(), rounds.size())) {
+      output = output.withRound(locate(changes));
     }
     // A second edition was analysed afresh, and may have other terms than the inputs.
     if (output.editions() == null) {
@@ -240,13 +343,12 @@ public final class Replay {
 
   private StoredSegment openSegment(Part part, @Nullable SegmentJournals loaded) {
     StoredSegment opened =
-        StoredSegment.open(
-            part, parts.locate(record, part), loaded, Objects.requireNonNull(settings).schema());
+        StoredSegment.open(part, locate(part), loaded, Objects.requireNonNull(settings).schema());
     return part.inline() ? opened.load() : opened;
   }
 
   private KeyRun openKeys(Part part) {
-    return new KeyRun(part, parts.locate(record, part));
+    return new KeyRun(part, locate(part));
   }
 
   private List<StoredSegment> segmentsOf(PartId.Kind kind) {

@@ -11,7 +11,6 @@ import tessera.index.write.RowSegments;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
-import tessera.store.segment.StoredSegment;
 
 /**
  * The parts that the kept states share, each listed once, and an estimate of the heap that those
@@ -94,7 +93,7 @@ final class RetainedParts {
 
   /** An open segment has an object for each column, however few its listings. */
   private static long partBytes(StoredPart part, Manifest manifest) {
-    if (!(part instanceof StoredSegment)) {
+    if (!part.id().kind().isSegment()) {
       return PART_BYTES;
     }
     Schema schema =

@@ -12,6 +12,7 @@ import tessera.store.log.Log;
 import tessera.store.log.LogRecord;
 import tessera.store.log.SeqJump;
 import tessera.store.manifest.EpochHistory;
+import tessera.store.manifest.LogState;
 import tessera.store.manifest.LostParts;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.Replay;
@@ -44,18 +45,19 @@ public final class Salvage implements Replay.Parts {
         new EpochHistory.Term(
             new LogId(epoch, LogPosition.START.next()), left.seq(), SeqJump.BY_EPOCH);
     return new Manifest(
-        new LogId(epoch, left.position()),
-        term.openingSeq(),
-        left.turnoverBytes(),
-        left.servedMillis(),
-        left.deletesKeptFromMillis(),
-        new Edit.Reclaim(left.position(), term.openingSeq()),
-        new EpochHistory(List.of(term), left.history().ancestors()),
+        new LogState(
+            new LogId(epoch, left.position()),
+            term.openingSeq(),
+            left.turnoverBytes(),
+            left.servedMillis(),
+            new Edit.Reclaim(left.position(), term.openingSeq()),
+            new EpochHistory(List.of(term), left.history().ancestors(), List.of()),
+            left.group(),
+            left.keyRuns(),
+            left.round(),
+            left.log().untrimmed()),
         left.settings(),
-        left.group(),
-        left.segments(),
-        left.versions(),
-        left.keyRuns());
+        left.index());
   }
 
   @Override

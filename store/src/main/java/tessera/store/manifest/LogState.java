@@ -1,0 +1,50 @@
+package tessera.store.manifest;
+
+import java.util.List;
+import java.util.Optional;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.keys.KeyRun;
+import tessera.store.log.Edit;
+import tessera.store.round.Round;
+
+/**
+ * What a log's records add up to, apart from listings and the configuration. It is all that the
+ * primary's group of a partitioned cluster has.
+ *
+ * @param turnoverBytes all the log that commits and merges have written and all the files that they
+ *     have retired. The difference between two states is what keeping the older one costs.
+ * @param servedMillis for how long primaries have served, by which keys age
+ * @param reclaimed the group's reclaim point
+ * @param round the number of the last round that was decided or published here, or 0
+ * @param untrimmed in the primary's group, the last rounds, which some partition may lack
+ */
+public record LogState(
+    LogId id,
+    long seq,
+    long turnoverBytes,
+    long servedMillis,
+    Edit.Reclaim reclaimed,
+    EpochHistory history,
+    Optional<Edit.Group> group,
+    List<KeyRun> keyRuns,
+    long round,
+    List<Round> untrimmed) {
+  static final LogState EMPTY =
+      new LogState(
+          LogId.START,
+          0,
+          0,
+          0,
+          new Edit.Reclaim(LogPosition.START, 0),
+          EpochHistory.EMPTY,
+          Optional.empty(),
+          List.of(),
+          0,
+          List.of());
+
+  public LogState {
+    keyRuns = List.copyOf(keyRuns);
+    untrimmed = List.copyOf(untrimmed);
+  }
+}
