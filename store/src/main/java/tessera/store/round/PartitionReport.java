@@ -1,0 +1,21 @@
+package tessera.store.round;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a partition's builder stands.
+ *
+ * @param loggedRound the last round whose {@code PUBLISH} it has logged or queued
+ * @param committedRound the last whose {@code PUBLISH} its group has committed
+ * @param attempt the one that it is working on or has voted on
+ * @param mergesBehind whether so many parts await merging that it should be sent no lines
+ * @param wantedFloor the version floor that its clock and its versions call for, or 0
+ */
+public record PartitionReport(
+    long loggedRound,
+    long committedRound,
+    @Nullable Attempt attempt,
+    boolean mergesBehind,
+    long wantedFloor) {
+  public static final PartitionReport NONE = new PartitionReport(0, 0, null, false, 0);
+}
