@@ -52,6 +52,7 @@ import tessera.cluster.env.Message.StatusReply;
 import tessera.cluster.env.Message.TakeOver;
 import tessera.cluster.env.Network;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.env.NodePlacer;
 import tessera.cluster.env.NodePoller;
 import tessera.cluster.env.NodeSettings;
 import tessera.cluster.env.PeerGate;
@@ -88,6 +89,7 @@ import tessera.store.Store;
 import tessera.store.checkpoint.Image;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop;
+import tessera.store.id.GroupId;
 import tessera.store.id.LogPosition;
 import tessera.store.log.ValidLogEnd;
 
@@ -122,6 +124,12 @@ public final class Node implements Network.Listener, AutoCloseable {
     store =
         Store.open(
             environment.disk(), loop, environment.random(), settings.tuning(), this::onDamage);
+    try {
+      NodePlacer.requireAgreement(settings, store);
+    } catch (IllegalArgumentException misplaced) {
+      store.close();
+      throw misplaced;
+    }
     self = new LocalNode(settings, environment, store, new News());
     gate = new PeerGate(self, this::admitted);
     Freshness freshness = new Freshness(self);
@@ -217,16 +225,17 @@ public final class Node implements Network.Listener, AutoCloseable {
     if (!closed && envelope.clusterId() != store.clusterId()) {
       context.coordination().doubt();
     }
-    if (closed
-        || store.clusterId() == 0
-        || envelope.clusterId() != store.clusterId()
-        || !context.coordination().believes(envelope.epoch())) {
+    if (closed || !heeds(envelope)) {
       return;
     }
     Member from = envelope.from();
+    boolean isOwnGroup = from.group().equals(self.group());
     self.heardFrom(from);
+    self.directory().learnFrom(envelope);
     route.heardFrom(from);
-    self.promise(envelope.epoch());
+    if (isOwnGroup) {
+      self.promise(envelope.epoch());
+    }
     if (roleState instanceof Inactive && Inactive.ignores(envelope.message())) {
       return;
     }
@@ -264,7 +273,10 @@ public final class Node implements Network.Listener, AutoCloseable {
           repairing.onChunk(from, chunk);
       case Chunk chunk -> context.fetcher().onChunk(from, chunk);
       case Leaving _ -> self.noteLeaving(from);
-      case Outdated _ -> {}
+      case Message.AskLeader _ -> self.send(from, new Message.LeaderReply());
+      case Message.AskMembers _ ->
+          self.send(from, new Message.Members(self.directory().allMembers()));
+      case Outdated _, Message.LeaderReply _, Message.Members _ -> {}
       case Follow _,
           Leave _,
           Append _,
@@ -281,13 +293,26 @@ public final class Node implements Network.Listener, AutoCloseable {
           Invite _,
           HandOver _,
           TakeOver _ -> {
-        if (envelope.epoch().equals(self.epoch())) {
+        if (isOwnGroup && envelope.epoch().equals(self.epoch())) {
           receivedInEpoch(from, envelope.message());
         } else {
           self.send(from, new Outdated());
         }
       }
     }
+  }
+
+  /** Each group counts its own epochs, so another's says nothing here. */
+  private boolean heeds(Envelope envelope) {
+    GroupId sender = envelope.from().group();
+    if (store.clusterId() == 0
+        || envelope.clusterId() != store.clusterId()
+        || sender.partitions() != self.group().partitions()) {
+      return false;
+    }
+    return sender.equals(self.group())
+        ? context.coordination().believes(envelope.epoch())
+        : envelope.message().crossesGroups();
   }
 
   /** These messages mean something only between two nodes of one epoch. */
@@ -352,6 +377,7 @@ public final class Node implements Network.Listener, AutoCloseable {
       context.freshness().update();
       readiness.tick(
           roleState.leads() || roleState instanceof Inactive ? 0 : roleState.path().size() - 1);
+      self.directory().tick();
       context.children().tick();
       context.assembler().tick();
       context.latest().tick();
@@ -446,6 +472,13 @@ public final class Node implements Network.Listener, AutoCloseable {
     public void newRoster() {
       context.fallback().onRoster();
       context.freshness().restartSilence();
+    }
+
+    @Override
+    public void placed() {
+      if (roleState instanceof Replica) {
+        moveTo(new Replica(context));
+      }
     }
 
     @Override

@@ -14,6 +14,7 @@ import tessera.cluster.env.Network.Envelope;
 import tessera.cluster.group.Member;
 import tessera.cluster.net.FrameCodec;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 
 /** A peer's frame closes its connection, or holds a message that can be passed on unchanged. */
 final class Frames implements Target {
@@ -38,6 +39,8 @@ final class Frames implements Target {
           "node-1",
           byte[].class,
           new byte[] {1, 2, 3},
+          GroupId.class,
+          new GroupId(1, 3),
           Duration.class,
           Duration.ofSeconds(1));
 

@@ -30,6 +30,7 @@ import tessera.store.file.FileLease;
 import tessera.store.file.Jobs;
 import tessera.store.file.UnknownFormatException;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.identity.IdentityFile;
@@ -173,9 +174,19 @@ public final class Store implements AutoCloseable {
     return identity.clusterId();
   }
 
-  /** Durably binds the disk to a cluster, before its first record. */
+  /** The group that this disk belongs to; {@link GroupId#SOLE} before {@link #join}. Any thread. */
+  public GroupId groupId() {
+    return identity.groupId();
+  }
+
+  /** Durably binds the disk to one group of a cluster, before its first record. */
+  public void join(long clusterId, GroupId group) {
+    identity.join(clusterId, group);
+  }
+
+  /** The same for a cluster of one partition. */
   public void join(long clusterId) {
-    identity.join(clusterId);
+    join(clusterId, GroupId.SOLE);
   }
 
   /** Durably passes the disk, with its log, to a new cluster, and promises that one's epoch. */

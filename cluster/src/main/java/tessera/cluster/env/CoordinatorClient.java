@@ -5,19 +5,23 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.api.Role;
 import tessera.cluster.env.Message.NodeReport;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Coordinator;
+import tessera.cluster.group.Coordinator.Sighting;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.ElectionQuorum;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.store.config.Config;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
 
 /**
@@ -44,6 +48,7 @@ public final class CoordinatorClient {
   private final LocalNode self;
   private final Coordinator coordinator;
   private final NodePoller poller;
+  private final NodePlacer placer;
   private final IntervalTimer complaints;
   private final IntervalTimer doubts;
   private boolean joined;
@@ -56,6 +61,7 @@ public final class CoordinatorClient {
 
   public CoordinatorClient(LocalNode self, Coordinator coordinator, NodePoller poller) {
     this.poller = poller;
+    this.placer = new NodePlacer(self, coordinator);
     this.doubts = new IntervalTimer(self, EAGER_POLL);
     this.self = self;
     this.coordinator = coordinator;
@@ -75,7 +81,7 @@ public final class CoordinatorClient {
         glance();
       }
     } else {
-      coordinator.glance(endingPoll(this::join));
+      findOwnRecord(endingPoll(this::join));
     }
   }
 
@@ -93,7 +99,7 @@ public final class CoordinatorClient {
     } else if (joined) {
       readRegistry(done);
     } else {
-      coordinator.glance(
+      findOwnRecord(
           read -> {
             join(read);
             if (joined) {
@@ -121,6 +127,13 @@ public final class CoordinatorClient {
   /** For what only operators ask. The record is to be read and changed through this class. */
   public Coordinator coordinator() {
     return coordinator;
+  }
+
+  /** {@link Coordinator#sightings}, of this node's own group. */
+  public void sightings(Set<String> except, Consumer<Optional<List<Sighting>>> done) {
+    Predicate<Sighting> isOwn = sighting -> sighting.member().group().equals(self.group());
+    coordinator.sightings(
+        except, found -> done.accept(found.map(all -> all.stream().filter(isOwn).toList())));
   }
 
   /** Whether the record was last found to stand in for one that was lost. */
@@ -166,6 +179,8 @@ public final class CoordinatorClient {
   private void glance() {
     Epoch promised = self.epoch();
     coordinator.glance(
+        self.store().clusterId(),
+        self.group(),
         read -> read.filter(found -> isOurs(found, promised)).ifPresent(this::learn));
   }
 
@@ -192,6 +207,8 @@ public final class CoordinatorClient {
   public void read(Consumer<Optional<Versioned>> done) {
     Roster known = known();
     coordinator.read(
+        self.store().clusterId(),
+        self.group(),
         read -> {
           Optional<Versioned> ours = read.filter(found -> isOurs(found, known.epoch()));
           if (ours.isPresent() && ours.get().record().mayStandInForALostOne()) {
@@ -288,6 +305,45 @@ public final class CoordinatorClient {
     self.learn(read.record().roster());
   }
 
+  /**
+   * Binds an empty disk to the cluster and to a group, and reads that group's record. It gives
+   * another cluster's if the coordinators serve that.
+   */
+  private void findOwnRecord(Consumer<Optional<Versioned>> done) {
+    coordinator.glance(
+        self.store().clusterId(),
+        self.group().primaryGroup(),
+        first -> {
+          long own = self.store().clusterId();
+          if (first.isEmpty() || (own != 0 && !isOfThisCluster(first.get().record()))) {
+            done.accept(first);
+            return;
+          }
+          placer.place(
+              first.get().record().group().partitions(),
+              group ->
+                  group.ifPresentOrElse(
+                      placed -> enter(first.get(), placed, done),
+                      () -> done.accept(Optional.empty())));
+        });
+  }
+
+  private void enter(Versioned first, GroupId group, Consumer<Optional<Versioned>> done) {
+    if (self.store().clusterId() == 0) {
+      self.join(first.record().clusterId(), group);
+    }
+    if (self.group().ordersWrites()) {
+      done.accept(Optional.of(first));
+    } else {
+      coordinator.glance(self.store().clusterId(), self.group(), done);
+    }
+  }
+
+  private boolean isOfThisCluster(ClusterRecord record) {
+    return record.clusterId() == self.store().clusterId()
+        && record.group().partitions() == self.group().partitions();
+  }
+
   private void join(Optional<Versioned> read) {
     if (joined) {
       // A poll and an operator's request have both asked.
@@ -300,11 +356,12 @@ public final class CoordinatorClient {
       }
       return;
     }
-    if (self.store().clusterId() == 0) {
-      self.store().join(read.get().record().clusterId());
-    }
+
     if (isOurs(read.get(), self.epoch())) {
-      LOG.info("Joined cluster {}", self.store().clusterId());
+      LOG.info(
+          "Joined cluster {}{}",
+          self.store().clusterId(),
+          self.group().isPartitioned() ? ", in " + self.group() : "");
       joined = true;
       learn(read.get());
       register();
@@ -322,6 +379,15 @@ public final class CoordinatorClient {
             "The data directory belongs to cluster {}, but the coordinators serve cluster {}",
             self.store().clusterId(),
             record.clusterId());
+      }
+      return false;
+    }
+    if (!record.group().equals(self.group())) {
+      if (complaints.isDue()) {
+        LOG.error(
+            "The data directory belongs to {}, but these coordinators were set up with --partitions {}",
+            self.group(),
+            record.group().partitions());
       }
       return false;
     }

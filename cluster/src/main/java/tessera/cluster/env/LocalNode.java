@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ import tessera.store.config.Formats;
 import tessera.store.config.Tuning;
 import tessera.store.env.Loop;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 
@@ -34,17 +36,21 @@ public final class LocalNode {
 
     void newRoster();
 
-    /** The cluster uses a format that this node does not read. */
+    /** The cluster uses a format that this node does not read, or has no place for it. */
     void unreadable(String why);
 
     /** The coordinators hold the record of another cluster, which this node may be named in. */
     void otherCluster(ClusterRecord record);
+
+    /** An empty disk has joined a group of a partitioned cluster. */
+    void placed();
   }
 
   private final NodeSettings settings;
   private final Environment environment;
   private final Store store;
   private final Listener listener;
+  private final GroupDirectory directory;
   private final Set<String> unreachable = new HashSet<>();
   private final Map<String, Member> leaving = new HashMap<>();
   private @Nullable Member replacedPrimary;
@@ -73,6 +79,7 @@ public final class LocalNode {
     this.lastId = environment.random().nextLong(1L << 62);
     this.readAtNanos = environment.loop().nanos();
     this.member = incarnate();
+    this.directory = new GroupDirectory(this);
   }
 
   public Member member() {
@@ -81,6 +88,30 @@ public final class LocalNode {
 
   public String name() {
     return settings.name();
+  }
+
+  /**
+   * An empty node's is {@link GroupId#SOLE} until it joins, and never changes after. Any thread.
+   */
+  public GroupId group() {
+    return store.groupId();
+  }
+
+  /** The other groups. All else that this class knows of other nodes is of the node's own. */
+  public GroupDirectory directory() {
+    return directory;
+  }
+
+  OptionalInt chosenPartition() {
+    return settings.partition();
+  }
+
+  void join(long clusterId, GroupId group) {
+    store.join(clusterId, group);
+    if (group.isPartitioned()) {
+      member = incarnate();
+      listener.placed();
+    }
   }
 
   /** Becomes a new incarnation, because the store has given up records. */
@@ -106,7 +137,8 @@ public final class LocalNode {
         store.diskId(),
         settings.peer(),
         settings.http(),
-        settings.zone());
+        settings.zone(),
+        store.groupId());
   }
 
   public Tuning tuning() {
@@ -207,12 +239,14 @@ public final class LocalNode {
     return roster.epoch().equals(epoch()) ? roster.primary() : Optional.empty();
   }
 
-  /** The registered nodes, by name, as last read. */
+  /** The group's registered nodes, by name, as last read. */
   public List<Member> registry() {
     return registry;
   }
 
-  void setRegistry(List<Member> members) {
+  void setRegistry(List<Member> ofAllGroups) {
+    List<Member> members = ofAllGroups.stream().filter(run -> run.group().equals(group())).toList();
+    directory.setRegistry(ofAllGroups);
     // A run that has just registered has had no connection to break.
     Set<Member> before = new HashSet<>(registry);
     members.stream()
@@ -271,13 +305,13 @@ public final class LocalNode {
   }
 
   public void send(Member to, Message message) {
-    environment.network().send(to.peer(), envelope(message));
+    environment.network().send(to.peer(), envelope(to, message));
   }
 
   /** Sends bulk whose order does not matter, on several connections if it has far to go. */
   public void sendInAnyOrder(Member to, Message message) {
     if (isFarFrom(to)) {
-      environment.network().sendUnordered(to.peer(), envelope(message));
+      environment.network().sendUnordered(to.peer(), envelope(to, message));
     } else {
       send(to, message);
     }
@@ -292,8 +326,14 @@ public final class LocalNode {
     environment.network().knock(at.peer(), done);
   }
 
-  private Envelope envelope(Message message) {
-    return new Envelope(store.clusterId(), member, epoch(), message);
+  private Envelope envelope(Member to, Message message) {
+    return new Envelope(
+        store.clusterId(),
+        member,
+        epoch(),
+        message,
+        Formats.WIRE,
+        directory.newsFor(to, message).orElse(null));
   }
 
   /**

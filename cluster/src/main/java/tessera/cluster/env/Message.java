@@ -44,6 +44,28 @@ public sealed interface Message {
     };
   }
 
+  /** Whether a node heeds it from another group too. Nothing about a group's own log may. */
+  default boolean crossesGroups() {
+    return switch (this) {
+      case AskLeader _, LeaderReply _, AskMembers _, Members _, AskStatus _, StatusReply _ -> true;
+      case Forward _, Settle _, Reconfigure _, Relay _ -> true;
+      case Wanted _, AskWanted _, Forwarded _, Bounced _, Working _ -> true;
+      default -> false;
+    };
+  }
+
+  // The directory of groups.
+
+  /** Any node of any group answers at once. Both envelopes name their senders' leaders. */
+  record AskLeader() implements Message {}
+
+  record LeaderReply() implements Message {}
+
+  /** From a node that has not been able to read the registry since it started. */
+  record AskMembers() implements Message {}
+
+  record Members(List<Member> ofAllGroups) implements Message {}
+
   // Heartbeats.
 
   /** A child's heartbeat to its parent; or, without a report, a look at a possible parent. */

@@ -1,7 +1,9 @@
 package tessera.cluster.env;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.group.Leader;
 import tessera.cluster.group.Member;
 import tessera.store.config.Formats;
 import tessera.store.id.Epoch;
@@ -45,12 +47,24 @@ public interface Network {
   void knock(String peerAddress, Consumer<Door> done);
 
   /**
-   * A message with its sender, and the epoch that the sender had promised.
+   * A message with its sender, and the epoch that the sender had promised in its own group.
    *
    * @param wire the newest wire format that the sender reads; absent up to release 0.3.0
+   * @param leader for the receiver's {@link GroupDirectory}
    */
   record Envelope(
-      long clusterId, Member from, Epoch epoch, Message message, @Nullable Integer wire) {
+      long clusterId,
+      Member from,
+      Epoch epoch,
+      Message message,
+      @Nullable Integer wire,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Leader leader) {
+
+    public Envelope(
+        long clusterId, Member from, Epoch epoch, Message message, @Nullable Integer wire) {
+      this(clusterId, from, epoch, message, wire, null);
+    }
+
     public Envelope(long clusterId, Member from, Epoch epoch, Message message) {
       this(clusterId, from, epoch, message, Formats.WIRE);
     }

@@ -6,18 +6,31 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
+import tessera.store.id.GroupId;
 
 /**
- * The coordinator's one compare-and-set record. Only the roster changes, until a new cluster's
- * record takes its place.
+ * The coordinator's compare-and-set record for one group. Only the roster changes, until a new
+ * cluster's record takes its place.
  *
  * @param origin only of a cluster that was restored or founded from another
+ * @param place its {@link #group}, which is left out in a cluster of one partition
  */
 public record ClusterRecord(
     long clusterId,
     Config config,
     Roster roster,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ClusterOrigin origin) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ClusterOrigin origin,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GroupId place) {
+
+  public ClusterRecord {
+    place = GroupId.SOLE.equals(place) ? null : place;
+  }
+
+  public ClusterRecord(
+      long clusterId, Config config, Roster roster, @Nullable ClusterOrigin origin) {
+    this(clusterId, config, roster, origin, null);
+  }
+
   public ClusterRecord(long clusterId, Config config, Roster roster) {
     this(clusterId, config, roster, null);
   }
@@ -50,6 +63,15 @@ public record ClusterRecord(
   }
 
   public ClusterRecord with(Roster next) {
-    return new ClusterRecord(clusterId, config, next, origin);
+    return new ClusterRecord(clusterId, config, next, origin, place);
+  }
+
+  public GroupId group() {
+    return place == null ? GroupId.SOLE : place;
+  }
+
+  /** The same record, as the first of another group. */
+  public ClusterRecord forGroup(GroupId other) {
+    return new ClusterRecord(clusterId, config, roster, origin, other);
   }
 }

@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import tessera.store.id.GroupId;
 
 /**
- * The cluster's record and the registry of its nodes. Called on the loop, and never blocks it. Each
- * callback runs there exactly once: within about a second, or for the record within several if
- * earlier calls ran out of time.
+ * Each group's record, and the registry of all the cluster's nodes. Called on the loop, and never
+ * blocks it. Each callback runs there exactly once: within about a second, or for the record within
+ * several if earlier calls ran out of time.
  */
 public interface Coordinator {
   /** A record, and the version by which the coordinator knows it. */
@@ -22,14 +24,20 @@ public interface Coordinator {
   record Server(String address, boolean up) {}
 
   /**
-   * Reads the record as of some moment during the call. Empty if that failed, or before {@code
-   * init}.
+   * Reads a group's record as of some moment during the call. Empty if that failed, or before
+   * {@code init}. The record of a group that orders writes is found whatever the cluster id and the
+   * count of partitions, so it may be another cluster's.
    */
-  void read(Consumer<Optional<Versioned>> done);
+  void read(long clusterId, GroupId group, Consumer<Optional<Versioned>> done);
+
+  /** Reads the record of the group that orders writes, in whichever cluster it now serves. */
+  default void read(Consumer<Optional<Versioned>> done) {
+    read(0, GroupId.SOLE, done);
+  }
 
   /** As {@link #read}, but cheap enough for every node at once, and perhaps out of date. */
-  default void glance(Consumer<Optional<Versioned>> done) {
-    read(done);
+  default void glance(long clusterId, GroupId group, Consumer<Optional<Versioned>> done) {
+    read(clusterId, group, done);
   }
 
   /**
@@ -37,6 +45,12 @@ public interface Coordinator {
    * surely happened. Empty says nothing: the change may have landed, or may land later.
    */
   void compareAndSet(Versioned expected, ClusterRecord next, Consumer<Optional<Versioned>> done);
+
+  /**
+   * Changes the placements in one atomic step, and gives what they then are. Empty if that may have
+   * failed. The change may be run several times, on any thread.
+   */
+  void place(UnaryOperator<Placements> change, Consumer<Optional<Placements>> done);
 
   /** Keeps this node in the registry while it runs, in place of any earlier entry with its name. */
   void register(Member self);

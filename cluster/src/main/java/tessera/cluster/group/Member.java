@@ -1,5 +1,9 @@
 package tessera.cluster.group;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
+import tessera.store.id.GroupId;
+
 /**
  * One run of one node.
  *
@@ -7,9 +11,30 @@ package tessera.cluster.group;
  * @param diskId random; renewed only when the node knowingly loses records
  * @param peer HOST:PORT, where other nodes reach it
  * @param http HOST:PORT, where clients reach it
+ * @param place its {@link #group}, which is left out in a cluster of one partition
  */
 public record Member(
-    String name, long incarnation, long diskId, String peer, String http, String zone) {
+    String name,
+    long incarnation,
+    long diskId,
+    String peer,
+    String http,
+    String zone,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GroupId place) {
+
+  public Member {
+    place = GroupId.SOLE.equals(place) ? null : place;
+  }
+
+  /** A member of a cluster of one partition. */
+  public Member(String name, long incarnation, long diskId, String peer, String http, String zone) {
+    this(name, incarnation, diskId, peer, http, zone, null);
+  }
+
+  public GroupId group() {
+    return place == null ? GroupId.SOLE : place;
+  }
+
   /** Whether the two are runs at one address, of which only one can be there to answer. */
   public boolean sharesAddressWith(Member other) {
     return peer.equals(other.peer);
@@ -32,6 +57,6 @@ public record Member(
 
   /** The node as it would be after giving up its log. */
   public Member emptied() {
-    return new Member(name, ~incarnation, ~diskId, peer, http, zone);
+    return new Member(name, ~incarnation, ~diskId, peer, http, zone, place);
   }
 }

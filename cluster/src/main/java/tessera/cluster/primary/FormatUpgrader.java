@@ -50,7 +50,7 @@ final class FormatUpgrader {
 
   void tick() {
     if (polling.isDue() && isNewer(self.reads().newest())) {
-      context.coordination().coordinator().sightings(Set.of(self.name()), this::poll);
+      context.coordination().sightings(Set.of(self.name()), this::poll);
     }
   }
 

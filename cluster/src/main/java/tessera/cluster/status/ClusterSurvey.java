@@ -137,7 +137,6 @@ public final class ClusterSurvey {
     var looked = new CompletableFuture<Boolean>();
     context
         .coordination()
-        .coordinator()
         .sightings(
             Set.copyOf(answered),
             found -> {

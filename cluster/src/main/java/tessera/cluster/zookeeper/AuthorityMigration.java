@@ -85,7 +85,8 @@ public final class AuthorityMigration {
         List<ACL> acl = Collections.singletonList(new ACL(Perms.ALL, new Id("x509", own)));
         repeat(CoordinatorTls.asFormer(asFormer, signers), session -> passOn(session, acl));
       }
-      repeat(tls, session -> ClusterRecordStore.glance(session).isPresent());
+      repeat(
+          tls, session -> ClusterRecordStore.glance(session, ClusterRecordStore.PATH).isPresent());
       Path draft = note.resolveSibling(FILE + ".new");
       Files.move(Files.writeString(draft, own, CREATE, TRUNCATE_EXISTING, SYNC), note, ATOMIC_MOVE);
     } catch (IOException | InterruptedException | RuntimeException e) {

@@ -1,8 +1,11 @@
 package tessera.cluster.zookeeper;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.apache.zookeeper.KeeperException;
@@ -19,16 +22,22 @@ import tessera.cluster.net.Address;
 import tessera.cluster.net.FrameCodec;
 import tessera.store.config.Config;
 import tessera.store.config.Limits;
+import tessera.store.id.GroupId;
 
 /**
- * The cluster's record. Any thread may call it. A call blocks for a second at most, or for up to
- * eight after slow or failed ones, and throws an {@link IOException} if no quorum answered, when a
- * write may yet land, or a {@link CoordinatorRefusal}.
+ * The records of the cluster's groups. Any thread may call it. A call blocks for a second at most,
+ * or for up to eight after slow or failed ones, and throws an {@link IOException} if no quorum
+ * answered, when a write may yet land, or a {@link CoordinatorRefusal}.
  */
 public final class ClusterRecordStore {
   static final String ROOT = "/tessera";
 
-  private static final String PATH = ROOT + "/record";
+  static final String PATH = ROOT + "/record";
+  private static final String PARTITIONS = ROOT + "/partitions";
+
+  /** Comes before the frame in a partitioned cluster, so that no earlier release can read it. */
+  private static final byte[] PARTITIONED = "partitioned:".getBytes(US_ASCII);
+
   private static final int ANY_VERSION = -1;
   private static final FrameCodec<ClusterRecord> CODEC = new FrameCodec<>(ClusterRecord.class);
 
@@ -50,57 +59,83 @@ public final class ClusterRecordStore {
     }
   }
 
-  /** Empty before {@link #createIfAbsent}. */
+  /** The record of the group that orders writes. Empty before {@link #createIfAbsent}. */
   public Optional<Versioned> read() throws IOException {
-    return sessions.race(ClusterRecordStore::readIn);
+    return readAt(PATH);
   }
 
-  /** Returns the record that then stands, which is an earlier one if there was any. */
+  Optional<Versioned> readAt(String path) throws IOException {
+    return sessions.race(session -> readIn(session, path));
+  }
+
+  /** With the cluster id in its path, what an unfinished {@code init} has left is never read. */
+  static String pathOf(long clusterId, GroupId group) {
+    return group.ordersWrites() ? PATH : PARTITIONS + "/" + clusterId + "-" + group.partition();
+  }
+
+  /**
+   * Takes the record of the group that orders writes, and creates the partitions' before it.
+   * Returns the one that then stands, which is an earlier one if there was any.
+   */
   public ClusterRecord createIfAbsent(ClusterRecord first) throws IOException {
-    byte[] frame = CODEC.encode(first);
+    if (first.group().isPartitioned() && read().isEmpty()) {
+      for (GroupId partition : first.group().partitionGroups()) {
+        createOne(first.forGroup(partition));
+      }
+    }
+    return createOne(first);
+  }
+
+  private ClusterRecord createOne(ClusterRecord first) throws IOException {
+    String path = pathOf(first.clusterId(), first.group());
+    byte[] frame = encode(first);
     return sessions.race(
         session -> {
           create(session, ROOT, new byte[0]);
-          create(session, PATH, frame);
-          return readIn(session).orElseThrow().record();
+          if (!first.group().ordersWrites()) {
+            create(session, PARTITIONS, new byte[0]);
+          }
+          create(session, path, frame);
+          return readIn(session, path).orElseThrow().record();
         });
   }
 
   /** Empty if the record is neither the expected one nor its successor {@code next}. */
   public Optional<Versioned> compareAndSet(Versioned expected, ClusterRecord next)
       throws IOException {
-    byte[] frame = CODEC.encode(next);
+    String path = pathOf(next.clusterId(), next.group());
+    byte[] frame = encode(next);
     var written = new Versioned(next, expected.version() + 1);
     return sessions.race(
         session -> {
           // Versions repeat after an ensemble is rolled back, so the content must agree as well.
-          Optional<Versioned> found = readIn(session);
+          Optional<Versioned> found = readIn(session, path);
           if (found.equals(Optional.of(expected))) {
             try {
-              session.setData(PATH, frame, expected.version());
+              session.setData(path, frame, expected.version());
               return Optional.of(written);
             } catch (KeeperException.BadVersionException e) {
               // Most likely this same write, through another server, came first.
-              found = readIn(session);
+              found = readIn(session, path);
             }
           }
           return found.filter(written::equals);
         });
   }
 
-  static Optional<Versioned> readIn(ZooKeeper session)
+  static Optional<Versioned> readIn(ZooKeeper session, String path)
       throws KeeperException, InterruptedException {
     catchUp(session);
-    return glance(session);
+    return glance(session, path);
   }
 
   /** What the session's server has, which may be behind the others. */
-  static Optional<Versioned> glance(ZooKeeper session)
+  static Optional<Versioned> glance(ZooKeeper session, String path)
       throws KeeperException, InterruptedException {
     try {
       var stat = new Stat();
-      byte[] frame = session.getData(PATH, false, stat);
-      return Optional.of(new Versioned(CODEC.decode(frame), stat.getVersion()));
+      byte[] frame = session.getData(path, false, stat);
+      return Optional.of(new Versioned(decode(frame), stat.getVersion()));
     } catch (KeeperException.NoNodeException e) {
       return Optional.empty();
     }
@@ -129,5 +164,17 @@ public final class ClusterRecordStore {
     } catch (KeeperException.NodeExistsException e) {
       // The first creation stands.
     }
+  }
+
+  private static byte[] encode(ClusterRecord record) {
+    byte[] frame = CODEC.encode(record);
+    return record.group().isPartitioned()
+        ? ByteBuffer.allocate(PARTITIONED.length + frame.length).put(PARTITIONED).put(frame).array()
+        : frame;
+  }
+
+  private static ClusterRecord decode(byte[] data) {
+    int start = Arrays.mismatch(data, PARTITIONED) == PARTITIONED.length ? PARTITIONED.length : 0;
+    return CODEC.decode(Arrays.copyOfRange(data, start, data.length));
   }
 }

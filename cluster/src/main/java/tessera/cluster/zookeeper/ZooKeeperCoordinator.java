@@ -15,12 +15,16 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.apache.zookeeper.data.ACL;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Coordinator;
 import tessera.cluster.group.Member;
+import tessera.cluster.group.Placements;
 import tessera.cluster.net.Address;
+import tessera.store.id.GroupId;
 
 /** A node's {@link Coordinator}: it moves the blocking calls off the loop, and their answers on. */
 public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
@@ -42,6 +46,7 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   private final ClusterRecordStore record;
   private final NodeRegistry registry;
   private final EnsembleMonitor checks;
+  private final List<ACL> acl;
   private final ScheduledThreadPoolExecutor registryThread =
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("registry").daemon().factory(), (_, _) -> {});
@@ -52,8 +57,8 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   private CompletableFuture<Optional<List<Member>>> listing =
       CompletableFuture.completedFuture(Optional.empty());
 
-  private CompletableFuture<Optional<Versioned>> glancing =
-      CompletableFuture.completedFuture(Optional.empty());
+  private final Map<String, CompletableFuture<Optional<Versioned>>> glancingByPath =
+      new HashMap<>();
 
   private long maintenanceDueNanos = System.nanoTime();
   private final Map<String, Long> complaintDueNanos = new HashMap<>();
@@ -65,6 +70,7 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   ZooKeeperCoordinator(
       List<Address> coordinators, CoordinatorTls tls, Executor loop, Duration session) {
     this.loop = loop;
+    this.acl = tls.acl();
     this.record = new ClusterRecordStore(coordinators, tls);
     this.checks = new EnsembleMonitor(coordinators, tls);
     ClusterRecordStore.warmUp();
@@ -73,22 +79,24 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   }
 
   @Override
-  public void read(Consumer<Optional<Versioned>> done) {
-    offload(record::read, done);
+  public void read(long clusterId, GroupId group, Consumer<Optional<Versioned>> done) {
+    offload(() -> record.readAt(ClusterRecordStore.pathOf(clusterId, group)), done);
   }
 
   /** Fresh sessions are each a write to the quorum, so this uses the registry's. */
   @Override
-  public void glance(Consumer<Optional<Versioned>> done) {
-    if (glancing.isDone()) {
-      glancing = CompletableFuture.supplyAsync(this::glance, registryThread);
-    }
+  public void glance(long clusterId, GroupId group, Consumer<Optional<Versioned>> done) {
+    glancingByPath.values().removeIf(CompletableFuture::isDone);
+    var glancing =
+        glancingByPath.computeIfAbsent(
+            ClusterRecordStore.pathOf(clusterId, group),
+            path -> CompletableFuture.supplyAsync(() -> glance(path), registryThread));
     answerSoon(glancing, done);
   }
 
-  private Optional<Versioned> glance() {
+  private Optional<Versioned> glance(String path) {
     try {
-      return ClusterRecordStore.glance(registry.session());
+      return ClusterRecordStore.glance(registry.session(), path);
     } catch (Exception e) {
       report("Could not read the record", e);
       return Optional.empty();
@@ -118,6 +126,14 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
       LOG.error("A call to the coordinators failed unexpectedly", e);
     }
     return Optional.empty();
+  }
+
+  @Override
+  public void place(UnaryOperator<Placements> change, Consumer<Optional<Placements>> done) {
+    askSoon(
+        "Could not place a node",
+        () -> PlacementStore.change(registry.session(), acl, change),
+        done);
   }
 
   @Override

@@ -105,7 +105,8 @@ class ClusterRecordStoreTest {
                     session -> {
                       long before = session.setData(ClusterRecordStore.ROOT, null, -1).getMzxid();
                       for (int read = 0; read < 3; read++) {
-                        assertThat(ClusterRecordStore.readIn(session)).contains(CREATED);
+                        assertThat(ClusterRecordStore.readIn(session, ClusterRecordStore.PATH))
+                            .contains(CREATED);
                       }
                       return session.setData(ClusterRecordStore.ROOT, null, -1).getMzxid() - before;
                     }));

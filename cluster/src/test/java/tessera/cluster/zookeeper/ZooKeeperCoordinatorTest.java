@@ -26,6 +26,7 @@ import tessera.cluster.net.Address;
 import tessera.cluster.net.CuttableLink;
 import tessera.store.config.Config;
 import tessera.store.config.Limits;
+import tessera.store.id.GroupId;
 
 @Timeout(120)
 class ZooKeeperCoordinatorTest {
@@ -172,7 +173,7 @@ class ZooKeeperCoordinatorTest {
 
   private Optional<Versioned> glance() throws Exception {
     var answer = new CompletableFuture<Optional<Versioned>>();
-    observer.glance(answer::complete);
+    observer.glance(1, GroupId.SOLE, answer::complete);
     return answer.get(3, SECONDS);
   }
 
@@ -183,7 +184,7 @@ class ZooKeeperCoordinatorTest {
       ensemble.stop(id);
     }
     var read = new CompletableFuture<Optional<Versioned>>();
-    observer.read(read::complete);
+    observer.read(1, GroupId.SOLE, read::complete);
     assertThat(read.get(3, SECONDS)).isEmpty();
     assertThat(glance()).isEmpty();
     assertThat(members()).isEmpty();

@@ -2,14 +2,17 @@ package tessera.sim.world;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.group.ClusterRecord;
@@ -17,13 +20,16 @@ import tessera.cluster.group.Coordinator;
 import tessera.cluster.group.Coordinator.Sighting;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Member;
+import tessera.cluster.group.Placements;
 import tessera.cluster.group.Roster;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
+import tessera.store.id.GroupId;
 
 /**
- * The cluster's record and registry. Every fault is a {@link Rule} that gives chosen calls a {@link
- * Fate}; a call that has no answer after a second fails, whatever becomes of it.
+ * The groups' records and the registry. Where no group is named, it is the one that orders writes.
+ * Every fault is a {@link Rule} that gives chosen calls a {@link Fate}; a call that has no answer
+ * after a second fails, whatever becomes of it.
  */
 public final class SimulatedCoordinator {
   private static final long LATENCY_NANOS = 1_000_000;
@@ -65,16 +71,25 @@ public final class SimulatedCoordinator {
 
   private final World world;
   private final Dice dice;
-  private final List<Roster> proposed = new ArrayList<>();
+  private final GroupId primaryGroup;
+  private final Map<GroupId, Versioned> records = new HashMap<>();
+  private final List<ClusterRecord> proposed = new ArrayList<>();
   private final Map<String, Registration> registry = new TreeMap<>();
   private final List<Rule> rules = new ArrayList<>();
-  private Consumer<Roster> observer = _ -> {};
-  private Versioned current;
+  private Consumer<ClusterRecord> observer = _ -> {};
+  private Placements placements = Placements.NONE;
 
   public SimulatedCoordinator(World world, ClusterRecord initial) {
     this.world = world;
     this.dice = world.dice().fork();
-    current = new Versioned(initial, 0);
+    primaryGroup = initial.group();
+    initialise(initial);
+  }
+
+  private void initialise(ClusterRecord first) {
+    primaryGroup
+        .allGroups()
+        .forEach(group -> records.put(group, new Versioned(first.forGroup(group), 0)));
   }
 
   /** The coordinator as one process sees it. */
@@ -84,13 +99,17 @@ public final class SimulatedCoordinator {
 
   /** Leaves the record as the {@code init} of a release with these formats writes it. */
   public void initialiseWith(Formats formats) {
-    ClusterRecord record = current.record();
+    ClusterRecord record = current().record();
     Config config = record.config().withFormats(formats);
-    current = new Versioned(new ClusterRecord(record.clusterId(), config, record.roster()), 0);
+    initialise(new ClusterRecord(record.clusterId(), config, record.roster()));
   }
 
   public Versioned current() {
-    return current;
+    return current(primaryGroup);
+  }
+
+  public Versioned current(GroupId group) {
+    return Objects.requireNonNull(records.get(group));
   }
 
   public Roster roster() {
@@ -98,35 +117,53 @@ public final class SimulatedCoordinator {
   }
 
   /** The roster, and each that a call already made may yet put in its place. */
+  public List<Roster> possibleRosters(GroupId group) {
+    return Stream.concat(Stream.of(current(group).record()), proposed.stream())
+        .filter(record -> record.group().equals(group))
+        .map(ClusterRecord::roster)
+        .toList();
+  }
+
   public List<Roster> possibleRosters() {
-    return Stream.concat(Stream.of(roster()), proposed.stream()).toList();
+    return possibleRosters(primaryGroup);
   }
 
   /** Shows the observer every roster as it is recorded. */
   public void observe(Consumer<Roster> next) {
-    observer = observer.andThen(next);
+    observe(primaryGroup, next);
+  }
+
+  public void observe(GroupId group, Consumer<Roster> next) {
+    observer =
+        observer.andThen(
+            record -> {
+              if (record.group().equals(group)) {
+                next.accept(record.roster());
+              }
+            });
   }
 
   /** Returns to an earlier record, as an ensemble restored from a backup would. */
   public void rollBackTo(Versioned earlier) {
     world.note(() -> "the coordinator rolls back to " + describe(earlier.record().roster()));
-    current = earlier;
+    records.put(earlier.record().group(), earlier);
   }
 
   /** Starts anew, as a new ensemble does after {@code init --cluster-id}. */
   public void loseAll() {
     world.note(() -> "the coordinator loses its record");
-    ClusterRecord lost = current.record();
-    current = new Versioned(new ClusterRecord(lost.clusterId(), lost.config(), Roster.LOST), 0);
+    ClusterRecord lost = current().record();
+    initialise(new ClusterRecord(lost.clusterId(), lost.config(), Roster.LOST));
     registry.clear();
+    placements = Placements.NONE;
   }
 
   /** The same after the second release's, which writes the record of a new cluster. */
   public void loseAllToAnEarlierInit() {
     loseAll();
-    ClusterRecord record = current.record();
+    ClusterRecord record = current().record();
     Config config = record.config().withFormats(new Formats(2, Formats.SECOND_LOG, 5, 3));
-    current = new Versioned(new ClusterRecord(record.clusterId(), config, Roster.INITIAL), 0);
+    initialise(new ClusterRecord(record.clusterId(), config, Roster.INITIAL));
   }
 
   public Rule impose(Fate fate, Predicate<Call> chosen) {
@@ -143,14 +180,19 @@ public final class SimulatedCoordinator {
   }
 
   private Optional<Versioned> replace(Versioned expected, ClusterRecord next) {
-    if (!current().equals(expected)) {
+    GroupId group = next.group();
+    if (!current(group).equals(expected)) {
       return Optional.empty();
     }
-    current = new Versioned(next, expected.version() + 1);
-    proposed.clear();
-    world.note(() -> "the coordinator records " + describe(next.roster()));
-    observer.accept(next.roster());
-    return Optional.of(current());
+    records.put(group, new Versioned(next, expected.version() + 1));
+    proposed.removeIf(record -> record.group().equals(group));
+    world.note(
+        () ->
+            "the coordinator records "
+                + describe(next.roster())
+                + (group.isPartitioned() ? " for " + group : ""));
+    observer.accept(next);
+    return Optional.of(current(group));
   }
 
   private static String describe(Roster roster) {
@@ -213,7 +255,7 @@ public final class SimulatedCoordinator {
     private final Fate fate;
     private final Predicate<Call> chosen;
     private final List<Runnable> held = new ArrayList<>();
-    private final Versioned atStart = current;
+    private final Map<GroupId, Versioned> atStart = Map.copyOf(records);
     private int caught;
 
     private Rule(Fate fate, Predicate<Call> chosen) {
@@ -248,28 +290,43 @@ public final class SimulatedCoordinator {
     }
 
     @Override
-    public void read(Consumer<Optional<Versioned>> done) {
-      call(new Call(node, Kind.READ, null), () -> Optional.of(current()), done);
+    public void read(long clusterId, GroupId group, Consumer<Optional<Versioned>> done) {
+      call(new Call(node, Kind.READ, null), () -> find(records, group), done);
+    }
+
+    private Optional<Versioned> find(Map<GroupId, Versioned> among, GroupId group) {
+      return Optional.ofNullable(among.get(group.ordersWrites() ? primaryGroup : group));
     }
 
     @Override
-    public void glance(Consumer<Optional<Versioned>> done) {
+    public void glance(long clusterId, GroupId group, Consumer<Optional<Versioned>> done) {
       Rule rule = ruleFor(new Call(node, Kind.READ, null));
       if (rule != null && rule.fate == Fate.NO_QUORUM) {
-        travel(() -> loop.execute(() -> done.accept(Optional.of(rule.atStart))));
+        travel(() -> loop.execute(() -> done.accept(find(rule.atStart, group))));
       } else {
-        read(done);
+        read(clusterId, group, done);
       }
     }
 
     @Override
     public void compareAndSet(
         Versioned expected, ClusterRecord next, Consumer<Optional<Versioned>> done) {
-      if (expected.equals(current())) {
-        proposed.add(next.roster());
+      if (expected.equals(current(next.group()))) {
+        proposed.add(next);
       }
       Call call = new Call(node, Kind.COMPARE_AND_SET, next.roster());
       call(call, () -> replace(expected, next), done);
+    }
+
+    @Override
+    public void place(UnaryOperator<Placements> change, Consumer<Optional<Placements>> done) {
+      call(
+          new Call(node, Kind.KNOWN, null),
+          () -> {
+            placements = change.apply(placements);
+            return Optional.of(placements);
+          },
+          done);
     }
 
     @Override

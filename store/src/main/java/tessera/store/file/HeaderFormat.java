@@ -55,6 +55,11 @@ public record HeaderFormat(int magic, int version, int values) {
         : decode(BadSectors.salvage(file, offset, sizeBytes()));
   }
 
+  /** The version of a stamp that {@link #decodeAt} has found sound. */
+  public int versionAt(Disk.File file, int offset) {
+    return ValueLayouts.wrap(BadSectors.salvage(file, offset, sizeBytes())).getInt(Integer.BYTES);
+  }
+
   /** Decodes the stamp with which an extent ends. */
   public Optional<long[]> decodeFooter(Extent extent) {
     long at = extent.lengthBytes() - sizeBytes();

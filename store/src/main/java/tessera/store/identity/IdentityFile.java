@@ -5,29 +5,39 @@ import tessera.store.env.Disk;
 import tessera.store.file.BadSectors;
 import tessera.store.file.FileSyncer;
 import tessera.store.file.HeaderFormat;
+import tessera.store.file.ValueLayouts;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 import tessera.store.identity.FallbackMarker.EarlierLog;
 
 /**
- * The file {@code identity}: the cluster id, the disk id and the promised epoch.
+ * The file {@code identity}: the cluster id, the group, the disk id and the promised epoch.
  *
  * <p>It holds the same {@link HeaderFormat} at offsets 0 and 4096. A change overwrites and syncs
  * the first and then the second, so it needs no room, survives being torn, and once made cannot be
  * undone by damage to one slot.
+ *
+ * <p>In a partitioned cluster a slot has version 2, which earlier releases refuse, and ends with
+ * the group.
  */
 public final class IdentityFile {
   public static final String NAME = "identity";
   private static final HeaderFormat SLOT = new HeaderFormat(0x44495354, 1, 3); // "TSID"
+  private static final HeaderFormat PARTITIONED_SLOT = new HeaderFormat(SLOT.magic(), 2, 3);
+  private static final HeaderFormat GROUP = new HeaderFormat(0x52475354, 1, 1); // "TSGR"
   private static final HeaderFormat ANCESTOR = new HeaderFormat(0x4e415354, 1, 1); // "TSAN"
   private static final int SPARE_BYTE = 192;
   private static final int ANCESTOR_OFFSET = 320;
   private static final int SECOND_SLOT = 4096;
+
+  private record Slot(long clusterId, GroupId group, long diskId, Epoch promised) {}
 
   private final Disk.File file;
   private final FileSyncer syncer;
   private final LogMarker logMarker;
   private final FallbackMarker fallback;
   private volatile long clusterId;
+  private volatile GroupId group = GroupId.SOLE;
   private long diskId;
   private long ancestorId;
   private Epoch promised = Epoch.NONE;
@@ -38,11 +48,11 @@ public final class IdentityFile {
     syncer = new FileSyncer(file::sync);
     try {
       // Writing it back repairs a bad slot, and saves what a kill or a failed sync left cached.
-      Optional<long[]> first = SLOT.decodeAt(file, 0);
+      Optional<Slot> first = read(0);
       if (first.isPresent()) {
         store(first.get());
       } else {
-        SLOT.decodeAt(file, SECOND_SLOT).ifPresent(values -> write(0, values));
+        read(SECOND_SLOT).ifPresent(slot -> write(0, slot));
       }
       ancestorId = ANCESTOR.decodeAt(file, ANCESTOR_OFFSET).map(values -> values[0]).orElse(0L);
       logMarker = new LogMarker(file, syncer, diskId);
@@ -58,6 +68,11 @@ public final class IdentityFile {
     return clusterId;
   }
 
+  /** Any thread. */
+  public GroupId groupId() {
+    return group;
+  }
+
   public long diskId() {
     return diskId;
   }
@@ -70,11 +85,11 @@ public final class IdentityFile {
     return promised;
   }
 
-  public void join(long cluster) {
-    if (clusterId != 0 && clusterId != cluster) {
-      throw new IllegalStateException("this disk belongs to another cluster");
+  public void join(long cluster, GroupId joined) {
+    if (clusterId != 0 && (clusterId != cluster || !group.equals(joined))) {
+      throw new IllegalStateException("this disk belongs to another cluster or group");
     }
-    store(cluster, diskId, promised.value());
+    store(new Slot(cluster, joined, diskId, promised));
   }
 
   /** The cluster from which the log was brought to a new one, or 0. */
@@ -93,7 +108,7 @@ public final class IdentityFile {
     if (!epoch.isAfter(promised)) {
       throw new IllegalArgumentException("epoch " + promised + " is promised, not " + epoch);
     }
-    store(cluster, diskId, epoch.value());
+    store(new Slot(cluster, group, diskId, epoch));
   }
 
   public void promise(Epoch epoch) {
@@ -101,20 +116,20 @@ public final class IdentityFile {
       throw new IllegalArgumentException("epoch " + promised + " is promised, not " + epoch);
     }
     if (epoch.isAfter(promised)) {
-      store(clusterId, diskId, epoch.value());
+      store(new Slot(clusterId, group, diskId, epoch));
     }
   }
 
   /** Switches, in one step, to the log and checkpoint that are named after another disk id. */
   public void renew(long newDiskId) {
-    store(clusterId, newDiskId, promised.value());
+    store(new Slot(clusterId, group, newDiskId, promised));
     logMarker.switchTo(newDiskId);
   }
 
   /** Switches to a log that was found without an identity, and notes it as such first. */
   public void adoptOrphan(long foundDiskId) {
     logMarker.switchToOrphan(foundDiskId);
-    store(clusterId, foundDiskId, promised.value());
+    store(new Slot(clusterId, group, foundDiskId, promised));
   }
 
   /** The disk id to which {@link #fallBack} would switch, if there is one. */
@@ -146,23 +161,54 @@ public final class IdentityFile {
   }
 
   public long sizeBytes() {
-    return (long) SECOND_SLOT + SLOT.sizeBytes();
+    return (long) SECOND_SLOT + SLOT.sizeBytes() + (group.isPartitioned() ? GROUP.sizeBytes() : 0);
   }
 
   public void close() {
     file.close();
   }
 
-  private void store(long... values) {
-    write(0, values);
-    write(SECOND_SLOT, values);
+  private void store(Slot slot) {
+    write(0, slot);
+    write(SECOND_SLOT, slot);
   }
 
-  private void write(int offset, long[] values) {
-    BadSectors.overwrite(file, offset, SLOT.encode(values));
+  private void write(int offset, Slot slot) {
+    BadSectors.overwrite(file, offset, encode(slot));
     syncer.run();
-    clusterId = values[0];
-    diskId = values[1];
-    promised = new Epoch(values[2]);
+    // A thread that sees the cluster id must see the group too.
+    group = slot.group;
+    clusterId = slot.clusterId;
+    diskId = slot.diskId;
+    promised = slot.promised;
+  }
+
+  private static byte[] encode(Slot slot) {
+    long[] values = {slot.clusterId, slot.diskId, slot.promised.value()};
+    if (!slot.group.isPartitioned()) {
+      return SLOT.encode(values);
+    }
+    return ValueLayouts.wrap(new byte[SLOT.sizeBytes() + GROUP.sizeBytes()])
+        .put(PARTITIONED_SLOT.encode(values))
+        .put(GROUP.encode((long) slot.group.partition() << Integer.SIZE | slot.group.partitions()))
+        .array();
+  }
+
+  private Optional<Slot> read(int offset) {
+    return PARTITIONED_SLOT
+        .decodeAt(file, offset)
+        .flatMap(
+            values ->
+                readGroup(offset)
+                    .map(found -> new Slot(values[0], found, values[1], new Epoch(values[2]))));
+  }
+
+  private Optional<GroupId> readGroup(int slotOffset) {
+    if (PARTITIONED_SLOT.versionAt(file, slotOffset) == SLOT.version()) {
+      return Optional.of(GroupId.SOLE);
+    }
+    return GROUP
+        .decodeAt(file, slotOffset + SLOT.sizeBytes())
+        .map(values -> new GroupId((int) (values[0] >> Integer.SIZE), (int) values[0]));
   }
 }

@@ -1,0 +1,98 @@
+package tessera.cluster.env;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import tessera.cluster.group.Coordinator;
+import tessera.cluster.group.Placements;
+import tessera.store.Store;
+import tessera.store.id.GroupId;
+
+/** Finds a node its group: that of its disk, its operator's choice, or where it is needed most. */
+public final class NodePlacer {
+  /** Nodes that start together are placed together, once no other has come for this long. */
+  private static final Duration QUIET = Duration.ofSeconds(3);
+
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
+
+  private final LocalNode self;
+  private final Coordinator coordinator;
+  private Placements seen = Placements.NONE;
+  private long firstSeenAt;
+  private long changedAt;
+
+  NodePlacer(LocalNode self, Coordinator coordinator) {
+    this.self = self;
+    this.coordinator = coordinator;
+  }
+
+  /** Throws if the disk has joined another group than the operator has chosen. */
+  public static void requireAgreement(NodeSettings settings, Store store) {
+    GroupId ofDisk = store.groupId();
+    int chosen = settings.partition().orElse(ofDisk.partition());
+    if (store.clusterId() != 0 && chosen != ofDisk.partition()) {
+      throw new IllegalArgumentException(
+          "the data directory belongs to %s, and not to %s; leave out --partition, or use an empty directory"
+              .formatted(ofDisk, describe(chosen)));
+    }
+  }
+
+  /** One try. It gives nothing if it must be repeated, or if the node has been stood aside. */
+  void place(int partitions, Consumer<Optional<GroupId>> done) {
+    OptionalInt chosen =
+        self.store().clusterId() == 0
+            ? self.chosenPartition()
+            : OptionalInt.of(self.group().partition());
+    Optional<GroupId> wanted =
+        GroupId.primaryOf(partitions).allGroups().stream()
+            .filter(group -> chosen.equals(OptionalInt.of(group.partition())))
+            .findAny();
+    if (chosen.isPresent() && wanted.isEmpty()) {
+      self.cannotRead(
+          "it was started for %s, but the cluster has only %s"
+              .formatted(
+                  describe(chosen.getAsInt()),
+                  partitions == 1 ? "partition 0" : "partitions 0 to " + (partitions - 1)));
+      done.accept(Optional.empty());
+    } else if (partitions == 1) {
+      done.accept(Optional.of(GroupId.SOLE));
+    } else {
+      var entry = new Placements.Entry(self.name(), self.member().zone(), wanted.orElse(null));
+      boolean isTime = hasWaited();
+      coordinator.place(
+          found -> isTime ? found.with(entry).withAllPlaced(partitions) : found.with(entry),
+          result -> done.accept(result.flatMap(placements -> groupIn(placements, wanted))));
+    }
+  }
+
+  private boolean hasWaited() {
+    return !seen.equals(Placements.NONE)
+        && (self.passed(QUIET, changedAt) || self.passed(LONGEST_WAIT, firstSeenAt));
+  }
+
+  private Optional<GroupId> groupIn(Placements placements, Optional<GroupId> wanted) {
+    if (!placements.equals(seen)) {
+      changedAt = self.now();
+      firstSeenAt = seen.equals(Placements.NONE) ? changedAt : firstSeenAt;
+      seen = placements;
+    }
+    Optional<GroupId> given = placements.groupOf(self.name());
+    if (given.isPresent() && wanted.isPresent() && !given.equals(wanted)) {
+      self.cannotRead(
+          "the name %s belongs to %s, but its %s is of %s; to move it, stop it and run 'tessera remove %s' first"
+              .formatted(
+                  self.name(),
+                  given.get(),
+                  self.store().clusterId() == 0 ? "--partition" : "data directory",
+                  wanted.get(),
+                  self.name()));
+      return Optional.empty();
+    }
+    return given;
+  }
+
+  private static String describe(int partition) {
+    return partition == GroupId.NO_PARTITION ? "the primary's group" : "partition " + partition;
+  }
+}
