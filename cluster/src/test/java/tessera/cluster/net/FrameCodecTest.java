@@ -1,5 +1,6 @@
 package tessera.cluster.net;
 
+import tessera.store.id.GroupId;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -114,7 +115,9 @@ class FrameCodecTest {
       return Stream.generate(() -> arbitrary(element)).limit(random.nextInt(3)).toList();
     }
     Class<?> kind = (Class<?>) type;
-    if (kind.isRecord()) {
+    if (kind == GroupId.class) {
+ return pick(GroupId.primaryOf(3).allGroups().toArray());
+} else if (kind.isRecord()) {
       return arbitraryRecord(kind);
     } else if (kind.isEnum()) {
       return pick(kind.getEnumConstants());
