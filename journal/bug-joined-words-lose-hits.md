@@ -77,6 +77,19 @@ Every node now learns its words, as only those asked for typos did. That cost, u
 
 **Tests.** `NoHitIsLostTest`, `SpellingCataloguesTest` and `CursorsTest`. The first also passed with `-Dtexts` on WANDS, ESCI's queries and Shopify's German and Japanese categories.
 
-**Left.** Typos, `most` and other languages' stop words still go by counts over the catalogue. A word is not split in three, nor while its second part is half typed.
-That, and a rule for a split word's part, are the open case `joined-words-half-typed`. A guess would have to end in a start, which `Forms` cannot yet intersect with a word, nor `HeldWords` sieve.
-A part's synonyms would have to be kept in cursors. Neither was built.
+## Half-typed words, rules for parts, and relevance
+
+A model that tested the fix found three gaps. With `prefix`, `rainjack` and `bird bat` found nothing. A rule for `sofa` skipped `cornersofa`. And under `relevance`, "Bunk bed" passed a listing with "bunkbed" in its description.
+
+- **Starts.** The last two words also count as the start of one, from five letters. The last word also counts as a word and a start of three letters or more. With fewer, `chairs` would be `chair` and any word in s.
+  Any prose has most starts of three letters, so those count only in the headline. A joined start completes to no word with a digit: the node's `Vocabulary` lacks those, and can then rule out nearly every such start with one cache miss.
+- **Rules.** Each part of a split is looked up as a query of one word, and either or both may be had by a synonym. Cursors keep these. No sieve applies, since the shop may have no "sofa" at all.
+- **Relevance.** Listings that lack a word may rightly outscore exact ones, so "last" needed a definition. Only the third was built.
+
+| option | outcome |
+| --- | --- |
+| Guessed matches last in the window | For `red rainjacket`, "Red mug" would pass "Red rain jacket". |
+| Cap their scores at the worst exact match's | The same, whenever one exact match is poor. |
+| **If the window has one, the exact matches come first** | Ships. Other windows keep their order, and a partition need only send one more bit for each candidate. |
+
+**Left.** Typos, `most` and other languages' stop words still go by counts over the catalogue. A word is not split in three. A rule applies to a part as it is written or in the plural, and not by its stem.

@@ -1,5 +1,7 @@
 package tessera.bench.measure;
 
+import java.util.HashMap;
+import java.util.function.BiPredicate;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -64,13 +66,25 @@ final class PartialWindow {
     rivals.keySet().retainAll(inWindow);
 
     var weight = new BigDecimal(search.at("/weights/rank").asInt(DEFAULT_RANK_WEIGHT));
-    for (String id : ranked) {
+    // A guess anywhere in the window puts the exact matches first, and it may be an unknown match's.
+    return areInOrder(ranked, rivals, (hit, rival) -> mayPrecede(hit, rival, weight))
+        || areInOrder(ranked, rivals, (hit, rival) -> isExact(hit) == isExact(rival) ? mayPrecede(hit, rival, weight) : isExact(hit));
+  }
+
+  private static boolean areInOrder(
+      List<String> ids, Map<String, JsonNode> scores, BiPredicate<JsonNode, JsonNode> mayPrecede) {
+    Map<String, JsonNode> rivals = new HashMap<>(scores);
+    for (String id : ids) {
       JsonNode hit = rivals.remove(id);
-      if (hit == null || !rivals.values().stream().allMatch(it -> mayPrecede(hit, it, weight))) {
+      if (hit == null || !rivals.values().stream().allMatch(it -> mayPrecede.test(hit, it))) {
         return false;
       }
     }
     return true;
+  }
+
+  private static boolean isExact(JsonNode score) {
+    return part(score, "words").compareTo(BigDecimal.ONE) == 0;
   }
 
   private static boolean mayPrecede(JsonNode hit, JsonNode rival, BigDecimal weight) {

@@ -13,6 +13,11 @@ public record QueryWord(String word, String typed, boolean spelt) {
   private static final int TWO_TYPOS_FROM_LETTERS = 9;
   private static final int MAX_LETTERS_WITH_TYPOS = 40;
 
+  /** Takes a word that is folded but for its plural. */
+  static QueryWord of(String typed) {
+    return new QueryWord(Plurals.fold(typed), typed, true);
+  }
+
   /** How many edits may separate it from the word that was meant: 0, 1 or 2. */
   public int maxTypos() {
     int letters = typed.length();

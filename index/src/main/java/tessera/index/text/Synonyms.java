@@ -143,6 +143,24 @@ public final class Synonyms {
     }
   }
 
+  /** Gives those of each part of each split of its words, as if that part were a query. */
+  public void forEachOfParts(
+      ParsedQuery query, Consumer<PartSynonym> found, SearchContext context) {
+    for (int place = 0; place < query.words().size() && !table().isEmpty(); place++) {
+      context.check();
+      int at = place;
+      boolean unfinished = query.unfinished() != null && place == query.words().size() - 1;
+      for (WordSplit split : WordGuesses.splitsForRules(query.words().get(place))) {
+        for (boolean isFirst : new boolean[] {true, false}) {
+          TypedWord part = new TypedWord(isFirst ? split.first() : split.second(), 0, true, false);
+          Consumer<Synonym> ofPart =
+              one -> found.accept(new PartSynonym(at, split.first().typed(), isFirst, one.text()));
+          addAsWritten(List.of(part), unfinished && !isFirst, ofPart, ofPart);
+        }
+      }
+    }
+  }
+
   /** With any of the words replaced at once, each by one of those that it may be a slip for. */
   private void addOfAll(
       ParsedQuery query, List<Set<String>> meant, Consumer<Synonym> found, SearchContext context) {

@@ -3,6 +3,7 @@ package tessera.index.text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * What else the words of a query may stand for: two of them as one, one as two, or one with another
@@ -59,6 +60,11 @@ public final class WordGuesses {
       return true;
     }
 
+    /** Whether a word with no digit may start so. It takes four letters or more. */
+    default boolean mayBeStart(String start) {
+      return true;
+    }
+
     /** Those of some folded words that pass a finer test. */
     default Set<String> among(List<String> words) {
       return Set.copyOf(words);
@@ -85,6 +91,38 @@ public final class WordGuesses {
       }
     }
     return all.isEmpty() ? all : sifted(all, sieve);
+  }
+
+  /** The same for those that an unfinished query is on the way to. */
+  public static List<HalfTypedGuess> halfTyped(ParsedQuery query, Sieve sieve) {
+    if (query.unfinished() == null) {
+      return List.of();
+    }
+    List<TypedWord> words = query.typed();
+    List<TypedWord> counted = SynonymTable.counted(words);
+    TypedWord last = counted.getLast();
+    List<HalfTypedGuess> all = new ArrayList<>(2);
+    if (counted.size() > 1) {
+      addHalfJoin(counted.get(counted.size() - 2), last, sieve, all);
+    }
+    int before = words.lastIndexOf(last) - 1;
+    if (before >= 0 && !words.get(before).counts()) {
+      addHalfJoin(words.get(before), last, sieve, all);
+    }
+    String word = last.word().typed();
+    for (WordSplit split : splitsOf(last.word(), cut -> sieve.mayBeHeld(word, 0, cut, ""))) {
+      if (split.second().typed().length() >= MIN_PART_LETTERS) {
+        all.add(new HalfTypedGuess.Split(last.place(), split));
+      }
+    }
+    return all;
+  }
+
+  /** The splits to whose parts synonym rules apply. */
+  public static List<WordSplit> splitsForRules(QueryWord word) {
+    List<WordSplit> splits = splitsOf(word, _ -> true);
+    splits.removeIf(WordSplit::needsHeadline);
+    return splits;
   }
 
   private static List<Alternative> sifted(List<Alternative> all, Sieve sieve) {
@@ -124,31 +162,51 @@ public final class WordGuesses {
   private static void addJoin(
       TypedWord left, TypedWord right, Sieve sieve, List<Alternative> guesses) {
     String first = left.word().typed();
-    if (!left.word().spelt()
-        || !right.word().spelt()
-        || !sieve.mayBeHeld(first, 0, first.length(), right.word().typed())) {
-      return;
-    }
-    String joined = first + right.word().typed();
-    int least = MIN_JOINED_LETTERS - (SHORT_PARTS.contains(first) ? 1 : 0);
-    if (joined.length() >= least
-        && (!Ascii.hasDigit(joined) || areCodes(first, right.word().typed()))) {
+    if (sieve.mayBeHeld(first, 0, first.length(), right.word().typed())
+        && mayBeJoined(left.word(), right.word())) {
+      List<String> joined = List.of(Plurals.fold(first + right.word().typed()));
       int end = right.place() + (right.counts() ? 1 : 0);
-      boolean hasStopWord = !left.counts() || !right.counts();
-      guesses.add(new Alternative(left.place(), end, List.of(Plurals.fold(joined)), hasStopWord));
+      guesses.add(new Alternative(left.place(), end, joined, !left.counts() || !right.counts()));
     }
   }
 
-  private static void addSplits(TypedWord typed, Sieve sieve, List<Alternative> guesses) {
-    if (!mayBeSplit(typed.word())) {
-      return;
+  private static void addHalfJoin(
+      TypedWord left, TypedWord last, Sieve sieve, List<HalfTypedGuess> guesses) {
+    String start = left.word().typed() + last.word().typed();
+    if (mayBeJoined(left.word(), last.word()) && sieve.mayBeStart(start)) {
+      guesses.add(new HalfTypedGuess.Joined(left.place(), start, !left.counts()));
     }
+  }
+
+  private static boolean mayBeJoined(QueryWord left, QueryWord right) {
+    String first = left.typed();
+    String second = right.typed();
+    return left.spelt()
+        && right.spelt()
+        && first.length() + second.length()
+            >= MIN_JOINED_LETTERS - (SHORT_PARTS.contains(first) ? 1 : 0)
+        && (!(Ascii.hasDigit(first) || Ascii.hasDigit(second)) || areCodes(first, second));
+  }
+
+  private static void addSplits(TypedWord typed, Sieve sieve, List<Alternative> guesses) {
     String word = typed.word().typed();
+    IntPredicate mayBeHeld =
+        cut -> sieve.mayBeHeld(word, cut, word.length(), "") && sieve.mayBeHeld(word, 0, cut, "");
+    for (WordSplit split : splitsOf(typed.word(), mayBeHeld)) {
+      List<String> parts = List.of(split.first().word(), split.second().word());
+      guesses.add(new Alternative(typed.place(), typed.place() + 1, parts, split.needsHeadline()));
+    }
+  }
+
+  /**
+   * @param mayCut says where a word of letters is worth cutting
+   */
+  private static List<WordSplit> splitsOf(QueryWord whole, IntPredicate mayCut) {
+    List<WordSplit> splits = new ArrayList<>(0);
+    String word = mayBeSplit(whole) ? whole.typed() : "";
     boolean letters = !Ascii.hasDigit(word);
     for (int cut = 1; cut < word.length() - 1; cut++) {
-      if (letters
-          ? !(sieve.mayBeHeld(word, cut, word.length(), "") && sieve.mayBeHeld(word, 0, cut, ""))
-          : !Ascii.isDigitAt(word, cut - 1)) {
+      if (letters ? !mayCut.test(cut) : !Ascii.isDigitAt(word, cut - 1)) {
         continue;
       }
       String first = word.substring(0, cut);
@@ -156,11 +214,11 @@ public final class WordGuesses {
       if (letters
           ? areWords(first, second) && !Character.isLowSurrogate(word.charAt(cut))
           : areCodes(first, second)) {
-        List<String> parts = List.of(Plurals.fold(first), Plurals.fold(second));
         boolean isCommon = letters && (isInAnyProse(first) || isInAnyProse(second));
-        guesses.add(new Alternative(typed.place(), typed.place() + 1, parts, isCommon));
+        splits.add(new WordSplit(QueryWord.of(first), QueryWord.of(second), isCommon));
       }
     }
+    return splits;
   }
 
   /** Only the end of a compound is inflected. Stemming is slow, and most cuts give no word. */

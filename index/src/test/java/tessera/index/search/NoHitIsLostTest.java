@@ -93,6 +93,23 @@ class NoHitIsLostTest {
           popup tent; Pop up tent; true;;;
           ps5controller; PS5 controller; true;;;
           ps5 controller; PS5Controller; true;;;
+          rainjack; Rain jacket; true;;; prefix
+          rainjack; Rain jacket; false;;;
+          rainjack; Coat|A rain jacket; true;;; prefix
+          rainjac; Rain jacket; true;;; prefix
+          rainjac; Rug|Jacquard, for rain; false;;; prefix
+          bird bat; Birdbath; true;;; prefix
+          pocket kniv; Pocketknives; true;;; prefix
+          pocketkniv; Pocket knife; true;;; prefix
+          ps5 cont; PS5Controller; true;;; prefix
+          ps5cont; PS5 controller; true;;; prefix
+          the nor; TheNorthFace; true;;; prefix
+          the nor; Coat|By thenorthface; false;;; prefix
+          cornersofa; Corner couch; true; sofa=couch;;
+          cornersofa; Couch; false; sofa=couch;;
+          sofabeds; Couch bed; true; sofa=couch;;
+          cornersett; Corner love seat; true; settee=love seat;; prefix
+          sofacush; Couch cushion; true; sofa=couch;; prefix
           outdoor; Out Door mat; true;;;
           outdoor; Cabinet|Pull out the door; false;;;
           table; Shirt|T shaped, and able to stretch; false;;;
@@ -130,6 +147,31 @@ class NoHitIsLostTest {
   }
 
   @Test
+  void bothPartsOfASplitMayBeSynonyms() {
+    var rules = List.of(List.of("grey", "gray"), List.of("sofa", "couch"));
+
+    assertThat(Shelves.of("", List.of("Gray couch", "Gray", "Couch")).under(rules).find("greysofa"))
+        .containsExactly("Gray couch");
+  }
+
+  @ParameterizedTest
+  @FieldSource("LANGUAGES")
+  void byRelevanceNoSplitWordPassesTheWordItself(String language) throws IOException {
+    for (String text : texts(100 * ROUNDS)) {
+      for (MatchResult pair : NEIGHBOURS.matcher(text).results().limit(1).toList()) {
+        String joined = pair.group(1) + pair.group(2);
+        List<String> texts = List.of(pair.group(), "0|" + joined);
+        Shelves shop = Shelves.of(language, texts);
+        // A few compounds are the same word in either spelling.
+        if (shop.find(joined).equals(texts.reversed())) {
+          assertThat(shop.find(joined, "relevance")).isEqualTo(texts.reversed());
+          assertThat(shop.find(joined, "relevance", "typos", "most")).isEqualTo(texts.reversed());
+        }
+      }
+    }
+  }
+
+  @Test
   void twoRulesApplyWithinOneRun() {
     var rules = List.of(List.of("スマホ", "携帯"), List.of("ケース", "カバー"));
 
@@ -155,6 +197,11 @@ class NoHitIsLostTest {
             texts.stream().filter(text -> apart.matcher(text.split("\\|", -1)[0]).find()).toList();
         assertThat(shop.find(joined)).as(joined).contains(joined).containsAll(holders);
         assertThat(shop.find(pair.group())).as(pair.group()).contains(joined);
+        String start = pair.group(2).substring(0, random.nextInt(3, pair.group(2).length() + 1));
+        String halfJoined = pair.group(1) + start;
+        String halfApart = pair.group(1) + " " + start;
+        assertThat(shop.find(halfJoined, "prefix")).as(halfJoined).containsAll(holders);
+        assertThat(shop.find(halfApart, "prefix")).as(halfApart).contains(joined);
       }
     }
     assertThat(Shelves.of(language, List.of("Bunk bed", "Loft|A bunkbed")).find("bunkbed"))

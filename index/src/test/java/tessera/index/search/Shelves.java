@@ -52,7 +52,11 @@ record Shelves(IndexView view, List<String> texts, Searcher searcher) {
     ObjectNode body = Json.MAPPER.createObjectNode().put("q", q).put("limit", 1_000);
     body.putArray("fields").add("id");
     for (String flag : flags) {
-      var _ = flag.equals("most") ? body.put("match", flag) : body.put(flag, true);
+      switch (flag) {
+        case "most" -> body.put("match", flag);
+        case "relevance" -> body.put("sort", flag);
+        default -> body.put(flag, true);
+      }
     }
     BytesRefBuilder json = new BytesRefBuilder();
     var _ = searcher.search(view, SearchRequest.parse(body, view.schema()), null, () -> {}, json);

@@ -10,8 +10,9 @@ record Nearness(
     int outsideHeadline,
     int lettersLacked,
     boolean whole,
-    boolean allInHeadline) {
-  static final Nearness PERFECT = new Nearness(0, false, 0, 0, false, false);
+    boolean allInHeadline,
+    boolean guessed) {
+  static final Nearness PERFECT = new Nearness(0, false, 0, 0, false, false, false);
 
   static final Comparator<Nearness> BEST_FIRST =
       Comparator.comparingInt(Nearness::wordsLacked)
@@ -39,7 +40,7 @@ record Nearness(
               && !wholeWords.isEmpty()
               && wholeWords.stream()
                   .allMatch(phrases -> phrases.stream().anyMatch(headline::containsAll));
-      return new Nearness(0, false, inHeadline ? 0 : 1, 0, whole, allInHeadline);
+      return new Nearness(0, false, inHeadline ? 0 : 1, 0, whole, allInHeadline, false);
     }
     return new Nearness(
         words.size() - held.size(),
@@ -47,7 +48,14 @@ record Nearness(
         (int) held.stream().filter(word -> !word.isIn(headline)).count(),
         letters(words) - letters(held),
         false,
-        allInHeadline);
+        allInHeadline,
+        held.size() == words.size()
+            && held.stream()
+                .anyMatch(word -> !word.isExactlyIn(searched) && word.isGuessedIn(searched)));
+  }
+
+  boolean isExact() {
+    return wordsLacked == 0 && !typo;
   }
 
   private static int letters(List<Wanted> words) {

@@ -22,7 +22,8 @@ import tools.jackson.databind.node.ObjectNode;
 record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>> matcher) {
   Comparator<Placed> comparator() {
     Comparator<Placed> unpinned =
-        Comparator.comparing(
+        Comparator.comparing(Placed::heldBack)
+            .thenComparing(
                 Placed::score,
                 Comparator.nullsLast(
                     Comparator.comparing(
@@ -58,12 +59,17 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
     List<Match> window =
         Search.first(Scoring.window(request, fellBack), bySort(), matches.stream());
     Set<Match> inWindow = Set.copyOf(window);
+    boolean hasGuess = window.stream().anyMatch(match -> match.nearness().guessed());
     Scoring scoring = new Scoring(request, schema);
     return matches.stream()
         .map(
             match ->
                 inWindow.contains(match)
-                    ? new Placed(match, Placed.UNPINNED, scoring.score(match, window))
+                    ? new Placed(
+                        match,
+                        Placed.UNPINNED,
+                        scoring.score(match, window),
+                        hasGuess && !match.nearness().isExact())
                     : new Placed(match))
         .toList();
   }
@@ -78,7 +84,7 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
     filter.putArray("$and").addAll(Json.values(request.path("filter")));
     Stream<Placed> pinned =
         matcher.apply(byIds).stream()
-            .map(match -> new Placed(match, ids.indexOf(match.item().id()), null));
+            .map(match -> new Placed(match, ids.indexOf(match.item().id()), null, false));
     return Stream.concat(
             pinned, others.stream().filter(other -> !ids.contains(other.match().item().id())))
         .toList();

@@ -8,11 +8,12 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param pin its place in {@code pinned}
  * @param score as an answer gives it; null outside the window
+ * @param heldBack whether it follows all the exact matches, whatever its score
  */
-record Placed(Match match, int pin, @Nullable ObjectNode score) {
+record Placed(Match match, int pin, @Nullable ObjectNode score, boolean heldBack) {
   static final int UNPINNED = Integer.MAX_VALUE;
 
   Placed(Match match) {
-    this(match, UNPINNED, null);
+    this(match, UNPINNED, null, true);
   }
 }

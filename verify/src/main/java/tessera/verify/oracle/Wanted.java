@@ -36,6 +36,8 @@ final class Wanted {
   private final List<List<Wanted>> synonyms = new ArrayList<>();
   private final List<List<Wanted>> looseSynonyms = new ArrayList<>();
 
+  private final List<List<Wanted>> standIns = new ArrayList<>();
+
   /**
    * @param starts none, unless it is unfinished
    */
@@ -70,7 +72,7 @@ final class Wanted {
   /** Lets it have another word instead, in any way, which counts as a typo does. */
   void giveUpFor(Wanted other) {
     if (!other.equals(this)) {
-      looseSynonyms.add(List.of(other));
+      standIns.add(List.of(other));
     }
   }
 
@@ -137,7 +139,13 @@ final class Wanted {
   boolean isIn(List<Term> terms) {
     return isExactlyIn(terms)
         || (!slips.isEmpty() && !Collections.disjoint(slips, terms))
-        || (!guesses.isEmpty() && guesses.stream().anyMatch(terms::containsAll))
+        || anyHasAll(standIns, other -> other.isIn(terms))
+        || isGuessedIn(terms);
+  }
+
+  /** Whether it is there by a guess or a synonym. */
+  boolean isGuessedIn(List<Term> terms) {
+    return (!guesses.isEmpty() && guesses.stream().anyMatch(terms::containsAll))
         || anyHasAll(synonyms, other -> other.isIn(terms))
         || anyHasAll(looseSynonyms, other -> other.isIn(terms));
   }
@@ -179,7 +187,7 @@ final class Wanted {
   }
 
   private Stream<List<Wanted>> allSynonyms() {
-    return Stream.concat(synonyms.stream(), looseSynonyms.stream());
+    return Stream.of(synonyms, looseSynonyms, standIns).flatMap(List::stream);
   }
 
   private static boolean anyHasAll(List<List<Wanted>> phrases, Predicate<Wanted> isHeld) {
@@ -204,7 +212,7 @@ final class Wanted {
     return true;
   }
 
-  private static boolean completes(String word, String start, boolean inAnySpelling) {
+  static boolean completes(String word, String start, boolean inAnySpelling) {
     // No plural changes a first letter, which saves spelling out most words.
     return word.startsWith(start)
         || (inAnySpelling

@@ -8,15 +8,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.text.Alternative;
 import tessera.index.text.Analysis;
+import tessera.index.text.HalfTypedGuess;
 import tessera.index.text.ParsedQuery;
 import tessera.index.text.QueryWord;
 import tessera.index.text.Synonym;
+import tessera.index.text.TypedWord;
 import tessera.index.text.WordGuesses;
+import tessera.index.text.WordSplit;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -81,6 +85,9 @@ final class Wording {
     boolean guesses = extended && inPlace.size() <= MAX_WORDS_GUESSED;
     boolean alwaysGuesses = listings.guessing() == Oracle.Guessing.ALWAYS;
     addSpellings(query, inPlace, guesses && alwaysGuesses);
+    if (guesses && alwaysGuesses) {
+      WordGuesses.halfTyped(query, WordGuesses.Sieve.NONE).forEach(this::addHalfTyped);
+    }
     addStartsAndIds();
     List<Synonym> asWritten = rules.of(query.typed());
     if (!alwaysGuesses) {
@@ -121,8 +128,11 @@ final class Wording {
     if (guesses && typos) {
       addDespiteTypos(lacked);
     }
+    for (int place = 0; guesses && place < inPlace.size(); place++) {
+      addSynonymsOfParts(place);
+    }
     query.wholeWords().forEach(whole -> addWhole(whole, asTyped));
-    synonymsMayDiffer =
+    synonymsMayDiffer |=
         hasSynonyms
             && (exact < PLENTY || query.unfinished() != null || !asWritten.containsAll(asTyped));
   }
@@ -185,6 +195,51 @@ final class Wording {
     }
   }
 
+  /** Each word that completes it makes a guess. */
+  private void addHalfTyped(HalfTypedGuess guess) {
+    Stream<List<Term>> guesses =
+        switch (guess) {
+          case HalfTypedGuess.Joined joined -> {
+            Predicate<String> completes = word -> Wanted.completes(word, joined.start(), true);
+            yield (joined.hasDigit()
+                    ? vocabulary.words(completes)
+                    : vocabulary.wordsWithoutDigits(completes))
+                .stream().map(word -> confined(List.of(word), joined.needsHeadline()));
+          }
+          case HalfTypedGuess.Split(int _, WordSplit parts) -> {
+            Term first = vocabulary.word(parts.first().word());
+            String start = parts.second().typed();
+            boolean isLong = start.codePointCount(0, start.length()) >= 4;
+            yield vocabulary.words(word -> Wanted.completes(word, start, isLong)).stream()
+                .map(word -> confined(List.of(first, word), !parts.hasTellingStart()));
+          }
+        };
+    guesses.forEach(
+        terms -> inPlace.stream().skip(guess.from()).forEach(word -> word.addGuess(terms)));
+  }
+
+  /** Either part of a split, or both, may be had by a synonym. */
+  private void addSynonymsOfParts(int place) {
+    boolean unfinished = query.unfinished() != null && place == inPlace.size() - 1;
+    for (WordSplit split : WordGuesses.splitsForRules(query.words().get(place))) {
+      List<TypedWord> last = List.of(new TypedWord(split.second(), 1, true, false));
+      List<Synonym> found = rules.of(List.of(new TypedWord(split.first(), 0, true, false)));
+      found.addAll(rules.of(last));
+      found.addAll(unfinished ? rules.completing(last) : List.of());
+      if (!found.isEmpty()) {
+        List<String> starts =
+            unfinished && split.hasTellingStart() ? List.of(split.second().typed()) : List.of();
+        List<Wanted> parts =
+            List.of(
+                new Wanted(split.first(), List.of(), vocabulary),
+                new Wanted(split.second(), starts, vocabulary));
+        found.forEach(one -> parts.get(one.from()).addSynonym(wordsOf(one, false, false), true));
+        inPlace.get(place).addSynonym(parts, false);
+        synonymsMayDiffer = true;
+      }
+    }
+  }
+
   /** Any neighbours may be joined, but only an unknown word changes. Any field will do. */
   private void addLastResorts() {
     for (Alternative guess : WordGuesses.of(query, analysis, WordGuesses.Sieve.NONE)) {
@@ -209,16 +264,19 @@ final class Wording {
   }
 
   private List<Term> termsOf(Alternative other) {
-    List<Term> terms = new ArrayList<>(termsOf(other.words()));
-    if (other.needsHeadline() && searchedFields.stream().anyMatch(Field::headline)) {
-      termsOf(other.words())
-          .forEach(word -> terms.add(headlineTerms.computeIfAbsent(word, _ -> new Term())));
-    }
-    return terms;
+    return confined(termsOf(other.words()), other.needsHeadline());
   }
 
   private List<Term> termsOf(List<String> words) {
     return words.stream().map(vocabulary::word).toList();
+  }
+
+  private List<Term> confined(List<Term> words, boolean toHeadline) {
+    List<Term> terms = new ArrayList<>(words);
+    if (toHeadline && searchedFields.stream().anyMatch(Field::headline)) {
+      words.forEach(word -> terms.add(headlineTerms.computeIfAbsent(word, _ -> new Term())));
+    }
+    return terms;
   }
 
   private void addStartsAndIds() {
@@ -236,6 +294,11 @@ final class Wording {
   /** A synonym is wanted as it would be if it were typed. */
   private void add(Synonym synonym, boolean isExact, boolean guesses, boolean typos) {
     hasSynonyms = true;
+    List<Wanted> words = wordsOf(synonym, guesses, typos);
+    inPlace.subList(synonym.from(), synonym.to()).forEach(word -> word.addSynonym(words, isExact));
+  }
+
+  private List<Wanted> wordsOf(Synonym synonym, boolean guesses, boolean typos) {
     ParsedQuery phrase = analysis.parse(synonym.text(), false);
     List<Wanted> words = new ArrayList<>();
     for (QueryWord word : phrase.words()) {
@@ -256,7 +319,7 @@ final class Wording {
     if (!beside.isEmpty()) {
       words.add(new Wanted(new QueryWord(beside, beside, false), List.of(), vocabulary));
     }
-    inPlace.subList(synonym.from(), synonym.to()).forEach(word -> word.addSynonym(words, isExact));
+    return words;
   }
 
   /** Of the words that no listing has, only one at a time gets the further typos of such words. */

@@ -94,8 +94,21 @@ class SpellingCataloguesTest {
         Snapshot snapshot = history.get(random.nextInt(history.size()));
         comparison.search(orders.vary(search()), 3, () -> snapshot);
       }
+      for (int i = 0; i < 150; i++) {
+        Snapshot snapshot = history.get(random.nextInt(history.size()));
+        ObjectNode search = search().put("q", halfTyped()).put("prefix", random.nextInt(4) > 0);
+        comparison.search(i % 2 == 0 ? search : orders.vary(search), 3, () -> snapshot);
+      }
       comparison.check();
     }
+  }
+
+  /** Phrases that are run together or cut in two, and then cut short. */
+  private String halfTyped() {
+    String q = phrases(2);
+    int cut = random.nextInt(q.length());
+    q = random.nextBoolean() ? q.replace(" ", "") : q.substring(0, cut) + " " + q.substring(cut);
+    return q.substring(0, Math.max(1, q.length() - random.nextInt(4)));
   }
 
   /** The first analysis, the second, and the second and third with two languages. */

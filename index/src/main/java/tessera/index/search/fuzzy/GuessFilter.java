@@ -23,7 +23,7 @@ final class GuessFilter implements WordGuesses.Sieve {
   private final List<KnownWords> known = new ArrayList<>(1);
   private final List<LiveSegment> unlearnt = new ArrayList<>(0);
 
-  private GuessFilter(IndexView view) {
+  GuessFilter(IndexView view) {
     this.view = view;
     if (!sortSegments()) {
       Vocabulary.of(view).learn(view.segments(), Vocabulary.LESSON_WORDS);
@@ -50,6 +50,13 @@ final class GuessFilter implements WordGuesses.Sieve {
       mayBe |= known.get(i).mayHaveSpelling(hash);
     }
     return mayBe;
+  }
+
+  @Override
+  public boolean mayBeStart(String start) {
+    return !unlearnt.isEmpty()
+        || !Vocabulary.learns(start)
+        || known.stream().anyMatch(words -> words.mayHaveStart(start));
   }
 
   @Override

@@ -140,6 +140,22 @@ final class KnownWords implements WordFilter {
     return (spellingBits(mixed) & ~filter.get(longOf(mixed, 0))) == 0;
   }
 
+  /** Takes four letters or more. The last are tried first, since they rule out most. */
+  boolean mayHaveStart(String start) {
+    long[] hashes = new long[start.length()];
+    long hash = EMPTY_HASH;
+    for (int at = 0; at < hashes.length; at++) {
+      hashes[at] = WordFilter.extend(hash, AND_MORE);
+      hash = WordFilter.extend(hash, start.charAt(at));
+    }
+    for (int at = hashes.length - 1; at >= 0; at--) {
+      if ((fillers(hashes[at]) >>> start.charAt(at) & 1) == 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   @Override
   public void sift(List<Term> guesses, Set<Term> found) {
     WordBatch words = new WordBatch(guesses.size());

@@ -11,8 +11,10 @@ import tessera.index.search.request.CursorSynonyms;
 import tessera.index.search.request.MatchOptions;
 import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
+import tessera.index.text.HalfTypedGuess;
 import tessera.index.text.ParsedQuery;
 import tessera.index.text.Synonym;
+import tessera.index.text.WordGuesses;
 
 /**
  * Tells whether 0.3.0 has the same matches for a query in a snapshot, in the same order, so that a
@@ -47,7 +49,7 @@ public record PreviousMatching(IndexView view, DocBatch batch, SearchContext con
     }
     boolean hasNear = matches.near().stream().anyMatch(part -> part.matches().count(0, batch) > 0);
     return (!hasNear && !isScored && matches.areMatchedAsTyped(1))
-        || !(queryExpansion.hasSynonymsDespiteTypos() || hasHolderOfAGuess(texts));
+        || !(queryExpansion.hasLooseSynonyms() || hasHolderOfAGuess(texts));
   }
 
   /** Returns false if any applies by another spelling, or has one. */
@@ -71,6 +73,9 @@ public record PreviousMatching(IndexView view, DocBatch batch, SearchContext con
     for (ParsedQuery text : texts) {
       context.check();
       GuessFilter.guessesAt(text, view).forEach(guess -> guesses.add(guess.words()));
+    }
+    for (HalfTypedGuess guess : WordGuesses.halfTyped(texts.getFirst(), new GuessFilter(view))) {
+      new GuessForms(view, batch).addHalfTyped(guess, guesses);
     }
     return guesses.haveHolders(1, batch, context);
   }

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +20,13 @@ import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.text.Alternative;
+import tessera.index.text.HalfTypedGuess;
 import tessera.index.text.ParsedQuery;
+import tessera.index.text.PartSynonym;
 import tessera.index.text.QueryWord;
 import tessera.index.text.Synonym;
 import tessera.index.text.Synonyms;
+import tessera.index.text.WordGuesses;
 
 /**
  * What a query's words stand for in one snapshot, whatever its filters are. Nothing is worked out
@@ -43,6 +47,7 @@ final class QueryExpansion {
   private final TypoFinder typoFinder;
   private final SynonymForms synonymForms;
   private final boolean hasSynonyms;
+  private final boolean hasSynonymsOfParts;
   private final List<WordForms.Listing> named = new ArrayList<>(0);
 
   // These are filled together, on first use.
@@ -89,7 +94,12 @@ final class QueryExpansion {
     synonyms = new QuerySynonyms(this.query, rules, ofCursor, context);
     // They are not listed, since a long query that repeats a phrase may have millions.
     synonyms.forEach(_ -> countAlternative(), _ -> countAlternative());
-    hasSynonyms = alternativeCount > 0;
+    int ofWords = alternativeCount;
+    if (mayGuess()) {
+      synonyms.forEachOfParts(_ -> countAlternative());
+    }
+    hasSynonyms = ofWords > 0;
+    hasSynonymsOfParts = alternativeCount > ofWords;
     this.query.ids().forEach(this::findListing);
   }
 
@@ -109,7 +119,7 @@ final class QueryExpansion {
 
   /** Those that apply despite typos count once this has been {@linkplain #widen widened}. */
   boolean hasSynonyms() {
-    return hasSynonyms || hasSynonymsDespiteTypos;
+    return hasSynonyms || hasLooseSynonyms();
   }
 
   /** This itself, if no rule applies. */
@@ -205,9 +215,11 @@ final class QueryExpansion {
     return synonyms;
   }
 
-  /** It is known once this has been {@linkplain #widen widened}. */
-  boolean hasSynonymsDespiteTypos() {
-    return hasSynonymsDespiteTypos;
+  /**
+   * Whether any ranks as a typo does. It is known once this has been {@linkplain #widen widened}.
+   */
+  boolean hasLooseSynonyms() {
+    return hasSynonymsOfParts || hasSynonymsDespiteTypos;
   }
 
   boolean mayGuess() {
@@ -217,9 +229,21 @@ final class QueryExpansion {
 
   /** Says whether there are any. */
   private boolean addGuesses() {
-    List<Alternative> guesses = GuessFilter.guessesAt(query, view);
-    if (!guesses.isEmpty()) {
+    GuessFilter sieve = new GuessFilter(view);
+    List<Alternative> guesses = WordGuesses.of(query, view.schema().analysis(), sieve);
+    List<HalfTypedGuess> halfTyped = WordGuesses.halfTyped(query, sieve);
+    boolean hasAny = !guesses.isEmpty() || !halfTyped.isEmpty() || hasSynonymsOfParts;
+    if (hasAny) {
       var _ = segments();
+    }
+    GuessForms forms = new GuessForms(view, batch);
+    for (HalfTypedGuess guess : halfTyped) {
+      byPlace
+          .subList(guess.from(), byPlace.size())
+          .forEach(term -> forms.addHalfTyped(guess, term.guessed));
+    }
+    if (hasSynonymsOfParts) {
+      addSynonymsOfParts(forms);
     }
     for (Alternative guess : guesses) {
       byPlace.subList(guess.from(), guess.to()).forEach(term -> term.guessed.add(guess));
@@ -229,7 +253,21 @@ final class QueryExpansion {
           synonym -> addGuess(synonym, synonymForms.loosely(synonym, hasTypos)),
           synonym -> addGuess(synonym, synonymForms.loosely(synonym, false)));
     }
-    return !guesses.isEmpty() || synonymForms.hasLooseForms();
+    return hasAny || synonymForms.hasLooseForms();
+  }
+
+  private void addSynonymsOfParts(GuessForms forms) {
+    Map<Integer, List<PartSynonym>> all = new TreeMap<>();
+    synonyms.forEachOfParts(
+        one -> all.computeIfAbsent(one.place(), _ -> new ArrayList<>()).add(one));
+    all.forEach(
+        (place, own) ->
+            forms.addWithSynonyms(
+                query.words().get(place),
+                query.unfinished() != null && place == byPlace.size() - 1,
+                own,
+                synonymForms,
+                byPlace.get(place).guessed));
   }
 
   /** Says whether there are any. */

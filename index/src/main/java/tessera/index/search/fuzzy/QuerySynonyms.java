@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.search.request.CursorSynonyms;
 import tessera.index.text.ParsedQuery;
+import tessera.index.text.PartSynonym;
 import tessera.index.text.Synonym;
 import tessera.index.text.Synonyms;
 
@@ -49,6 +50,15 @@ final class QuerySynonyms {
           found.andThen(synonym -> kept.add(CursorSynonyms.AS_TYPED, synonym)),
           completed.andThen(synonym -> kept.add(CursorSynonyms.COMPLETED, synonym)),
           context);
+    }
+  }
+
+  /** As {@link Synonyms#forEachOfParts}. */
+  void forEachOfParts(Consumer<PartSynonym> found) {
+    if (rules == null) {
+      kept.forEachOfParts(found);
+    } else {
+      rules.forEachOfParts(query, found.andThen(kept::add), context);
     }
   }
 

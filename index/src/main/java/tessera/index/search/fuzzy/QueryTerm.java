@@ -10,13 +10,10 @@ import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.segment.IndexView;
 import tessera.index.terms.Term;
-import tessera.index.text.Plurals;
 import tessera.index.text.QueryWord;
 
 /** One distinct word of a query, and all the ways in which a listing may have it. */
 final class QueryTerm {
-  /** Shorter starts would surprise: "mic" is not on the way to "mouse" for most shoppers. */
-  private static final int MIN_PLURAL_START = 4;
 
   final QueryWord word;
 
@@ -31,7 +28,7 @@ final class QueryTerm {
   private final int letters;
   private final boolean unfinished;
   private boolean mayHaveTypos;
-  private @Nullable NearStarts nearStarts;
+  private @Nullable DigitlessCompletions nearStarts;
 
   /** Whoever has that word, in any way, has this one loosely. */
   private @Nullable QueryTerm standIn;
@@ -48,17 +45,10 @@ final class QueryTerm {
     this.word = word;
     exact = new WordForms(view);
     guessed = new WordForms(view);
-    String typed = word.typed();
     letters = word.word().codePointCount(0, word.word().length());
     unfinished = !starts.isEmpty();
 
-    starts.forEach(exact::addStart);
-    if (!unfinished || !word.word().startsWith(typed)) {
-      exact.add(List.of(word.word()));
-    }
-    if (unfinished && typed.codePointCount(0, typed.length()) >= MIN_PLURAL_START) {
-      Plurals.hiddenCompletions(typed).forEach(form -> exact.add(List.of(form)));
-    }
+    exact.addWord(word, starts);
   }
 
   int letters() {
@@ -79,7 +69,7 @@ final class QueryTerm {
     mayHaveTypos = word.mayHaveTypoIfUnknown();
     if (unfinished && word.maxTypos() > 0) {
       List<String> starts = typoFinder.startsNear(word);
-      nearStarts = starts.isEmpty() ? null : new NearStarts(view, starts, batch.aside());
+      nearStarts = starts.isEmpty() ? null : new DigitlessCompletions(view, starts, batch.aside());
     }
   }
 
@@ -101,7 +91,7 @@ final class QueryTerm {
       standIn.exact.addTo(holders, index, batch);
       holders = standIn.looselyIn(index, holders, batch);
     }
-    if (nearStarts != null || guessed.hasPhraseIn(index)) {
+    if (nearStarts != null || guessed.mayBeIn(index)) {
       holders = holders.copy();
       guessed.addTo(holders, index, batch);
       if (nearStarts != null) {
@@ -119,8 +109,8 @@ final class QueryTerm {
   Set<String> formsAmong(
       Set<String> ofText, WordForms.Listing listing, boolean hasExactly, DocBatch batch) {
     Set<String> found = new HashSet<>();
-    exact.addAmong(ofText, listing, true, found);
-    guessed.addAmong(ofText, listing, !hasExactly, found);
+    exact.addAmong(ofText, listing, true, batch, found);
+    guessed.addAmong(ofText, listing, !hasExactly, batch, found);
     if (mayHaveTypos || nearStarts != null) {
       for (String other : ofText) {
         if ((mayHaveTypos && slips(batch).includes(other))

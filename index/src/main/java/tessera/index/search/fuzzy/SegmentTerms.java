@@ -59,6 +59,7 @@ public final class SegmentTerms {
   private final SearchContext context;
   private final @Nullable UnionPostings[] exact;
   private final @Nullable UnionPostings[] loose;
+  private final @Nullable UnionPostings[] guessed;
   private final int allLetters;
   private @Nullable Present present;
   private boolean isGauged;
@@ -76,6 +77,7 @@ public final class SegmentTerms {
     this.batch = batch;
     exact = new UnionPostings[words.size()];
     loose = new UnionPostings[words.size()];
+    guessed = new UnionPostings[words.size()];
     int letters = 0;
     for (QueryTerm word : words) {
       letters += word.letters();
@@ -101,6 +103,18 @@ public final class SegmentTerms {
     UnionPostings holders = loosely ? loose(word) : exact(word);
     batch.docs[0] = doc;
     return !holders.isEmpty() && holders.keep(batch.docs, 1) == 1;
+  }
+
+  /** Whether one listing has some word by a guess, and not exactly. */
+  boolean needsGuess(int doc) {
+    for (int word = 0; word < words.size(); word++) {
+      UnionPostings holders = guessed(word);
+      batch.docs[0] = doc;
+      if (holders.keep(batch.docs, 1) == 1 && !has(doc, word, false)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether one listing's headline has every word, perhaps with typos. */
@@ -186,12 +200,11 @@ public final class SegmentTerms {
    */
   private void byFirstGuess(BiConsumer<Requirement, Integer> requirements) {
     for (int first = 0; first < words.size(); first++) {
-      WordForms guessed = words.get(first).guessed;
-      if (!guessed.hasPhraseIn(index)) {
+      if (!words.get(first).guessed.mayBeIn(index)) {
         continue;
       }
       List<UnionPostings> all = new ArrayList<>(words.size());
-      all.add(guessed.holdersIn(index, batch));
+      all.add(guessed(first));
       if (all.getFirst().size() <= FEW_HOLDERS
           && !all.getFirst().mayHaveMemberThatPasses(List.of(), batch)) {
         continue;
@@ -382,6 +395,16 @@ public final class SegmentTerms {
       }
       holders = measured(words.get(word).exactlyIn(index, batch));
       exact[word] = holders;
+    }
+    return holders;
+  }
+
+  private UnionPostings guessed(int word) {
+    UnionPostings holders = guessed[word];
+    if (holders == null) {
+      holders = words.get(word).guessed.holdersIn(index, batch);
+      holders.gauge();
+      guessed[word] = holders;
     }
     return holders;
   }

@@ -10,7 +10,7 @@ import tessera.index.segment.IndexView;
  * <p>Finding their lists is most of such a search's work. So it is put off in each segment until a
  * doc needs them, and a plan goes by what the largest segment had.
  */
-abstract sealed class WordExpansion permits Completions, NearStarts, TypoCandidates {
+abstract sealed class WordExpansion permits Completions, DigitlessCompletions, TypoCandidates {
   /** Finding a word's list costs about as much as trying so many candidates. */
   private static final int CANDIDATES_PER_WORD = 8;
 

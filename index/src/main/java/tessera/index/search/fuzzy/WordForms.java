@@ -1,6 +1,7 @@
 package tessera.index.search.fuzzy;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +19,8 @@ import tessera.index.segment.LiveSegment;
 import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
 import tessera.index.text.Alternative;
+import tessera.index.text.Plurals;
+import tessera.index.text.QueryWord;
 
 /**
  * Some ways to have one word of a query: all the words of a phrase, any word with a start, each
@@ -28,19 +31,29 @@ final class WordForms {
   /** A live listing, by its segment's place in the view. */
   record Listing(int segment, int doc) {}
 
+  /**
+   * A listing needs some form of each.
+   *
+   * @param isSplit whether they are the parts of the word itself, and not a synonym's words
+   */
+  private record Conjunction(List<WordForms> all, boolean isSplit) {}
+
+  /** Shorter starts would surprise: "mic" is not on the way to "mouse" for most shoppers. */
+  private static final int MIN_PLURAL_START = 4;
+
   private final IndexView view;
   private final Set<List<String>> phrases = new LinkedHashSet<>(2);
   private final List<Term> starts = new ArrayList<>(0);
+  private final List<DigitlessCompletions> guessedStarts = new ArrayList<>(0);
   private List<Listing> named = List.of();
 
-  /** Whether the phrases count only in the headline. */
+  /** Whether these count only in the headline. */
   private final boolean needsHeadline;
 
-  /** The further phrases that do. */
+  /** The further forms that do. */
   private @Nullable WordForms inHeadline;
 
-  /** A listing needs all the forms of one of these lists. Those forms have only phrases. */
-  private Set<List<WordForms>> conjunctions = Set.of();
+  private Set<Conjunction> conjunctions = Set.of();
 
   /** Those of the phrases that are a synonym's, and so not the parts of the word itself. */
   private Set<List<String>> ofSynonyms = Set.of();
@@ -69,16 +82,54 @@ final class WordForms {
   }
 
   void add(Alternative other) {
-    boolean confined =
-        other.needsHeadline() && view.schema().fields().stream().anyMatch(Field::headline);
-    (confined ? inHeadline() : this).add(other.words());
+    confined(other.needsHeadline()).add(other.words());
   }
 
+  void add(DigitlessCompletions words) {
+    guessedStarts.add(words);
+  }
+
+  /**
+   * @param ownStarts none, unless it is unfinished
+   */
+  void addWord(QueryWord word, List<String> ownStarts) {
+    ownStarts.forEach(this::addStart);
+    if (ownStarts.isEmpty() || !word.word().startsWith(word.typed())) {
+      add(List.of(word.word()));
+    }
+    if (!ownStarts.isEmpty()) {
+      addHiddenCompletions(word.typed());
+    }
+  }
+
+  void addHiddenCompletions(String start) {
+    if (start.codePointCount(0, start.length()) >= MIN_PLURAL_START) {
+      Plurals.hiddenCompletions(start).forEach(form -> add(List.of(form)));
+    }
+  }
+
+  /** Where to add forms that may have to be in the headline, if the schema has one. */
+  WordForms confined(boolean toHeadline) {
+    return toHeadline && view.schema().fields().stream().anyMatch(Field::headline)
+        ? inHeadline()
+        : this;
+  }
+
+  /** Takes the words of a synonym. */
   void addConjunction(List<WordForms> all) {
+    add(new Conjunction(all, false));
+  }
+
+  /** Takes the parts of a split. The first has no start. */
+  void addParts(List<WordForms> all) {
+    add(new Conjunction(all, true));
+  }
+
+  private void add(Conjunction conjunction) {
     if (conjunctions.isEmpty()) {
       conjunctions = new LinkedHashSet<>();
     }
-    conjunctions.add(all);
+    conjunctions.add(conjunction);
   }
 
   /** Takes those of a synonym, which have no starts and name no listing. */
@@ -91,7 +142,7 @@ final class WordForms {
     if (others.inHeadline != null) {
       inHeadline().addAll(others.inHeadline);
     }
-    others.conjunctions.forEach(this::addConjunction);
+    others.conjunctions.forEach(this::add);
   }
 
   void addStart(String start) {
@@ -109,7 +160,8 @@ final class WordForms {
    *
    * @param inParts false if only synonyms and phrases of one distinct word count
    */
-  void addAmong(Set<String> ofText, Listing listing, boolean inParts, Set<String> found) {
+  void addAmong(
+      Set<String> ofText, Listing listing, boolean inParts, DocBatch batch, Set<String> found) {
     int term = 0;
     for (List<String> phrase : phrases) {
       List<String> here = phrase.stream().filter(ofText::contains).toList();
@@ -120,17 +172,30 @@ final class WordForms {
       }
       term += phrase.size();
     }
-    if (!starts.isEmpty()) {
-      ofText.stream().filter(word -> hasStartOf(Term.word(new BytesRef(word)))).forEach(found::add);
-    }
-    if (inHeadline != null) {
-      inHeadline.addAmong(ofText, listing, inParts, found);
-    }
-    for (List<WordForms> all : conjunctions) {
-      if (all.stream().allMatch(word -> word.isIn(listing))) {
-        all.forEach(word -> word.addAmong(ofText, listing, true, found));
+    if (!starts.isEmpty() || !guessedStarts.isEmpty()) {
+      List<String> here = ofText.stream().filter(this::isCompletion).toList();
+      if (!here.isEmpty() && (!needsHeadline || isIn(listing, true, batch))) {
+        found.addAll(here);
       }
     }
+    if (inHeadline != null) {
+      inHeadline.addAmong(ofText, listing, inParts, batch, found);
+    }
+    for (Conjunction conjunction : conjunctions) {
+      Set<String> here = new HashSet<>();
+      if (inParts || !conjunction.isSplit) {
+        conjunction.all.forEach(word -> word.addAmong(ofText, listing, true, batch, here));
+      }
+      if (!here.isEmpty()
+          && conjunction.all.stream().allMatch(word -> word.isIn(listing, needsHeadline, batch))) {
+        found.addAll(here);
+      }
+    }
+  }
+
+  private boolean isCompletion(String word) {
+    return hasStartOf(Term.word(new BytesRef(word)))
+        || guessedStarts.stream().anyMatch(words -> words.includes(word));
   }
 
   boolean hasStartOf(Term word) {
@@ -142,8 +207,8 @@ final class WordForms {
     return false;
   }
 
-  /** Whether the segment at an index has all the words of any phrase. */
-  boolean hasPhraseIn(int index) {
+  /** False if no listing of the segment at an index has any of them. It finds no completions. */
+  boolean mayBeIn(int index) {
     int term = 0;
     for (List<String> phrase : phrases) {
       if (!listsOf(index, term, phrase.size()).isEmpty()) {
@@ -151,12 +216,14 @@ final class WordForms {
       }
       term += phrase.size();
     }
-    for (List<WordForms> all : conjunctions) {
-      if (all.stream().allMatch(word -> word.hasPhraseIn(index))) {
+    for (Conjunction conjunction : conjunctions) {
+      if (conjunction.all.stream().allMatch(word -> word.mayBeIn(index))) {
         return true;
       }
     }
-    return inHeadline != null && inHeadline.hasPhraseIn(index);
+    return !starts.isEmpty()
+        || !guessedStarts.isEmpty()
+        || (inHeadline != null && inHeadline.mayBeIn(index));
   }
 
   /** Adds the listings of the segment at an index that have any of them. */
@@ -174,18 +241,17 @@ final class WordForms {
     if (inHeadline != null) {
       inHeadline.addTo(holders, index, batch);
     }
-    for (List<WordForms> all : conjunctions) {
-      List<UnionPostings> each = new ArrayList<>(all.size());
-      all.forEach(word -> each.add(word.holdersIn(index, batch)));
-      holders.addIntersectionOfUnions(each);
+    for (Conjunction conjunction : conjunctions) {
+      List<UnionPostings> each = new ArrayList<>(conjunction.all.size());
+      conjunction.all.forEach(word -> each.add(word.holdersIn(index, batch)));
+      holders.addIntersectionOfUnions(each, needsHeadline);
     }
-    for (int start = 0; start < starts.size(); start++) {
-      Postings written = finderFor(index).postings(index, term + start);
-      if (written == null) {
-        completionsOf(start, batch).addLater(holders, index);
-      } else {
-        holders.add(written);
-      }
+    if (!needsHeadline) {
+      addCompletions(holders, index, term, batch);
+    } else if (!starts.isEmpty() || !guessedStarts.isEmpty()) {
+      UnionPostings anywhere = emptyUnion(index, batch);
+      addCompletions(anywhere, index, term, batch);
+      holders.addHeadlinesOf(anywhere);
     }
     for (Listing listing : named) {
       if (listing.segment == index) {
@@ -196,7 +262,7 @@ final class WordForms {
 
   /** The listings of the segment at an index that have any of them. */
   UnionPostings holdersIn(int index, DocBatch batch) {
-    UnionPostings holders = new UnionPostings(view.segments().get(index).segment().size(), batch);
+    UnionPostings holders = emptyUnion(index, batch);
     addTo(holders, index, batch);
     return holders;
   }
@@ -218,16 +284,29 @@ final class WordForms {
     return inHeadline;
   }
 
-  /** Whether a listing has any of the phrases. */
-  private boolean isIn(Listing listing) {
-    int term = 0;
-    for (List<String> phrase : phrases) {
-      if (has(listing, term, phrase.size())) {
-        return true;
+  private UnionPostings emptyUnion(int index, DocBatch batch) {
+    return new UnionPostings(view.segments().get(index).segment().size(), batch);
+  }
+
+  private void addCompletions(UnionPostings holders, int index, int firstTerm, DocBatch batch) {
+    for (int start = 0; start < starts.size(); start++) {
+      Postings written = finderFor(index).postings(index, firstTerm + start);
+      if (written == null) {
+        completionsOf(start, batch).addLater(holders, index);
+      } else {
+        holders.add(written);
       }
-      term += phrase.size();
     }
-    return inHeadline != null && inHeadline.isIn(listing);
+    for (int start = 0; start < guessedStarts.size(); start++) {
+      guessedStarts.get(start).addLater(holders, index);
+    }
+  }
+
+  /** Whether a listing has any of them. */
+  private boolean isIn(Listing listing, boolean inItsHeadline, DocBatch batch) {
+    UnionPostings holders = holdersIn(listing.segment, batch);
+    int[] doc = {listing.doc};
+    return (inItsHeadline ? holders.keepHeadline(doc, 1) : holders.keep(doc, 1)) == 1;
   }
 
   private boolean has(Listing listing, int firstTerm, int length) {

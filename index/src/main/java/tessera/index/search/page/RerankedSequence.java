@@ -40,8 +40,9 @@ final class RerankedSequence implements HitSequence {
             matches.query(),
             matches.tiers().queryTerms(),
             relevance);
+    boolean hasGuess = scored.stream().anyMatch(Score::isGuessed);
     for (int i = 0; i < best.size(); i++) {
-      window.add(best.get(i).under(new SortKey(-scored.get(i).total(relevance), false)));
+      window.add(best.get(i).under(new SortKey(scored.get(i).sortKey(relevance, hasGuess), false)));
       scores.put(best.get(i).hit(), scored.get(i));
     }
     window.sort(Comparator.comparing(entry -> entry.keys().getFirst()));

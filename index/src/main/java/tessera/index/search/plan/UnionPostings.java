@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
@@ -31,12 +32,12 @@ public final class UnionPostings implements Clause {
   private static final IntsRef NO_POOL = new IntsRef();
 
   /**
-   * The docs that are in a list, in all of some others, and in all of some unions.
+   * The docs that are in a list, in all of some others, and pass the tests of some unions.
    *
    * @param needsHeadline whether they must have those words in a headline field
    */
   private record Source(
-      Postings list, List<Postings> others, boolean needsHeadline, List<UnionPostings> unions) {
+      Postings list, List<Postings> others, boolean needsHeadline, List<Nested> unions) {
     boolean isList() {
       return others.isEmpty() && !needsHeadline && unions.isEmpty();
     }
@@ -55,11 +56,14 @@ public final class UnionPostings implements Clause {
             inHeadline || needsHeadline ? other.keepHeadline(docs, kept) : other.keep(docs, kept);
       }
       for (int i = 0; i < unions.size() && kept > 0; i++) {
-        kept = unions.get(i).keepWithoutScratch(docs, kept, inHeadline);
+        Nested nested = unions.get(i);
+        kept = nested.union.keepWithoutScratch(docs, kept, inHeadline || nested.needsHeadline);
       }
       return kept;
     }
   }
+
+  private record Nested(UnionPostings union, boolean needsHeadline) {}
 
   private final int segmentSize;
   private final UnionScratch scratch;
@@ -67,6 +71,9 @@ public final class UnionPostings implements Clause {
 
   /** The {@linkplain PostingList postings} of many short lists, in no order. */
   private IntsRef pool = NO_POOL;
+
+  /** The same in order, once a union within another has needed them. */
+  private int @Nullable [] sortedPool;
 
   private @Nullable Consumer<UnionPostings> pending;
   private long pendingSize;
@@ -96,13 +103,28 @@ public final class UnionPostings implements Clause {
     add(new Source(lists.getFirst(), lists.subList(1, lists.size()), inHeadline, List.of()));
   }
 
-  /** The same for unions, which hold only lists and intersections of lists. */
-  public void addIntersectionOfUnions(List<UnionPostings> unions) {
-    unions.sort(Comparator.comparingInt(UnionPostings::size));
-    List<UnionPostings> rest = unions.subList(1, unions.size());
+  /** The same for unions, of which at least one has no pool and puts off no lists. */
+  public void addIntersectionOfUnions(List<UnionPostings> unions, boolean inHeadline) {
+    unions.sort(
+        Comparator.comparing(
+                (UnionPostings union) -> union.pending != null || union.pool.length > 0)
+            .thenComparingInt(UnionPostings::size));
+    List<Nested> rest = unions.stream().skip(1).map(one -> new Nested(one, inHeadline)).toList();
     for (Source lead : unions.getFirst().sources) {
-      add(new Source(lead.list, lead.others, lead.needsHeadline, rest));
+      List<Nested> all = Stream.concat(lead.unions.stream(), rest.stream()).toList();
+      add(new Source(lead.list, lead.others, lead.needsHeadline || inHeadline, all));
     }
+  }
+
+  /** Adds those members of a union of plain lists that have the word in a headline field. */
+  public void addHeadlinesOf(UnionPostings other) {
+    other.gauge();
+    other.sources.forEach(source -> add(new Source(source.list, List.of(), true, List.of())));
+    int[] postings =
+        Arrays.stream(other.pool.ints, 0, other.pool.length)
+            .filter(posting -> PostingList.headlineBitOf(posting) == 1)
+            .toArray();
+    addPool(new IntsRef(postings, 0, postings.length));
   }
 
   /** Adds postings in any order, which it does not change. */
@@ -387,8 +409,12 @@ public final class UnionPostings implements Clause {
 
   /** As {@link #keep}, for a union within another, which is using the scratch. */
   private int keepWithoutScratch(int[] docs, int count, boolean inHeadline) {
+    gauge();
     int[] members = new int[count];
     boolean[] isMember = new boolean[count];
+    for (int i = 0; pool.length > 0 && i < count; i++) {
+      isMember[i] = isPooled(docs[i], 1) || (!inHeadline && isPooled(docs[i], 0));
+    }
     for (Source source : sources) {
       System.arraycopy(docs, 0, members, 0, count);
       int found = source.keep(members, count, inHeadline);
@@ -405,6 +431,14 @@ public final class UnionPostings implements Clause {
       kept += isMember[i] ? 1 : 0;
     }
     return kept;
+  }
+
+  private boolean isPooled(int doc, int headlineBit) {
+    if (sortedPool == null) {
+      sortedPool = Arrays.copyOf(pool.ints, pool.length);
+      Arrays.sort(sortedPool);
+    }
+    return Arrays.binarySearch(sortedPool, PostingList.posting(doc, headlineBit)) >= 0;
   }
 
   private void findInPool(boolean inHeadline) {

@@ -11,14 +11,38 @@ import tessera.index.search.request.Signal;
 public final class Score {
   private static final int ONE = 1_000;
   private static final int PLACES = 3;
+  private static final long AFTER_ANY_SCORE = 1L << 40;
   private static final Signal[] SIGNALS = Signal.values();
 
   private final Map<Signal, Integer> shares = new EnumMap<>(Signal.class);
   private int boostPoints;
+  private boolean isExact = true;
+  private boolean isGuessed;
 
   /** A share of nothing is 0. */
   void set(Signal signal, long part, long whole) {
     shares.put(signal, whole == 0 ? 0 : (int) (ONE * part / whole));
+  }
+
+  /**
+   * @param byGuess whether it has every word, and some only by a guess
+   */
+  void setNear(boolean byGuess) {
+    isExact = false;
+    isGuessed = byGuess;
+  }
+
+  /** Whether it has every word, and some only joined, split or by another guess. */
+  public boolean isGuessed() {
+    return isGuessed;
+  }
+
+  /**
+   * The least comes first. No guess may pass an exact match, so in a window that has one, the exact
+   * matches come before all others.
+   */
+  public long sortKey(Relevance relevance, boolean windowHasGuess) {
+    return (windowHasGuess && !isExact ? AFTER_ANY_SCORE : 0) - total(relevance);
   }
 
   void boost(int points) {

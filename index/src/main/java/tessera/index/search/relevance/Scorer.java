@@ -56,6 +56,11 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
       MatchQuality quality = MatchQuality.of(hit.key(), hit.lowerTier());
       int halves = 2 * (sought.count() - quality.wordsLacked()) - (quality.hasTypo() ? 1 : 0);
       scores.get(i).set(Signal.WORDS, halves, 2L * sought.count());
+      if (quality.wordsLacked() > 0 || quality.hasTypo()) {
+        scores
+            .get(i)
+            .setNear(quality.wordsLacked() == 0 && sought.needsGuess(hit.segment(), hit.doc()));
+      }
       // The tier of an exact match leaves typos out of account.
       boolean inHeadline =
           quality.hasAllInHeadline()

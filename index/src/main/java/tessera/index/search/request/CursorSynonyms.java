@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.text.Analysis;
+import tessera.index.text.PartSynonym;
 import tessera.index.text.Synonym;
 import tessera.index.text.SynonymPhrase;
 import tessera.index.text.Synonyms;
@@ -24,11 +25,12 @@ import tessera.index.text.Synonyms;
  * long   fingerprint of the rules
  * short  how many synonyms follow, or -1 if they were too many to keep
  *        for each:
- * short    {@link #AS_TYPED}, {@link #COMPLETED}, or as {@link Synonyms#forEachDespiteTypos} gives
+ * short    {@link #AS_TYPED}, {@link #COMPLETED}, as {@link Synonyms#forEachDespiteTypos} gives,
+ *          or -5 or -6 for one of a split word's first or second part
  * short    from, and
  * short    to, the places of the words that it stands for
  * short    the length of
- * bytes    its text as UTF-8, and if it has a character beside it, a NUL and that
+ * bytes    its text as UTF-8, and then a NUL and any character beside it or the split's first part
  * </pre>
  */
 public final class CursorSynonyms {
@@ -46,6 +48,9 @@ public final class CursorSynonyms {
    * Stands for those that count despite a typo, if they were too many and no page had used them.
    */
   private static final Kept TYPOS_LEFT_OUT = new Kept(-4, new Synonym(0, 1, "-", ""));
+
+  private static final int OF_FIRST_PART = -5;
+  private static final int OF_SECOND_PART = -6;
 
   /** A cursor must fit in a URL. */
   private static final int MAX_BYTES = 1_500;
@@ -84,6 +89,24 @@ public final class CursorSynonyms {
     }
   }
 
+  public void add(PartSynonym one) {
+    add(
+        one.isOfFirst() ? OF_FIRST_PART : OF_SECOND_PART,
+        new Synonym(one.place(), one.place() + 1, one.text(), one.first()));
+  }
+
+  /** As {@link Synonyms#forEachOfParts}. */
+  public void forEachOfParts(Consumer<PartSynonym> found) {
+    for (Kept one : kept) {
+      if (one.kind <= OF_FIRST_PART) {
+        Synonym synonym = one.synonym;
+        found.accept(
+            new PartSynonym(
+                synonym.from(), synonym.beside(), one.kind == OF_FIRST_PART, synonym.text()));
+      }
+    }
+  }
+
   /** These and those that count despite a typo, which no page has needed yet, if they fit. */
   public CursorSynonyms withTypos(Consumer<ObjIntConsumer<Synonym>> despiteTypos) {
     CursorSynonyms all = copy();
@@ -117,6 +140,9 @@ public final class CursorSynonyms {
     }
     CursorSynonyms all = new CursorSynonyms(rules);
     for (Kept one : kept) {
+      if (one.kind <= OF_FIRST_PART) {
+        continue;
+      }
       Synonym synonym = one.synonym;
       List<List<String>> ways =
           one.kind == AS_TYPED || one.kind == COMPLETED
@@ -173,11 +199,7 @@ public final class CursorSynonyms {
         RequestBody.require(
             new BytesRef(beside).length <= Analysis.MAX_WORD_BYTES, SearchAfter.NO_CURSOR);
         RequestBody.require(
-            0 <= from
-                && from < to
-                && to <= wordCount
-                && TYPOS_LEFT_OUT.kind <= kind
-                && kind < wordCount,
+            0 <= from && from < to && to <= wordCount && OF_SECOND_PART <= kind && kind < wordCount,
             SearchAfter.NO_CURSOR);
         all.add(kind, new Synonym(from, to, parts[0], beside));
         RequestBody.require(all.areAll(), SearchAfter.NO_CURSOR);

@@ -10,13 +10,13 @@ import tessera.index.segment.IndexView;
 import tessera.index.segment.WordIterator;
 
 /**
- * The words that an unfinished word may be the mistyped start of. Those with a digit are left out,
- * since the {@link Vocabulary} lacks them, and so cannot vouch that it has given all their starts.
+ * The words with any of some guessed starts. Those with a digit are left out, since the {@link
+ * Vocabulary} lacks them, and so cannot vouch that it has given all their starts.
  */
-final class NearStarts extends WordExpansion {
+final class DigitlessCompletions extends WordExpansion {
   private final List<BytesRef> starts;
 
-  NearStarts(IndexView view, List<String> starts, UnionScratch scratch) {
+  DigitlessCompletions(IndexView view, List<String> starts, UnionScratch scratch) {
     super(view, scratch);
     this.starts = starts.stream().map(BytesRef::new).toList();
   }
