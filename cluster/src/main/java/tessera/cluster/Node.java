@@ -263,6 +263,15 @@ public final class Node implements Network.Listener, AutoCloseable {
       }
       case Forwarded _, Bounced _, Message.Working _, Message.AskWanted _ ->
           writes.onReply(from, envelope.message());
+      case Message.Deliver _,
+          Message.Propose _,
+          Message.AskProgress _,
+          Message.Voted _,
+          Message.Progress _ -> {
+        if (roleState instanceof Primary leader) {
+          leader.onMessage(from, envelope.message());
+        }
+      }
       case AskChunk ask -> files.onAskChunk(from, ask);
       case AskFileList ask -> files.onAskFileList(from, ask);
       case AskImage ask -> files.onAskImage(from, ask);

@@ -20,6 +20,11 @@ import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
 import tessera.store.part.Blob;
+import tessera.store.round.Attempt;
+import tessera.store.round.PartitionReport;
+import tessera.store.round.Proposal;
+import tessera.store.round.Round;
+import tessera.store.round.Vote;
 import tessera.store.write.WriteOutcome;
 
 /**
@@ -39,6 +44,8 @@ public sealed interface Message {
     return switch (this) {
       case Append _ -> Channel.LOG;
       case Forward _, Reconfigure _, Settle _, Relay _ -> Channel.WRITES;
+      case Deliver _, Propose _ -> Channel.WRITES;
+      case AskProgress ask when ask.inOrder -> Channel.WRITES;
       case Chunk _, BackupBytes _ -> Channel.BULK;
       default -> Channel.CONTROL;
     };
@@ -50,6 +57,7 @@ public sealed interface Message {
       case AskLeader _, LeaderReply _, AskMembers _, Members _, AskStatus _, StatusReply _ -> true;
       case Forward _, Settle _, Reconfigure _, Relay _ -> true;
       case Wanted _, AskWanted _, Forwarded _, Bounced _, Working _ -> true;
+      case Deliver _, Propose _, AskProgress _, Voted _, Progress _ -> true;
       default -> false;
     };
   }
@@ -403,4 +411,24 @@ public sealed interface Message {
 
   /** The receiver of a {@link Forward} is still at work on it. */
   record Working(long id) implements Message {}
+
+  // Rounds, between the primary and the partitions' builders.
+
+  /** Rounds that the primary has committed, in order. */
+  record Deliver(List<Round> rounds) implements Message {}
+
+  record Propose(Proposal proposal) implements Message {}
+
+  record Voted(Vote vote) implements Message {}
+
+  /**
+   * The primary's heartbeat to a builder.
+   *
+   * @param inOrder whether it travels behind the rounds and proposals that were sent before it
+   * @param awaited an attempt whose vote the primary lacks. If that has been cast, it is sent
+   *     again.
+   */
+  record AskProgress(long id, boolean inOrder, @Nullable Attempt awaited) implements Message {}
+
+  record Progress(long id, PartitionReport report, boolean canCommit) implements Message {}
 }

@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Message.AskLeader;
 import tessera.cluster.env.Message.AskNodeReport;
 import tessera.cluster.group.Member;
 
@@ -53,7 +54,7 @@ public final class PrimaryRoute {
 
   /** A node deep in the tree hears from the primary only when it asks, so it must ask again. */
   void tick() {
-    Member primary = self.primary().orElse(null);
+    Member primary = self.directory().primary().orElse(null);
     Optional<Member> before = parentAtTick;
     parentAtTick = parent.get();
     if (primary == null) {
@@ -64,8 +65,15 @@ public final class PrimaryRoute {
       expectWordFrom(primary);
     }
     if ((self.isUnreachable(primary) || isSilentFor(BETWEEN_PROBES, primary)) && probing.isDue()) {
-      self.send(primary, new AskNodeReport(self.nextId()));
+      self.send(
+          primary,
+          self.group().ordersWrites() ? new AskNodeReport(self.nextId()) : new AskLeader());
     }
+  }
+
+  /** Whether it has left a message unanswered for this long, and no other node can be tried. */
+  boolean isOutOfReachFor(Duration time, Member primary) {
+    return isSilentFor(time, primary) && relayFor(primary).isEmpty();
   }
 
   private Optional<Member> relayFor(Member primary) {

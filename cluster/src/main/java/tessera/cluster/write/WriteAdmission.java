@@ -112,9 +112,10 @@ public final class WriteAdmission {
       schema = newest.index().schema();
       listingBytes = meanListingBytes(newest.index().segments());
     }
+    int partitions = self.group().partitions();
     parser.add(
         write.body().length,
-        () -> Batch.parse(write.body(), write.key(), schema, lines),
+        () -> Batch.parse(write.body(), write.key(), schema, partitions, lines),
         batch -> {
           if (!backlog.takesRewrites(entry, batch.rewrites() * listingBytes, self.now())) {
             finish.accept(answer(write.id(), MUCH_TO_INDEX));

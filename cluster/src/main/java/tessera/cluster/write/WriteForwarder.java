@@ -23,6 +23,7 @@ import tessera.cluster.env.Message.Forwarded;
 import tessera.cluster.env.Message.Reconfigure;
 import tessera.cluster.env.Message.Wanted;
 import tessera.cluster.fresh.Freshness;
+import tessera.cluster.group.Leader;
 import tessera.cluster.group.Member;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
@@ -255,7 +256,9 @@ public final class WriteForwarder {
 
   /** A handover is under way. The successor must be told, since it stops hearing the primary. */
   public void onHandover() {
-    noteHandover(self.primary());
+    if (self.group().ordersWrites()) {
+      noteHandover(self.primary());
+    }
   }
 
   private void noteHandover(Optional<Member> by) {
@@ -297,12 +300,21 @@ public final class WriteForwarder {
 
   /** An epoch that ends while its primary is at work has been handed over, and not taken over. */
   private void watchForHandover() {
-    if (self.epoch().isAfter(workingIn)
+    if (primarysEpoch().isAfter(workingIn)
         && working.filter(node -> !self.isUnreachable(node)).isPresent()) {
       noteHandover(working);
     }
     working = workingPrimary();
-    workingIn = self.epoch();
+    workingIn = primarysEpoch();
+  }
+
+  private Epoch primarysEpoch() {
+    return self.group().ordersWrites()
+        ? self.epoch()
+        : self.directory()
+            .leader(self.group().primaryGroup())
+            .map(Leader::epoch)
+            .orElse(Epoch.NONE);
   }
 
   private boolean isSureToAnswer(Member former) {
@@ -315,12 +327,18 @@ public final class WriteForwarder {
     return handedOverAt.isPresent() && !self.passed(HANDOVER_HOLD, handedOverAt.getAsLong());
   }
 
+  /** A partition without a builder hears no vouches, yet its nodes take writes for the others. */
   private Optional<Member> workingPrimary() {
-    return primary().filter(_ -> freshness.silentNanos() < DOUBTED.toNanos());
+    return primary()
+        .filter(
+            primary ->
+                self.group().ordersWrites()
+                    ? freshness.silentNanos() < DOUBTED.toNanos()
+                    : !route.isOutOfReachFor(DOUBTED, primary));
   }
 
   private Optional<Member> primary() {
-    return self.primary().filter(primary -> route.nextHopTo(primary).isPresent());
+    return self.directory().primary().filter(primary -> route.nextHopTo(primary).isPresent());
   }
 
   private void send(

@@ -1,15 +1,17 @@
 package tessera.store.round;
 
-import tessera.store.id.Epoch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import tessera.store.id.Epoch;
 
 /** The partitions' builders, as the primary's writer sees them. Belongs to the loop. */
 public interface Builders {
   /** One partition's builder, whichever node that is now. */
   interface Builder {
-    /** Whether it has just said that it can commit, and can be given all the rounds that it lacks. */
+    /**
+     * Whether it has just said that it can commit, and can be given all the rounds that it lacks.
+     */
     boolean isAvailable();
 
     /** For how long it has not said so. */
