@@ -55,9 +55,12 @@ import tessera.store.read.StorageReport;
 import tessera.store.recovery.DamagedStore;
 import tessera.store.recovery.StoreRecovery;
 import tessera.store.repair.Repairer;
+import tessera.store.round.Round;
 import tessera.store.space.DiskCapacity;
 import tessera.store.space.DiskSpace;
 import tessera.store.write.EpochWriter;
+import tessera.store.write.LogWriter;
+import tessera.store.write.PartitionWriter;
 import tessera.store.write.ReclaimPolicy;
 import tessera.store.write.StoreWriter;
 
@@ -90,7 +93,7 @@ public final class Store implements AutoCloseable {
 
   private @Nullable Fallback fallback;
   private ValidLogEnd validEnd = new ValidLogEnd(LogId.START, LogId.START);
-  private @Nullable EpochWriter writer;
+  private @Nullable LogWriter writer;
   private long merges;
 
   private Store(
@@ -112,6 +115,7 @@ public final class Store implements AutoCloseable {
     kept =
         new SnapshotRegistry(
             identity::clusterId,
+            identity::groupId,
             loop::nanos,
             tuning.snapshotHeapBytes(),
             new SegmentCache(context.directory().memoryBudget()::newSharedArena));
@@ -233,6 +237,18 @@ public final class Store implements AutoCloseable {
     return manifestLog().committed().id();
   }
 
+  /**
+   * The last round that is committed here: as decided, or in a partition as published. Any thread.
+   */
+  public long committedRound() {
+    return manifestLog().committed().round();
+  }
+
+  /** In the primary's group: the committed rounds that some partition may lack, up to the last. */
+  public List<Round> untrimmedRounds() {
+    return manifestLog().committed().log().untrimmed();
+  }
+
   /** Every record after this one can be read, with the files that it needs. */
   public LogPosition retainedAfter() {
     return log().retainedAfter();
@@ -267,8 +283,8 @@ public final class Store implements AutoCloseable {
    */
   public void requireRoomUnderQuota(LogRecord record) {
     if (isUnderQuota()
-        && record.edit() instanceof Edit.Commit commit
-        && !manifestLog().fits(commit)) {
+        && (record.edit() instanceof Edit.Commit || record.edit() instanceof Edit.Prepare)
+        && !manifestLog().fits(record.edit())) {
       context.space().refused();
       throw new DiskFullException("the log");
     }
@@ -374,7 +390,10 @@ public final class Store implements AutoCloseable {
             () ->
                 LogTail.open(
                     context, manifestLog(), promised(), initial, ancestors, forced, onAppend));
-    writer = new EpochWriter(context, tail, kept, blobs, clusterId());
+    writer =
+        groupId().ordersWrites()
+            ? new EpochWriter(context, tail, kept, blobs, clusterId())
+            : new PartitionWriter(context, tail, kept, blobs, groupId());
     return writer;
   }
 

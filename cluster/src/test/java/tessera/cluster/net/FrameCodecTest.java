@@ -1,6 +1,5 @@
 package tessera.cluster.net;
 
-import tessera.store.id.GroupId;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,6 +23,7 @@ import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Member;
 import tessera.index.Refusal;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 import tessera.store.write.WriteOutcome;
 
 class FrameCodecTest {
@@ -116,8 +116,8 @@ class FrameCodecTest {
     }
     Class<?> kind = (Class<?>) type;
     if (kind == GroupId.class) {
- return pick(GroupId.primaryOf(3).allGroups().toArray());
-} else if (kind.isRecord()) {
+      return pick(GroupId.primaryOf(3).allGroups().toArray());
+    } else if (kind.isRecord()) {
       return arbitraryRecord(kind);
     } else if (kind.isEnum()) {
       return pick(kind.getEnumConstants());

@@ -11,15 +11,18 @@ final class BulkLoadDetector {
   private static final long BULK_LISTINGS_PER_SECOND = 30_000;
 
   private final DecayingSum addedInASecond = new DecayingSum(Duration.ofSeconds(1));
+  private final int partitions;
   private long listings;
 
-  BulkLoadDetector(long listings) {
+  /** It sees one of so many partitions, which all grow alike. */
+  BulkLoadDetector(long listings, int partitions) {
+    this.partitions = partitions;
     this.listings = listings;
   }
 
   boolean isBulk(long listingsNow, long nowNanos) {
     addedInASecond.add(listingsNow - listings, nowNanos);
     listings = listingsNow;
-    return addedInASecond.at(nowNanos) >= BULK_LISTINGS_PER_SECOND;
+    return partitions * addedInASecond.at(nowNanos) >= BULK_LISTINGS_PER_SECOND;
   }
 }

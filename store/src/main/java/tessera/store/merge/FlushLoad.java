@@ -15,7 +15,13 @@ final class FlushLoad {
   private static final Duration MEMORY = Duration.ofSeconds(10);
 
   private final DecayingSum recentBytes = new DecayingSum(MEMORY);
+  private final int partitions;
   private long flushedBytes;
+
+  /** It sees one of so many partitions, which share the stream alike. */
+  FlushLoad(int partitions) {
+    this.partitions = partitions;
+  }
 
   /**
    * The stream as a multiple of the usual one, and never less than 1. A bulk load does not count,
@@ -25,6 +31,6 @@ final class FlushLoad {
     recentBytes.add(bulk ? 0 : flushedBytesNow - flushedBytes, nowNanos);
     flushedBytes = flushedBytesNow;
     double perSecond = recentBytes.at(nowNanos) / (double) MEMORY.toSeconds();
-    return Math.max(1, perSecond / USUAL_BYTES_PER_SECOND);
+    return Math.max(1, partitions * perSecond / USUAL_BYTES_PER_SECOND);
   }
 }

@@ -63,7 +63,7 @@ public final class MergeScheduler {
   private final Runnable onReady;
   private final List<Merge> merges = new ArrayList<>();
   private final BulkLoadDetector bulkLoadDetector;
-  private final FlushLoad flushLoad = new FlushLoad();
+  private final FlushLoad flushLoad;
   private final ReindexCapacity reindexCapacity = new ReindexCapacity();
   private final MergeBackpressure backpressure;
   private final DeletedBytes weights;
@@ -72,12 +72,14 @@ public final class MergeScheduler {
   private volatile boolean closed;
 
   /** {@code onReady} runs when a merge has come to wait for {@link #logReady}. */
-  public MergeScheduler(StoreContext context, LogTail tail, BlobStore blobs, Runnable onReady) {
+  public MergeScheduler(
+      StoreContext context, LogTail tail, BlobStore blobs, int partitions, Runnable onReady) {
     this.context = context;
     this.tail = tail;
     this.blobs = blobs;
     this.onReady = onReady;
-    this.bulkLoadDetector = new BulkLoadDetector(tail.staged().listings());
+    this.bulkLoadDetector = new BulkLoadDetector(tail.staged().listings(), partitions);
+    this.flushLoad = new FlushLoad(partitions);
     this.backpressure = new MergeBackpressure(context.tuning().mergeWidth());
     this.weights = new DeletedBytes(context);
     this.resumeNanos = context.jobs().nanos();

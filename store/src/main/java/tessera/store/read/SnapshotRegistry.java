@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ import tessera.store.config.AncestorCluster;
 import tessera.store.config.Config;
 import tessera.store.file.DataFile;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
 import tessera.store.manifest.Manifest;
@@ -51,6 +53,7 @@ public final class SnapshotRegistry implements Snapshots {
   private static final long HEAP_BYTES_PER_RECORD = 200;
 
   private final LongSupplier clusterId;
+  private final Supplier<GroupId> group;
   private final LongSupplier nanos;
   private final SegmentCache cache;
   private final ConcurrentNavigableMap<LogPosition, SnapshotState> byPosition =
@@ -76,10 +79,15 @@ public final class SnapshotRegistry implements Snapshots {
   private volatile long expiredBeforeSeq;
 
   public SnapshotRegistry(
-      LongSupplier clusterId, LongSupplier nanos, long maxHeapBytes, SegmentCache cache) {
+      LongSupplier clusterId,
+      Supplier<GroupId> group,
+      LongSupplier nanos,
+      long maxHeapBytes,
+      SegmentCache cache) {
     this.cache = cache;
     this.maxHeapBytes = maxHeapBytes;
     this.clusterId = clusterId;
+    this.group = group;
     this.nanos = nanos;
   }
 
@@ -327,7 +335,8 @@ public final class SnapshotRegistry implements Snapshots {
       throw WRITE_LOST.because(
           "this cluster has not inherited seq " + token.seq() + " of cluster " + token.clusterId());
     }
-    Epoch epoch = manifest.id().epoch();
+    Epoch epoch =
+        group.get().ordersWrites() ? manifest.id().epoch() : manifest.history().lastRoundEpoch();
     boolean ahead = token.seq() > manifest.seq();
     if (!foreign && (token.epoch().isAfter(epoch) || (ahead && token.epoch().equals(epoch)))) {
       return false;

@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.index.Refusal;
@@ -27,6 +29,8 @@ import tessera.store.log.Edit;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
+import tessera.store.round.Verdict.Accepted;
+import tessera.store.round.Verdict.LineId;
 
 /**
  * Turns batches into one commit on top of a manifest. Several jobs look up their ids and keys, one
@@ -54,10 +58,14 @@ final class Flush {
 
   /** What became of a batch. */
   sealed interface Verdict {
-    /** It is in this commit, or its key, perhaps with a refusal, is in this or an earlier one. */
-    record Logged(Receipt receipt) implements Verdict {}
+    /** It is in this commit, unless it was withheld. */
+    record Applied(Receipt receipt, Accepted lines) implements Verdict {}
 
-    record Refused(Refusal refusal) implements Verdict {}
+    /** Its key, perhaps with a refusal, is in this commit or an earlier one. */
+    record Remembered(Receipt receipt) implements Verdict {}
+
+    /** It has a {@code line} if one of them was being applied. */
+    record Refused(Refusal refusal, OptionalInt line) implements Verdict {}
   }
 
   /** What one job found in the base: a share of the lines' versions, or of the keys' receipts. */
@@ -82,6 +90,7 @@ final class Flush {
 
   private final Manifest base;
   private final List<Batch> batches;
+  private final IntPredicate isWithheld;
   private final Versioning versioning;
   private final FlushMemory memory;
   private final List<Batch.Line> lines = new ArrayList<>();
@@ -93,9 +102,11 @@ final class Flush {
   private long seq;
   private long effortSpent;
 
-  Flush(Manifest base, List<Batch> batches, Versioning versioning, HeapPool.Account heap) {
+  /** A batch that {@code isWithheld}, by its index, is judged but changes nothing. */
+  Flush(Manifest base, List<Batch> batches, IntPredicate isWithheld, HeapPool.Account heap) {
     this.memory = new FlushMemory(heap);
-    this.versioning = versioning;
+    this.isWithheld = isWithheld;
+    this.versioning = new Versioning(base);
     this.base = base;
     this.batches = batches;
     this.seq = base.seq();
@@ -140,7 +151,7 @@ final class Flush {
     versioning.begin(found.stream().map(Found::versions));
     for (int i = 0, from = 0; i < batches.size() && !isFull(); i++) {
       Batch batch = batches.get(i);
-      verdicts.add(judge(batch, from));
+      verdicts.add(judge(batch, from, !isWithheld.test(i)));
       from += batch.lines.size();
     }
     live = listings.toIndex();
@@ -244,56 +255,70 @@ final class Flush {
     return base.receipts(share.stream().map(batch -> batch.key).filter(Objects::nonNull).toList());
   }
 
-  private Verdict judge(Batch batch, int firstLine) {
+  private Verdict judge(Batch batch, int firstLine, boolean applies) {
     IdempotencyKey key = batch.key;
     if (key != null) {
       Receipt first = receipts.getOrDefault(key, receiptsInBase.get(key));
       if (first != null) {
-        return new Verdict.Logged(first);
+        return new Verdict.Remembered(first);
       }
     }
     if (batch.refusal != null) {
-      return refuse(batch, batch.refusal);
+      return refuse(batch, batch.refusal, OptionalInt.empty());
     }
     Draft draft = new Draft();
+    int done = 0;
     try {
-      for (int i = 0; i < batch.lines.size(); i++) {
-        draft.apply(firstLine + i);
+      for (; done < batch.lines.size(); done++) {
+        draft.apply(firstLine + done);
       }
-      draft.changes.accept();
+      if (applies) {
+        draft.changes.accept();
+      }
     } catch (Refusal refusal) {
-      return refuse(batch, refusal);
+      return refuse(
+          batch,
+          refusal,
+          batch.lines.stream().skip(done).mapToInt(line -> line.operation().line()).findFirst());
     } finally {
       effortSpent += draft.work.spent();
     }
-    draft.versions.accept();
     Receipt receipt =
         new Receipt(
             batch.digest,
-            ++seq,
-            List.copyOf(draft.missing),
-            draft.hasVersions ? List.copyOf(draft.stale) : null);
-    if (key != null) {
-      receipts.put(key, receipt);
+            seq + 1,
+            idsOf(draft.missing),
+            draft.hasVersions ? idsOf(draft.stale) : null);
+    if (applies) {
+      draft.versions.accept();
+      seq++;
+      if (key != null) {
+        receipts.put(key, receipt);
+      }
     }
-    return new Verdict.Logged(receipt);
+    return new Verdict.Applied(
+        receipt, new Accepted(draft.missing, draft.stale, draft.hasVersions));
   }
 
-  private Verdict refuse(Batch batch, Refusal refusal) {
+  private static List<String> idsOf(List<LineId> listed) {
+    return listed.isEmpty() ? List.of() : listed.stream().map(LineId::id).toList();
+  }
+
+  private Verdict refuse(Batch batch, Refusal refusal, OptionalInt line) {
     if (batch.key == null || refusal.code().retryable()) {
-      return new Verdict.Refused(refusal);
+      return new Verdict.Refused(refusal, line);
     }
     Receipt receipt = Receipt.of(batch.digest, refusal);
     receipts.put(batch.key, receipt);
-    return new Verdict.Logged(receipt);
+    return new Verdict.Remembered(receipt);
   }
 
   /** One batch as it is applied: its pending changes, and what its answer will list. */
   private final class Draft {
     final WorkLimit work = new WorkLimit();
     final ListingChanges.Pending changes = listings.new Pending(work);
-    final List<String> missing = new ArrayList<>();
-    final List<String> stale = new ArrayList<>();
+    final List<LineId> missing = new ArrayList<>();
+    final List<LineId> stale = new ArrayList<>();
     final Versioning.Pending versions = versioning.new Pending();
     boolean hasVersions;
 
@@ -312,10 +337,10 @@ final class Flush {
       work.handleVersions(versions.takeRowBytes());
       hasVersions |= line.hasVersions();
       if (admitted == null) {
-        stale.add(new String(sent.id(), UTF_8));
+        stale.add(new LineId(sent.line(), new String(sent.id(), UTF_8)));
       }
       if (!now.exists() && !(sent instanceof Operation.Put)) {
-        missing.add(new String(sent.id(), UTF_8));
+        missing.add(new LineId(sent.line(), new String(sent.id(), UTF_8)));
       } else if (admitted != null) {
         changes.apply(index, admitted);
       }

@@ -1,22 +1,17 @@
 package tessera.store.write;
 
-import static tessera.index.Refusal.Code.TOO_LARGE;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
-import tessera.index.memory.HeapPool;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
-import tessera.store.env.Loop.Lane;
-import tessera.store.file.DataFile;
 import tessera.store.keys.Receipt;
+import tessera.store.log.Edit;
 import tessera.store.log.RecordTooLargeException;
 import tessera.store.manifest.LogTail;
 
@@ -105,40 +100,28 @@ final class Flusher implements BatchLogger {
     return taken;
   }
 
-  /** One flush on its way through the lanes. Once it is not the running one, it is ignored. */
+  /** One flush, and the requests that wait for it. */
   private final class Run {
     private final List<WriteRequest> requests;
-    private final List<DataFile> files = tail.staged().files();
-    private final HeapPool.Account heap;
-    private final Flush flush;
+    private final FlushRun jobs;
 
     Run(List<WriteRequest> requests) {
       this.requests = requests;
-      this.heap =
-          context
-              .jobs()
-              .heap()
-              .open(requests.stream().mapToLong(each -> each.batch().heapBytes).sum());
-      this.flush =
-          new Flush(
-              tail.staged(),
-              requests.stream().map(WriteRequest::batch).toList(),
-              new Versioning(tail.staged()),
-              heap);
+      List<Batch> batches = requests.stream().map(WriteRequest::batch).toList();
+      this.jobs = new FlushRun(context, tail, batches, _ -> false, this::fail);
     }
 
     void resolve() {
-      steps(files, flush.lookUps(), found -> step(files, () -> flush.resolve(found), _ -> build()));
+      jobs.resolve(this::build);
     }
 
     private void build() {
-      requeueAfter(flush.verdicts().size());
-      if (!flush.hasCommit()) {
+      requeueAfter(jobs.flush.verdicts().size());
+      if (jobs.flush.hasCommit()) {
+        jobs.build(servedMillis.getAsLong(), this::log);
+      } else {
         answer();
-        return;
       }
-      long millis = servedMillis.getAsLong();
-      steps(files, flush.builds(tail::newPartId, millis), made -> log(made, millis));
     }
 
     private void requeueAfter(int kept) {
@@ -147,27 +130,24 @@ final class Flusher implements BatchLogger {
       }
     }
 
-    private void log(List<Flush.Made> made, long millis) {
+    private void log(Edit.Commit commit, List<byte[]> parts) {
       try {
-        tail.append(flush.commit(made, millis), Flush.payload(made));
+        tail.append(commit, parts);
       } catch (DiskFullException full) {
         refuse("the primary's disk is full");
         onGap.run();
         return;
       } catch (RecordTooLargeException tooLarge) {
-        splitOrRefuse(
-            () ->
-                TOO_LARGE.because(
-                    "this batch's index comes to " + tooLarge.getMessage() + "; split it"));
+        splitOrRefuse(tooLarge);
         return;
       }
       requests.forEach(request -> onLogged.accept(request.batch()));
       answer();
     }
 
-    private void splitOrRefuse(Supplier<Refusal> why) {
+    private void splitOrRefuse(Exception failure) {
       if (requests.size() == 1) {
-        answers.refuseJudged(requests.getFirst(), why.get());
+        answers.refuseJudged(requests.getFirst(), FlushRun.refusalFor(failure));
       } else {
         flushedAlone = requests.size();
         requeueAfter(0);
@@ -179,9 +159,10 @@ final class Flusher implements BatchLogger {
     private void answer() {
       for (int i = 0; i < requests.size(); i++) {
         WriteRequest request = requests.get(i);
-        switch (flush.verdicts().get(i)) {
-          case Flush.Verdict.Logged(Receipt receipt) -> answers.await(request, receipt);
-          case Flush.Verdict.Refused(Refusal refusal) -> answers.refuseJudged(request, refusal);
+        switch (jobs.flush.verdicts().get(i)) {
+          case Flush.Verdict.Applied(Receipt receipt, _) -> answers.await(request, receipt);
+          case Flush.Verdict.Remembered(Receipt receipt) -> answers.await(request, receipt);
+          case Flush.Verdict.Refused(Refusal refusal, _) -> answers.refuseJudged(request, refusal);
         }
       }
       end();
@@ -194,42 +175,18 @@ final class Flusher implements BatchLogger {
     }
 
     private void end() {
-      heap.close();
+      jobs.end();
       running = null;
-    }
-
-    /** Runs jobs at once, and goes on with their results, in their order. */
-    private <T> void steps(List<DataFile> uses, List<Callable<T>> jobs, Consumer<List<T>> next) {
-      context
-          .jobs()
-          .runAll(
-              Lane.FLUSH,
-              uses,
-              jobs,
-              results -> {
-                if (this.equals(running)) {
-                  next.accept(results);
-                }
-              },
-              failure -> {
-                if (this.equals(running)) {
-                  fail(failure);
-                }
-              });
     }
 
     private void fail(Exception failure) {
       if (StoreContext.isBug(failure)) {
-        splitOrRefuse(() -> InternalErrors.refusalFor(failure));
+        splitOrRefuse(failure);
       } else {
         context.absorb(failure);
         refuse("the primary found damaged data");
         onGap.run();
       }
-    }
-
-    private <T> void step(List<DataFile> uses, Callable<T> job, Consumer<T> next) {
-      steps(uses, List.of(job), results -> next.accept(results.getFirst()));
     }
   }
 }

@@ -3,18 +3,17 @@ package tessera.store.write;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.time.Instant;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.store.config.ConfigChange;
 import tessera.store.config.Limits;
 import tessera.store.config.VersionFloor;
 import tessera.store.context.StoreContext;
 import tessera.store.manifest.Manifest;
 
 /**
- * Raises the version floor if versions are times, and asks the operator to if they take much room.
+ * Says when the version floor should rise, if versions are times, and asks the operator to raise it
+ * if they take much room.
  *
  * <p>A floor never falls, so it goes no further than the newest version that it forgets. A clock
  * that is years ahead then refuses late operations for a while, and not new listings for years.
@@ -30,17 +29,12 @@ final class VersionFloorKeeper {
 
   private final StoreContext context;
   private final VersionSweeper sweeper;
-  private final BiConsumer<ConfigChange, Consumer<WriteOutcome>> reconfigure;
-  private boolean raising;
+
   private boolean hasWarned;
 
-  VersionFloorKeeper(
-      StoreContext context,
-      VersionSweeper sweeper,
-      BiConsumer<ConfigChange, Consumer<WriteOutcome>> reconfigure) {
+  VersionFloorKeeper(StoreContext context, VersionSweeper sweeper) {
     this.context = context;
     this.sweeper = sweeper;
-    this.reconfigure = reconfigure;
   }
 
   /** Refuses a rise into the future, which would keep every new listing out until then. */
@@ -53,8 +47,8 @@ final class VersionFloorKeeper {
     }
   }
 
-  void review(Manifest staged) {
-    followClock(staged.config().limits());
+  /** Gives the floor that is due, if a higher one is. */
+  OptionalLong review(Manifest staged) {
     long sizeBytes = staged.versionBytes();
     boolean takesMuch = sizeBytes > context.space().sharedCapacityBytes() / (hasWarned ? 5 : 4);
     if (takesMuch && !hasWarned) {
@@ -63,12 +57,13 @@ final class VersionFloorKeeper {
           sizeBytes >> 20);
     }
     hasWarned = takesMuch;
+    return followClock(staged.config().limits());
   }
 
-  private void followClock(Limits limits) {
+  private OptionalLong followClock(Limits limits) {
     VersionFloor floor = limits.floor();
-    if (raising || floor.unit() == VersionFloor.Unit.NONE) {
-      return;
+    if (floor.unit() == VersionFloor.Unit.NONE) {
+      return OptionalLong.empty();
     }
     long distanceMillis = limits.keepDeletes().toMillis();
     long dueMillis = context.jobs().wallMillis() - distanceMillis;
@@ -77,10 +72,10 @@ final class VersionFloorKeeper {
       long due = floor.unit().versionAt(dueMillis);
       long next = newestBelow(due, floor) + 1;
       if (next > floor.unit().versionAt(EARLIEST_TIME.toEpochMilli())) {
-        raising = true;
-        reconfigure.accept(ConfigChange.SetLimits.ofFloor(next, null), _ -> raising = false);
+        return OptionalLong.of(next);
       }
     }
+    return OptionalLong.empty();
   }
 
   /** Those that the samples miss are left to a later rise. */

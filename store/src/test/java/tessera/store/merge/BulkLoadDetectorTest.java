@@ -7,7 +7,13 @@ import org.junit.jupiter.api.Test;
 class BulkLoadDetectorTest {
   private long listings = 400_000_000;
   private long nanos;
-  private final BulkLoadDetector bulkLoadDetector = new BulkLoadDetector(listings);
+  private final BulkLoadDetector bulkLoadDetector = new BulkLoadDetector(listings, 1);
+
+  @Test
+  void aPartitionKnowsALoadByItsOwnShare() {
+    assertThat(new BulkLoadDetector(0, 16).isBulk(5_000, 0)).isTrue();
+    assertThat(new BulkLoadDetector(0, 1).isBulk(5_000, 0)).isFalse();
+  }
 
   @Test
   void onlyAFastRiseIsABulkLoadAndItSoonEnds() {

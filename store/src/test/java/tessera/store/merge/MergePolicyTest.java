@@ -51,7 +51,7 @@ class MergePolicyTest {
     MergePolicy base = new MergePolicy(8, 16 << 10, 6L << 30);
     List<Candidate> large = parts(5, 100 << 20);
     List<Candidate> wasteful = List.of(part(100 << 20, 75 << 20, false));
-    FlushLoad flushLoad = new FlushLoad();
+    FlushLoad flushLoad = new FlushLoad(1);
     double heavy = 1;
     for (long second = 1; second <= 60; second++) {
       heavy = flushLoad.of(second * (48 << 20), false, second * 1_000_000_000);

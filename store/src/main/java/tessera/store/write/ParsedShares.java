@@ -1,0 +1,146 @@
+package tessera.store.write;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.index.listing.BatchShare;
+import tessera.index.memory.HeapPool;
+import tessera.index.schema.Schema;
+import tessera.store.env.Loop.Lane;
+import tessera.store.file.Jobs;
+import tessera.store.id.Epoch;
+import tessera.store.round.Proposal;
+import tessera.store.round.Round;
+
+/**
+ * Has each batch's lines for this partition parsed and analysed once, off the loop, however many
+ * attempts name them. Belongs to the loop.
+ */
+final class ParsedShares {
+  /** Small shares are parsed together, in jobs of about this size. */
+  private static final int JOB_BYTES = 32 << 10;
+
+  private record Key(Epoch primary, long batchId) {}
+
+  private final class Share {
+    final BatchShare lines;
+    final Schema schema;
+    final HeapPool.Account heap = jobs.heap().open();
+    @Nullable Batch batch;
+    long lastRound;
+    volatile boolean isDropped;
+
+    Share(BatchShare lines, Schema schema) {
+      this.lines = lines;
+      this.schema = schema;
+    }
+
+    /** For a job. */
+    Optional<Batch> parse() {
+      return isDropped ? Optional.empty() : Optional.of(Batch.parse(lines, schema, heap));
+    }
+  }
+
+  private record Waiter(List<Share> shares, Consumer<List<Batch>> done) {}
+
+  private final Jobs jobs;
+  private final Map<Key, Share> shares = new LinkedHashMap<>();
+  private @Nullable Waiter waiter;
+
+  ParsedShares(Jobs jobs) {
+    this.jobs = jobs;
+  }
+
+  /**
+   * Gives {@code done} a batch for each entry, perhaps at once, unless any other call comes first.
+   */
+  void read(Proposal proposal, Schema schema, Consumer<List<Batch>> done) {
+    Epoch primary = proposal.attempt().epoch();
+    dropIf(
+        (key, share) ->
+            !key.primary.equals(primary) || share.schema.fingerprint() != schema.fingerprint());
+    List<Share> wanted = new ArrayList<>();
+    List<Share> unread = new ArrayList<>();
+    for (Proposal.Entry entry : proposal.entries()) {
+      Key key = new Key(primary, entry.batchId());
+      Share share = shares.get(key);
+      if (share == null) {
+        share = new Share(entry.lines(), schema);
+        shares.put(key, share);
+        unread.add(share);
+      }
+      share.lastRound = proposal.round();
+      wanted.add(share);
+    }
+    waiter = new Waiter(wanted, done);
+    startJobs(unread);
+    answerIfRead();
+  }
+
+  /**
+   * Forgets the batches that a round has settled. Those that it held back are kept for the next.
+   *
+   * @param settled those of the attempt that was decided
+   */
+  void endRound(Round round, Set<Long> settled) {
+    waiter = null;
+    dropIf(
+        (key, share) ->
+            settled.contains(key.batchId)
+                || share.lastRound < round.number()
+                || (share.batch != null && share.batch.refusal != null));
+  }
+
+  void clear() {
+    waiter = null;
+    dropIf((_, _) -> true);
+  }
+
+  private void startJobs(List<Share> unread) {
+    for (int from = 0, to = 0; from < unread.size(); from = to) {
+      for (long sizeBytes = 0; to < unread.size() && sizeBytes < JOB_BYTES; to++) {
+        sizeBytes += unread.get(to).lines.ndjson().length;
+      }
+      List<Share> own = unread.subList(from, to);
+      jobs.runOrDie(
+          Lane.PARSE,
+          List.of(),
+          () -> own.stream().map(Share::parse).toList(),
+          batches -> parsed(own, batches));
+    }
+  }
+
+  private void parsed(List<Share> own, List<Optional<Batch>> batches) {
+    for (int i = 0; i < own.size(); i++) {
+      own.get(i).batch = batches.get(i).orElse(null);
+    }
+    answerIfRead();
+  }
+
+  private void answerIfRead() {
+    Waiter waiting = waiter;
+    if (waiting != null && waiting.shares.stream().allMatch(share -> share.batch != null)) {
+      waiter = null;
+      waiting.done.accept(
+          waiting.shares.stream().map(share -> Objects.requireNonNull(share.batch)).toList());
+    }
+  }
+
+  private void dropIf(BiPredicate<Key, Share> chosen) {
+    shares.forEach(
+        (key, share) -> {
+          if (chosen.test(key, share)) {
+            share.isDropped = true;
+            share.heap.close();
+          }
+        });
+    shares.values().removeIf(share -> share.isDropped);
+  }
+}

@@ -1,0 +1,276 @@
+package tessera.store.write;
+
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.OVERLOADED;
+import static tessera.index.Refusal.Code.UNAVAILABLE;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.index.Refusal;
+import tessera.store.blob.BlobStore;
+import tessera.store.config.ConfigChange;
+import tessera.store.context.StoreContext;
+import tessera.store.env.DiskFullException;
+import tessera.store.id.GroupId;
+import tessera.store.log.Edit;
+import tessera.store.manifest.LogTail;
+import tessera.store.manifest.Prepared;
+import tessera.store.read.SnapshotRegistry;
+import tessera.store.round.Attempt;
+import tessera.store.round.PartitionReport;
+import tessera.store.round.Proposal;
+import tessera.store.round.Round;
+import tessera.store.round.Vote;
+
+/**
+ * A builder's writer. It votes on the primary's proposals, and publishes the rounds that the
+ * primary has committed, each on top of the one before. It has no seqs, clock or configuration of
+ * its own.
+ *
+ * <p>It drops what it cannot use, and the primary learns from its {@link #report} what to send
+ * again.
+ */
+public final class PartitionWriter extends LogWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionWriter.class);
+
+  /** Lines that were held back are parsed again if no proposal comes for this long. */
+  private static final Duration KEEP_PARSED = Duration.ofSeconds(2);
+
+  private final int partition;
+  private final ParsedShares shares;
+
+  /** The latest attempt at the next round. */
+  private @Nullable Ballot ballot;
+
+  private long proposedNanos;
+  private long wantedFloor;
+  private boolean isOutrunningAStandby;
+  private @Nullable String loss;
+
+  public PartitionWriter(
+      StoreContext context, LogTail tail, SnapshotRegistry kept, BlobStore blobs, GroupId group) {
+    super(context, tail, kept, blobs, group.partitions());
+    this.partition = group.partition();
+    this.shares = new ParsedShares(context.jobs());
+  }
+
+  /** Publishes those of these committed rounds that come next. */
+  public void deliver(List<Round> rounds) {
+    for (Round round : rounds) {
+      if (isNext(round.number())) {
+        publish(round);
+      }
+    }
+    advance();
+  }
+
+  /**
+   * Gives {@code onVote} its vote, unless the proposal is of no use or a later one overtakes it.
+   */
+  public void propose(Proposal proposal, Consumer<Vote> onVote) {
+    if (!isNext(proposal.round()) || isOvertaken(proposal.attempt())) {
+      return;
+    }
+    endBallot();
+    noteRequest();
+    proposedNanos = context.jobs().nanos();
+    Ballot next = new Ballot(context, tail, proposal, onVote, this::advance);
+    ballot = next;
+    shares.read(
+        proposal,
+        tail.staged().schema(),
+        batches -> next.start(batches.stream().map(this::admit).toList()));
+  }
+
+  /** The vote that it has cast on an attempt, if that is still its latest. */
+  public Optional<Vote> voteOn(Attempt attempt) {
+    return Optional.ofNullable(ballot)
+        .flatMap(Ballot::vote)
+        .filter(vote -> vote.attempt().equals(attempt));
+  }
+
+  public PartitionReport report() {
+    return new PartitionReport(
+        tail.staged().round(),
+        tail.committed().round(),
+        ballot == null ? null : ballot.proposal().attempt(),
+        merges.isBehind(),
+        wantedFloor);
+  }
+
+  /**
+   * Why it cannot publish the next round, if it has been given one that its log does not lead to.
+   */
+  public Optional<String> loss() {
+    return Optional.ofNullable(loss);
+  }
+
+  /** While so, it refuses batches, so that a standby which is falling behind stays fresh. */
+  public void setOutrunningAStandby(boolean isOutrunning) {
+    isOutrunningAStandby = isOutrunning;
+  }
+
+  @Override
+  public void submit(Batch batch, Consumer<WriteOutcome> done) {
+    refuseAsBuilder(done);
+  }
+
+  @Override
+  public void reconfigure(ConfigChange change, @Nullable String key, Consumer<WriteOutcome> done) {
+    refuseAsBuilder(done);
+  }
+
+  @Override
+  public void settle(String key, Consumer<WriteOutcome> done) {
+    refuseAsBuilder(done);
+  }
+
+  /** Served time is the primary's to count. */
+  @Override
+  public void setReachable(boolean reachable) {}
+
+  /** A committed {@code PREPARE} passes to the successor with the log. */
+  @Override
+  public boolean isDrained() {
+    return phase == Phase.CLOSED
+        || ((ballot == null || ballot.vote().isPresent())
+            && tail.committed().round() == tail.staged().round());
+  }
+
+  @Override
+  public void giveUpBuilds() {}
+
+  /**
+   * A {@code PREPARE} names positions in the segments, so merges wait for its round to end. They
+   * are logged right behind each {@code PUBLISH}, and so no stream of rounds can starve them.
+   */
+  @Override
+  void advance() {
+    if (phase == Phase.SERVING
+        && tail.staged().prepared() == null
+        && (ballot == null || !ballot.isFlushing())) {
+      merges.logReady(Set.of());
+      sweeper.logReady(servedMillis());
+    }
+  }
+
+  @Override
+  void release() {
+    if (ballot != null) {
+      ballot.release();
+    }
+  }
+
+  @Override
+  void onTick() {
+    wantedFloor = 0;
+    if (ballot == null && context.jobs().nanos() - proposedNanos > KEEP_PARSED.toNanos()) {
+      shares.clear();
+    }
+  }
+
+  @Override
+  void onFloorDue(long floor) {
+    wantedFloor = floor;
+  }
+
+  @Override
+  void endWork() {
+    endBallot();
+    shares.clear();
+  }
+
+  @Override
+  long servedMillis() {
+    return tail.staged().servedMillis();
+  }
+
+  private boolean isNext(long round) {
+    return phase == Phase.SERVING && tail.isSound() && round == tail.staged().round() + 1;
+  }
+
+  /** The attempt that is prepared may have been acknowledged, so an earlier one must not end it. */
+  private boolean isOvertaken(Attempt attempt) {
+    Prepared pending = tail.staged().prepared();
+    return (pending != null && pending.attempt().isAfter(attempt))
+        || (ballot != null && !attempt.isAfter(ballot.proposal().attempt()));
+  }
+
+  private void publish(Round round) {
+    Prepared pending = tail.staged().prepared();
+    boolean applies = round.prepared().contains(partition);
+    boolean isPrepared = pending != null && pending.attempt().equals(round.attempt());
+    if ((applies && !isPrepared) || round.firstSeq() != tail.staged().seq() + 1) {
+      stopAt(round);
+      return;
+    }
+    try {
+      tail.append(new Edit.Publish(round, applies), List.of());
+    } catch (DiskFullException evenWithBallast) {
+      return;
+    }
+    loss = null;
+    shares.endRound(round, settledBy(round));
+    endBallot();
+  }
+
+  /** To publish the round without its lines would tear its batches. */
+  private void stopAt(Round round) {
+    if (loss == null) {
+      loss =
+          "its log lacks the writes of round %d, which the primary has committed"
+              .formatted(round.number());
+      LOG.error(
+          "Partition {} stops here: {}. Unless another builder has taken over, restore the cluster from a backup",
+          partition,
+          loss);
+    }
+  }
+
+  private Set<Long> settledBy(Round round) {
+    return ballot == null || !ballot.proposal().attempt().equals(round.attempt())
+        ? Set.of()
+        : ballot.proposal().entries().stream()
+            .map(Proposal.Entry::batchId)
+            .collect(Collectors.toSet());
+  }
+
+  private void endBallot() {
+    if (ballot != null) {
+      ballot.stop();
+      ballot = null;
+    }
+  }
+
+  /** Gives the batch, or one that is only its refusal. */
+  private Batch admit(Batch batch) {
+    Refusal objection = batch.refusal == null ? objectionTo(batch) : null;
+    return objection == null ? batch : batch.refusedFor(objection);
+  }
+
+  private @Nullable Refusal objectionTo(Batch batch) {
+    if (batch.isBulk()) {
+      return INVALID_REQUEST.because("delete_where and patch_where do not work with partitions");
+    } else if (context.space().takesOnlyDeletes() && !batch.onlyDeletes()) {
+      return UNAVAILABLE.because(
+          "the disks of partition " + partition + " are nearly full; it takes only deletes");
+    } else if (tail.isFull() || isOutrunningAStandby) {
+      return OVERLOADED.because("the standbys of partition " + partition + " are behind");
+    }
+    return merges.isBehind()
+        ? OVERLOADED.because("merges are behind in partition " + partition)
+        : null;
+  }
+
+  private void refuseAsBuilder(Consumer<WriteOutcome> done) {
+    var refusal = new WriteOutcome.Refused(UNAVAILABLE, "this node is a builder, not the primary");
+    context.jobs().later(() -> done.accept(refusal));
+  }
+}
