@@ -1,0 +1,52 @@
+package tessera.cluster.primary;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Message;
+import tessera.cluster.group.Member;
+import tessera.store.round.Proposal;
+import tessera.store.round.Round;
+import tessera.store.round.Vote;
+import tessera.store.write.PartitionWriter;
+
+/**
+ * A builder's end of its link to the primary. It only answers, and so has no timers. It heeds any
+ * primary, since only committed rounds are delivered, and attempts carry their epochs.
+ */
+final class RoundVoter {
+  private final LocalNode self;
+  private final PartitionWriter writer;
+  private final Primary leader;
+
+  RoundVoter(LocalNode self, PartitionWriter writer, Primary leader) {
+    this.self = self;
+    this.writer = writer;
+    this.leader = leader;
+  }
+
+  void onMessage(Member from, Message message) {
+    Consumer<Vote> cast = vote -> self.send(from, new Message.Voted(vote));
+    switch (message) {
+      case Message.Deliver(List<Round> rounds) -> writer.deliver(rounds);
+      case Message.Propose(Proposal proposal) when canCommit() -> {
+        writer.setOutrunningAStandby(leader.isOutrunningAStandby());
+        writer.propose(proposal, cast);
+      }
+      case Message.AskProgress ask -> {
+        Optional.ofNullable(ask.awaited()).flatMap(writer::voteOn).ifPresent(cast);
+        self.send(from, new Message.Progress(ask.id(), writer.report(), canCommit()));
+      }
+      default -> {}
+    }
+  }
+
+  Optional<String> hardship() {
+    return writer.loss().map(why -> "cannot go on: " + why);
+  }
+
+  private boolean canCommit() {
+    return leader.writer().isPresent() && writer.loss().isEmpty() && !self.store().isDiskHung();
+  }
+}
