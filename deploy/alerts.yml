@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: No primary is serving, so writes fail and reads soon will. 'tessera status' names the nodes that it waits for.
 
+      - alert: TesseraPartitionDown
+        expr: max by (partition) (tessera_partition_up) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Partition {{ $labels.partition }} has no builder, so writes and reads fail. 'tessera status' names the nodes that it waits for."
+
       - alert: TesseraWritesRefused
         expr: |
           sum(rate(tessera_requests_total{route=~"writes|put|patch|delete", code=~"unavailable|overloaded|outcome_unknown"}[2m]))

@@ -39,13 +39,14 @@ final class ClusterCommand {
         names = "--replicas",
         paramLabel = "N",
         description =
-            "Nodes besides the primary: at least 1, and 2 to survive losing one. Default: 2.")
+            "Nodes besides the primary, or each partition's builder: at least 1, and 2 to survive losing one. Default: 2.")
     @Nullable Integer replicas;
 
     @Option(
         names = "--base-port",
         paramLabel = "PORT",
-        description = "The first of its 2N+11 ports. Default: a free range.")
+        description =
+            "The first of its ports: two for each node, and nine more. Default: a free range.")
     @Nullable Integer basePort;
 
     @Option(
@@ -69,21 +70,23 @@ final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      try (var cluster = LocalCluster.open(directory, replicas, basePort)) {
+      if (backup != null && options.partitions != null && options.partitions > 1) {
+        throw new CommandFailure("restore does not work yet with more than one partition");
+      }
+      try (var cluster = LocalCluster.open(directory, options.partitions, replicas, basePort)) {
         if (secrets != null) {
           cluster.secureWith(secrets);
         }
-        ClusterRecord asked = options.newCluster(cluster.httpAddresses().size());
+        ClusterRecord first = options.newCluster(cluster.httpAddresses().size());
         PrintWriter out = spec.commandLine().getOut();
-        ClusterRecord first = asked;
+
         if (backup != null) {
           Map.Entry<String, Path> node = cluster.firstNode();
           first =
               backup.restore(node.getKey(), node.getValue(), cluster.httpAddresses().size(), out);
-          options.requireAgreement(asked.config(), first.config());
+          options.requireAgreement(first);
         }
-        options.requireAgreement(
-            asked.config(), cluster.startCoordinators(first, timeout).config());
+        options.requireAgreement(cluster.startCoordinators(first, timeout));
         StatusReport.printCluster(cluster.startNodes(timeout), out);
         cluster.leaveRunning();
         out.println("Stop it with: tessera cluster down --dir " + directory);

@@ -15,6 +15,7 @@ import tessera.index.Refusal;
 import tessera.index.schema.Schema;
 import tessera.index.text.Analysis;
 import tessera.store.config.Config;
+import tessera.store.id.GroupId;
 
 /** What a cluster is created with. An option that is left out has no say about an existing one. */
 final class ClusterOptions {
@@ -23,6 +24,13 @@ final class ClusterOptions {
       paramLabel = "FILE",
       description = "The fields to index. Default: the listing schema.")
   @Nullable Path schemaFile;
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "P",
+      description =
+          "Divide the listings among so many groups of nodes. It cannot be changed. Default: 1.")
+  @Nullable Integer partitions;
 
   @Mixin LimitOptions limits = new LimitOptions();
 
@@ -39,7 +47,8 @@ final class ClusterOptions {
   private ClusterRecord firstRecord(long clusterId, Roster roster, int nodesPerDisk)
       throws IOException {
     var config = new Config(schema(Analysis.VERSION).toJson(), limits.orDefaults(nodesPerDisk));
-    return new ClusterRecord(clusterId, config, roster);
+    return new ClusterRecord(clusterId, config, roster)
+        .forGroup(GroupId.primaryOf(partitions == null ? 1 : partitions));
   }
 
   private Schema schema(int analysis) throws IOException {
@@ -54,8 +63,12 @@ final class ClusterOptions {
   }
 
   /** Fails if an option that was given differs from what the cluster has. */
-  void requireAgreement(Config asked, Config actual) throws IOException {
+  void requireAgreement(ClusterRecord record) throws IOException {
+    Config actual = record.config();
     List<String> differences = new ArrayList<>();
+    if (partitions != null && partitions != record.group().partitions()) {
+      differences.add("--partitions " + record.group().partitions());
+    }
     Schema existing = Schema.parse(actual.schema());
     if (schemaFile != null && !schema(existing.analysis().version()).equals(existing)) {
       differences.add("another schema");

@@ -21,6 +21,7 @@ import tessera.cli.local.LocalCluster;
     description = "Run a cluster full of invented listings, until Ctrl-C.")
 final class DemoCommand implements Callable<Integer> {
   private static final int REPLICAS = 3;
+  private static final int REPLICAS_PER_PARTITION = 2;
 
   @Option(
       names = "--listings",
@@ -29,9 +30,16 @@ final class DemoCommand implements Callable<Integer> {
   int listings = 100_000;
 
   @Option(
+      names = "--partitions",
+      paramLabel = "P",
+      description = "Among how many groups of nodes to divide them. Default: ${DEFAULT-VALUE}.")
+  int partitions = 1;
+
+  @Option(
       names = "--base-port",
       paramLabel = "PORT",
-      description = "The first of its 17 ports. Default: 7400, or the next free hundred.")
+      description =
+          "The first of its ports: 17 for one partition. Default: 7400, or the next free hundred.")
   @Nullable Integer basePort;
 
   @Spec CommandSpec spec;
@@ -43,11 +51,17 @@ final class DemoCommand implements Callable<Integer> {
     }
     PrintWriter out = spec.commandLine().getOut();
     Path directory = Files.createTempDirectory("tessera-demo-");
-    out.println("Starting three coordinators, a primary and three replicas in " + directory);
-    try (var cluster = LocalCluster.openTemporary(directory, REPLICAS, basePort)) {
-
+    String nodes =
+        partitions == 1
+            ? "a primary and three replicas"
+            : "and three nodes each for the primary and %d partitions,".formatted(partitions);
+    out.println("Starting three coordinators, " + nodes + " in " + directory);
+    var options = new ClusterOptions();
+    options.partitions = partitions;
+    int replicas = partitions == 1 ? REPLICAS : REPLICAS_PER_PARTITION;
+    try (var cluster = LocalCluster.openTemporary(directory, partitions, replicas, basePort)) {
       cluster.startCoordinators(
-          new ClusterOptions().newCluster(REPLICAS + 1), LocalCluster.DEFAULT_TIMEOUT);
+          options.newCluster(cluster.httpAddresses().size()), LocalCluster.DEFAULT_TIMEOUT);
       StatusReport.printCluster(cluster.startNodes(LocalCluster.DEFAULT_TIMEOUT), out);
       try (var shop = new Shop(cluster.httpAddresses(), listings, out)) {
         shop.run();

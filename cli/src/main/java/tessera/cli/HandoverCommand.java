@@ -8,26 +8,28 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
 
 @Command(
     name = "handover",
     sortOptions = false,
-    description = "Pass the primary's role to a standby.")
+    description = "Pass the primary's role, or a builder's, to a standby.")
 final class HandoverCommand implements Callable<Integer> {
   @Mixin TargetNode target;
 
   @Option(
       names = "--successor",
       paramLabel = "NAME",
-      description = "Which standby. Default: either.")
+      description = "Which standby, of any group. Default: one of the primary's.")
   @Nullable String successor;
 
   @Spec CommandSpec spec;
 
   @Override
   public Integer call() throws IOException {
-    String primary = target.ask(client -> client.handOver(successor)).path("primary").asString();
-    spec.commandLine().getOut().println(primary + " is now the primary.");
+    JsonNode answer = target.ask(client -> client.handOver(successor));
+    String role = answer.has("builder") ? "builder" : "primary";
+    spec.commandLine().getOut().println(answer.path(role).asString() + " is now the " + role + ".");
     return 0;
   }
 }

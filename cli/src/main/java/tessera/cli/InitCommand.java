@@ -11,6 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.zookeeper.ClusterRecordStore;
+import tessera.store.id.GroupId;
 
 @Command(
     name = "init",
@@ -48,10 +49,10 @@ final class InitCommand implements Callable<Integer> {
       throw new CommandFailure(
           "the coordinators already hold cluster " + actual.clusterId() + "; nothing was changed");
     }
-    options.requireAgreement(asked.config(), actual.config());
+    options.requireAgreement(actual);
     String news =
         clusterId == null
-            ? "is ready for its nodes. It serves once two have started."
+            ? "is ready for its nodes. It serves once " + neededNodes(actual.group())
             : "goes on if its primary is still at work, or once its whole group is back."
                 + " Start every node that has data; 'tessera status' says what it waits for.";
     spec.commandLine()
@@ -62,5 +63,12 @@ final class InitCommand implements Callable<Integer> {
                 + " "
                 + (actual.equals(asked) ? news : "already exists; nothing was changed."));
     return 0;
+  }
+
+  private static String neededNodes(GroupId group) {
+    return group.isPartitioned()
+        ? "%d have started: two for each partition, and two for the primary's group."
+            .formatted(2 * group.allGroups().size())
+        : "two have started.";
   }
 }

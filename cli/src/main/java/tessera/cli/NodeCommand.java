@@ -8,6 +8,7 @@ import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,9 @@ import tessera.index.text.Analysis;
 import tessera.server.HttpServer;
 import tessera.server.ListenerSettings;
 import tessera.server.SecretsReloader;
+import tessera.store.config.Formats;
 import tessera.store.env.ThreadLoop;
+import tessera.store.id.GroupId;
 
 @Command(
     name = "node",
@@ -77,6 +80,13 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description = "The primary and its standbys are kept in different zones.")
   String zone = "";
+
+  @Option(
+      names = "--partition",
+      paramLabel = "N|primary",
+      description =
+          "Its partition, from 0, or the primary's group. Default: where it was, or is needed most.")
+  @Nullable String partition;
 
   @Option(
       names = "--index-memory",
@@ -165,7 +175,22 @@ final class NodeCommand implements Callable<Integer> {
         (advertisedPeer != null ? advertisedPeer : advertised(peer)).toString(),
         advertisedHttp().toString(),
         zone,
-        TuningProperties.read(System.getProperties()));
+        TuningProperties.read(System.getProperties()),
+        Formats.Range.THIS_RELEASE,
+        chosenPartition());
+  }
+
+  private OptionalInt chosenPartition() {
+    if (partition == null) {
+      return OptionalInt.empty();
+    }
+    if (partition.equals("primary")) {
+      return OptionalInt.of(GroupId.NO_PARTITION);
+    }
+    if (!partition.matches("[0-9]{1,3}")) {
+      throw new CommandFailure("--partition is a partition's number, from 0, or 'primary'");
+    }
+    return OptionalInt.of(Integer.parseInt(partition));
   }
 
   /** Every client learns this from the cluster, so it must be one that every client can use. */

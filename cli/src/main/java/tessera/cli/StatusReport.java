@@ -1,6 +1,5 @@
 package tessera.cli;
 
-import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.naturalOrder;
 import static java.util.stream.Collectors.joining;
@@ -9,6 +8,7 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import tessera.store.id.GroupId;
 import tools.jackson.databind.JsonNode;
 
 /** Puts the answers of {@code /v1/status} and {@code /v1/cluster} into words. */
@@ -25,7 +25,7 @@ final class StatusReport {
           %s on disk, of which %s pinned%s%s
         """,
         node.path("name").asString(),
-        node.path("role").asString(),
+        node.path("role").asString() + (isPartitioned(node) ? " in " + group(node) : ""),
         serving(node),
         node.path("lag_ms").isNumber() ? ", lag " + node.path("lag_ms") + " ms" : "",
         node.path("snapshot").asLong(),
@@ -56,19 +56,34 @@ final class StatusReport {
     if (cluster.path("primary").isString() && cluster.path("cannot_fail_over_because").isString()) {
       out.println("  because " + cluster.path("cannot_fail_over_because").asString());
     }
+    if (isPartitioned(cluster) && cluster.path("listings").isNumber()) {
+      out.printf(
+          Locale.ROOT,
+          "  %,d listings in %s partitions%n",
+          cluster.path("listings").asLong(),
+          cluster.path("partitions"));
+    }
+    // By length first, so that node-10 comes after node-9.
+    List<JsonNode> nodes =
+        cluster
+            .path("nodes")
+            .valueStream()
+            .sorted(
+                comparingInt(StatusReport::partition)
+                    .thenComparing(
+                        node -> node.path("name").asString(),
+                        comparingInt(String::length).thenComparing(naturalOrder())))
+            .toList();
     List<List<String>> rows = new ArrayList<>();
-    for (JsonNode node : cluster.path("nodes")) {
+    for (JsonNode node : nodes) {
       rows.add(
           List.of(
               node.path("name").asString(),
-              node.path("role").asString(),
+              (isPartitioned(cluster) ? group(node) + ": " : "") + node.path("role").asString(),
               node.path("http").asString(),
               serving(node),
               trouble(node)));
     }
-    // So that node-10 comes after node-9.
-    rows.sort(
-        comparing(List::getFirst, comparingInt(String::length).thenComparing(naturalOrder())));
     TextTable.align(rows).forEach(line -> out.println("  " + line));
     for (JsonNode server : cluster.path("coordinators")) {
       if (!server.path("up").asBoolean()) {
@@ -95,5 +110,19 @@ final class StatusReport {
 
   private static String serving(JsonNode node) {
     return node.path("serving").asBoolean() ? "serving" : "not serving";
+  }
+
+  private static boolean isPartitioned(JsonNode answer) {
+    return answer.path("partitions").asInt(1) > 1;
+  }
+
+  private static int partition(JsonNode node) {
+    return node.path("partition").isInt() ? node.path("partition").asInt() : GroupId.NO_PARTITION;
+  }
+
+  private static String group(JsonNode node) {
+    return partition(node) == GroupId.NO_PARTITION
+        ? "the primary's group"
+        : "partition " + partition(node);
   }
 }

@@ -113,6 +113,7 @@ public final class Node implements Network.Listener, AutoCloseable {
   private final WriteForwarder writes;
   private final WriteRelay relay;
   private final StatusCollector statusCollector;
+  private final AdminRequests admin;
   private final Readiness readiness;
   private final Service service;
   private final PeerGate gate;
@@ -165,7 +166,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     statusCollector =
         new StatusCollector(
             self, context.children(), () -> ClusterSurvey.entry(member(), nodeReport(0)));
-    AdminRequests admin = new AdminRequests(context, statusCollector, this::roleState);
+    admin = new AdminRequests(context, statusCollector, this::roleState);
     service =
         new NodeService(
             context, this::roleState, reads, writes, readiness, admin, backups, this::onDamage);
@@ -246,6 +247,11 @@ public final class Node implements Network.Listener, AutoCloseable {
       }
       case AskNodeReport ask -> context.poller().onAsk(from, ask);
       case NodeReport nodeReport -> context.poller().onNodeReport(from, nodeReport);
+      case Message.AskSurvey _,
+          Message.AskHandOver _,
+          Message.AskRemoval _,
+          Message.GroupAnswer _ ->
+          admin.onMessage(from, envelope.message());
       case AskStatus askStatus -> statusCollector.onAskStatus(from, askStatus);
       case StatusReply statusReply -> statusCollector.onStatusReply(from, statusReply);
       case AskLatest ask ->

@@ -5,24 +5,26 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.LAGGING;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.api.ClusterStatus.GroupSummary;
 import tessera.cluster.api.ClusterStatus.Missing;
 import tessera.cluster.api.NodeStatus;
-import tessera.cluster.api.Role;
 import tessera.cluster.api.Service;
 import tessera.index.Json;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.server.http.Response;
 import tessera.store.StoreStats;
+import tessera.store.id.GroupId;
 import tessera.store.read.StorageReport;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -95,7 +97,12 @@ final class AdminHandler {
     exchange.change(
         SETTLING,
         caller ->
-            exchange.respondWhen(service.handOver(successor, caller), AdminHandler::namePrimary));
+            exchange.respondWhen(
+                service
+                    .handOver(successor, caller)
+                    .thenCompose(
+                        name -> service.status().thenCompose(node -> nameLeader(name, node))),
+                answer -> answer));
   }
 
   void remove(Exchange exchange) {
@@ -155,8 +162,26 @@ final class AdminHandler {
         });
   }
 
-  static String nameOf(Role role) {
-    return role.name().toLowerCase(Locale.ROOT);
+  private static @Nullable Integer partitionOf(GroupId group) {
+    return group.holdsListings() ? group.partition() : null;
+  }
+
+  /** A handover's answer names the primary, and the new builder if that is what changed. */
+  private CompletableFuture<Response> nameLeader(String name, NodeStatus asked) {
+    if (!asked.group().isPartitioned()) {
+      return CompletableFuture.completedFuture(namePrimary(name));
+    }
+    return service
+        .cluster()
+        .thenApply(
+            cluster ->
+                cluster.groups().getFirst().nodes().contains(name)
+                    ? namePrimary(name)
+                    : Response.json(
+                        Json.MAPPER
+                            .createObjectNode()
+                            .put("primary", cluster.primary())
+                            .put("builder", name)));
   }
 
   private static Response namePrimary(String name) {
@@ -174,7 +199,9 @@ final class AdminHandler {
     ObjectNode json =
         namingCluster()
             .put("name", node.name())
-            .put("role", nameOf(node.role()))
+            .put("role", node.role().nameIn(node.group()))
+            .put("partition", partitionOf(node.group()))
+            .put("partitions", node.group().partitions())
             .put("epoch", node.epoch().value())
             .put("serving", node.serving())
             .put("snapshot", store.snapshot())
@@ -220,16 +247,31 @@ final class AdminHandler {
     cluster.waitingFor().forEach(json.putArray("waiting_for")::add);
     json.set("formats", Json.MAPPER.valueToTree(cluster.formats()));
     json.putPOJO("coordinators", cluster.coordinators());
+    json.put("listings", cluster.listings());
+    json.put("partitions", cluster.groups().getFirst().id().partitions());
+    ArrayNode summaries = json.putArray("groups");
+    Map<String, GroupId> groups = new HashMap<>();
+    for (GroupSummary group : cluster.groups()) {
+      group.nodes().forEach(name -> groups.put(name, group.id()));
+      summaries
+          .addObject()
+          .put("partition", partitionOf(group.id()))
+          .put("leader", group.leader())
+          .put("epoch", group.epoch().value())
+          .put("listings", group.listings());
+    }
     Map<String, Missing> missing =
         cluster.missing().stream().collect(toMap(Missing::name, node -> node));
     ArrayNode nodes = json.putArray("nodes");
     for (ClusterStatus.Entry node : cluster.nodes()) {
+      GroupId group = groups.getOrDefault(node.name(), GroupId.SOLE);
       Missing absence = missing.get(node.name());
       Duration lastHeard = absence == null ? Duration.ZERO : absence.lastHeard();
       nodes
           .addObject()
           .put("name", node.name())
-          .put("role", nameOf(node.role()))
+          .put("role", node.role().nameIn(group))
+          .put("partition", partitionOf(group))
           .put("http", node.http())
           .put("serving", node.serving())
           .put("ready", node.ready())

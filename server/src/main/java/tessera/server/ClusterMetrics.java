@@ -57,7 +57,14 @@ final class ClusterMetrics {
     cluster.nodes().forEach(node -> ready.put(node.name(), node.ready()));
     Map<String, Boolean> up = new TreeMap<>();
     cluster.coordinators().forEach(server -> up.put(server.address(), server.up()));
+    Map<String, Boolean> built = new TreeMap<>();
+    cluster.groups().stream()
+        .filter(group -> group.id().holdsListings())
+        .forEach(
+            group -> built.put(Integer.toString(group.id().partition()), group.leader() != null));
     return List.of(
+        Metrics.flags(
+            "partition_up", "1 for a partition whose leader is at work", "partition", built),
         Metrics.gauge(
             "can_fail_over", "1 while the primary could be lost", cluster.canFailOver() ? 1 : 0),
         Metrics.flags("node_missing", "1 for a known node that does not answer", "node", missing),

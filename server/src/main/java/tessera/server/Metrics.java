@@ -1,7 +1,5 @@
 package tessera.server;
 
-import static java.util.stream.Collectors.toMap;
-
 import com.sun.management.OperatingSystemMXBean;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
@@ -28,12 +26,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import tessera.cluster.api.IoTotals;
 import tessera.cluster.api.NodeStatus;
 import tessera.cluster.api.Role;
 import tessera.server.http.Response;
 import tessera.store.StoreStats;
+import tessera.store.id.GroupId;
 import tessera.store.read.StorageReport;
 
 /** What a node tells Prometheus. Thread-safe. */
@@ -98,7 +96,11 @@ final class Metrics {
         all,
         requests.collect(),
         latency.collect(),
-        role(node.role()),
+        role(node),
+        gauge(
+            "partition",
+            "The node's partition, or -1 in the primary's group",
+            node.group().partition()),
         gauge("epoch", "The newest epoch that the node knows", node.epoch().value()),
         gauge("serving", "1 while the node serves reads", node.serving() ? 1 : 0),
         gauge("lag_seconds", "The most that the node may be behind", lagSeconds),
@@ -169,12 +171,12 @@ final class Metrics {
         .build();
   }
 
-  private static MetricSnapshot role(Role held) {
-    return flags(
-        "role",
-        "1 for the node's role",
-        "role",
-        Stream.of(Role.values()).collect(toMap(AdminHandler::nameOf, role -> role == held)));
+  private static MetricSnapshot role(NodeStatus node) {
+    Map<String, Boolean> held = new HashMap<>(Map.of(Role.PRIMARY.nameIn(GroupId.SOLE), false));
+    for (Role role : Role.values()) {
+      held.put(role.nameIn(node.group()), role == node.role());
+    }
+    return flags("role", "1 for the node's role", "role", held);
   }
 
   /** A gauge of 0 or 1 for each value of a label. */

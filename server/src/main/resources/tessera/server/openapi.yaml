@@ -482,7 +482,7 @@ paths:
             schema:
               type: object
               properties:
-                successor: {type: string, description: "A standby's name. Default: either."}
+                successor: {type: string, description: "A standby's name. One of a partition becomes its builder. Default: one of the primary's."}
       responses:
         "200": {$ref: "#/components/responses/Primary"}
         default: {$ref: "#/components/responses/Problem"}
@@ -758,7 +758,8 @@ components:
             type: object
             required: [primary]
             properties:
-              primary: {type: string}
+              primary: {type: [string, "null"]}
+              builder: {type: string, description: Only after a handover within a partition.}
               cluster_id: {type: string, description: Only of a new cluster.}
     Problem:
       description: A refusal.
@@ -1299,7 +1300,8 @@ components:
       description: Definitions by name, as in a schema's `fields`.
       additionalProperties: {type: object, additionalProperties: true}
 
-    Role: {type: string, enum: [primary, standby, replica]}
+    Role: {type: string, enum: [primary, builder, standby, replica]}
+    Partition: {type: [integer, "null"], description: "From 0. Null for the primary's group of a partitioned cluster, which holds no listings."}
     Lag:
       type: [integer, "null"]
       format: int64
@@ -1316,6 +1318,7 @@ components:
         cluster_id: {type: [string, "null"], description: "Null until the node has joined a cluster."}
         name: {type: string}
         role: {$ref: "#/components/schemas/Role"}
+        partition: {$ref: "#/components/schemas/Partition"}
         epoch: {type: integer, format: int64}
         serving: {type: boolean}
         snapshot: {$ref: "#/components/schemas/Seq"}
@@ -1329,6 +1332,7 @@ components:
         free_disk_bytes: {type: integer, format: int64}
         version_bytes: {type: integer, format: int64, description: What versions and remembered deletes take of the disk.}
         version_floor: {type: integer, format: int64}
+        partitions: {type: integer, description: How many the cluster has. The other figures are of this node and its group.}
         short_of_disk: {type: boolean, description: 'As the primary, it would take only deletes.'}
     Cluster:
       type: object
@@ -1337,6 +1341,17 @@ components:
         cluster_id: {type: [string, "null"], description: "Null until the node has joined a cluster."}
         epoch: {type: integer, format: int64}
         primary: {type: [string, "null"]}
+        listings: {type: [integer, "null"], format: int64, description: "In all partitions, or null if one has not said."}
+        partitions: {type: integer}
+        groups:
+          type: array
+          items:
+            type: object
+            properties:
+              partition: {$ref: "#/components/schemas/Partition"}
+              leader: {type: [string, "null"], description: "The primary, or a partition's builder."}
+              epoch: {type: integer, format: int64}
+              listings: {type: [integer, "null"], format: int64}
         can_fail_over: {type: boolean}
         cannot_fail_over_because: {type: [string, "null"], description: "In words, and null while it can."}
         coordinators:
@@ -1360,6 +1375,7 @@ components:
             properties:
               name: {type: string}
               role: {$ref: "#/components/schemas/Role"}
+              partition: {$ref: "#/components/schemas/Partition"}
               http: {type: string, description: "HOST:PORT"}
               serving: {type: boolean}
               lag_ms: {$ref: "#/components/schemas/Lag"}

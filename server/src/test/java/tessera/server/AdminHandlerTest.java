@@ -16,7 +16,7 @@ class AdminHandlerTest extends ServerFixture {
         {"cluster_id":"77","name":"n1","role":"standby","epoch":3,"serving":true,"snapshot":1042,
          "oldest_snapshot":1000,"lag_ms":12,"listings":5,"segments":6,"merges":7,
          "disk_bytes":8000,"pinned_bytes":900,"free_disk_bytes":70000,"short_of_disk":false,
-         "version_bytes":400,"version_floor":12}
+         "version_bytes":400,"version_floor":12,"partition":0,"partitions":1}
         """;
     assertThat(ok(client.status())).isEqualTo(json(expected));
     service.lagMillis = OptionalLong.empty();
@@ -28,15 +28,16 @@ class AdminHandlerTest extends ServerFixture {
     String expected =
         """
         {"cluster_id":"77","epoch":3,"primary":"n0","can_fail_over":false,"waiting_for":["n2"],
-         "cannot_fail_over_because":"of reasons",
+         "cannot_fail_over_because":"of reasons","listings":5,"partitions":1,
+         "groups":[{"partition":0,"leader":"n0","epoch":3,"listings":5}],
          "coordinators":[{"address":"c:1","up":true},{"address":"c:2","up":false}],
          "formats":{"wire":1,"log":2,"segment":3,"analysis":4},"nodes":[
           {"name":"n0","role":"primary","http":"127.0.0.1:1","serving":true,"parent":null,
-           "ready":true,"missing":false,"last_heard_ms":0,
+           "partition":0,"ready":true,"missing":false,"last_heard_ms":0,
            "lag_ms":3,"trouble":null,"reads":{"oldest":{"wire":1,"log":1,"segment":1,"analysis":1},
                                    "newest":{"wire":1,"log":2,"segment":3,"analysis":5}}},
           {"name":"n1","role":"replica","http":"127.0.0.1:2","serving":false,"parent":"n0",
-           "ready":false,"missing":true,"last_heard_ms":90000,
+           "partition":0,"ready":false,"missing":true,"last_heard_ms":90000,
            "lag_ms":null,"trouble":"needs a sound copy of keys-3-9","reads":null}]}
         """;
     assertThat(ok(client.cluster())).isEqualTo(json(expected));

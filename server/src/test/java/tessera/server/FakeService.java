@@ -55,6 +55,7 @@ import tessera.store.config.ConfigChange;
 import tessera.store.config.Formats;
 import tessera.store.config.Limits;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 import tessera.store.id.Token;
 import tessera.store.memory.MemoryUse;
 import tessera.store.read.Snapshot;
@@ -251,7 +252,7 @@ final class FakeService implements Service {
             List.of(new StorageReport.Pin(1000, Duration.ofSeconds(2), 900, 1)),
             new MemoryUse(9000, 2048, 1024, 512, 256, 128, 3000, 96, 32));
     return completedFuture(
-        new NodeStatus("n1", role, EPOCH, serving, lagMillis, store, storage, true));
+        new NodeStatus("n1", GroupId.SOLE, role, EPOCH, serving, lagMillis, store, storage, true));
   }
 
   @Override
@@ -307,7 +308,10 @@ final class FakeService implements Service {
             new Formats(1, 2, 3, 4),
             nodes,
             List.of(new ClusterStatus.Missing("n1", Duration.ofSeconds(90))),
-            List.of(new Coordinator.Server("c:1", true), new Coordinator.Server("c:2", false))));
+            List.of(new Coordinator.Server("c:1", true), new Coordinator.Server("c:2", false)),
+            List.of(
+                new ClusterStatus.GroupSummary(
+                    GroupId.SOLE, EPOCH, "n0", 5L, List.of("n0", "n1")))));
   }
 
   @Override

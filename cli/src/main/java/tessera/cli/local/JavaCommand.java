@@ -26,7 +26,8 @@ final class JavaCommand {
   }
 
   /** Left to itself, each JVM would size its heap and threads as though it were alone. */
-  static List<String> ofNode(Server node, int nodes) {
+  static List<String> ofNode(Server node, ClusterLayout.Size size) {
+    int nodes = size.nodes();
     long memoryMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     // The other half is for the index: its loaded segments, and the page cache.
@@ -43,7 +44,9 @@ final class JavaCommand {
         .filter(option -> !option.isEmpty())
         .forEach(options::add);
     List<String> command = new ArrayList<>(java(options, node));
-    long indexMib = Math.max(1, ThreadLoop.indexShareOf((memoryMib / nodes - heapMib) << 20) >> 20);
+    // The primary's group holds no listings, and so leaves its share to the others.
+    long besideHeapMib = (memoryMib - nodes * heapMib) / (nodes - size.nodesWithoutListings());
+    long indexMib = Math.max(1, ThreadLoop.indexShareOf(besideHeapMib << 20) >> 20);
     command.addAll(List.of("--index-memory", indexMib + "MiB"));
     return command;
   }

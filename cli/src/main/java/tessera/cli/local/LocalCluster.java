@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import tessera.cli.local.ClusterLayout.Server;
+import tessera.cli.local.ClusterLayout.Size;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.net.Address;
@@ -21,6 +23,7 @@ import tessera.cluster.secrets.SecretsFile;
 import tessera.cluster.zookeeper.ClusterRecordStore;
 import tessera.cluster.zookeeper.CoordinatorTls;
 import tessera.store.env.FileDisk;
+import tessera.store.id.GroupId;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -64,39 +67,50 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** The cluster in a directory, or a new one. What is given must agree with what is there. */
-  public static LocalCluster open(Path path, @Nullable Integer replicas, @Nullable Integer basePort)
+  public static LocalCluster open(
+      Path path,
+      @Nullable Integer partitions,
+      @Nullable Integer replicas,
+      @Nullable Integer basePort)
       throws IOException {
-    return open(path, replicas, basePort, false);
+    return open(path, partitions, replicas, basePort, false);
   }
 
   /** A cluster whose servers end when this process does, even if it is killed. */
-  public static LocalCluster openTemporary(Path path, int replicas, @Nullable Integer basePort)
-      throws IOException {
-    LocalCluster cluster = open(path, replicas, basePort, true);
+  public static LocalCluster openTemporary(
+      Path path, int partitions, int replicas, @Nullable Integer basePort) throws IOException {
+    LocalCluster cluster = open(path, partitions, replicas, basePort, true);
     cluster.tied = true;
     return cluster;
   }
 
   private static LocalCluster open(
-      Path path, @Nullable Integer replicas, @Nullable Integer basePort, boolean temporary)
+      Path path,
+      @Nullable Integer partitions,
+      @Nullable Integer replicas,
+      @Nullable Integer basePort,
+      boolean temporary)
       throws IOException {
     FileDisk files = FileDisk.open(path);
     try {
       Path directory = path.toRealPath();
       Optional<ClusterLayout> existing = ClusterFile.layoutOf(directory);
       if (existing.isPresent()) {
-        requireSame(path, "--replicas", replicas, existing.get().replicas());
+        requireSame(path, "--partitions", partitions, existing.get().size().partitions());
+        requireSame(path, "--replicas", replicas, existing.get().size().replicas());
         requireSame(path, "--base-port", basePort, existing.get().basePort());
         return new LocalCluster(files, existing.get(), false, null);
       }
-      int count = requireNonNullElse(replicas, DEFAULT_REPLICAS);
-      clearFailedStart(new ClusterLayout(directory, count, 1), files);
+      var size =
+          new Size(
+              requireNonNullElse(partitions, 1), requireNonNullElse(replicas, DEFAULT_REPLICAS));
+      clearFailedStart(new ClusterLayout(directory, size, 1), files);
       if (basePort != null) {
-        return new LocalCluster(files, new ClusterLayout(directory, count, basePort), true, null);
+        return new LocalCluster(files, new ClusterLayout(directory, size, basePort), true, null);
       }
       // A stopped cluster's ports look free. Were every search to begin alike, the next cluster
       // would take them, and the first could not start again.
-      PortClaim ports = PortClaim.search(temporary ? 0 : directory.hashCode(), directory, count);
+      PortClaim ports = PortClaim.search(temporary ? 0 : directory.hashCode(), directory, size);
       return new LocalCluster(files, ports.layout(), true, ports);
     } catch (IOException | RuntimeException e) {
       files.close();
@@ -200,13 +214,13 @@ public final class LocalCluster implements AutoCloseable {
       start(node, nodeCommand(node), List.of());
     }
     writeFile();
-    try (var readiness = new ReadinessCheck(layout.nodes(), layout.secrets())) {
+    try (var readiness = new ReadinessCheck(layout)) {
       return await(readiness::check, timeout, readiness::complaint);
     }
   }
 
   private List<String> nodeCommand(Server node) {
-    return JavaCommand.ofNode(node, layout.replicas() + 1);
+    return JavaCommand.ofNode(node, layout.size());
   }
 
   private void requireFreePorts(Server server) throws IOException {
@@ -266,14 +280,21 @@ public final class LocalCluster implements AutoCloseable {
   private void writeFile() {
     new ClusterFile(
             layout.basePort(),
+            layout.size().partitions(),
             layout.secrets() == null ? null : layout.secrets().toString(),
             layout.coordinators().stream()
                 .map(server -> entry(server, null, JavaCommand.ofCoordinator(server)))
                 .toList(),
-            layout.nodes().stream()
-                .map(server -> entry(server, server.address().toString(), nodeCommand(server)))
-                .toList())
+            IntStream.rangeClosed(1, layout.size().nodes()).mapToObj(this::nodeEntry).toList())
         .writeTo(files);
+  }
+
+  private ClusterFile.Node nodeEntry(int number) {
+    Server node = layout.node(number);
+    GroupId group = layout.size().groupOf(number);
+    return new ClusterFile.Node(
+        entry(node, node.address().toString(), nodeCommand(node)),
+        group.holdsListings() ? group.partition() : null);
   }
 
   private ClusterFile.Entry entry(Server server, @Nullable String http, List<String> command) {

@@ -19,10 +19,11 @@ record PortClaim(ClusterLayout layout, ServerSocket marker) implements AutoClose
   private static final int RANGES = (END_PORT - FIRST_PORT) / STEP;
 
   /** Looks for a free range from the given one on, where range 0 starts at 7400. */
-  static PortClaim search(int firstRange, Path directory, int replicas) throws IOException {
+  static PortClaim search(int firstRange, Path directory, ClusterLayout.Size size)
+      throws IOException {
     for (long i = 0; i < RANGES; i++) {
       int base = FIRST_PORT + STEP * Math.floorMod(firstRange + i, RANGES);
-      var layout = new ClusterLayout(directory, replicas, base);
+      var layout = new ClusterLayout(directory, size, base);
       var marker = new ServerSocket();
       try {
         marker.bind(

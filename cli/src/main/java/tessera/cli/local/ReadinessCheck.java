@@ -4,10 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import tessera.cli.local.ClusterLayout.Server;
 import tessera.client.Credentials;
 import tessera.client.NodeClient;
@@ -15,21 +13,27 @@ import tessera.cluster.secrets.Secrets;
 import tessera.cluster.secrets.SecretsFile;
 import tools.jackson.databind.JsonNode;
 
-/** Decides when a cluster is up: every node serves and, given three, it could lose any one. */
+/**
+ * Decides when a cluster is up: every node serves and, given three in each group, it could lose any
+ * one.
+ */
 final class ReadinessCheck implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   private final Map<String, NodeClient> clients = new LinkedHashMap<>();
+  private final boolean hasSpareNodes;
   private String complaint = "the nodes had not answered";
 
-  ReadinessCheck(List<Server> nodes, @Nullable Path secretsFile) throws IOException {
+  ReadinessCheck(ClusterLayout layout) throws IOException {
+    hasSpareNodes = layout.size().replicas() >= 2;
+    Path secretsFile = layout.secrets();
     Credentials credentials = Credentials.NONE;
     if (secretsFile != null) {
       Secrets secrets = SecretsFile.read(secretsFile);
       credentials =
           Credentials.of(secrets.strongestKey().secret(), secrets.authority().memberContext());
     }
-    for (Server node : nodes) {
+    for (Server node : layout.nodes()) {
       clients.put(node.name(), new NodeClient(node.address().toString(), PATIENCE, credentials));
     }
   }
@@ -53,7 +57,7 @@ final class ReadinessCheck implements AutoCloseable {
     boolean up =
         serving >= clients.size()
             && cluster.path("primary").isString()
-            && (clients.size() < 3 || cluster.path("can_fail_over").asBoolean());
+            && (!hasSpareNodes || cluster.path("can_fail_over").asBoolean());
     return up ? Optional.of(cluster) : Optional.empty();
   }
 

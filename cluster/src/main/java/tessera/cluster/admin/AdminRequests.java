@@ -8,11 +8,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Caller;
 import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.api.NodeStatus;
+import tessera.cluster.api.Role;
 import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.HandOver;
 import tessera.cluster.group.Coordinator;
 import tessera.cluster.group.Coordinator.Sighting;
@@ -22,10 +25,13 @@ import tessera.cluster.recovery.NewClusterRecovery;
 import tessera.cluster.role.NodeContext;
 import tessera.cluster.role.RoleState;
 import tessera.cluster.status.ClusterSurvey;
+import tessera.cluster.status.GroupRequests;
+import tessera.cluster.status.PartitionedSurvey;
 import tessera.cluster.status.StatusCollector;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 
 /**
  * What an operator asks of a node: how things stand, a handover, a removal, or a recovery by force.
@@ -38,12 +44,14 @@ public final class AdminRequests {
 
   private final NodeContext context;
   private final ClusterSurvey survey;
+  private final GroupRequests requests;
   private final LocalNode self;
   private final Supplier<RoleState> roleState;
 
   public AdminRequests(
       NodeContext context, StatusCollector statusCollector, Supplier<RoleState> roleState) {
     this.survey = new ClusterSurvey(context, statusCollector);
+    this.requests = new GroupRequests(context.self());
     this.context = context;
     this.self = context.self();
     this.roleState = roleState;
@@ -55,6 +63,7 @@ public final class AdminRequests {
         lagNanos == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(lagNanos / 1_000_000);
     return new NodeStatus(
         self.name(),
+        self.group(),
         roleState.get().role(),
         self.epoch(),
         context.freshness().isServing(),
@@ -65,7 +74,37 @@ public final class AdminRequests {
   }
 
   public void cluster(CompletableFuture<ClusterStatus> result) {
-    survey.take(result::complete);
+    if (self.group().isPartitioned()) {
+      new PartitionedSurvey(context, survey, requests).take(result::complete);
+    } else {
+      survey.take(result::complete);
+    }
+  }
+
+  /** Takes a request about this node's group that another's node has passed on, or its answer. */
+  public void onMessage(Member from, Message message) {
+    switch (message) {
+      case Message.AskSurvey(long id) ->
+          survey.take(status -> self.send(from, new Message.GroupAnswer(id, status, null, "")));
+      case Message.AskHandOver ask ->
+          handOver(ask.successor(), ask.epoch(), requests.answering(from, ask.id()));
+      case Message.AskRemoval ask -> remove(ask.name(), requests.answering(from, ask.id()));
+      case Message.GroupAnswer answer -> requests.onAnswer(from, answer);
+      default -> throw new IllegalArgumentException("not an operator's request: " + message);
+    }
+  }
+
+  /** Finds a node of another group that answers, or refuses the request. */
+  private void reach(
+      GroupId group, CompletableFuture<String> result, Consumer<GroupRequests.Surveyed> then) {
+    requests.survey(
+        group,
+        found ->
+            found.ifPresentOrElse(
+                then,
+                () ->
+                    result.completeExceptionally(
+                        Code.UNAVAILABLE.because("no node of " + group + " answers"))));
   }
 
   /** Stops listing a node that has gone for good. The result is its name. */
@@ -76,6 +115,21 @@ public final class AdminRequests {
             coordinator.sightings(
                 Set.of(),
                 known -> {
+                  GroupId group =
+                      groupOf(name, known.orElse(List.of()).stream().map(Sighting::member))
+                          .orElse(self.group());
+                  if (!group.equals(self.group())) {
+                    reach(
+                        group,
+                        result,
+                        found ->
+                            requests.change(
+                                found.by(),
+                                id -> new Message.AskRemoval(id, name),
+                                PATIENCE,
+                                result));
+                    return;
+                  }
                   Optional<Refusal> objection =
                       registered.isEmpty() || known.isEmpty()
                           ? Optional.of(unanswered())
@@ -107,9 +161,26 @@ public final class AdminRequests {
               if (nodeReports.keySet().stream().anyMatch(node -> node.name().equals(name))) {
                 result.completeExceptionally(running(name));
               } else {
-                context.coordination().coordinator().forget(name, onForgotten);
+                forget(name, onForgotten);
               }
             });
+  }
+
+  /** Its place goes first, so that a removal which fails halfway can be repeated. */
+  private void forget(String name, Consumer<Boolean> done) {
+    Coordinator coordinator = context.coordination().coordinator();
+    if (self.group().isPartitioned()) {
+      coordinator.place(
+          placements -> placements.without(name),
+          left ->
+              left.ifPresentOrElse(_ -> coordinator.forget(name, done), () -> done.accept(false)));
+    } else {
+      coordinator.forget(name, done);
+    }
+  }
+
+  private static Optional<GroupId> groupOf(@Nullable String name, Stream<Member> nodes) {
+    return nodes.filter(node -> node.name().equals(name)).map(Member::group).findAny();
   }
 
   private static Refusal unanswered() {
@@ -141,10 +212,31 @@ public final class AdminRequests {
 
   /** It ends only the epoch in which its caller was last seen, however late it gets there. */
   public void handOver(@Nullable String name, Caller caller, CompletableFuture<String> result) {
+    GroupId group =
+        groupOf(name, self.directory().allMembers().stream()).orElse(self.group().primaryGroup());
+    if (!group.equals(self.group())) {
+      reach(group, result, found -> handOverThrough(found, name, caller, result));
+      return;
+    }
     Epoch asked = self.epoch();
     caller.confirm(
         () -> self.loop().execute(() -> handOver(name, asked, result)),
         result::completeExceptionally);
+  }
+
+  private void handOverThrough(
+      GroupRequests.Surveyed group,
+      @Nullable String name,
+      Caller caller,
+      CompletableFuture<String> result) {
+    Runnable ask =
+        () ->
+            requests.change(
+                group.by(),
+                id -> new Message.AskHandOver(id, name, group.status().epoch()),
+                PATIENCE.plusSeconds(1),
+                result);
+    caller.confirm(() -> self.loop().execute(ask), result::completeExceptionally);
   }
 
   private void handOver(@Nullable String name, Epoch asked, CompletableFuture<String> result) {
@@ -158,7 +250,8 @@ public final class AdminRequests {
                     () ->
                         result.completeExceptionally(
                             Code.UNAVAILABLE.because(
-                                "there is no primary to hand over, or it has just changed"))));
+                                "there is no %s to hand over, or it has just changed"
+                                    .formatted(Role.PRIMARY.nameIn(self.group()))))));
   }
 
   private void handOverFrom(
@@ -190,11 +283,19 @@ public final class AdminRequests {
 
   public void forceRecovery(
       Set<String> mayGiveUp, Caller caller, CompletableFuture<String> result) {
+    if (self.group().isPartitioned()) {
+      result.completeExceptionally(GroupId.needsOnePartition("recover"));
+      return;
+    }
     new ForcedRecovery(context, survey, roleState, mayGiveUp, caller, result).start();
   }
 
   public void foundCluster(
       Set<String> nodes, Set<String> mayGiveUp, Caller caller, CompletableFuture<String> result) {
+    if (self.group().isPartitioned()) {
+      result.completeExceptionally(GroupId.needsOnePartition("recover"));
+      return;
+    }
     Runnable salvage = () -> forceRecovery(mayGiveUp, caller, result);
     new NewClusterRecovery(context, survey, nodes, mayGiveUp, caller, result, salvage).start();
   }
@@ -204,7 +305,9 @@ public final class AdminRequests {
     if (primary.isPresent() && self.epoch().isAfter(epoch)) {
       result.complete(primary.get().name());
     } else if (self.passed(PATIENCE, since)) {
-      result.completeExceptionally(Code.UNAVAILABLE.because("no new primary has taken over yet"));
+      result.completeExceptionally(
+          Code.UNAVAILABLE.because(
+              "no new %s has taken over yet".formatted(Role.PRIMARY.nameIn(self.group()))));
     } else {
       self.loop().schedule(RECHECK, () -> awaitPrimaryAfter(epoch, since, result));
     }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.cluster.group.Coordinator;
 import tessera.store.config.Formats;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 
 /** The cluster as one node finds it by asking all the others. */
 public record ClusterStatus(
@@ -16,7 +17,22 @@ public record ClusterStatus(
     @Nullable Formats formats,
     List<Entry> nodes,
     List<Missing> missing,
-    List<Coordinator.Server> coordinators) {
+    List<Coordinator.Server> coordinators,
+    List<GroupSummary> groups) {
+
+  /**
+   * One of the groups that were asked.
+   *
+   * @param leader null unless one is at work
+   * @param listings null unless the node that answered for the group is up to date
+   */
+  public record GroupSummary(
+      GroupId id,
+      Epoch epoch,
+      @Nullable String leader,
+      @Nullable Long listings,
+      List<String> nodes) {}
+
   /** Whether the primary could be lost right now. */
   public boolean canFailOver() {
     return cannotFailOverBecause == null;
@@ -45,5 +61,18 @@ public record ClusterStatus(
     public boolean ready() {
       return serving && !Boolean.TRUE.equals(outOfRotation);
     }
+  }
+
+  /** How many listings all the groups hold, if each has said. */
+  public @Nullable Long listings() {
+    long sum = 0;
+    for (GroupSummary group : groups) {
+      if (group.listings != null) {
+        sum += group.listings;
+      } else if (group.id.holdsListings()) {
+        return null;
+      }
+    }
+    return sum;
   }
 }

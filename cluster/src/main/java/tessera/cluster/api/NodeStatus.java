@@ -3,11 +3,13 @@ package tessera.cluster.api;
 import java.util.OptionalLong;
 import tessera.store.StoreStats;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 import tessera.store.read.StorageReport;
 
 /** A node's account of itself. {@code lagMillis} is empty until it has first been fresh. */
 public record NodeStatus(
     String name,
+    GroupId group,
     Role role,
     Epoch epoch,
     boolean serving,

@@ -21,6 +21,7 @@ import tessera.index.Refusal.Code;
 import tessera.store.checkpoint.Backup;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.Checksums;
+import tessera.store.id.GroupId;
 
 /** The backups that clients are reading from this node. Their state belongs to the loop. */
 public final class BackupSessions {
@@ -46,6 +47,9 @@ public final class BackupSessions {
 
   /** Any thread. */
   CompletableFuture<Started> start() {
+    if (self.group().isPartitioned()) {
+      return CompletableFuture.failedFuture(GroupId.needsOnePartition("backup"));
+    }
     return reads
         .read(FRESH)
         .thenCompose(

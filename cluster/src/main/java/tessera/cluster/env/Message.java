@@ -16,6 +16,7 @@ import tessera.store.checkpoint.Image;
 import tessera.store.config.ConfigChange;
 import tessera.store.config.Formats;
 import tessera.store.config.SizeLimits;
+import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
@@ -54,7 +55,8 @@ public sealed interface Message {
   /** Whether a node heeds it from another group too. Nothing about a group's own log may. */
   default boolean crossesGroups() {
     return switch (this) {
-      case AskLeader _, LeaderReply _, AskMembers _, Members _, AskStatus _, StatusReply _ -> true;
+      case AskLeader _, LeaderReply _, AskMembers _, Members _ -> true;
+      case AskSurvey _, AskHandOver _, AskRemoval _, GroupAnswer _ -> true;
       case Forward _, Settle _, Reconfigure _, Relay _ -> true;
       case Wanted _, AskWanted _, Forwarded _, Bounced _, Working _ -> true;
       case Deliver _, Propose _, AskProgress _, Voted _, Progress _ -> true;
@@ -289,6 +291,20 @@ public sealed interface Message {
 
   @JsonTypeName("Counted")
   record StatusReply(long id, List<ClusterStatus.Entry> nodes) implements Message {}
+
+  // An operator's requests about the receiver's group, from a node of another.
+
+  record AskSurvey(long id) implements Message {}
+
+  /** It ends only this epoch, however late it arrives. */
+  record AskHandOver(long id, @Nullable String successor, Epoch epoch) implements Message {}
+
+  record AskRemoval(long id, String name) implements Message {}
+
+  /** A survey, or the name of the node that took over or was removed, or a refusal's detail. */
+  record GroupAnswer(
+      long id, @Nullable ClusterStatus status, Refusal.@Nullable Code refusal, String text)
+      implements Message {}
 
   // Takeover.
 

@@ -23,7 +23,7 @@ public record Placements(List<Entry> nodes) {
   public static final Placements NONE = new Placements(List.of());
 
   /** The primary and its standbys. More nodes there would only stand idle. */
-  public static final int PRIMARY_GROUP_NODES = 3;
+  public static final int PRIMARY_GROUP_NODES = 4;
 
   /** A node, which waits to be placed while it has no group. */
   public record Entry(String name, String zone, @Nullable GroupId group) {}
@@ -67,6 +67,7 @@ public record Placements(List<Entry> nodes) {
     }
     Comparator<Seat> bestFirst =
         Comparator.<Seat>comparingInt(seat -> sizes.getOrDefault(seat.group, 0))
+            .thenComparing(seat -> !seat.group.holdsListings())
             .thenComparingInt(seat -> taken.getOrDefault(seat, 0))
             .thenComparingInt(seat -> -requireNonNull(waitingByZone.get(seat.zone)).size());
     while (!waitingByZone.isEmpty()) {

@@ -25,8 +25,8 @@ import tessera.cluster.role.NodeContext;
 import tessera.store.config.Config;
 
 /**
- * Finds out how the cluster stands. It asks the nodes, and then asks the coordinators about those
- * that did not answer, so that a dead node stays in view until an operator removes it.
+ * Finds out how this node's group stands. It asks the nodes, and then asks the coordinators about
+ * those that did not answer, so that a dead node stays in view until an operator removes it.
  */
 public final class ClusterSurvey {
   public static final Duration POLL = Duration.ofMillis(400);
@@ -179,7 +179,7 @@ public final class ClusterSurvey {
         self.epoch(),
         primary.map(Member::name).orElse(null),
         primary.isEmpty()
-            ? "there is no primary"
+            ? "there is no " + leaderName()
             : obstacle(primary.get(), quorum, serving, anyCouldClaim),
         primary.isPresent() ? List.of() : quorum.waitingFor(),
         self.store().config().map(Config::formats).orElse(null),
@@ -188,7 +188,18 @@ public final class ClusterSurvey {
             .filter(name -> !answered.containsKey(name))
             .map(name -> new Missing(name, lastHeard.get(name)))
             .toList(),
-        servers);
+        servers,
+        List.of(
+            new ClusterStatus.GroupSummary(
+                self.group(),
+                self.epoch(),
+                primary.map(Member::name).orElse(null),
+                context.freshness().isServing() ? self.store().stats().listings() : null,
+                List.copyOf(nodes.keySet()))));
+  }
+
+  private String leaderName() {
+    return Role.PRIMARY.nameIn(self.group());
   }
 
   /** What would keep the other nodes, of which so many serve, from replacing this primary. */
@@ -198,7 +209,9 @@ public final class ClusterSurvey {
       return "no quorum of the coordinators answers " + self.name();
     }
     if (serving < 2) {
-      return "a new primary needs a standby, and "
+      return "a new "
+          + leaderName()
+          + " needs a standby, and "
           + (serving == 0 ? "no node" : "only one node")
           + " serves beside "
           + primary.name();
@@ -231,7 +244,7 @@ public final class ClusterSurvey {
         unready != null);
   }
 
-  private static Entry silent(Member node) {
+  static Entry silent(Member node) {
     return new Entry(
         node.name(),
         Role.REPLICA,

@@ -52,7 +52,9 @@ async function refresh() {
     troubles = showTrouble(cluster);
   }
   document.title = `${status.name} · Tessera`;
-  setText("identity", `${status.name} · ${status.role} · ${count(status.listings)} listings · snapshot ${status.snapshot}`);
+  const held = status.partition === null ? `${status.partitions} partitions`
+    : `${count(status.listings)} listings${status.partitions > 1 ? ` in partition ${status.partition}` : ""}`;
+  setText("identity", `${status.name} · ${status.role} · ${held} · snapshot ${status.snapshot}`);
   showHealth(...judge(status));
   if (status.serving) {
     await tendSearch();

@@ -45,7 +45,7 @@ function box(node, here) {
       svg("rect", { width: WIDTH, height: HEIGHT, rx: 6 }),
       svg("circle", { cx: 14, cy: 15, r: 4 }),
       svg("text", { class: "name", x: 24, y: 19 }, name),
-      svg("text", { x: 10, y: 37 }, node.missing ? "missing" : node.role),
+      svg("text", { x: 10, y: 37 }, node.missing ? "missing" : node.role === "builder" ? `builder of ${node.partition}` : node.role),
       svg("text", { class: "lag", x: WIDTH - 10, y: 37, "text-anchor": "end" }, lag)));
 }
 

@@ -1,0 +1,111 @@
+package tessera.cluster.status;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.api.ClusterStatus.Entry;
+import tessera.cluster.api.ClusterStatus.GroupSummary;
+import tessera.cluster.api.ClusterStatus.Missing;
+import tessera.cluster.group.Coordinator.Sighting;
+import tessera.cluster.group.Leader;
+import tessera.cluster.role.NodeContext;
+import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
+
+/** Finds out how all of a cluster's groups stand. Each is surveyed by one of its own nodes. */
+public record PartitionedSurvey(NodeContext context, ClusterSurvey own, GroupRequests requests) {
+  public void take(Consumer<ClusterStatus> done) {
+    List<CompletableFuture<ClusterStatus>> groups =
+        context.self().group().allGroups().stream().map(this::survey).toList();
+    var _ =
+        CompletableFuture.allOf(groups.toArray(CompletableFuture<?>[]::new))
+            .thenRun(
+                () -> done.accept(combine(groups.stream().map(CompletableFuture::join).toList())));
+  }
+
+  private CompletableFuture<ClusterStatus> survey(GroupId group) {
+    var result = new CompletableFuture<ClusterStatus>();
+    if (group.equals(context.self().group())) {
+      own.take(result::complete);
+    } else {
+      requests.survey(
+          group,
+          answer ->
+              answer.ifPresentOrElse(
+                  surveyed -> result.complete(surveyed.status()),
+                  () ->
+                      context
+                          .coordination()
+                          .coordinator()
+                          .sightings(
+                              Set.of(),
+                              known -> result.complete(silent(group, known.orElse(List.of()))))));
+    }
+    return result;
+  }
+
+  private ClusterStatus silent(GroupId group, List<Sighting> known) {
+    Map<String, Entry> nodes = new TreeMap<>();
+    Map<String, Duration> lastHeard = new HashMap<>();
+    context
+        .self()
+        .directory()
+        .members(group)
+        .forEach(node -> nodes.put(node.name(), ClusterSurvey.silent(node)));
+    for (Sighting sighting : known) {
+      if (sighting.member().group().equals(group)) {
+        nodes.put(sighting.member().name(), ClusterSurvey.silent(sighting.member()));
+        lastHeard.put(sighting.member().name(), sighting.age());
+      }
+    }
+    List<String> names = List.copyOf(nodes.keySet());
+    return new ClusterStatus(
+        context.self().directory().leader(group).map(Leader::epoch).orElse(Epoch.NONE),
+        null,
+        nodes.isEmpty() ? "no node has joined" : "no node answers " + context.self().name(),
+        names,
+        null,
+        List.copyOf(nodes.values()),
+        names.stream().map(name -> new Missing(name, lastHeard.get(name))).toList(),
+        List.of(),
+        List.of(new GroupSummary(group, Epoch.NONE, null, null, names)));
+  }
+
+  /** The primary's group comes first. The cluster can fail over only if every group can. */
+  private ClusterStatus combine(List<ClusterStatus> groups) {
+    ClusterStatus first = groups.getFirst();
+    GroupId ownGroup = context.self().group();
+    ClusterStatus ofOwnGroup = groups.get(ownGroup.allGroups().indexOf(ownGroup));
+    String obstacle =
+        groups.stream()
+            .filter(group -> !group.canFailOver())
+            .map(
+                group ->
+                    "in %s, %s"
+                        .formatted(group.groups().getFirst().id(), group.cannotFailOverBecause()))
+            .findFirst()
+            .orElse(null);
+    return new ClusterStatus(
+        first.epoch(),
+        first.primary(),
+        obstacle,
+        concat(groups, ClusterStatus::waitingFor),
+        ofOwnGroup.formats(),
+        concat(groups, ClusterStatus::nodes),
+        concat(groups, ClusterStatus::missing),
+        ofOwnGroup.coordinators(),
+        concat(groups, ClusterStatus::groups));
+  }
+
+  private static <T> List<T> concat(
+      List<ClusterStatus> groups, Function<ClusterStatus, List<T>> part) {
+    return groups.stream().map(part).flatMap(List::stream).toList();
+  }
+}
