@@ -62,8 +62,15 @@ record FrameHeader(int bodyBytes, int bodyChecksum) {
     frame.setInt(CHECKED_BYTES, checksum(frame.nioBuffers(0, CHECKED_BYTES)));
   }
 
-  void verify(byte[] body) {
-    if (body.length != bodyBytes || checksum(ByteBuffer.wrap(body)) != bodyChecksum) {
+  /** Takes the body in its parts. */
+  void verify(byte[]... parts) {
+    var crc = new CRC32C();
+    int bytes = 0;
+    for (byte[] part : parts) {
+      crc.update(part);
+      bytes += part.length;
+    }
+    if (bytes != bodyBytes || (int) crc.getValue() != bodyChecksum) {
       throw new CorruptedFrameException("a frame's body fails its checksum");
     }
   }

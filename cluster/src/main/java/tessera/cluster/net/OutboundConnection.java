@@ -2,20 +2,13 @@ package tessera.cluster.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import java.net.ConnectException;
-import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -45,9 +38,6 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Counted in beats and not by the clock, so that a pause of this process blames no peer. */
   static final int MAX_SILENT_BEATS = 8;
-
-  /** No longer than TCP waits to repeat its first packet, after which it backs off. */
-  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
   enum End {
     /** The peer's machine refused or closed the connection. */
@@ -88,50 +78,14 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     this.onEnd = onEnd;
   }
 
-  /** Connects after the delay. Looking up a name may block, so it has a thread of its own. */
+  /** Connects after the delay. */
   void open(Duration delay) {
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            Thread.sleep(delay);
-            InetSocketAddress address = Address.parse(peer).resolve();
-            PeerNetwork.runUnlessClosed(thread, () -> connect(address));
-          } catch (UnknownHostException | IllegalArgumentException | InterruptedException e) {
-            LOG.debug("Cannot find {}", peer, e);
-            PeerNetwork.runUnlessClosed(thread, () -> end(End.UNREACHABLE));
-          }
-        });
-  }
-
-  private void connect(InetSocketAddress address) {
-    ChannelFuture attempt =
-        new Bootstrap()
-            .group(thread)
-            .channel(NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .handler(this)
-            .connect(address);
-    var _ =
-        attempt.addListener(
-            _ -> {
-              Throwable failure = attempt.cause();
-              if (failure == null) {
-                connected(attempt.channel());
-              } else if (failure instanceof ConnectTimeoutException) {
-                end(End.UNREACHABLE);
-              } else {
-                end(failure instanceof ConnectException ? End.REFUSED : End.UNREACHABLE);
-              }
-            });
+    Dialer.dial(peer, delay, thread, this::connected, this::end);
   }
 
   private void connected(Channel channel) {
     connection = channel;
-    if (channel.localAddress().equals(channel.remoteAddress())) {
-      // TCP lets a socket connect to itself when it is given the dead peer's port as its own.
-      end(End.REFUSED);
-      return;
-    }
+    channel.pipeline().addLast(this);
     encryption.addTo(channel);
     Future<?> watching =
         thread.scheduleWithFixedDelay(this::beat, BEAT_MILLIS, BEAT_MILLIS, MILLISECONDS);

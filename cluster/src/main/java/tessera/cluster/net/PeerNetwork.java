@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toMap;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -27,10 +28,13 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.AskNetwork;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Network;
+import tessera.index.memory.HeapPool;
 import tessera.store.env.FileHandles;
 
 /** The {@link Network} over TCP. */
@@ -38,7 +42,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   /** An idle link still beats, and a crowd of them can take all of a small machine. */
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(5);
 
-  private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
+  static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
 
   /** Enough for every node of a large cluster to be shaking hands with a new primary at once. */
   private static final int MAX_UNKNOWN_PEERS = Math.clamp(FileHandles.forUnknownPeers(), 16, 4096);
@@ -50,6 +54,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private final PeerTls tls;
   private final Executor loop;
   private final Duration idleLimit;
+  private final PeerAsks asks;
   private final LongAdder receivedBytes = new LongAdder();
   private final LongAdder crossingBeats = new LongAdder();
   private final EventLoopGroup receivers = threads("peer-in", 2);
@@ -71,6 +76,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
     this.tls = tls;
     this.loop = loop;
     this.idleLimit = idleLimit;
+    this.asks = new PeerAsks(tls.connecting(), HeapPool.OF_THIS_JVM);
   }
 
   /** Listens at once, but drops what arrives until {@link #deliverTo} is called. */
@@ -101,21 +107,19 @@ public final class PeerNetwork implements Network, AutoCloseable {
             new ChannelInitializer<SocketChannel>() {
               @Override
               protected void initChannel(SocketChannel channel) {
-                tls.accepting().addTo(channel);
+                Runnable known = () -> unknown.forget(channel);
+                Supplier<ChannelHandler> forMessages =
+                    () ->
+                        new InboundConnection(
+                            CODEC, loop, PeerNetwork.this::received, receivedBytes, known);
                 channel
                     .pipeline()
-                    .addLast(
-                        new InboundConnection(
-                            CODEC,
-                            loop,
-                            PeerNetwork.this::received,
-                            receivedBytes,
-                            () -> unknown.forget(channel)));
+                    .addLast(new PortSwitch(tls.accepting(), forMessages, asks, known));
               }
             });
   }
 
-  private static EventLoopGroup threads(String name, int count) {
+  static EventLoopGroup threads(String name, int count) {
     return new MultiThreadIoEventLoopGroup(
         count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
   }
@@ -123,6 +127,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
   /** The size of all the frames that have arrived. */
   public long receivedBytes() {
     return receivedBytes.sum();
+  }
+
+  /** The asks that share this port, and close with it. */
+  public AskNetwork asks() {
+    return asks;
   }
 
   public void deliverTo(Listener listener) {
@@ -217,7 +226,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   @Override
   public void close() {
     listener = null;
-    Stream.of(receivers, senders)
+    Stream.concat(Stream.of(receivers, senders), asks.threads())
         .map(group -> group.shutdownGracefully(0, 1, SECONDS))
         .toList()
         .forEach(stopped -> stopped.awaitUninterruptibly(2, SECONDS));

@@ -1,0 +1,30 @@
+package tessera.cluster.api;
+
+import java.util.concurrent.CompletableFuture;
+import tessera.store.id.Token;
+
+/** What a gatherer wants of one partition. Any node of it may answer, at exactly that snapshot. */
+public record Ask(Kind kind, int partition, Token snapshot, byte[] body) {
+  /** Their order is part of the wire format. */
+  public enum Kind {
+    /** Asks for the node's newest seq, once that has passed the snapshot or after a short time. */
+    WATCH,
+    SEARCH,
+    HEAVY_SEARCH,
+    EXPORT;
+
+    /** Such asks have connections and threads of their own, so that no shopper waits behind one. */
+    public boolean isHeavy() {
+      return this == HEAVY_SEARCH || this == EXPORT;
+    }
+  }
+
+  /** Takes asks on any thread, and never blocks. */
+  public interface Answerer {
+    /**
+     * The reply, or a {@link tessera.index.Refusal}. It is cancelled once the gatherer has no more
+     * use for it.
+     */
+    CompletableFuture<byte[]> answer(Ask ask);
+  }
+}
