@@ -35,6 +35,7 @@ public final class HttpServer implements AutoCloseable {
   final Routes routes;
   private final SearchHandler searches;
   private final ExportHandler exports;
+  private final AskHandler asks;
   private final HeavyWorkLimiter share;
   private final SearchMemory memory;
   private final Warmup warmup;
@@ -53,6 +54,7 @@ public final class HttpServer implements AutoCloseable {
     this.share = share;
     this.searches = new SearchHandler(service, reads, share, memory);
     this.exports = new ExportHandler(service, reads, share, memory);
+    this.asks = new AskHandler(service, searches, exports);
     this.service = service;
     this.warmup = new Warmup(service);
     this.routes =
@@ -65,6 +67,7 @@ public final class HttpServer implements AutoCloseable {
             listenerSettings.accessPolicy());
     this.listener =
         new HttpListener(listenerSettings.address(), listenerSettings.encryption(), routes, http);
+    service.partitions().ifPresent(partitions -> partitions.answerWith(asks));
   }
 
   /** Listens at once. Port 0 takes any free port. */
@@ -125,6 +128,7 @@ public final class HttpServer implements AutoCloseable {
     // In this order: reads stop on finding their clients gone, and need the loops to end on.
     listener.disconnect();
     warmup.close();
+    asks.close();
     searches.close();
     exports.close();
     listener.close();

@@ -11,7 +11,9 @@ public record Ask(Kind kind, int partition, Token snapshot, byte[] body) {
     WATCH,
     SEARCH,
     HEAVY_SEARCH,
-    EXPORT;
+    EXPORT,
+    /** Asks what the configuration says of the listings. */
+    CENSUS;
 
     /** Such asks have connections and threads of their own, so that no shopper waits behind one. */
     public boolean isHeavy() {

@@ -26,6 +26,11 @@ public interface Service {
    */
   default void withdraw(CompletableFuture<Snapshot> read) {}
 
+  /** Empty if it stands alone, and so can have no partitions. */
+  default Optional<Partitions> partitions() {
+    return Optional.empty();
+  }
+
   /** Commits a batch, here or through the primary. Always completes, within some seconds. */
   CompletableFuture<WriteOutcome> write(
       byte[] ndjson, @Nullable String idempotencyKey, Caller caller);

@@ -19,8 +19,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import tessera.cluster.api.Caller;
 
-/** One request, and the means to answer it once. */
-public final class Exchange {
+/** One request, and the means to answer it once. Tasks run on its event loop. */
+public final class Exchange implements Requester {
   private static final Response SHED =
       Problem.of(OVERLOADED, "this node is sent more reads than it can answer").toResponse();
 
@@ -95,16 +95,12 @@ public final class Exchange {
     return body.bytes();
   }
 
-  /** Whether the client has gone. Cheap, and safe on any thread. */
+  @Override
   public boolean isAbandoned() {
     return connection.isClosed();
   }
 
-  /**
-   * Runs a task on the event loop when the client has gone. Safe on any thread.
-   *
-   * @return what calls that off, which must be run, since a connection outlasts its requests
-   */
+  @Override
   public Runnable whenAbandoned(Runnable task) {
     return connection.whenClosed(task);
   }
@@ -141,14 +137,14 @@ public final class Exchange {
     respond(SHED);
   }
 
-  /** Sets aside the memory for an answer that has grown large, or throws {@code overloaded}. */
+  @Override
   public void reserveAnswer(int bytes) {
     if (!answer.resize(bytes)) {
       throw OVERLOADED.because("this node is holding too many large answers");
     }
   }
 
-  /** Answers, from any thread. */
+  @Override
   public void respond(Response response) {
     ResponseHead.Persistence persistence = persistence();
     String code = response.code();
@@ -185,7 +181,7 @@ public final class Exchange {
     return connection.stream(this, contentType, onChange);
   }
 
-  /** Queues a task for this exchange's event loop; false if the server has stopped. */
+  @Override
   public boolean onLoop(Runnable task) {
     try {
       connection.loop().execute(task);
@@ -195,7 +191,7 @@ public final class Exchange {
     }
   }
 
-  /** Runs a task on the event loop after a time, unless it is cancelled. Safe on any thread. */
+  @Override
   public Future<?> after(Duration delay, Runnable task) {
     return connection.loop().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
   }

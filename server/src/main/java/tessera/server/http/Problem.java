@@ -1,6 +1,7 @@
 package tessera.server.http;
 
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.Json;
@@ -25,6 +26,15 @@ public record Problem(int status, String code, String detail, boolean retryable)
     }
     LOG.error("A request failed", failure);
     return new Problem(500, "internal_error", "the node's log has the cause", false);
+  }
+
+  /** For another node. What is no refusal leaves this one unavailable to it. */
+  public Refusal toRefusal() {
+    return Stream.of(Refusal.Code.values())
+        .filter(known -> known.wireName().equals(code))
+        .findAny()
+        .orElse(Refusal.Code.UNAVAILABLE)
+        .because(detail);
   }
 
   public ObjectNode toJson() {

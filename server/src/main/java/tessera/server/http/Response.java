@@ -2,6 +2,7 @@ package tessera.server.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.Arrays;
 import tessera.index.Json;
 import tools.jackson.databind.JsonNode;
 
@@ -41,6 +42,10 @@ public final class Response {
 
   public Response withHeader(String name, String value) {
     return new Response(head.with(name, value), code, bytes, length);
+  }
+
+  public byte[] copyOfBody() {
+    return Arrays.copyOf(bytes, length);
   }
 
   /** Either {@code ok} or a problem's code. */

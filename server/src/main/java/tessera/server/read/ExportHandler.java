@@ -3,30 +3,28 @@ package tessera.server.read;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.OVERLOADED;
 
-import java.util.Objects;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.api.Ask;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Service;
-import tessera.index.Json;
-import tessera.index.listing.MisfitFinder;
 import tessera.index.memory.AllocationMeter;
-import tessera.index.schema.Schema;
-import tessera.index.search.Searcher;
-import tessera.index.search.request.ExportRequest;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
-import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Admits exports, up to a number at once. */
 public final class ExportHandler implements AutoCloseable {
+  /** Every node of a row may be running its limit of exports. */
+  private static final int QUEUED_SHARES = 4096;
+
   private final Service service;
   private final int maxExports;
   private final Semaphore slots;
   private final WorkerPool pool;
   private final WorkerPool parsers;
+  private final WorkerPool shares;
   private final HeavyWorkLimiter share;
   private final SearchMemory memory;
 
@@ -40,6 +38,7 @@ public final class ExportHandler implements AutoCloseable {
     // An export runs one slice at a time. None waits for a thread behind another's slow one.
     this.pool = new WorkerPool("exports");
     this.parsers = new WorkerPool("long export requests", limits.threads(), maxExports);
+    this.shares = new WorkerPool("shares of exports", maxExports, QUEUED_SHARES);
   }
 
   public int count() {
@@ -53,15 +52,17 @@ public final class ExportHandler implements AutoCloseable {
     Cursor cursor = ConsistencyParser.takeCursor(arguments);
     ReadConsistency terms = ConsistencyParser.take(arguments, cursor, /* newest= */ false);
     var extras =
-        new ExportLines.Extras(arguments.takeFlag("versions"), arguments.takeFlag("deleted"));
-    String misfits = arguments.takeText("misfits");
+        new ParsedExport.Extras(
+            arguments.takeFlag("versions"),
+            arguments.takeFlag("deleted"),
+            arguments.takeText("misfits"));
     PinnedRead.start(
         service,
         exchange,
         terms,
         read -> {
           Supplier<ExportStream> parser =
-              () -> parse(read, arguments.rest(), extras, misfits, cursor, parsing.bytes());
+              () -> parse(exchange, read, arguments.rest(), extras, cursor, parsing.bytes());
           // The cursors of an export with words may take a search to choose.
           if (arguments.rest().has("q") || ParsePolicy.mayBeSlow(arguments.rest(), read.index())) {
             parsers.execute(() -> read.run(_ -> admitOnLoop(read, parser.get())));
@@ -72,34 +73,38 @@ public final class ExportHandler implements AutoCloseable {
   }
 
   private void admitOnLoop(PinnedRead read, ExportStream stream) {
-    if (!read.exchange().onLoop(() -> read.run(_ -> admit(stream)))) {
+    if (!read.requester().onLoop(() -> read.run(_ -> admit(stream)))) {
       read.release();
     }
   }
 
+  /** Gives a gatherer this partition's next share of an export. */
+  void answer(PinnedRead read, Ask ask) {
+    shares.execute(() -> read.run(_ -> AskedExport.answer(read, ask, share, memory)));
+  }
+
   private ExportStream parse(
+      Exchange exchange,
       PinnedRead read,
-      JsonNode members,
-      ExportLines.Extras extras,
-      @Nullable String misfits,
+      ObjectNode members,
+      ParsedExport.Extras extras,
       @Nullable Cursor cursor,
       long membersBytes) {
     var parsing = AllocationMeter.started();
-    Schema schema = read.index().schema();
-    ExportRequest request = ExportRequest.parse(members, schema);
-    MisfitFinder finder = misfits == null ? null : finderOf(misfits, schema);
+    ParsedExport own = ParsedExport.of(members, extras, read);
     parsing.stop();
-    long meaning = request.meaningIn(read.index(), Objects.toString(misfits, ""));
-    var own = new Cursors(read.token(), () -> meaning, !request.query.words().isEmpty());
-    BooleanSupplier matchesAsBefore =
-        () ->
-            new Searcher()
-                .matchesAsPreviousRelease(read.index(), request.query, false, null, () -> {});
-    byte[] place = cursor == null ? null : own.placeOf(cursor);
-    own.requireSameMatching(cursor, matchesAsBefore);
-    Cursors cursors = own.under(read.config().formats(), matchesAsBefore);
-    var lines = new ExportLines(request, extras, finder, place, cursors, share);
-    return new ExportStream(read, lines, pool, memory.open(), membersBytes + parsing.bytes());
+    byte[] place = cursor == null ? null : own.cursors().placeOf(cursor);
+    ParsedExport export = own.continuing(cursor, read);
+    ParsedExport.Place after = export.placeOf(place);
+    if (read.isPartitioned() && !export.request().query.words().isEmpty()) {
+      throw INVALID_REQUEST.because("q: an export with words does not work with partitions yet");
+    }
+    ExportText lines =
+        read.isPartitioned()
+            ? new GatheredLines(export, place, share, read.partitionCount())
+            : new ExportLines(export, after, share, null);
+    return new ExportStream(
+        exchange, read, lines, pool, memory.open(), membersBytes + parsing.bytes());
   }
 
   private void admit(ExportStream stream) {
@@ -109,20 +114,10 @@ public final class ExportHandler implements AutoCloseable {
     stream.start(slots::release);
   }
 
-  private static MisfitFinder finderOf(String name, Schema schema) {
-    return schema
-        .field(name)
-        .map(MisfitFinder::new)
-        .orElseThrow(
-            () ->
-                INVALID_REQUEST
-                    .because(Json.excerpt(name) + " is not in the schema")
-                    .at("misfits"));
-  }
-
   @Override
   public void close() {
     parsers.close();
+    shares.close();
     pool.close();
   }
 }

@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.gather.ExportShare;
 import tessera.index.Json;
 import tessera.index.SearchContext;
 import tessera.index.io.GracePeriods;
@@ -17,30 +18,26 @@ import tessera.index.search.request.SearchAfter;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.SegmentAccess;
 import tessera.server.read.ExportVersions.Tombstone;
+import tessera.store.manifest.VersionRetention;
 
-/** The text of one export response, produced a slice at a time. */
-final class ExportLines {
-  private static final int LISTINGS_PER_CURSOR = 1_000;
-  private static final int SLICE_BYTES = 64 << 10;
-
+/** The text of an export of this node's own listings. */
+final class ExportLines implements ExportText {
   /** Bounds a slice that finds few matches, so that exports take turns and notice revocation. */
   private static final long SLICE_NANOS = 2_000_000;
-
-  /** Whether listings come with their versions, and whether the remembered deletes follow them. */
-  record Extras(boolean versions, boolean deleted) {}
 
   /** The tombstone is null until the listings have ended. */
   private record Progress(@Nullable SearchAfter place, @Nullable Tombstone tombstone, long count) {}
 
   private final ExportRequest request;
-  private final Extras extras;
+  private final ParsedExport.Extras extras;
 
   /** If there is one, only the listings in which it finds a value are sent. */
   private final @Nullable MisfitFinder misfits;
 
   private final BytesRefBuilder id = new BytesRefBuilder();
-  private final Cursors cursors;
-  private final HeavyWorkLimiter share;
+  private final ExportMarks marks;
+  private final HeavyWorkLimiter limiter;
+  private final @Nullable ExportShare share;
   private final AnswerBuffer slice = new AnswerBuffer();
   private Progress sent;
   private Progress produced;
@@ -53,53 +50,48 @@ final class ExportLines {
   /** That of the slice in the making. */
   private SearchContext context = () -> {};
 
+  /**
+   * @param share if there is one, it gets the lines, and the gatherer counts them and ends them
+   */
   ExportLines(
-      ExportRequest request,
-      Extras extras,
-      @Nullable MisfitFinder misfits,
-      byte @Nullable [] given,
-      Cursors cursors,
-      HeavyWorkLimiter share) {
+      ParsedExport parsed,
+      ParsedExport.Place after,
+      HeavyWorkLimiter limiter,
+      @Nullable ExportShare share) {
+    this.limiter = limiter;
     this.share = share;
-    this.request = request;
-    this.cursors = cursors;
-    this.extras = extras;
-    this.misfits = misfits;
-
-    Tombstone reached = given != null && extras.deleted ? Tombstone.decode(given) : null;
-    SearchAfter place = given == null || reached != null ? null : request.place(given);
-    this.sent = new Progress(place, reached, 0);
+    this.request = parsed.request();
+    this.marks = new ExportMarks(parsed, slice);
+    this.extras = parsed.extras();
+    this.misfits = parsed.finder();
+    this.sent = new Progress(after.listing(), after.tombstone(), 0);
     this.produced = sent;
   }
 
-  /** The first line. */
-  AnswerBuffer opening(long versionFloor) {
-    boolean hasFloor = extras.deleted && versionFloor > 0;
-    return slice
-        .open(cursors.snapshot())
-        .append(hasFloor ? ",\"version_floor\":" + versionFloor + "}\n" : "}\n");
+  @Override
+  public AnswerBuffer opening(long versionFloor) {
+    return marks.opening(versionFloor);
   }
 
-  /** No less than what it takes of the heap, beside its request. */
-  long heldBytes() {
+  @Override
+  public long heldBytes() {
     return slice.json().bytes().length + (export == null ? 0 : export.heldBytes());
   }
 
-  /**
-   * The next whole lines, if any were found in time. Valid until the next call. If it throws, only
-   * {@link #rewind} lets it go on.
-   *
-   * @param check throws once the lines are not wanted
-   * @param coverMemory run during long steps; throws if there is no room for {@link #heldBytes}
-   */
-  AnswerBuffer nextSlice(
-      IndexView view, ExportVersions.Rows versionRows, Runnable check, Runnable coverMemory) {
+  @Override
+  public AnswerBuffer nextSlice(PinnedRead read, Runnable coverMemory) {
+    IndexView view = read.index();
+    var versionRows =
+        new ExportVersions.Rows(
+            read.versions(),
+            new VersionRetention(
+                read.config().limits().floor().value(), read.deletesKeptFromMillis()));
     GracePeriods.Visit visit =
         SegmentAccess.visit(view.segments().isEmpty() ? versionRows.segments() : view.segments());
-    try (var turns = new HeavyWorkTurns(share, check, System.nanoTime())) {
+    try (var turns = new HeavyWorkTurns(limiter, read::check, System.nanoTime())) {
       context =
           () -> {
-            check.run();
+            read.check();
             coverMemory.run();
             turns.giveWay(System.nanoTime());
           };
@@ -119,8 +111,8 @@ final class ExportLines {
     tombstone = sent.tombstone();
     var versions =
         new ExportVersions(
-            extras.versions || extras.deleted ? versionRows : ExportVersions.Rows.NONE,
-            extras.deleted ? view.segments() : List.of(),
+            extras.versions() || extras.deleted() ? versionRows : ExportVersions.Rows.NONE,
+            extras.deleted() ? view.segments() : List.of(),
             view.schema());
     long passedOverBefore = passedOver;
     try {
@@ -132,7 +124,7 @@ final class ExportLines {
       versions.confirm();
     }
     // That also notes the place, which could not be read once a segment had been unloaded.
-    if (slice.length() > 0 || passedOver > passedOverBefore) {
+    if (producedBytes() > 0 || passedOver > passedOverBefore) {
       export.confirm();
     }
     produced = new Progress(export.place().orElse(null), tombstone, count);
@@ -143,7 +135,7 @@ final class ExportLines {
     turns.giveWay(System.nanoTime());
     long startNanos = System.nanoTime();
     for (long now = startNanos;
-        !done && slice.length() < SLICE_BYTES && now - startNanos < SLICE_NANOS;
+        !done && producedBytes() < SLICE_BYTES && now - startNanos < SLICE_NANOS;
         now = System.nanoTime()) {
       turns.giveWay(now);
       if (tombstone != null) {
@@ -154,14 +146,16 @@ final class ExportLines {
         case LISTING -> {
           if (misfits == null || export.hasMisfit(misfits)) {
             appendListing(export, versions);
-          } else if (++passedOver % LISTINGS_PER_CURSOR == 0) {
+          } else if (++passedOver % ExportMarks.LISTINGS_PER_CURSOR == 0) {
             // A client would take a long silence for a stalled node, and start again.
-            appendCursor(export.place().orElseThrow().encode());
+            byte[] place = export.place().orElseThrow().encode();
+            marks.cursor(place);
+            endEntry(/* counts= */ false, () -> place);
           }
         }
         case WORKING -> {}
         case DONE -> {
-          if (extras.deleted) {
+          if (extras.deleted()) {
             tombstone = Tombstone.BEFORE_ALL;
           } else {
             appendDone();
@@ -171,24 +165,25 @@ final class ExportLines {
     }
   }
 
-  void markSent() {
+  @Override
+  public void markSent() {
     sent = produced;
   }
 
-  /** Forgets a slice that was not sent. The next may come from other segments of the snapshot. */
-  void rewind() {
+  @Override
+  public void rewind() {
     export = null;
     done = false;
   }
 
-  /** Whether the last slice ended with the done line. */
-  boolean isDone() {
+  @Override
+  public boolean isDone() {
     return done;
   }
 
   private void appendListing(ExportScan export, ExportVersions versions) {
     FieldVersions own = null;
-    if (extras.versions) {
+    if (extras.versions()) {
       export.id(id);
       own = versions.ofListing(id.get());
     }
@@ -211,9 +206,10 @@ final class ExportLines {
     if (own.isEarly()) {
       // It is no delete, so it rides on a cursor's line, where a reader that knows only listings
       // and deletes passes over it.
-      openCursor(next.encode()).append(",\"early\":");
+      marks.openCursor(next.encode()).append(",\"early\":");
       openAbsent(own, next.id());
       slice.append("}}\n");
+      endEntry(/* counts= */ false, next::encode);
     } else {
       openAbsent(own, next.id());
       closeListing(next::encode);
@@ -237,21 +233,26 @@ final class ExportLines {
 
   private void closeListing(Supplier<byte[]> place) {
     slice.append("}\n");
-    if (++count % LISTINGS_PER_CURSOR == 0) {
-      appendCursor(place.get());
+    endEntry(/* counts= */ true, place);
+  }
+
+  private void endEntry(boolean counts, Supplier<byte[]> place) {
+    if (share != null) {
+      share.add(new ExportShare.Entry(counts, place.get(), slice.json().get()));
+      slice.clear();
+    } else if (counts) {
+      marks.cursorIfDue(++count, place);
     }
   }
 
-  private void appendCursor(byte[] place) {
-    openCursor(place).append("}\n");
-  }
-
-  private AnswerBuffer openCursor(byte[] place) {
-    return slice.append("{\"cursor\":\"").append(cursors.at(place).encode()).append("\"");
+  private int producedBytes() {
+    return share == null ? slice.length() : share.sizeBytes();
   }
 
   private void appendDone() {
-    slice.append("{\"done\":true,\"count\":" + count + "}\n");
+    if (share == null) {
+      marks.done(count);
+    }
     done = true;
   }
 }

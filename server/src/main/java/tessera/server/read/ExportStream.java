@@ -5,9 +5,9 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
+import tessera.server.http.Exchange;
 import tessera.server.http.Problem;
 import tessera.server.http.ResponseStream;
-import tessera.store.manifest.VersionRetention;
 
 /**
  * Sends one export at its client's pace. The event loop asks the pool for a slice whenever the
@@ -31,7 +31,8 @@ final class ExportStream {
   /** What an export that has begun holds of its connection and of the server. */
   private record Running(ResponseStream stream, Future<?> watch, Runnable onEnd) {}
 
-  private final ExportLines lines;
+  private final Exchange exchange;
+  private final ExportText lines;
   private final WorkerPool pool;
   private final SearchMemory.Account memory;
   private final long requestBytes;
@@ -43,11 +44,13 @@ final class ExportStream {
    * @param requestBytes what the parsed request takes of the heap
    */
   ExportStream(
+      Exchange exchange,
       PinnedRead read,
-      ExportLines lines,
+      ExportText lines,
       WorkerPool pool,
       SearchMemory.Account memory,
       long requestBytes) {
+    this.exchange = exchange;
     this.read = read;
     this.lines = lines;
     this.pool = pool;
@@ -63,10 +66,10 @@ final class ExportStream {
   void start(Runnable onEnd) {
     try {
       coverMemory();
-      ResponseStream stream = read.exchange().stream("application/x-ndjson", this::proceed);
+      ResponseStream stream = exchange.stream("application/x-ndjson", this::proceed);
       AnswerBuffer opening = lines.opening(read.config().limits().floor().value());
       stream.send(opening.json().bytes(), opening.length());
-      running = new Running(stream, read.exchange().repeat(WATCH_INTERVAL, this::proceed), onEnd);
+      running = new Running(stream, exchange.repeat(WATCH_INTERVAL, this::proceed), onEnd);
     } catch (Throwable failure) {
       state = State.ENDED;
       memory.close();
@@ -114,20 +117,12 @@ final class ExportStream {
   private void produce() {
     Runnable next;
     try {
-      AnswerBuffer slice =
-          lines.nextSlice(
-              read.index(),
-              new ExportVersions.Rows(
-                  read.versions(),
-                  new VersionRetention(
-                      read.config().limits().floor().value(), read.deletesKeptFromMillis())),
-              read::check,
-              this::coverMemory);
+      AnswerBuffer slice = lines.nextSlice(read, this::coverMemory);
       next = () -> deliver(slice);
     } catch (Throwable failure) {
       next = () -> interrupt(failure);
     }
-    if (!read.exchange().onLoop(next)) {
+    if (!exchange.onLoop(next)) {
       read.release();
     }
   }
@@ -158,7 +153,7 @@ final class ExportStream {
   }
 
   private boolean cutIfKeyIsRevoked() {
-    boolean isRevoked = !read.exchange().isStillAdmitted();
+    boolean isRevoked = !exchange.isStillAdmitted();
     if (isRevoked) {
       read.release();
       cut(KEY_REVOKED);
@@ -179,7 +174,7 @@ final class ExportStream {
   private void resume(PinnedRead renewed) {
     read = renewed;
     state = State.BETWEEN_SLICES;
-    var _ = read.exchange().onLoop(this::proceed);
+    var _ = exchange.onLoop(this::proceed);
   }
 
   private void cut(Problem problem) {

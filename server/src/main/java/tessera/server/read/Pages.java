@@ -11,11 +11,13 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.SearchContext;
 import tessera.index.memory.HeapBudget;
+import tessera.index.search.gather.Gather;
 import tessera.index.search.request.GetsRequest;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.ListingReader;
+import tessera.server.http.Response;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -24,12 +26,15 @@ import tools.jackson.databind.JsonNode;
  * <p>A parsed search can take a thousand times the bytes of its text. So only light ones are parsed
  * on an event loop, and none stays parsed in a queue.
  */
-final class Pages {
+final class Pages implements ReadWork, GatheredWork {
   private sealed interface Page {
     boolean isHeavy();
 
     /** Appends its members to the workspace's answer. */
     void write(PinnedRead read, Workspace workspace, SearchContext context);
+
+    /** The same members, from all the partitions. */
+    Part gather(JsonNode members, PinnedRead read);
   }
 
   private record Hits(
@@ -65,13 +70,29 @@ final class Pages {
       cursors.requireSameMatching(cursor, matchesAsBefore);
       Optional<SearchAfter> next =
           workspace.searcher().search(read.index(), request, after, context, answer.json());
-      if (next.isPresent()) {
-        Cursor made =
-            cursors
-                .under(read.config().formats(), matchesAsBefore)
-                .ofPage(next.get(), read.index().schema().analysis());
-        answer.append(",\"next\":\"").append(made.encodeAsAscii()).append("\"");
-      }
+      next.ifPresent(
+          last ->
+              appendNext(
+                  cursors.under(read.config().formats(), matchesAsBefore), last, read, answer));
+    }
+
+    @Override
+    public Part gather(JsonNode members, PinnedRead read) {
+      // No node of the previous release has been in a cluster with partitions.
+      cursors.requireSameMatching(cursor, () -> false);
+      var gather = Gather.search(members, request, after, read.partitionCount());
+      return new Part(
+          gather,
+          answer ->
+              gather
+                  .write(answer.json())
+                  .ifPresent(last -> appendNext(cursors, last, read, answer)));
+    }
+
+    private static void appendNext(
+        Cursors cursors, SearchAfter last, PinnedRead read, AnswerBuffer answer) {
+      Cursor made = cursors.ofPage(last, read.index().schema().analysis());
+      answer.append(",\"next\":\"").append(made.encodeAsAscii()).append("\"");
     }
   }
 
@@ -84,6 +105,12 @@ final class Pages {
     @Override
     public void write(PinnedRead read, Workspace workspace, SearchContext context) {
       workspace.searcher().getAll(read.index(), request, workspace.answer().json());
+    }
+
+    @Override
+    public Part gather(JsonNode members, PinnedRead read) {
+      var gather = Gather.getAll(members, request, read.partitionCount());
+      return new Part(gather, answer -> gather.write(answer.json()));
     }
   }
 
@@ -136,15 +163,13 @@ final class Pages {
     return "searches[" + index + "]";
   }
 
-  int count() {
+  @Override
+  public int count() {
     return sources.size();
   }
 
-  /**
-   * Whether a thread that answers these light ones may have to wait for the disk, other than for
-   * the hits.
-   */
-  boolean needDisk(IndexView view) {
+  @Override
+  public boolean needDisk(IndexView view) {
     for (Page page : parsed) {
       if (page instanceof Hits hits
           && hits.request.readsStoredText()
@@ -155,44 +180,68 @@ final class Pages {
     return !view.isSearchedInMemory();
   }
 
-  boolean isHeavy() {
+  @Override
+  public boolean isHeavy() {
     return isHeavy;
   }
 
-  /** Lets go of all but what was sent. Call it before they join a queue. */
-  void shrink() {
+  @Override
+  public void shrink() {
     parsed.clear();
   }
 
-  /** Writes the whole answer into the workspace. The context cancels by throwing. */
-  AnswerBuffer answer(
+  @Override
+  public AnswerBuffer answer(
       PinnedRead read, Workspace workspace, SearchMemory.Account memory, SearchContext context) {
+    AnswerBuffer answer = workspace.answer();
+    open(read, answer, memory, context);
+    for (int i = 0; i < count(); i++) {
+      answer.append(textBefore(i));
+      page(i, context).write(read, workspace, context);
+    }
+    return close(answer);
+  }
+
+  @Override
+  public void open(
+      PinnedRead read, AnswerBuffer answer, SearchMemory.Account memory, SearchContext context) {
     while (asList && validCount < count()) {
       context.check();
       var _ = parse(validCount++);
     }
-    AnswerBuffer answer = workspace.answer().open(read.token());
+    answer.open(read.token());
     answer.watch(
         bytes -> {
           context.check();
           if (bytes > HeapBudget.LARGEST_ANSWER_BYTES && asList) {
             throw TOO_LARGE.because("searches: their answers together are too large");
           }
-          read.exchange().reserveAnswer(bytes);
+          read.requester().reserveAnswer(bytes);
           memory.coverAnswer(bytes);
         });
-    if (asList) {
-      answer.append(",\"results\":[");
-      for (int i = 0; i < count(); i++) {
-        answer.append(i == 0 ? "{" : ",{");
-        page(i, context).write(read, workspace, context);
-        answer.append("}");
-      }
-      return answer.append("]}");
+  }
+
+  @Override
+  public Part part(int index, PinnedRead read, SearchContext context) {
+    Part members = page(index, context).gather(sources.get(index).members(), read);
+    return new Part(
+        members.gather(), answer -> members.write().accept(answer.append(textBefore(index))));
+  }
+
+  @Override
+  public Response finish(AnswerBuffer answer) {
+    return close(answer).toResponse();
+  }
+
+  private String textBefore(int index) {
+    if (!asList) {
+      return ",";
     }
-    answer.append(",");
-    page(0, context).write(read, workspace, context);
-    return answer.append("}");
+    return index == 0 ? ",\"results\":[{" : "},{";
+  }
+
+  private AnswerBuffer close(AnswerBuffer answer) {
+    return answer.append(asList ? "}]}" : "}");
   }
 
   /** The searches as JSON, without their cursors. */

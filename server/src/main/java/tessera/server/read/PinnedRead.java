@@ -4,21 +4,27 @@ import static tessera.index.Refusal.Code.LAGGING;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.api.Ask;
+import tessera.cluster.api.Partitions;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Service;
+import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
 import tessera.index.io.MappedReads;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
-import tessera.server.http.Exchange;
 import tessera.server.http.Problem;
+import tessera.server.http.Requester;
 import tessera.server.http.Response;
 import tessera.store.config.Config;
 import tessera.store.id.Token;
@@ -47,8 +53,9 @@ final class PinnedRead {
    */
   private record Plan(
       Service service,
-      Exchange exchange,
-      ReadConsistency terms,
+      Requester requester,
+      Supplier<CompletableFuture<Snapshot>> pin,
+      boolean isNamedByClient,
       Consumer<PinnedRead> work,
       Consumer<Problem> refuse) {}
 
@@ -77,10 +84,22 @@ final class PinnedRead {
 
   /** Pins a snapshot on these terms and gives it to the work, or answers why not. */
   static void start(
-      Service service, Exchange exchange, ReadConsistency terms, Consumer<PinnedRead> work) {
+      Service service, Requester requester, ReadConsistency terms, Consumer<PinnedRead> work) {
     pin(
-        new Plan(service, exchange, terms, work, problem -> exchange.respond(problem.toResponse())),
+        new Plan(
+            service,
+            requester,
+            () -> service.read(terms),
+            terms.at().isPresent(),
+            work,
+            requester::refuse),
         0);
+  }
+
+  /** The same, for the snapshot that a gatherer asks for. */
+  static void start(Service service, Requester gatherer, Ask ask, Consumer<PinnedRead> work) {
+    Partitions partitions = service.partitions().orElseThrow();
+    pin(new Plan(service, gatherer, () -> partitions.pin(ask), false, work, gatherer::refuse), 0);
   }
 
   /** Ends this read and starts another of the same snapshot. Call it on the event loop. */
@@ -88,13 +107,15 @@ final class PinnedRead {
     var same =
         new ReadConsistency(List.of(token()), OptionalLong.of(token().seq()), false, Duration.ZERO);
     release();
-    pin(new Plan(plan.service(), exchange(), same, work, refuse), 0);
+    pin(
+        new Plan(plan.service(), requester(), () -> plan.service().read(same), true, work, refuse),
+        0);
   }
 
   private static void pin(Plan plan, int restarts) {
     CompletableFuture<Snapshot> pinned;
     try {
-      pinned = plan.service().read(plan.terms());
+      pinned = plan.pin().get();
     } catch (RuntimeException failure) {
       pinned = CompletableFuture.failedFuture(failure);
     }
@@ -103,12 +124,12 @@ final class PinnedRead {
       return;
     }
     CompletableFuture<Snapshot> waiting = pinned;
-    Runnable forgetClient = plan.exchange().whenAbandoned(() -> plan.service().withdraw(waiting));
+    Runnable forgetClient = plan.requester().whenAbandoned(() -> plan.service().withdraw(waiting));
     var _ =
         waiting.whenComplete(
             (snapshot, failure) -> {
               forgetClient.run();
-              if (!plan.exchange().onLoop(() -> begin(plan, snapshot, failure, restarts))
+              if (!plan.requester().onLoop(() -> begin(plan, snapshot, failure, restarts))
                   && failure == null) {
                 snapshot.close();
               }
@@ -125,8 +146,8 @@ final class PinnedRead {
     }
   }
 
-  Exchange exchange() {
-    return plan.exchange();
+  Requester requester() {
+    return plan.requester();
   }
 
   Token token() {
@@ -157,6 +178,56 @@ final class PinnedRead {
     return snapshot.listingsToIndex();
   }
 
+  int partitionCount() {
+    return plan.service().partitions().map(Partitions::count).orElse(1);
+  }
+
+  boolean isPartitioned() {
+    return partitionCount() > 1;
+  }
+
+  /** See {@link Partitions#ask}. */
+  CompletableFuture<byte[][]> ask(Ask.Kind kind, byte[][] bodies) {
+    return plan.service()
+        .partitions()
+        .orElseThrow()
+        .ask(kind, token, plan.isNamedByClient(), bodies);
+  }
+
+  /** The same for an export, whose thread may wait, and whose client has been told its snapshot. */
+  byte[][] askAndWait(Ask.Kind kind, byte[][] bodies) {
+    var replies = plan.service().partitions().orElseThrow().ask(kind, token, true, bodies);
+    Runnable forgetClient = requester().whenAbandoned(() -> replies.cancel(false));
+    try {
+      return replies.join();
+    } catch (CancellationException | CompletionException failure) {
+      throw failure.getCause() instanceof Refusal refusal ? refusal : new ReadAborted();
+    } finally {
+      forgetClient.run();
+    }
+  }
+
+  /**
+   * Passes the read on, to go on with a stage on its event loop once the partitions have replied.
+   */
+  void resumeAfter(CompletableFuture<?> replies, Runnable stage) {
+    willQueue(() -> replies.cancel(false));
+    Consumer<PinnedRead> resumed =
+        _ -> {
+          if (replies.isCompletedExceptionally()) {
+            throw new CompletionException(replies.exceptionNow());
+          }
+          stage.run();
+        };
+    var _ =
+        replies.whenComplete(
+            (_, _) -> {
+              if (!replies.isCancelled() && !requester().onLoop(() -> run(resumed))) {
+                release();
+              }
+            });
+  }
+
   /** Runs a stage of the read on this thread. If it throws, the read ends with the reason. */
   void run(Consumer<PinnedRead> stage) {
     try {
@@ -165,10 +236,10 @@ final class PinnedRead {
     } catch (Throwable failure) {
       if (!takeWord()) {
         var _ = fail(failure);
-        exchange().reserveAnswer(0);
+        requester().reserveAnswer(0);
       } else if (isRenewable() && restarts < MAX_RESTARTS) {
         release();
-        var _ = exchange().onLoop(() -> pin(plan, restarts + 1));
+        var _ = requester().onLoop(() -> pin(plan, restarts + 1));
       } else {
         plan.refuse().accept(fail(failure));
       }
@@ -177,12 +248,12 @@ final class PinnedRead {
 
   /** Whether the pin has been revoked under a client that is still there. */
   boolean isRenewable() {
-    return snapshot.isRevoked() && !exchange().isAbandoned();
+    return snapshot.isRevoked() && !requester().isAbandoned();
   }
 
   /** Throws unless what has been computed so far may be sent, and someone is there to hear it. */
   void check() {
-    if (snapshot.isRevoked() || exchange().isAbandoned() || speaker.get() == Speaker.WATCHER) {
+    if (snapshot.isRevoked() || requester().isAbandoned() || speaker.get() == Speaker.WATCHER) {
       throw new ReadAborted();
     }
   }
@@ -194,7 +265,7 @@ final class PinnedRead {
       throw new ReadAborted();
     }
     release();
-    exchange().respond(response);
+    requester().respond(response);
   }
 
   /** Ends the read with a failure, and gives what the client is to be told. */
@@ -239,6 +310,16 @@ final class PinnedRead {
 
   void watchUntilReleased(Runnable end) {
     endWatch = end;
+  }
+
+  /** Call it on a read that is watched. The task must be safe to repeat. */
+  void whenReleased(Runnable task) {
+    Runnable before = Objects.requireNonNull(endWatch);
+    endWatch =
+        () -> {
+          before.run();
+          task.run();
+        };
   }
 
   boolean isReleased() {

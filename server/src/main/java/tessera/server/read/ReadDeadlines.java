@@ -26,9 +26,9 @@ final class ReadDeadlines {
   /** Call it before a read is passed to another thread. Only the first call counts. */
   void watch(PinnedRead read) {
     if (!read.isWatched()) {
-      Future<?> timer = read.exchange().after(limit, () -> giveUp(read, Problem.of(tooLong())));
+      Future<?> timer = read.requester().after(limit, () -> giveUp(read, Problem.of(tooLong())));
       Runnable forgetClient =
-          read.exchange().whenAbandoned(() -> giveUp(read, PinnedRead.ABANDONED));
+          read.requester().whenAbandoned(() -> giveUp(read, PinnedRead.ABANDONED));
       read.watchUntilReleased(
           () -> {
             timer.cancel(false);

@@ -5,6 +5,7 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import tessera.cluster.api.Ask;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Service;
 import tessera.index.Refusal;
@@ -40,15 +41,14 @@ public final class SearchHandler implements AutoCloseable {
 
   /** Those share its threads for the disk. */
   public GetHandler newGets() {
-    return new GetHandler(service, disk);
+    return new GetHandler(service, disk, scheduler);
   }
 
   public void search(Exchange exchange) {
     Arguments arguments = Arguments.of(exchange);
     Search search = Search.take(arguments);
     ReadConsistency terms = ConsistencyParser.take(arguments, search.cursor(), search.newest());
-    PinnedRead.start(
-        service, exchange, terms, read -> scheduler.answer(read, Pages.one(search, read)));
+    PinnedRead.start(service, exchange, terms, read -> schedule(read, Pages.one(search, read)));
   }
 
   public void searches(Exchange exchange) {
@@ -70,20 +70,26 @@ public final class SearchHandler implements AutoCloseable {
       }
     }
     PinnedRead.start(
-        service,
-        exchange,
-        shared.agreed(),
-        read -> scheduler.answer(read, Pages.all(searches, read)));
+        service, exchange, shared.agreed(), read -> schedule(read, Pages.all(searches, read)));
   }
 
   public void gets(Exchange exchange) {
     Arguments arguments = Arguments.of(exchange);
     ReadConsistency terms = ConsistencyParser.take(arguments, null, /* newest= */ false);
     PinnedRead.start(
-        service,
-        exchange,
-        terms,
-        read -> scheduler.answer(read, Pages.gets(arguments.rest(), read)));
+        service, exchange, terms, read -> schedule(read, Pages.gets(arguments.rest(), read)));
+  }
+
+  private void schedule(PinnedRead read, Pages pages) {
+    if (read.isPartitioned()) {
+      scheduler.gather(read, pages);
+    } else {
+      scheduler.answer(read, pages);
+    }
+  }
+
+  void answer(PinnedRead read, Ask ask) {
+    scheduler.answer(read, new AskedSearch(ask));
   }
 
   @Override

@@ -43,6 +43,7 @@ final class SearchScheduler implements AutoCloseable {
   private final LongSearchPool overrun;
   private final LongSearchPool heavy;
   private final DiskReadPool disk;
+  private final GatheredRead.Shared gathering;
   private final SlowLog slowLog = new SlowLog();
 
   SearchScheduler(
@@ -58,18 +59,24 @@ final class SearchScheduler implements AutoCloseable {
     this.disk = disk;
     this.overrun = new LongSearchPool("long searches", limits.threads(), limits.queuedSearches());
     this.heavy = new LongSearchPool("heavy searches", limits.threads(), limits.queuedSearches());
+    this.gathering = new GatheredRead.Shared(deadlines, memory, share, heavy);
   }
 
   /** Call it on an event loop, within {@link PinnedRead#run}. */
-  void answer(PinnedRead read, Pages pages) {
+  void answer(PinnedRead read, ReadWork work) {
     long startNanos = System.nanoTime();
-    if (pages.isHeavy()) {
-      new LongSearch(heavy, read, pages, startNanos, 0).submit(0);
-    } else if (pages.needDisk(read.index())
-        || !DiskReadPool.tryWithoutWaiting(() -> tryOnLoop(read, pages, startNanos))) {
-      pages.shrink();
-      disk.run(read, _ -> tryFromDisk(read, pages, startNanos));
+    if (work.isHeavy()) {
+      new LongSearch(heavy, read, work, startNanos, 0).submit(0);
+    } else if (work.needDisk(read.index())
+        || !DiskReadPool.tryWithoutWaiting(() -> tryOnLoop(read, work, startNanos))) {
+      work.shrink();
+      disk.run(read, _ -> tryFromDisk(read, work, startNanos));
     }
+  }
+
+  /** As {@link #answer}, from all the partitions. */
+  void gather(PinnedRead read, GatheredWork work) {
+    GatheredRead.start(gathering, read, work);
   }
 
   /** Those that are running or queued off the loop, other than for the disk. */
@@ -78,41 +85,40 @@ final class SearchScheduler implements AutoCloseable {
   }
 
   /** This thread may wait for the hits too, so it leaves no gaps. */
-  private void tryFromDisk(PinnedRead read, Pages pages, long startNanos) {
+  private void tryFromDisk(PinnedRead read, ReadWork work, long startNanos) {
     long endNanos = System.nanoTime() + DISK_SLICE_NANOS;
-    if (!answerWhile(read, pages, /* leavesGaps= */ false, now -> now - endNanos < 0)) {
-      new LongSearch(overrun, read, pages, startNanos, 0).submit(0);
+    if (!answerWhile(read, work, /* leavesGaps= */ false, now -> now - endNanos < 0)) {
+      new LongSearch(overrun, read, work, startNanos, 0).submit(0);
     }
   }
 
-  private void tryOnLoop(PinnedRead read, Pages pages, long startNanos) {
+  private void tryOnLoop(PinnedRead read, ReadWork work, long startNanos) {
     TimeSlice slice = Workspace.ofThisThread().slice();
-    long sliceNanos =
-        slice.nanos(leastSliceNanos) * Math.ceilDiv(pages.count(), SEARCHES_PER_SLICE);
+    long sliceNanos = slice.nanos(leastSliceNanos) * Math.ceilDiv(work.count(), SEARCHES_PER_SLICE);
     boolean answered =
-        answerWhile(read, pages, /* leavesGaps= */ true, now -> now - startNanos <= sliceNanos);
+        answerWhile(read, work, /* leavesGaps= */ true, now -> now - startNanos <= sliceNanos);
     long heldNanos = Math.min(sliceNanos, System.nanoTime() - startNanos);
-    slice.record(heldNanos / Math.max(1, pages.count()));
+    slice.record(heldNanos / Math.max(1, work.count()));
     share.recordShopper(heldNanos);
     if (!answered) {
-      new LongSearch(overrun, read, pages, startNanos, LIGHT_NANOS).submit(0);
+      new LongSearch(overrun, read, work, startNanos, LIGHT_NANOS).submit(0);
     }
   }
 
   /** Answers the read, or returns false once it may not go on at the time given to the test. */
   private boolean answerWhile(
-      PinnedRead read, Pages pages, boolean leavesGaps, LongPredicate mayGoOn) {
+      PinnedRead read, ReadWork work, boolean leavesGaps, LongPredicate mayGoOn) {
     try (Workspace workspace = Workspace.ofThisThread();
         SearchMemory.Account account = memory.open()) {
       DeferredHits deferred = leavesGaps ? workspace.leaveDeferred() : new DeferredHits();
       var context = new Attempt(read, workspace.answer(), account, mayGoOn);
-      disk.send(read, pages.answer(read, workspace, account, context), deferred);
+      disk.send(read, work.answer(read, workspace, account, context), deferred);
       return true;
     } catch (OutOfTime e) {
-      read.exchange().reserveAnswer(0);
+      read.requester().reserveAnswer(0);
       return false;
     } catch (ColdListing.WouldWait e) {
-      read.exchange().reserveAnswer(0);
+      read.requester().reserveAnswer(0);
       throw e;
     }
   }
@@ -158,21 +164,21 @@ final class SearchScheduler implements AutoCloseable {
   private final class LongSearch implements LongSearchPool.Job {
     private final LongSearchPool threads;
     private final PinnedRead read;
-    private final Pages pages;
+    private final ReadWork work;
     private final long startNanos;
     private final long graceNanos;
 
     LongSearch(
-        LongSearchPool threads, PinnedRead read, Pages pages, long startNanos, long graceNanos) {
+        LongSearchPool threads, PinnedRead read, ReadWork work, long startNanos, long graceNanos) {
       this.threads = threads;
       this.read = read;
-      this.pages = pages;
+      this.work = work;
       this.startNanos = startNanos;
       this.graceNanos = graceNanos;
     }
 
     void submit(int level) {
-      pages.shrink();
+      work.shrink();
       deadlines.watch(read);
       read.willQueue(() -> threads.withdraw(level, this));
       threads.submit(level, this);
@@ -191,15 +197,15 @@ final class SearchScheduler implements AutoCloseable {
       boolean requeued = false;
       try (turns) {
         answered =
-            answerWhile(read, pages, /* leavesGaps= */ true, now -> mayGoOn(slot, turns, now));
+            answerWhile(read, work, /* leavesGaps= */ true, now -> mayGoOn(slot, turns, now));
         if (!answered) {
-          new LongSearch(threads, read, pages, startNanos, 0).submit(slot.level() + 1);
+          new LongSearch(threads, read, work, startNanos, 0).submit(slot.level() + 1);
           requeued = true;
         }
       } finally {
         if (!requeued) {
           long now = System.nanoTime();
-          slowLog.record(pages, read.token(), turns.workedNanos(now), now - startNanos, answered);
+          slowLog.record(work, read.token(), turns.workedNanos(now), now - startNanos, answered);
         }
       }
     }

@@ -19,13 +19,13 @@ final class SlowLog {
   private int unlogged;
 
   /** A search that only waited is not the cause of its slowness, and is left out. */
-  void record(Pages pages, Token snapshot, long workedNanos, long totalNanos, boolean answered) {
+  void record(ReadWork work, Token snapshot, long workedNanos, long totalNanos, boolean answered) {
     if (workedNanos < SLOW_NANOS) {
       return;
     }
     int passedOver = takeLine();
     if (passedOver >= 0) {
-      String request = pages.toString();
+      String request = work.toString();
       LOG.warn(
           "Slow search, {} after running for {} ms of {} ms in snapshot {} ({} others not logged): {}",
           answered ? "answered" : "stopped",

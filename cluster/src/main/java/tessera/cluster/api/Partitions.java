@@ -1,0 +1,32 @@
+package tessera.cluster.api;
+
+import java.util.concurrent.CompletableFuture;
+import tessera.store.id.Token;
+import tessera.store.read.Snapshot;
+
+/**
+ * Both sides of a read across partitions. Any thread may call it, and a future may complete on any.
+ *
+ * <p>With partitions, {@link Service#read} pins this node's own store at a seq that all of them
+ * have. That gives the read its token, its configuration and its lease in every partition.
+ */
+public interface Partitions {
+  /** 1 if this node holds the whole catalogue. It is settled once the node has a snapshot. */
+  int count();
+
+  /**
+   * Sends each partition its body, unless that is null, and gives their replies in the same places.
+   * Fails with a refusal unless all have answered. Cancelling the result withdraws the asks.
+   *
+   * @param snapshot which must stay pinned meanwhile
+   * @param isNamedByClient if not, its expiry in a partition is told as {@code too_stale}
+   */
+  CompletableFuture<byte[][]> ask(
+      Ask.Kind kind, Token snapshot, boolean isNamedByClient, byte[][] bodies);
+
+  /** Says who answers the searches and exports that this node's partition is asked for. */
+  void answerWith(Ask.Answerer answerer);
+
+  /** Pins the snapshot of such an ask, as {@link Service#read} does. */
+  CompletableFuture<Snapshot> pin(Ask ask);
+}

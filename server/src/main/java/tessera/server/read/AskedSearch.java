@@ -1,0 +1,41 @@
+package tessera.server.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import tessera.cluster.api.Ask;
+import tessera.index.SearchContext;
+import tessera.index.segment.IndexView;
+
+/** This partition's share of one step of a search or a get. */
+record AskedSearch(Ask ask) implements ReadWork {
+  @Override
+  public int count() {
+    return 1;
+  }
+
+  @Override
+  public boolean isHeavy() {
+    return ask.kind().isHeavy();
+  }
+
+  @Override
+  public boolean needDisk(IndexView view) {
+    return !view.isSearchedInMemory();
+  }
+
+  @Override
+  public AnswerBuffer answer(
+      PinnedRead read, Workspace workspace, SearchMemory.Account memory, SearchContext context) {
+    AnswerBuffer reply = workspace.answer();
+    reply.watch(memory::coverAnswer);
+    workspace.searcher().reply(read.index(), ask.body(), context, reply.json());
+    return reply;
+  }
+
+  /** The request's JSON is in the ask, among other bytes. */
+  @Override
+  public String toString() {
+    return "a partition's share of "
+        + new String(ask.body(), UTF_8).replaceAll("[\\p{Cntrl}\\uFFFD]+", " ").strip();
+  }
+}

@@ -1,0 +1,28 @@
+package tessera.server.read;
+
+/** The text of one export response, produced a slice at a time. */
+interface ExportText {
+  int SLICE_BYTES = 64 << 10;
+
+  /** The first line. */
+  AnswerBuffer opening(long versionFloor);
+
+  /** No less than what it takes of the heap, beside its request. */
+  long heldBytes();
+
+  /**
+   * The next whole lines, if any were found in time. Valid until the next call. If it throws, only
+   * {@link #rewind} lets it go on.
+   *
+   * @param coverMemory run during long steps; throws if there is no room for {@link #heldBytes}
+   */
+  AnswerBuffer nextSlice(PinnedRead read, Runnable coverMemory);
+
+  void markSent();
+
+  /** Says that the last slice was not sent. The next may come through another pin. */
+  void rewind();
+
+  /** Whether the last slice ended with the done line. */
+  boolean isDone();
+}

@@ -1,0 +1,180 @@
+package tessera.server.read;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.api.Ask;
+import tessera.index.SearchContext;
+import tessera.index.memory.AllocationMeter;
+import tessera.index.search.gather.Gather;
+
+/**
+ * One request that is answered from all the partitions. It holds no thread while it waits for them.
+ * The steps between two waves of asks run on its event loop, or among the heavy searches.
+ */
+final class GatheredRead implements SearchContext {
+  /** What all the gathered reads of a server share. */
+  record Shared(
+      ReadDeadlines deadlines, SearchMemory memory, HeavyWorkLimiter share, LongSearchPool heavy) {}
+
+  /** Too short a time in which to allocate much. */
+  private static final long METER_NANOS = 100_000;
+
+  private record Wave(Gather<?> gather, CompletableFuture<byte[][]> replies) {}
+
+  private final Shared shared;
+  private final PinnedRead read;
+  private final GatheredWork work;
+  private final SearchMemory.Account memory;
+  private final AnswerBuffer answer = new AnswerBuffer();
+  private final AllocationMeter meter = new AllocationMeter();
+  private final Deque<GatheredWork.Part> unwritten = new ArrayDeque<>();
+  private List<Wave> waves = List.of();
+  private int begun = -1;
+  private long replyBytes;
+  private long meteredNanos = System.nanoTime();
+  private @Nullable HeavyWorkTurns turns;
+
+  private GatheredRead(Shared shared, PinnedRead read, GatheredWork work) {
+    this.shared = shared;
+    this.read = read;
+    this.work = work;
+    this.memory = shared.memory.open();
+  }
+
+  /** Call it on an event loop, within {@link PinnedRead#run}. */
+  static void start(Shared shared, PinnedRead read, GatheredWork work) {
+    var gathered = new GatheredRead(shared, read, work);
+    shared.deadlines.watch(read);
+    read.whenReleased(gathered.memory::close);
+    gathered.proceed();
+  }
+
+  @Override
+  public void check() {
+    read.check();
+    long nowNanos = System.nanoTime();
+    if (nowNanos - meteredNanos > METER_NANOS) {
+      meteredNanos = nowNanos;
+      coverMemory();
+    }
+    if (turns != null) {
+      turns.giveWay(nowNanos);
+    }
+  }
+
+  private void coverMemory() {
+    memory.cover(meter.bytes() - answer.largeBytes() + replyBytes);
+  }
+
+  private void proceed() {
+    if (work.isHeavy()) {
+      LongSearchPool.Job job = _ -> read.run(_ -> stepInTurns());
+      read.willQueue(() -> shared.heavy.withdraw(0, job));
+      shared.heavy.submit(0, job);
+    } else {
+      step();
+      answerOrWait();
+    }
+  }
+
+  private void stepInTurns() {
+    try (var own =
+        HeavyWorkTurns.ofSearch(
+            shared.share, read::check, System.nanoTime(), 0, /* isNew= */ true)) {
+      turns = own;
+      step();
+    } finally {
+      turns = null;
+    }
+    answerOrWait();
+  }
+
+  /** Goes as far as it can without further replies. */
+  private void step() {
+    meter.start();
+    List<Wave> answered = waves;
+    waves = new ArrayList<>();
+    try {
+      if (begun < 0) {
+        work.open(read, answer, memory, this);
+        begun = 0;
+      }
+      answered.forEach(this::take);
+      while (waves.isEmpty() && (begun < work.count() || !unwritten.isEmpty())) {
+        while (!unwritten.isEmpty()) {
+          unwritten.remove().write().accept(answer);
+        }
+        beginParts();
+      }
+      coverMemory();
+    } catch (RuntimeException failure) {
+      waves.forEach(wave -> wave.replies.cancel(false));
+      throw failure;
+    } finally {
+      meter.stop();
+    }
+  }
+
+  /** Light parts are gathered side by side, and heavy ones in turn. */
+  private void beginParts() {
+    while (begun < work.count() && (unwritten.isEmpty() || !work.isHeavy())) {
+      unwritten.add(work.part(begun++, read, this));
+      ask(unwritten.getLast().gather());
+    }
+  }
+
+  private void take(Wave wave) {
+    byte[][] replies = wave.replies.resultNow();
+    for (int partition = 0; partition < replies.length; partition++) {
+      if (replies[partition] != null) {
+        replyBytes += replies[partition].length;
+        wave.gather.accept(partition, replies[partition]);
+      }
+    }
+    ask(wave.gather);
+  }
+
+  private void ask(Gather<?> gather) {
+    List<Gather.Ask> asks = gather.nextAsks(this);
+    if (!asks.isEmpty()) {
+      byte[][] bodies = new byte[read.partitionCount()][];
+      asks.forEach(ask -> bodies[ask.partition()] = ask.bytes());
+      waves.add(
+          new Wave(
+              gather, read.ask(work.isHeavy() ? Ask.Kind.HEAVY_SEARCH : Ask.Kind.SEARCH, bodies)));
+    }
+  }
+
+  /** The last thing that a step's thread does, since the next may begin at once. */
+  private void answerOrWait() {
+    if (waves.isEmpty()) {
+      read.answer(work.finish(answer));
+    } else {
+      read.resumeAfter(waves.size() == 1 ? waves.getFirst().replies : allOf(waves), this::proceed);
+    }
+  }
+
+  /** Ends with the first failure, and then withdraws the other waves. */
+  private static CompletableFuture<?> allOf(List<Wave> waves) {
+    var all = new CompletableFuture<List<Wave>>();
+    for (Wave wave : waves) {
+      var _ = all.handle((_, _) -> wave.replies.cancel(false));
+      var _ =
+          wave.replies.handle(
+              (_, failure) ->
+                  failure != null
+                      ? all.completeExceptionally(failure)
+                      : waves.stream().allMatch(GatheredRead::hasReplies) && all.complete(waves));
+    }
+    return all;
+  }
+
+  private static boolean hasReplies(Wave wave) {
+    return wave.replies.state() == Future.State.SUCCESS;
+  }
+}

@@ -1,0 +1,25 @@
+package tessera.server.read;
+
+import java.util.function.Consumer;
+import tessera.index.SearchContext;
+import tessera.index.search.gather.Gather;
+import tessera.server.http.Response;
+
+/**
+ * A request as a {@link GatheredRead} needs it: the parts of its answer, and what encloses them.
+ */
+interface GatheredWork {
+  /** Once its gather has ended, it is appended to the parts before it. */
+  record Part(Gather<?> gather, Consumer<AnswerBuffer> write) {}
+
+  int count();
+
+  boolean isHeavy();
+
+  void open(
+      PinnedRead read, AnswerBuffer answer, SearchMemory.Account memory, SearchContext context);
+
+  Part part(int index, PinnedRead read, SearchContext context);
+
+  Response finish(AnswerBuffer answer);
+}
