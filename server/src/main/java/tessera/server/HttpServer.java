@@ -16,6 +16,7 @@ import tessera.cluster.api.Service;
 import tessera.index.memory.HeapBudget;
 import tessera.server.http.HttpLimits;
 import tessera.server.http.HttpListener;
+import tessera.server.read.AskHandler;
 import tessera.server.read.ExportHandler;
 import tessera.server.read.HeavyWorkLimiter;
 import tessera.server.read.ReadLimits;
