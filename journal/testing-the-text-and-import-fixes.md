@@ -37,5 +37,22 @@ and a backslash before a line's end, which that format writes just as it does th
 
 - With `prefix`, `book she` missed "bookshelf" and `bookshe` missed "book shelf". A rule did not apply to a part of a split word. These became the known issue `joined-words-half-typed`.
 - Under `relevance`, a split word in a title may outscore the word itself in a description.
-- A currency column is known only by its name, and JSON with several currencies gets only a note. MySQL's `\0` stays as text.
-- `64` finds `<b>6<sup></b>4</sup>`, where the HTML standard ends the superscript early, and a 4 that only `vertical-align: top` raises. `1,5 l` misses `<sup>1,5 l</sup>`.
+
+## Mended later
+
+Twenty new cases of `FaithfulValuesTest` and `RaisedMarksTest` failed before these changes.
+
+| fault | cause and fix |
+| --- | --- |
+| JSON with several currencies got only a note. | It might have been an export. It is now refused, unless its rows have versions. An export without versions marks the rows whose currency or unit differs from its first. |
+| A currency column was known only by its name. | A column whose values are all currencies counts too. Codes that are also words, such as `CUP` and `PEN`, prove nothing alone. |
+| MySQL's `\0` stayed as text. | It is an escape like the others. |
+| `woocommerce` read `\,` in prose and `\n` in names. | Its exporter's source escapes line ends only in descriptions, and commas only in lists. The column's English name now decides. Any other column that is not split is read as prose. |
+| `64` found a 4 that `vertical-align: top` raises. | Such styles also lay out table cells and whole phrases, so they count only on an element that holds nothing but a footnote's number or `TM`. |
+| `1,5 l` missed `<sup>1,5 l</sup>`. | The comma parted two footnotes. A raised number with a unit is now ordinary text, and one that stands alone is read both ways. |
+| A `<sup>` inside one that was left open was not seen. | Found while mending the others. |
+
+Two finds are no faults:
+
+- `<b>6<sup></b>4</sup>` shows "64" by the HTML standard, which ends the superscript with the `<b>`. So `64` should find it.
+- WooCommerce writes a backslash before a line's end just as it writes the text `\n`, and its own importer takes both for the text. The same goes for a list's value that ends in a backslash. The file no longer says which was meant, and we store what its format defines. The 1,000 random rows were not kept, so they were not run again.

@@ -65,7 +65,7 @@ final class CellReader {
   }
 
   /** Sets the field to what a cell that is not blank holds, or throws {@link BadRow}. */
-  void read(String cell, boolean quoted, String name, ObjectNode members) {
+  void read(String cell, boolean quoted, String column, String name, ObjectNode members) {
     Field field =
         schema
             .field(name)
@@ -82,14 +82,14 @@ final class CellReader {
     if (misfit.isPresent()) {
       members.set(name, misfit.get()).withArrayProperty(MetadataMembers.MISFITS).add(name);
     } else if (text.startsWith("'") && isGuard(cell, name, isNumeric)) {
-      members.put(name, unescaped(cell.substring(cell.indexOf('\'') + 1), name));
+      members.put(name, unescaped(cell.substring(cell.indexOf('\'') + 1), column, name));
       requireNoEscapes(members.get(name), name);
     } else if (nulls == null ? isMarker && (!quoted || isNumeric) : nulls.contains(text)) {
       members.putNull(name);
     } else {
       String plain =
           backslashes != null && backslashes != Backslashes.KEEP
-              ? unescaped(Cells.withoutTextFormula(cell), name).strip()
+              ? unescaped(Cells.withoutTextFormula(cell), column, name).strip()
               : text;
       if (nulls == null && field != null && plain.equals(text)) {
         Cells.requireValue(text, name, field);
@@ -116,9 +116,9 @@ final class CellReader {
   }
 
   /** Text that is to be split keeps its escapes until then, since a separator may be one. */
-  private String unescaped(String text, String name) {
+  private String unescaped(String text, String column, String name) {
     return backslashes != null && backslashes != Backslashes.KEEP && !split.contains(name)
-        ? Escapes.unescape(text, backslashes)
+        ? Escapes.unescape(text, column, backslashes)
         : text;
   }
 

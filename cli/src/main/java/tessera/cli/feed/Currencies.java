@@ -15,6 +15,12 @@ final class Currencies {
   private static final Set<String> ABBREVIATIONS =
       Set.of("KR", "ZŁ", "KČ", "FT", "LEI", "FR", "RP", "RS", "RM", "円", "元");
 
+  private static final int MAX_NAME_CHARS = 5;
+
+  /** Codes that a catalogue uses as words or sizes too. */
+  private static final Set<String> WORDS =
+      Set.of("ALL", "AMD", "BOB", "CUP", "GEL", "MOP", "PEN", "PHP", "TOP", "XXX");
+
   /** Not any letters, since those of {@code 45k€} or {@code 3 M$} are a scale. */
   private static final Set<String> LOCAL_SIGNS =
       Set.of(
@@ -33,6 +39,9 @@ final class Currencies {
   private Currencies() {}
 
   static boolean isName(String written) {
+    if (written.length() > MAX_NAME_CHARS) {
+      return false;
+    }
     String name = written.toUpperCase(Locale.ROOT);
     Matcher sign = SIGN.matcher(name);
     boolean isSign =
@@ -42,6 +51,12 @@ final class Currencies {
             || CODES.contains(name)
             || ABBREVIATIONS.contains(name)
             || LOCAL_SIGNS.contains(name));
+  }
+
+  /** Whether a value is a currency's name, and unlikely to be anything else. */
+  static boolean isSurelyName(String value) {
+    String name = value.toUpperCase(Locale.ROOT);
+    return isName(value) && !WORDS.contains(name) && !ABBREVIATIONS.contains(name);
   }
 
   /**

@@ -14,10 +14,19 @@ final class Escapes {
 
   /** Any other backslash is text, as in AC\DC, since some programs do not escape their own. */
   private static final Pattern ESCAPE =
-      Pattern.compile("\\\\([bfnrtv\\\\,;|\"'\t\r\n]|u\\p{XDigit}{4})");
+      Pattern.compile("\\\\([0bfnrtv\\\\,;|\"'\t\r\n]|u\\p{XDigit}{4})");
 
-  /** WooCommerce escapes a line's end, the text \n, and a comma in a list. It doubles quotes. */
-  private static final Pattern WOOCOMMERCE_ESCAPE = Pattern.compile("\\\\(\\\\n|[n,])");
+  /** In prose, WooCommerce escapes only a line's end and the text \n. It doubles quotes. */
+  private static final Pattern WOOCOMMERCE_ESCAPE = Pattern.compile("\\\\(\\\\n|n)");
+
+  /** Its columns in which it escapes only commas. */
+  private static final Pattern WOOCOMMERCE_LIST =
+      Pattern.compile("(?i)categories|tags|brands|images|shipping class|attribute \\d+ value.*");
+
+  /** Its columns in which it escapes nothing. */
+  private static final Pattern WOOCOMMERCE_PLAIN =
+      Pattern.compile(
+          "(?i)name|sku|purchase note|button text|meta:.*|.* url|\\w+ \\d+ (name|default)");
 
   /** What may end a cell. While it is parsed, an escaped one is a noncharacter from here on. */
   private static final String SYNTAX = ",;|\t\"\r\n";
@@ -45,6 +54,18 @@ final class Escapes {
         .replaceAll(escape -> Matcher.quoteReplacement(meaning(escape)));
   }
 
+  /** For a cell that is not split. */
+  static String unescape(String text, String column, Backslashes style) {
+    if (style == Backslashes.WOOCOMMERCE && text.indexOf('\\') >= 0) {
+      if (WOOCOMMERCE_PLAIN.matcher(column).matches()) {
+        return text;
+      } else if (WOOCOMMERCE_LIST.matcher(column).matches()) {
+        return unescapeInList(text, style);
+      }
+    }
+    return unescape(text, style);
+  }
+
   static String unescapeInList(String value, Backslashes style) {
     return style == Backslashes.WOOCOMMERCE ? value.replace("\\,", ",") : unescape(value, style);
   }
@@ -52,6 +73,7 @@ final class Escapes {
   private static String meaning(MatchResult escape) {
     return switch (escape.group(1).charAt(0)) {
       case 'b', 'f', 'n', 'r', 't' -> escape.group().translateEscapes();
+      case '0' -> "\0";
       case 'v' -> "\013";
       case 'u' -> Character.toString(Integer.parseInt(escape.group(1).substring(1), 16));
       default -> escape.group(1);

@@ -118,15 +118,19 @@ final class FileSurvey {
   }
 
   /** Throws if the file as a whole would store something other than its owner means. */
-  void requireSound(FileFormat format) throws IOException {
+  void requireSound() throws IOException {
     Optional<String> complaint = wrappers.complaint(mode.patch);
     if (dialect.wrapper == null && complaint.isPresent()) {
       throw new IOException(complaint.get());
     }
-    // JSON may be an export, which must import as it is, so it only gets a note.
-    if ((format.isTable() || format == FileFormat.XML) && mixedUnits.complaint().isPresent()) {
-      throw new IOException(mixedUnits.complaint().get());
+    Optional<String> mixed = mixedUnits.complaint(dialect.currency != null);
+    if (mixed.isPresent()) {
+      throw new IOException(mixed.get());
     }
+  }
+
+  boolean holdsCurrencies(String column) {
+    return mixedUnits.holdsCurrencies(column);
   }
 
   /** For each numeric field. Another's decimal comma proves nothing, but may raise a doubt. */
@@ -174,7 +178,6 @@ final class FileSurvey {
       notes.addAll(listNotes.values());
     }
     notes.addAll(codeNotes.values());
-    mixedUnits.complaint().ifPresent(notes::add);
     names.unmet().forEach(name -> notes.add("no row has " + name + ", which --map names"));
     names.separators().keySet().stream()
         .filter(name -> !split.contains(name))
@@ -196,9 +199,8 @@ final class FileSurvey {
     evidence.forEach((field, found) -> found.see(field, draft.toRead(field)));
     if (!draft.isVerbatim()) {
       wrappers.see(line, row);
-      mixedUnits.see(MixedUnitsCheck.Kind.UNIT, line, row);
-      if (dialect.currency == null) {
-        mixedUnits.see(MixedUnitsCheck.Kind.CURRENCY, line, row);
+      if (!row.has(MetadataMembers.VERSIONS)) { // Only an export has them.
+        mixedUnits.see(line, row);
       }
     }
     for (Field field : schema.fields()) {

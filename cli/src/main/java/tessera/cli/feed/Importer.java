@@ -155,7 +155,7 @@ public final class Importer implements AutoCloseable {
           });
     }
     widths.settle();
-    survey.requireSound(format);
+    survey.requireSound();
     if (mode.isGuarded() && !repeats.isComplete()) {
       throw new IOException(
           "over %,d ids may occur twice, which is too many to check: split the file, or give --replace"
@@ -195,7 +195,8 @@ public final class Importer implements AutoCloseable {
   }
 
   private RowConverter converter(FileSurvey survey, Rows rows) {
-    return new RowConverter(schema, survey.conventions(formOf(rows)), dialect, names, mode);
+    return new RowConverter(
+        schema, survey.conventions(formOf(rows)), survey::holdsCurrencies, dialect, names, mode);
   }
 
   private static Conventions.Form formOf(Rows rows) {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.client.Listing;
@@ -22,6 +23,7 @@ public final class JsonLines {
   private final Schema schema;
   private final FieldMapping names;
   private final @Nullable String misfit;
+  private final Map<String, String> firstDenominations = new ConcurrentHashMap<>();
 
   /**
    * @param misfit the field whose value each line is to carry as its precondition
@@ -61,10 +63,13 @@ public final class JsonLines {
     Set<String> misfits = misfitsIn(listing).keySet();
     if (!misfits.isEmpty()) {
       line = with(line, MetadataMembers.MISFITS, Json.MAPPER.writeValueAsString(misfits));
+      return with(line, MetadataMembers.VERBATIM, "true");
     }
-    return !misfits.isEmpty() || wouldBeMisread(line)
-        ? with(line, MetadataMembers.VERBATIM, "true")
-        : line;
+    return marked(line);
+  }
+
+  String marked(String line) {
+    return wouldBeMisread(line) ? with(line, MetadataMembers.VERBATIM, "true") : line;
   }
 
   /**
@@ -104,12 +109,30 @@ public final class JsonLines {
           if (!names.fieldOf(name).equals(name) || isUnderAttributes(name)) {
             return true;
           }
+          if (value.isScalarValue()
+              && isAnotherDenomination(name, parser.getString())
+              && !line.contains('"' + MetadataMembers.VERSIONS + "\":")) {
+            return true;
+          }
           mayWrap |= value.isStructStart() || parser.getString().startsWith("{");
         }
         parser.skipChildren();
       }
     }
     return mayWrap && seemsWrapper(JsonValues.read(line));
+  }
+
+  /** An import refuses a file with several currencies or units, unless its rows have versions. */
+  private boolean isAnotherDenomination(String name, String value) {
+    MixedUnitsCheck.Kind kind = names.denominationIn(name).kind();
+    if (kind == MixedUnitsCheck.Kind.NONE
+        || (kind == MixedUnitsCheck.Kind.UNNAMED && !Currencies.isName(value.strip()))) {
+      return false;
+    }
+    if (firstDenominations.size() < Schema.MAX_FIELDS) {
+      firstDenominations.putIfAbsent(name, value);
+    }
+    return !value.equals(firstDenominations.get(name));
   }
 
   /** An import takes it for an attribute, even if no attribute could have the rest as its name. */

@@ -1,5 +1,7 @@
 package tessera.cli.feed;
 
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -7,21 +9,26 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Finds a column outside the schema that gives a field's numbers several currencies or units, which
- * sorts and filters would then compare as if they were one. For one thread.
+ * sorts and filters would then compare as if they were one. A column of currencies is known by its
+ * name, or by having no other values. For one thread.
  */
 final class MixedUnitsCheck {
   enum Kind {
     CURRENCY,
     UNIT,
+    /** Its name says nothing, so its values decide whether it holds currencies. */
+    UNNAMED,
     NONE
   }
 
@@ -38,11 +45,30 @@ final class MixedUnitsCheck {
    */
   record Column(Kind kind, String subject, List<String> amounts) {}
 
+  private enum Evidence {
+    MAYBE_CURRENCY,
+    CURRENCY,
+    OTHER;
+
+    static Evidence of(JsonNode value) {
+      String text = value.isString() ? value.asString().strip() : "";
+      if (!Currencies.isName(text)) {
+        return OTHER;
+      }
+      return Currencies.isSurelyName(text) ? CURRENCY : MAYBE_CURRENCY;
+    }
+  }
+
+  private static final int MAX_UNNAMED_COLUMNS = 10_000;
+
   private record Sighting(long line, String value) {}
 
   private final FieldMapping names;
   private final Map<String, Sighting> firstByColumn = new LinkedHashMap<>();
-  private @Nullable String complaint;
+  private final Map<String, String> complaintByColumn = new LinkedHashMap<>();
+
+  /** For each unnamed column, the strongest evidence among its values. */
+  private final Map<String, Evidence> evidence = new HashMap<>();
 
   MixedUnitsCheck(FieldMapping names) {
     this.names = names;
@@ -60,22 +86,33 @@ final class MixedUnitsCheck {
       if (currency.matches()) {
         return new Column(Kind.CURRENCY, Objects.toString(currency.group(1), ""), names.amounts());
       }
+      if (!names.isRenamedTo(column)
+          && !column.equals(FieldMapping.ID)
+          && !MetadataMembers.isCarried(column)) {
+        return new Column(Kind.UNNAMED, "", names.amounts());
+      }
     }
     return new Column(Kind.NONE, "", List.of());
   }
 
-  /** Gives each column of a kind that a row fills, with its value. */
+  /** Gives each of the chosen columns that a row fills, with its value. */
   static void forEach(
-      Kind kind, ObjectNode row, FieldMapping names, BiConsumer<String, String> action) {
+      Predicate<String> chosen,
+      ObjectNode row,
+      FieldMapping names,
+      BiConsumer<String, String> action) {
     row.forEachEntry(
         (column, value) -> {
-          if (names.denominationIn(column).kind == kind
-              && !value.isNull()
-              && !JsonValues.text(value).isBlank()
+          if (chosen.test(column)
+              && isFilled(value)
               && !hasUnindexedNumber(names.denominationIn(column).subject, row, names)) {
             action.accept(column, JsonValues.text(value).strip());
           }
         });
+  }
+
+  private static boolean isFilled(JsonNode value) {
+    return !value.isNull() && !(value.isString() && value.asString().isBlank());
   }
 
   private static boolean hasUnindexedNumber(String subject, ObjectNode row, FieldMapping names) {
@@ -104,9 +141,15 @@ final class MixedUnitsCheck {
     return CurrencySigns.isSignOf(code.toUpperCase(Locale.ROOT), sign);
   }
 
-  void see(Kind kind, long line, ObjectNode row) {
+  void see(long line, ObjectNode row) {
+    row.forEachEntry(
+        (column, value) -> {
+          if (isWatched(column) && kindOf(column) == Kind.UNNAMED && isFilled(value)) {
+            weigh(column, Evidence.of(value));
+          }
+        });
     forEach(
-        kind,
+        this::isWatched,
         row,
         names,
         (column, value) -> {
@@ -117,12 +160,46 @@ final class MixedUnitsCheck {
   }
 
   void add(MixedUnitsCheck later) {
+    later.evidence.forEach(this::weigh);
     later.firstByColumn.forEach(this::see);
-    complaint = complaint != null ? complaint : later.complaint;
+    later.complaintByColumn.forEach(
+        (column, complaint) -> {
+          if (firstByColumn.containsKey(column)) {
+            complaintByColumn.putIfAbsent(column, complaint);
+          }
+        });
   }
 
-  Optional<String> complaint() {
-    return Optional.ofNullable(complaint);
+  /** Any thread may ask, once the whole file has been seen. */
+  boolean holdsCurrencies(String column) {
+    return kindOf(column) == Kind.CURRENCY || evidence.get(column) == Evidence.CURRENCY;
+  }
+
+  /**
+   * @param hasChosenCurrency whether rows in other currencies are rejected one by one
+   */
+  Optional<String> complaint(boolean hasChosenCurrency) {
+    return complaintByColumn.entrySet().stream()
+        .filter(
+            found ->
+                kindOf(found.getKey()) == Kind.UNIT
+                    || (!hasChosenCurrency && holdsCurrencies(found.getKey())))
+        .map(Map.Entry::getValue)
+        .findFirst();
+  }
+
+  private Kind kindOf(String column) {
+    return names.denominationIn(column).kind;
+  }
+
+  private boolean isWatched(String column) {
+    return kindOf(column) != Kind.NONE && evidence.get(column) != Evidence.OTHER;
+  }
+
+  private void weigh(String column, Evidence next) {
+    if (evidence.size() < MAX_UNNAMED_COLUMNS || evidence.containsKey(column)) {
+      evidence.merge(column, next, BinaryOperator.maxBy(Comparator.<Evidence>naturalOrder()));
+    }
   }
 
   private void see(String column, Sighting next) {
@@ -132,8 +209,9 @@ final class MixedUnitsCheck {
     Sighting first = firstByColumn.getOrDefault(column, next);
     if (!first.value.equalsIgnoreCase(next.value) && isCodeOf(first.value, next.value)) {
       firstByColumn.put(column, next); // $ agrees with both USD and CAD.
-    } else if (complaint == null && !agree(first.value, next.value)) {
-      complaint =
+    } else if (!complaintByColumn.containsKey(column) && !agree(first.value, next.value)) {
+      complaintByColumn.put(
+          column,
           ("line %d has the %s %s and line %d has %s, so their numbers cannot be compared: convert"
                   + " them, %sor to keep both, index the column or rename it with --map '%s=NAME'")
               .formatted(
@@ -142,10 +220,8 @@ final class MixedUnitsCheck {
                   Json.excerpt(next.value),
                   first.line,
                   Json.excerpt(first.value),
-                  names.denominationIn(column).kind == Kind.CURRENCY
-                      ? "choose one with --currency, "
-                      : "",
-                  column);
+                  kindOf(column) != Kind.UNIT ? "choose one with --currency, " : "",
+                  column));
     }
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.cli.feed.Dialect.DateStyle;
@@ -41,6 +42,7 @@ final class RowConverter {
 
   private final Schema schema;
   private final Map<String, Conventions> conventions;
+  private final Predicate<String> holdsCurrencies;
   private final @Nullable ZoneId zone;
   private final @Nullable String currency;
   private final FieldMapping names;
@@ -49,11 +51,13 @@ final class RowConverter {
   RowConverter(
       Schema schema,
       Map<String, Conventions> conventions,
+      Predicate<String> holdsCurrencies,
       Dialect dialect,
       FieldMapping names,
       ImportMode mode) {
     this.schema = schema;
     this.conventions = conventions;
+    this.holdsCurrencies = holdsCurrencies;
     this.zone = dialect.zone;
     this.currency = dialect.currency;
     this.names = names;
@@ -77,7 +81,7 @@ final class RowConverter {
             (field, separator) ->
                 draft.locate(
                     field, schema, (holder, name) -> split(holder, name, field, separator)));
-    MixedUnitsCheck.forEach(MixedUnitsCheck.Kind.CURRENCY, row, names, this::requireCurrency);
+    MixedUnitsCheck.forEach(holdsCurrencies, row, names, this::requireCurrency);
     for (Field field : schema.fields()) {
       JsonNode value = draft.toRead(field);
       try {

@@ -215,7 +215,7 @@ final class TableRows implements Rows {
               cell,
               "is in quotation marks, which are text in a database's dump: give --no-quotes, or to drop them, --trust-quotes");
         }
-        cellReader.read(cell, quoted.get(i), field, members);
+        cellReader.read(cell, quoted.get(i), header.columns().get(i), field, members);
       }
     }
     return isExport ? members.put(MetadataMembers.VERBATIM, true) : members;

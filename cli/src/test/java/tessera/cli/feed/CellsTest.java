@@ -47,7 +47,7 @@ class CellsTest {
             dialect,
             Schema.listings(),
             new FieldMapping(Schema.listings(), dialect))
-        .read(cell, /* quoted= */ true, "title", row);
+        .read(cell, /* quoted= */ true, "title", "title", row);
     return row.path("title").stringValue();
   }
 

@@ -58,6 +58,9 @@ class FaithfulValuesTest {
           csv § id,title,tags¶a,"1\\n2 C:\\\\new","A\\, B, C" § --split tags=, --backslashes woocommerce § "title":"1\\n2 C:\\\\new","tags":["A, B","C"]
           csv § id,title,tags¶a,black\\tan\\,red\\navy § --split tags=, --backslashes woocommerce § "title":"black\\\\tan\\\\","tags":["red\\\\navy"]
           csv § id,specs¶a,"{""k"":""5\\"" pot\\nred""}" § --backslashes woocommerce § "specs":{"k":"5\\" pot\\nred"}
+          csv § id,title¶a,"x\\,y" § --backslashes woocommerce § "title":"x\\\\,y"
+          csv § id,Name,Tags¶a,red\\navy,"A\\, B\\navy" § --map Name=title --backslashes woocommerce § "title":"red\\\\navy","tags":"A, B\\\\navy"
+          csv § id,title¶a,Mug\\0cup \\\\0 § --backslashes unescape § "title":"Mug\\u0000cup \\\\0"
           csv § id,tags,specs.k¶a,12-set,Jan 12 § § "tags":"12-set","specs":{"k":"Jan 12"}
           csv § id,title¶a,AC\\DC § § "title":"AC\\\\DC"
           csv § ="id",tags,specs.k,price,title¶"=""a""\",="007",=T("08"),="1.5",="" § § "tags":"007","specs":{"k":"08"},"price":1.5
@@ -94,6 +97,9 @@ class FaithfulValuesTest {
           csv § id,tags¶a,x\\>y>z § --split tags=> § --backslashes
           xml § <tags>x\\,y,z</tags> § --split tags=, § --backslashes
           csv § id,title¶a,Mug\\nSafe § § --backslashes
+          csv § id,title¶a,Mug\\0cup § § --backslashes
+          csv § id,price,paid in¶a,€20,USD § § "USD"
+          csv § id,price,paid in¶a,2500,JPY § --currency USD § "JPY"
           csv § id,notes¶a,Mug\\tSafe § § --backslashes
           csv § id,title¶a,Men\\'s § § --backslashes
           csv § id,title¶a,Mug\\, blue § § --backslashes
@@ -168,12 +174,28 @@ class FaithfulValuesTest {
         "a.ndjson",
         """
         {"id": "a", "price": 20, "currency": "USD"}
-        {"id": "b", "price": 2500, "currency": "JPY", "specs": {"ean": ["4.00638E+12"]}}
+        {"id": "b", "price": 25, "currency": "USD", "specs": {"ean": ["4.00638E+12"]}}
         """);
     assertThat(run.operations).hasSize(2);
-    assertThat(run.said())
-        .containsPattern("note: .*4.00638E.*line 2")
-        .containsPattern("note: .*JPY");
+    assertThat(run.said()).containsPattern("note: .*4.00638E.*line 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"currency", "para_birimi"})
+  void jsonOfSeveralCurrenciesIsRefusedUnlessAnExportWroteIt(String member) throws IOException {
+    List<String> rows =
+        List.of(
+            "{\"id\":\"a\",\"price\":20,\"%s\":\"usd\"}".formatted(member),
+            "{\"id\":\"b\",\"price\":2500,\"%s\":\"jpy\"}".formatted(member));
+    String file = String.join("\n", rows);
+    assertThatThrownBy(() -> run.of("a.ndjson", file)).hasMessageContainingAll("usd", "jpy");
+    assertThat(run.operations).isEmpty();
+
+    run.of("a.ndjson", file, "--replace", "--map", member + "=kept");
+    run.of("a.ndjson", file.replace("}", ",\"tessera:versions\":{\"whole\":1}}"), "--replace");
+    var lines = new JsonLines(run.schema, null);
+    run.of("a.ndjson", rows.stream().map(lines::marked).collect(joining("\n")), "--replace");
+    assertThat(run.operations).hasSize(6);
   }
 
   @ParameterizedTest
@@ -185,7 +207,9 @@ class FaithfulValuesTest {
         "Währung",
         "Price Unit",
         "Currency (ISO)",
-        "通貨"
+        "通貨",
+        "Pénznem",
+        "col7"
       })
   void numbersOfSeveralDenominationsRefuseTheFile(String column) {
     String table = "id,price," + column + "\n" + "a,20,USD\n".repeat(1500) + "b,2500,JPY\n";
@@ -200,6 +224,8 @@ class FaithfulValuesTest {
         "id,weight,weight_unit¶a,5,kg¶b,,lb",
         "id,weight,weight_unit¶a,1,lb¶b,2,Lbs.",
         "id,price,currency¶a,1,USD¶b,NULL,-",
+        "id,price,kind¶a,1,CUP¶b,2,PEN",
+        "id,price,airport¶a,1,AUD¶b,2,LHR",
         "id,price,Cost,Cost Currency¶a,2,1,USD¶b,2,7,CNY"
       })
   void denominationsThatSpoilNoFieldRefuseNothing(String table) throws IOException {

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,8 +56,10 @@ final class Html {
   /** What follows in a longer superscript is ordinary text, as after a tag that was left open. */
   private static final int MAX_RAISED_CHARS = 12;
 
-  private static final Pattern RAISING_STYLE =
-      Pattern.compile("(?i)vertical-align\\s*+:\\s*+super");
+  /** A number with a unit is no footnote, so it is ordinary text too. */
+  private static final Pattern QUANTITY =
+      Pattern.compile("\\h*+\\(?\\d++(?:[.,]\\d++\\h?|\\h)\\p{L}");
+
   private static final String CDATA = "<![CDATA[";
   private static final Pattern ENTITY = Pattern.compile("&#?\\w++;?");
 
@@ -65,7 +68,7 @@ final class Html {
   /** The copies of a tag share the string of its style, which may be long. */
   private final IdentityHashMap<String, CssDisplay> styles = new IdentityHashMap<>();
 
-  private final IdentityHashMap<String, Boolean> raisingStyles = new IdentityHashMap<>();
+  private final IdentityHashMap<String, CssRaising> raisingStyles = new IdentityHashMap<>();
   private final Map<String, String> entities = new HashMap<>();
   private final TextPassage html;
 
@@ -145,6 +148,10 @@ final class Html {
   private final class Renderer implements NodeFilter {
     final TextPassage.Builder shown = html.rewrite();
     private @Nullable Element superscript;
+
+    /** Those that were too long to be marks, and have another within them. */
+    private final Set<Node> overlong = new HashSet<>();
+
     private int raisedChars;
     private int lastRaised;
 
@@ -161,7 +168,12 @@ final class Html {
         if (isApart(element)) {
           shown.add(" ", 0, 0);
         }
-        if (superscript == null && raises && (element.nameIs("sup") || hasRaisingStyle(element))) {
+        if ((superscript == null || raisedChars > MAX_RAISED_CHARS)
+            && raises
+            && (element.nameIs("sup") || hasRaisingStyle(element))) {
+          if (superscript != null) {
+            overlong.add(superscript);
+          }
           superscript = element;
           raisedChars = 0;
           lastRaised = 0;
@@ -174,6 +186,7 @@ final class Html {
     public FilterResult tail(Node node, int depth) {
       boolean endsSuperscript = node.equals(superscript);
       if ((node instanceof Element element && isApart(element))
+          || overlong.contains(node)
           || (endsSuperscript && raisedChars > MAX_RAISED_CHARS)) {
         shown.add(" ", 0, 0);
       }
@@ -183,7 +196,8 @@ final class Html {
 
     private void addText(String text, Node node) {
       if (superscript != null && raisedChars <= MAX_RAISED_CHARS) {
-        raisedChars += text.length();
+        boolean isQuantity = raisedChars == 0 && QUANTITY.matcher(text).lookingAt();
+        raisedChars += isQuantity ? MAX_RAISED_CHARS + 1 : text.length();
         shown.add(raisedChars > MAX_RAISED_CHARS ? " " : "", 0, 0);
       }
       boolean isTraced = html.isTraced() && node.sourceRange().isTracked();
@@ -264,8 +278,7 @@ final class Html {
   private boolean hasRaisingStyle(Element element) {
     return raises
         && element.hasAttr("style")
-        && raisingStyles.computeIfAbsent(
-            element.attr("style"), style -> RAISING_STYLE.matcher(style).find());
+        && raisingStyles.computeIfAbsent(element.attr("style"), CssRaising::of).raises(element);
   }
 
   private CssDisplay displayOf(Element element) {

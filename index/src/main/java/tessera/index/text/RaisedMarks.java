@@ -42,6 +42,7 @@ final class RaisedMarks {
   private static final Pattern ENDING =
       Pattern.compile("st|nd|rd|th|e|er|e?re|eme|[oa]s?|\\+|[.,]\\d+");
 
+  private static final Pattern TWO_NUMBERS = Pattern.compile("\\d+\\|\\d+");
   private static final Pattern FRACTION = Pattern.compile("\\d\\d?/\\d\\d?");
   private static final Pattern ENDS_IN_DECIMALS = Pattern.compile("[.,]\\d\\d?\\p{Punct}?\\z");
   private static final UnicodeSet CURRENCIES = new UnicodeSet("[:Sc:]").freeze();
@@ -113,6 +114,12 @@ final class RaisedMarks {
       return without;
     }
     String joined = lowered + (precedesNumber && Ascii.hasDigit(mark) ? BREAK : "");
+    if (reading == Reading.JOINED
+        && UCharacter.isUWhiteSpace(last)
+        && !precedesNumber
+        && TWO_NUMBERS.matcher(mark).matches()) {
+      return lowered.replace(BREAK, ","); // With no word to annotate, it may be one number.
+    }
     if (Ascii.isDigit(last) && ENDING.matcher(mark).matches()) {
       return joined;
     }

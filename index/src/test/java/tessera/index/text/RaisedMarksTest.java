@@ -78,6 +78,19 @@ class RaisedMarksTest {
           Pipe 3<sup>1/2</sup> in | 3 1/2 | 31
           Pipe 3<sup>½</sup> in | 3 1/2 | 31
           16<sup>1, 2</sup> GB | 16gb | 2gb
+          Wi-Fi 6<span style="vertical-align: top">4</span> | 6;wifi6 | 64
+          Wi-Fi 6<small style="vertical-align:text-top"><a href=#n>4</a></small> | wifi6 | 64
+          IP68<i style="vertical-align: .5em">1,2</i> | ip68 | ip681
+          Gore<span style="position:relative; top:-4px">TM</span> | gore |
+          1<span style="vertical-align:0em">6</span> 3<span style="margin-top:-1px">2</span> | 16 32 |
+          <span style="vertical-align:top">Wi-Fi 6<sup>4</sup></span> | wifi6 | 64
+          <table><td>RAM<td style="vertical-align:top">16<td>GB</table> | 16gb |
+          Bottle <sup>1,5 l</sup> | 1,5 l;1.5l | 5l
+          Bottle<sup>1,5l</sup> | bottle 1,5 l | 5l
+          Bottle<sup>0.75 l</sup> | bottle 0.75l |
+          Pack of 6<sup>1,5 l</sup> | 6;1,5 l | 61,5;6l
+          <p>From <sup>1,299</sup> | 1299 |
+          <p><sup>An oak table that was left open, IP68<sup>2</sup> | oak ip68 | ip682
           Waterproof❶ case㉑ | waterproof case |
           """)
   void aListingIsFoundByItsWordsAndByNoNewNumber(String text, String finding, String missing) {
