@@ -30,6 +30,7 @@ import tessera.store.config.Formats;
 import tessera.store.config.Limits;
 import tessera.store.config.Tuning;
 import tessera.store.env.FileDisk;
+import tessera.store.id.GroupId;
 import tessera.store.id.Token;
 import tessera.store.log.LogRecord;
 import tessera.store.part.Blob;
@@ -66,13 +67,17 @@ final class Rig implements AutoCloseable {
   Formats formats = Formats.Range.THIS_RELEASE.newest();
 
   Rig(Path path) {
+    this(path, GroupId.SOLE);
+  }
+
+  Rig(Path path, GroupId group) {
     this.path = path;
     disk = FileDisk.open(path);
     quota = new QuotaDisk(disk);
     random = new SplittableRandom(path.getFileName().toString().hashCode());
     open();
     if (store.clusterId() == 0) {
-      store.join(CLUSTER);
+      store.join(CLUSTER, group);
     }
   }
 
