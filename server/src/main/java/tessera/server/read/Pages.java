@@ -209,7 +209,7 @@ final class Pages implements ReadWork, GatheredWork {
       context.check();
       var _ = parse(validCount++);
     }
-    answer.open(read.token());
+    answer.open(read.token()).append(asList ? ",\"results\":[" : ",");
     answer.watch(
         bytes -> {
           context.check();
@@ -235,13 +235,13 @@ final class Pages implements ReadWork, GatheredWork {
 
   private String textBefore(int index) {
     if (!asList) {
-      return ",";
+      return "";
     }
-    return index == 0 ? ",\"results\":[{" : "},{";
+    return index == 0 ? "{" : "},{";
   }
 
   private AnswerBuffer close(AnswerBuffer answer) {
-    return answer.append(asList ? "}]}" : "}");
+    return asList ? answer.append(count() == 0 ? "]}" : "}]}") : answer.append("}");
   }
 
   /** The searches as JSON, without their cursors. */
