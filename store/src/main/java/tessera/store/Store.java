@@ -55,6 +55,7 @@ import tessera.store.read.StorageReport;
 import tessera.store.recovery.DamagedStore;
 import tessera.store.recovery.StoreRecovery;
 import tessera.store.repair.Repairer;
+import tessera.store.round.Builders;
 import tessera.store.round.Round;
 import tessera.store.space.DiskCapacity;
 import tessera.store.space.DiskSpace;
@@ -379,11 +380,16 @@ public final class Store implements AutoCloseable {
    * @param onAppend runs after the writer has appended any further records
    */
   public StoreWriter lead(Config initial, boolean forced, Runnable onAppend) {
-    return lead(initial, List.of(), forced, onAppend);
+    return lead(initial, List.of(), forced, List::of, onAppend);
   }
 
-  /** The same in a cluster that has these ancestors, which it logs unless the log has them. */
-  public StoreWriter lead(Config initial, List<Long> ancestors, boolean forced, Runnable onAppend) {
+  /**
+   * The same in a cluster that has these ancestors, which it logs unless the log has them.
+   *
+   * @param builders none, unless this is the primary's group of several partitions
+   */
+  public StoreWriter lead(
+      Config initial, List<Long> ancestors, boolean forced, Builders builders, Runnable onAppend) {
     requireNoWriter();
     LogTail tail =
         reportingDamage(
@@ -392,7 +398,7 @@ public final class Store implements AutoCloseable {
                     context, manifestLog(), promised(), initial, ancestors, forced, onAppend));
     writer =
         groupId().ordersWrites()
-            ? new EpochWriter(context, tail, kept, blobs, clusterId())
+            ? new EpochWriter(context, tail, kept, blobs, clusterId(), builders)
             : new PartitionWriter(context, tail, kept, blobs, groupId());
     return writer;
   }

@@ -34,6 +34,7 @@ import tessera.store.config.Config;
 import tessera.store.id.LogPosition;
 import tessera.store.part.Blob;
 import tessera.store.read.Snapshot;
+import tessera.store.write.PartitionWriter;
 import tessera.store.write.StoreWriter;
 
 /**
@@ -63,7 +64,9 @@ public final class Primary implements RoleState {
   private final NodeContext context;
   private final LocalNode self;
   private final Store store;
+  private final BuilderLinks builders;
   private final StoreWriter writer;
+  private final @Nullable RoundVoter voter;
   private final Standbys standbys;
   private final ChildDiskSpace rooms;
   private final StandbySelector choice;
@@ -100,12 +103,15 @@ public final class Primary implements RoleState {
     boolean forced = roster.forcedIn().equals(roster.epoch());
     this.forcedEpoch = forced ? new ForcedEpoch(context) : null;
     Config initial = claim.record().config();
+    this.builders = new BuilderLinks(self);
     this.writer =
         store.lead(
             initial.withFormats(initial.formats().min(self.reads().newest())),
             claim.record().ancestors(),
             forced,
+            builders,
             this::onAppend);
+    this.voter = writer instanceof PartitionWriter own ? new RoundVoter(self, own, this) : null;
     this.rooms = new ChildDiskSpace(self, context.children(), writer::wouldFitIn);
     this.choice = new StandbySelector(self, context.children(), rooms, recruits);
     this.formats = new FormatUpgrader(context, writer);
@@ -161,7 +167,10 @@ public final class Primary implements RoleState {
       return Optional.of(
           "cannot commit: neither the coordinators nor all its standbys renew its lease");
     }
-    return health.ailment().map(why -> "cannot commit: " + why);
+    return health
+        .ailment()
+        .map(why -> "cannot commit: " + why)
+        .or(() -> Optional.ofNullable(voter).flatMap(RoundVoter::hardship));
   }
 
   @Override
@@ -233,6 +242,7 @@ public final class Primary implements RoleState {
     if (handover != null) {
       advance(handover);
     }
+    builders.tick();
     formats.tick();
     farZoneDetector.tick();
   }
@@ -247,6 +257,9 @@ public final class Primary implements RoleState {
     switch (message) {
       case Ack _ when isListed() -> commit();
       case Ack _ -> regroup();
+      case Message.Deliver _, Message.Propose _, Message.AskProgress _ when voter != null ->
+          voter.onMessage(from, message);
+      case Message.Voted _, Message.Progress _ -> builders.onMessage(from, message);
       case Confirmed confirmed when standbys.counts(from) -> vouch(confirmed.id());
       case HandOver request when handover == null && standbys.counts(request.successor()) -> {
         LOG.info("Handing over to {}", request.successor().name());
@@ -323,6 +336,7 @@ public final class Primary implements RoleState {
 
   private void commit(LogPosition position) {
     store.commit(position);
+    builders.onCommit();
     context.transitions().committed();
     context.children().announceOffers();
   }

@@ -131,6 +131,7 @@ class FrameCodecTest {
       case "String" -> pick(new String[] {"", "node-1", "Straße 日本 🫖"});
       case "byte[]" ->
           Long.toString(random.nextLong()).repeat(random.nextInt(3)).getBytes(ISO_8859_1);
+      case "int[]" -> random.ints(random.nextInt(3)).toArray();
       case "Duration" -> Duration.ofMillis(random.nextInt(1_000_000));
       default -> throw new AssertionError("teach this test to make a " + kind);
     };

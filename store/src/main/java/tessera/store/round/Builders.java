@@ -47,5 +47,5 @@ public interface Builders {
   List<? extends Builder> all();
 
   /** {@code onNews} runs when a vote has come, or anything else may have changed. */
-  void listen(Runnable onNews);
+  default void listen(Runnable onNews) {}
 }

@@ -10,6 +10,16 @@ interface BatchLogger {
   /** Whether a turn is under way. Nothing else may then take a seq or log a key. */
   boolean isFlushing();
 
+  /** Logs what must come first, and says whether a turn or a configuration may follow now. */
+  default boolean getReady() {
+    return true;
+  }
+
+  /** Why writes should not wait for that, if it has not been ready for long. */
+  default Optional<String> outage() {
+    return Optional.empty();
+  }
+
   /** Starts a turn if one is due. None may be under way. */
   void flushIfDue();
 

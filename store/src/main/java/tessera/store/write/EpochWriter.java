@@ -1,5 +1,6 @@
 package tessera.store.write;
 
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
@@ -15,11 +16,13 @@ import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Blob;
 import tessera.store.read.SnapshotRegistry;
+import tessera.store.round.Builders;
 
 /** The primary's writer. It admits requests, and gives each its turn at the log. */
 public final class EpochWriter extends LogWriter {
   private final WriteQueue queue = new WriteQueue();
   private final PendingAnswers answers;
+  private final Builders builders;
   private final BatchLogger flusher;
   private final BulkWriter bulk;
 
@@ -34,13 +37,23 @@ public final class EpochWriter extends LogWriter {
   private boolean raisingFloor;
 
   public EpochWriter(
-      StoreContext context, LogTail tail, SnapshotRegistry kept, BlobStore blobs, long clusterId) {
+      StoreContext context,
+      LogTail tail,
+      SnapshotRegistry kept,
+      BlobStore blobs,
+      long clusterId,
+      Builders builders) {
     super(context, tail, kept, blobs, /* partitions= */ 1);
+    this.builders = builders;
     this.servedMillis = tail.staged().servedMillis();
     this.answers = new PendingAnswers(context, tail, clusterId);
     answers.rememberRefusalsBy(this::addRefused);
     this.flusher =
-        new Flusher(context, tail, queue, answers, () -> servedMillis, this::logged, this::advance);
+        builders.all().isEmpty()
+            ? new Flusher(
+                context, tail, queue, answers, () -> servedMillis, this::logged, this::advance)
+            : new RoundRunner(
+                context, tail, queue, answers, () -> servedMillis, builders, this::advance);
 
     this.reconfigurer =
         new Reconfigurer(
@@ -74,6 +87,10 @@ public final class EpochWriter extends LogWriter {
     } else if (batch.refusal != null) {
       answers.refuseInvalid(request, batch.refusal);
 
+    } else if (batch.isBulk() && !builders.all().isEmpty()) {
+      answers.refuseInvalid(
+          request,
+          INVALID_REQUEST.because("delete_where and patch_where do not work with partitions"));
     } else if (phase == Phase.WAITING) {
       answers.refuse(request, UNAVAILABLE, "the primary is still taking over");
     } else if (context.space().takesOnlyDeletes() && !batch.onlyDeletes()) {
@@ -120,7 +137,11 @@ public final class EpochWriter extends LogWriter {
 
   @Override
   public void reconfigure(ConfigChange change, @Nullable String key, Consumer<WriteOutcome> done) {
-    if (phase == Phase.SERVING) {
+    if (!builders.all().isEmpty()
+        && (change instanceof ConfigChange.AddFields || change instanceof ConfigChange.Reindex)) {
+      reconfigurer.refuse(
+          done, INVALID_REQUEST, "the schema cannot change in a cluster with partitions");
+    } else if (phase == Phase.SERVING) {
       reconfigurer.add(change, key == null ? null : IdempotencyKey.of(key), done);
       advance();
     } else {
@@ -198,16 +219,21 @@ public final class EpochWriter extends LogWriter {
     merges.logReady(bulk.heldParts());
     sweeper.logReady(servedMillis);
     dropKeysOnShortDisk();
-    reconfigurer.logQueued();
+    boolean isReady = flusher.getReady();
+    if (isReady) {
+      reconfigurer.logQueued();
+    }
     settlements.logQueued(servedMillis);
-    if (reconfigurer.logNextSchema()) {
+    if (isReady && reconfigurer.logNextSchema()) {
       queue.outdate();
     }
-    if (tail.isSound()) {
+    if (!tail.isSound()) {
+      refuseAll("the primary found damaged data");
+    } else if (flusher.getReady()) {
       bulk.advance();
       startTurn();
     } else {
-      refuseAll("the primary found damaged data");
+      flusher.outage().ifPresent(this::refuseAll);
     }
   }
 
@@ -256,6 +282,13 @@ public final class EpochWriter extends LogWriter {
     }
     committedSinceTick = false;
     betweenFlushesSinceTick = false;
+    builders.all().stream()
+        .mapToLong(builder -> builder.report().wantedFloor())
+        .filter(
+            floor ->
+                phase == Phase.SERVING && floor > tail.staged().config().limits().floor().value())
+        .max()
+        .ifPresent(this::onFloorDue);
   }
 
   /** A new floor would outdate a draft, so the clock waits for that. */

@@ -1,0 +1,230 @@
+package tessera.cluster.primary;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.env.IntervalTimer;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Message;
+import tessera.cluster.group.Leader;
+import tessera.cluster.group.Member;
+import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
+import tessera.store.round.Attempt;
+import tessera.store.round.Builders;
+import tessera.store.round.PartitionReport;
+import tessera.store.round.Proposal;
+import tessera.store.round.Round;
+import tessera.store.round.Vote;
+
+/**
+ * Gets the committed rounds and the latest proposal to one partition's builder, whichever node that
+ * is. Nothing is sent again for a timeout, which would choke a slow link. A question follows it on
+ * the same connection, and the answer shows whether it was lost.
+ */
+final class BuilderLink implements Builders.Builder {
+  private static final Logger LOG = LoggerFactory.getLogger(BuilderLink.class);
+  private static final Duration POLL = Duration.ofMillis(50);
+  private static final Duration SILENT = Duration.ofMillis(250);
+  private static final int MOST_QUESTIONS = 256;
+
+  /** A question in line, with what had been sent before it. */
+  private record Question(long id, long deliveredRound, @Nullable Attempt attempt) {}
+
+  private final LocalNode self;
+  private final GroupId group;
+  private final IntervalTimer polling;
+  private final IntervalTimer complaints;
+  private final Deque<Question> questions = new ArrayDeque<>();
+  private @Nullable Leader builder;
+  private PartitionReport report = PartitionReport.NONE;
+
+  /** The question that the report answers, or the last one to the builder before. */
+  private long reportId;
+
+  private boolean hasReported;
+  private boolean isAble;
+  private long ableAt;
+  private long deliveredRound;
+  private long publishedRound;
+  private @Nullable Proposal proposal;
+  private Epoch proposedIn = Epoch.NONE;
+  private @Nullable Vote vote;
+
+  BuilderLink(LocalNode self, GroupId group) {
+    this.self = self;
+    this.group = group;
+    this.polling = new IntervalTimer(self, POLL);
+    this.complaints = new IntervalTimer(self, Duration.ofSeconds(10));
+    this.ableAt = self.now();
+  }
+
+  @Override
+  public boolean isAvailable() {
+    return isAble && !self.passed(SILENT, ableAt);
+  }
+
+  @Override
+  public Duration silence() {
+    return Duration.ofNanos(self.now() - ableAt);
+  }
+
+  @Override
+  public PartitionReport report() {
+    return report;
+  }
+
+  @Override
+  public long publishedRound() {
+    return publishedRound;
+  }
+
+  @Override
+  public Epoch epoch() {
+    return builder == null ? Epoch.NONE : builder.epoch();
+  }
+
+  @Override
+  public void propose(Proposal next) {
+    proposal = next;
+    proposedIn = epoch();
+    vote = null;
+    deliver();
+    send(new Message.Propose(next));
+  }
+
+  @Override
+  public Optional<Vote> vote() {
+    return Optional.ofNullable(vote);
+  }
+
+  @Override
+  public Epoch proposedIn() {
+    return proposedIn;
+  }
+
+  @Override
+  public void withdraw() {
+    proposal = null;
+    vote = null;
+  }
+
+  void tick() {
+    Leader named = self.directory().leader(group).orElse(null);
+    boolean isNew = named != null && !named.equals(builder);
+    if (isNew) {
+      builder = named;
+      report = PartitionReport.NONE;
+      reportId = self.nextId();
+      hasReported = false;
+      isAble = false;
+      proposal = null;
+      questions.clear();
+    }
+    if (polling.isDue() || isNew) {
+      ask();
+    }
+  }
+
+  /** Sends the committed rounds that the builder has not been sent. */
+  void deliver() {
+    List<Round> rounds = self.store().untrimmedRounds();
+    long lacked = self.store().committedRound() - deliveredRound;
+    if (hasReported && 0 < lacked && lacked <= rounds.size()) {
+      deliveredRound += lacked;
+      send(new Message.Deliver(rounds.subList(rounds.size() - (int) lacked, rounds.size())));
+    }
+  }
+
+  void onMessage(Member from, Message message) {
+    if (builder == null || !from.equals(builder.member())) {
+      return;
+    }
+    if (message instanceof Message.Voted(Vote cast) && cast.attempt().equals(awaited())) {
+      vote = cast;
+    } else if (message instanceof Message.Progress progress) {
+      if (progress.id() > reportId) {
+        onReport(progress);
+      }
+      resendWhatWasLost(progress);
+    }
+  }
+
+  private void ask() {
+    Attempt awaited = awaited();
+    send(new Message.AskProgress(self.nextId(), /* inOrder= */ false, awaited));
+    if (hasReported && lacksAny(report, deliveredRound, awaited)) {
+      if (questions.size() == MOST_QUESTIONS) {
+        questions.removeFirst();
+      }
+      questions.add(new Question(self.nextId(), deliveredRound, awaited));
+      send(new Message.AskProgress(questions.getLast().id, /* inOrder= */ true, null));
+    }
+  }
+
+  private void onReport(Message.Progress progress) {
+    reportId = progress.id();
+    report = progress.report();
+    long last = self.store().committedRound();
+    long trimmed = last - self.store().untrimmedRounds().size();
+    boolean canFollow = trimmed <= report.loggedRound() && report.loggedRound() <= last;
+    isAble = canFollow && progress.canCommit();
+    if (isAble) {
+      ableAt = self.now();
+    }
+    if (canFollow) {
+      publishedRound = Math.max(publishedRound, report.committedRound());
+      deliveredRound = Math.max(hasReported ? deliveredRound : 0, report.loggedRound());
+      hasReported = true;
+      deliver();
+    } else if (progress.canCommit()
+        && self.passed(SILENT.multipliedBy(20), ableAt)
+        && complaints.isDue()) {
+      LOG.error(
+          "Partition {} is at round {}, but this primary can only go on from rounds {} to {}. One of them has lost committed writes, so writes stop. Restore the cluster from a backup",
+          group.partition(),
+          report.loggedRound(),
+          trimmed,
+          last);
+    }
+  }
+
+  private void resendWhatWasLost(Message.Progress answer) {
+    Question question =
+        questions.stream().filter(each -> each.id == answer.id()).findAny().orElse(null);
+    if (question == null) {
+      return;
+    }
+    Attempt due =
+        question.attempt != null && question.attempt.equals(awaited()) ? question.attempt : null;
+    if (!lacksAny(answer.report(), question.deliveredRound, due)) {
+      questions.removeIf(earlier -> earlier.id <= question.id);
+      return;
+    }
+    questions.clear();
+    deliveredRound = report.loggedRound();
+    deliver();
+    if (proposal != null && vote == null) {
+      send(new Message.Propose(proposal));
+    }
+  }
+
+  private static boolean lacksAny(PartitionReport report, long round, @Nullable Attempt attempt) {
+    return report.loggedRound() < round || (attempt != null && !attempt.equals(report.attempt()));
+  }
+
+  private @Nullable Attempt awaited() {
+    return proposal == null || vote != null ? null : proposal.attempt();
+  }
+
+  private void send(Message message) {
+    if (builder != null) {
+      self.send(builder.member(), message);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package tessera.cluster.primary;
+
+import java.util.List;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Message;
+import tessera.cluster.group.Member;
+import tessera.store.round.Builders;
+
+/**
+ * The primary's links to the builders of all partitions, for one epoch. Other leaders have none.
+ */
+final class BuilderLinks implements Builders {
+  private final List<BuilderLink> links;
+  private Runnable onNews = () -> {};
+
+  BuilderLinks(LocalNode self) {
+    links =
+        self.group().holdsListings()
+            ? List.of()
+            : self.group().partitionGroups().stream()
+                .map(group -> new BuilderLink(self, group))
+                .toList();
+  }
+
+  @Override
+  public List<BuilderLink> all() {
+    return links;
+  }
+
+  @Override
+  public void listen(Runnable listener) {
+    onNews = listener;
+  }
+
+  void tick() {
+    links.forEach(BuilderLink::tick);
+    onNews.run();
+  }
+
+  /** The primary has committed further records. */
+  void onCommit() {
+    links.forEach(BuilderLink::deliver);
+  }
+
+  void onMessage(Member from, Message message) {
+    if (!links.isEmpty() && from.group().holdsListings()) {
+      links.get(from.group().partition()).onMessage(from, message);
+      onNews.run();
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package tessera.store.write;
+
+import static tessera.index.Refusal.Code.OVERLOADED;
+import static tessera.index.Refusal.Code.UNAVAILABLE;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tessera.index.Refusal;
+import tessera.index.listing.BatchShare;
+import tessera.store.round.Builders;
+
+/**
+ * Chooses a round's batches from the head of the queue. Those for a partition that has no builder
+ * keep their places for as long as a takeover needs, and others pass them.
+ */
+final class RoundIntake {
+  /** Longer than a takeover, and shorter than a node waits for the primary's answer. */
+  static final Duration HOLD = Duration.ofSeconds(4);
+
+  /**
+   * No further batch joins a round that has this much for one partition. A flush takes twice it.
+   */
+  private static final long FULL_BYTES = 8 << 20;
+
+  private final WriteQueue queue;
+  private final PendingAnswers answers;
+  private final Builders builders;
+
+  /** The entries that have gone back into the queue, which keep their ids and their counts. */
+  private final Map<WriteRequest, RoundEntry> returned = new HashMap<>();
+
+  private long lastId;
+
+  RoundIntake(WriteQueue queue, PendingAnswers answers, Builders builders) {
+    this.queue = queue;
+    this.answers = answers;
+    this.builders = builders;
+  }
+
+  List<RoundEntry> take() {
+    List<RoundEntry> taken = new ArrayList<>();
+    List<RoundEntry> waiting = new ArrayList<>();
+    HeldBatches held = new HeldBatches();
+    Load load = new Load(builders.all().size());
+    boolean isTroubled =
+        builders.all().stream()
+            .anyMatch(each -> !each.isAvailable() || each.report().mergesBehind());
+    while (!load.isFull && queue.first() instanceof WriteQueue.Plain(WriteRequest request)) {
+      queue.removeFirst();
+      RoundEntry known = returned.remove(request);
+      RoundEntry entry = known != null ? known : new RoundEntry(++lastId, request);
+      Refusal refusal = isTroubled || known != null ? refusalOf(entry) : null;
+      if (refusal != null) {
+        answers.refuse(request, refusal.code(), refusal.detail());
+      } else if (isTroubled && (lacksBuilder(entry) || held.block(entry.batch()))) {
+        held.add(entry.batch());
+        waiting.add(entry);
+      } else {
+        taken.add(entry);
+        entry.shares().forEach(load::add);
+      }
+    }
+    if (!load.isFull) {
+      // Any that are left were refused in the queue, or read again for another schema.
+      returned.clear();
+    }
+    putBack(waiting);
+    return taken;
+  }
+
+  /** Gives entries their places back. They pass only batches that they share nothing with. */
+  void putBack(List<RoundEntry> entries) {
+    for (RoundEntry entry : entries.reversed()) {
+      returned.put(entry.request, entry);
+      queue.putBack(new WriteQueue.Plain(entry.request));
+    }
+  }
+
+  boolean lacksBuilder(RoundEntry entry) {
+    return entry.shares().stream()
+        .anyMatch(share -> !builderOf(share).isAvailable() || mayEndBuilders(entry, share));
+  }
+
+  /** A batch goes on to one successor at most, in case it is what ended the first. */
+  private boolean mayEndBuilders(RoundEntry entry, BatchShare share) {
+    return entry.buildersLostBefore(share.partition(), builderOf(share).epoch()) > 1;
+  }
+
+  private @Nullable Refusal refusalOf(RoundEntry entry) {
+    for (BatchShare share : entry.shares()) {
+      Builders.Builder builder = builderOf(share);
+      if (builder.silence().compareTo(HOLD) > 0) {
+        return UNAVAILABLE.because(
+            "partition %d has no builder with a standby; the batch was not applied"
+                .formatted(share.partition()));
+      } else if (mayEndBuilders(entry, share)) {
+        return UNAVAILABLE.because(
+            "two builders of partition %d stopped while they had this batch; it was not applied"
+                .formatted(share.partition()));
+      } else if (builder.report().mergesBehind()) {
+        return OVERLOADED.because("merges are behind");
+      }
+    }
+    return null;
+  }
+
+  private Builders.Builder builderOf(BatchShare share) {
+    return builders.all().get(share.partition());
+  }
+
+  /** What a round has for each partition. */
+  private static final class Load {
+    private final long[] lines;
+    private final long[] bytes;
+    boolean isFull;
+
+    Load(int partitions) {
+      lines = new long[partitions];
+      bytes = new long[partitions];
+    }
+
+    void add(BatchShare share) {
+      int partition = share.partition();
+      lines[partition] += share.lineNumbers().length;
+      bytes[partition] += share.ndjson().length;
+      isFull |= lines[partition] >= Flusher.FULL_LINES || bytes[partition] >= FULL_BYTES;
+    }
+  }
+}
