@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
@@ -32,7 +34,9 @@ import tessera.sim.world.Violation;
 import tessera.sim.world.World;
 import tessera.store.config.Config;
 import tessera.store.config.ConfigChange;
+import tessera.store.config.Formats;
 import tessera.store.config.Limits;
+import tessera.store.id.GroupId;
 import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
@@ -71,9 +75,12 @@ public final class Cluster {
   private final OneThesaurus synonyms = new OneThesaurus(this);
   private final OneFloor floors = new OneFloor(this);
   private final ServesWithinLag lag = new ServesWithinLag(this);
+  private final List<SimulatedGroup> groups = new ArrayList<>();
   private final List<Machine> machines = new ArrayList<>();
+  private final Map<Machine, SimulatedGroup> groupsByMachine = new HashMap<>();
   private final List<Invariant> invariants = new ArrayList<>();
   private final Map<Invariant, Long> watchedClusters = new HashMap<>();
+  private final Map<Invariant, SimulatedGroup> watchedGroups = new HashMap<>();
   private boolean isWithinFaultModel = true;
   private final List<Limits> limitsAsked = new ArrayList<>();
 
@@ -83,28 +90,65 @@ public final class Cluster {
     this.layout = layout;
     limitsAsked.add(layout.limits());
     Config config = new Config(layout.schema().toJson(), layout.limits());
+    GroupId first = GroupId.primaryOf(layout.partitions());
     network = new SimulatedNetwork(world);
     coordinator =
-        new SimulatedCoordinator(world, new ClusterRecord(CLUSTER_ID, config, Roster.INITIAL));
-    for (int i = 1; i <= layout.nodes(); i++) {
-      String name = "n" + i;
-      String zone = layout.zones() == 1 ? "" : "zone" + i % layout.zones();
-      machines.add(new Machine(this, new NodeSettings(name, name, name, zone, layout.tuning())));
+        new SimulatedCoordinator(
+            world, new ClusterRecord(CLUSTER_ID, config, Roster.INITIAL).forGroup(first));
+    for (GroupId group : first.allGroups()) {
+      groups.add(new SimulatedGroup(this, group));
+      for (int i = 0; i < layout.nodes(); i++) {
+        addMachine(group);
+      }
     }
     history = new OneHistory(this);
-    watchThisCluster(history);
+    watchThisCluster(within(primaryGroup(), history));
     invariants.addFirst(new PassedPrimaryIsIdle(this));
     invariants.add(schemas);
     invariants.add(synonyms);
     invariants.add(floors);
-    watchThisCluster(new CommittedIsDurable(this, history));
-    watchThisCluster(new SyncedIsKept(this, history));
+    watchDurability(primaryGroup(), history);
+    for (SimulatedGroup partition : groups.subList(1, groups.size())) {
+      OneHistory own = new OneHistory(this);
+      watchThisCluster(within(partition, own));
+      watchDurability(partition, own);
+      coordinator.observe(
+          partition.id(), roster -> check(clusterId, partition, each -> each.afterRoster(roster)));
+    }
     watchThisCluster(lag);
     invariants.add(new OneStatePerSeq(this));
-    invariants.add(new PinsExpire(this));
+    groups.forEach(group -> invariants.add(within(group, new PinsExpire(this))));
     invariants.add(new FailedSyncIsFatal(this));
-    invariants.add(new Milestones(this));
+    groups.forEach(group -> invariants.add(within(group, new Milestones(this, group.id()))));
     coordinator.observe(this::afterRoster);
+  }
+
+  private void addMachine(GroupId group) {
+    int number = machines.size() + 1;
+    String name = "n" + number;
+    String zone = layout.zones() == 1 ? "" : "zone" + number % layout.zones();
+    var settings =
+        new NodeSettings(
+            name,
+            name,
+            name,
+            zone,
+            layout.tuning(),
+            Formats.Range.THIS_RELEASE,
+            OptionalInt.of(group.partition()));
+    machines.add(new Machine(this, settings));
+    groupsByMachine.put(machines.getLast(), group(group));
+  }
+
+  private void watchDurability(SimulatedGroup group, OneHistory ofGroup) {
+    watchThisCluster(within(group, new CommittedIsDurable(this, ofGroup)));
+    watchThisCluster(within(group, new SyncedIsKept(this, ofGroup)));
+  }
+
+  /** Shows the invariant only that group's machines and rosters. */
+  private Invariant within(SimulatedGroup group, Invariant invariant) {
+    watchedGroups.put(invariant, group);
+    return invariant;
   }
 
   private void watchThisCluster(Invariant invariant) {
@@ -120,19 +164,19 @@ public final class Cluster {
       history = history.ofNewCluster();
       if (isWithinFaultModel) {
         watchThisCluster(history);
-        watchThisCluster(new CommittedIsDurable(this, history));
-        watchThisCluster(new SyncedIsKept(this, history));
+        watchDurability(primaryGroup(), history);
         watchThisCluster(new ServesWithinLag(this));
       }
     }
-    check(clusterId, invariant -> invariant.afterRoster(roster));
+    check(clusterId, primaryGroup(), invariant -> invariant.afterRoster(roster));
   }
 
   /** A node that has joined no cluster yet counts as one of the newest. */
-  private void check(long ofCluster, Consumer<Invariant> step) {
+  private void check(long ofCluster, SimulatedGroup group, Consumer<Invariant> step) {
     long id = ofCluster == 0 ? clusterId : ofCluster;
     for (Invariant invariant : invariants) {
-      if (watchedClusters.getOrDefault(invariant, id) == id) {
+      if (watchedClusters.getOrDefault(invariant, id) == id
+          && watchedGroups.getOrDefault(invariant, group).equals(group)) {
         step.accept(invariant);
       }
     }
@@ -185,6 +229,29 @@ public final class Cluster {
     return machine(member.peer().isEmpty() ? member.name() : member.peer());
   }
 
+  /** The primary's group, and then each partition's if there are several. */
+  public List<SimulatedGroup> groups() {
+    return List.copyOf(groups);
+  }
+
+  public SimulatedGroup group(GroupId id) {
+    return groups.get(id.isPartitioned() ? id.partition() + 1 : 0);
+  }
+
+  /** The group that its node last joined, or else the one that it is meant for. */
+  public SimulatedGroup groupOf(Machine machine) {
+    return Objects.requireNonNull(groupsByMachine.get(machine));
+  }
+
+  /** The one that the methods below are about, unless they say otherwise. */
+  public SimulatedGroup primaryGroup() {
+    return groups.getFirst();
+  }
+
+  public SimulatedGroup partition(int partition) {
+    return group(primaryGroup().id().withPartition(partition));
+  }
+
   /** The group in the coordinator's record. */
   public Optional<Group> group() {
     return Optional.ofNullable(coordinator.roster().group());
@@ -203,7 +270,7 @@ public final class Cluster {
   /** The machines outside the group. */
   public List<Machine> replicas() {
     List<Machine> listed = coordinator.roster().members().stream().map(this::machine).toList();
-    return machines.stream().filter(each -> !listed.contains(each)).toList();
+    return primaryGroup().machines().stream().filter(each -> !listed.contains(each)).toList();
   }
 
   public static Predicate<Packet> sentBy(Machine... senders) {
@@ -280,21 +347,14 @@ public final class Cluster {
     }
   }
 
-  /**
-   * Whether the group is as full as the running nodes can make it and all its members live, and
-   * every running node serves all that the primary has logged, with no field still to be added.
-   */
+  /** Whether every group {@linkplain SimulatedGroup#isHealthy is healthy}, at the same seq. */
   public boolean isHealthy() {
-    Roster roster = coordinator.roster();
-    List<Machine> running = running().stream().filter(each -> !isLeftBehind(each)).toList();
-    return roster.members().size() == Math.min(3, running.size())
-        && roster.members().stream().allMatch(member -> machine(member).is(member))
-        && roster.primary().isPresent()
-        && primary().store().config().filter(config -> config.nextSchema() != null).isEmpty()
-        && running.stream()
-            .allMatch(
-                each ->
-                    each.isServing() && each.store().committed().equals(primary().store().last()));
+    return groups.stream().allMatch(SimulatedGroup::isHealthy)
+        && groups.stream()
+                .map(each -> each.leader().store().snapshots().newestSeq())
+                .distinct()
+                .count()
+            == 1;
   }
 
   /** Whether a machine that is up belongs to a cluster which another has replaced. */
@@ -389,15 +449,23 @@ public final class Cluster {
     return new Violation(
         "%s%n  %s%n%s",
         problem,
-        coordinator,
+        groups.stream()
+            .map(each -> coordinator.describe(each.id()))
+            .collect(Collectors.joining("\n  ")),
         machines.stream().map(each -> "  " + each.describe()).collect(Collectors.joining("\n")));
   }
 
   void taskInterrupted(Machine machine) {
-    check(machine.store().clusterId(), invariant -> invariant.taskInterrupted(machine));
+    check(
+        machine.store().clusterId(),
+        groupOf(machine),
+        invariant -> invariant.taskInterrupted(machine));
   }
 
   void afterTask(Machine machine) {
-    check(machine.store().clusterId(), invariant -> invariant.afterTask(machine));
+    if (machine.store().clusterId() != 0) {
+      groupsByMachine.put(machine, group(machine.store().groupId()));
+    }
+    check(machine.store().clusterId(), groupOf(machine), invariant -> invariant.afterTask(machine));
   }
 }

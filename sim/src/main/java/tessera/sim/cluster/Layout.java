@@ -11,8 +11,17 @@ import tessera.store.config.Tuning;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 
-/** What a simulated cluster is made of. The nodes are dealt out over the zones in turn. */
-public record Layout(int nodes, int zones, Limits limits, Tuning tuning, Schema schema) {
+/**
+ * What a simulated cluster is made of. The nodes are dealt out over the zones in turn.
+ *
+ * @param nodes in each group
+ */
+public record Layout(
+    int nodes, int zones, Limits limits, Tuning tuning, Schema schema, int partitions) {
+  public Layout(int nodes, int zones, Limits limits, Tuning tuning, Schema schema) {
+    this(nodes, zones, limits, tuning, schema, 1);
+  }
+
   private static final Limits SHORT =
       new Limits(Duration.ofSeconds(5), Duration.ofSeconds(3), Duration.ofSeconds(20), 0, 1);
 
@@ -42,11 +51,16 @@ public record Layout(int nodes, int zones, Limits limits, Tuning tuning, Schema 
   }
 
   public Layout with(Limits other) {
-    return new Layout(nodes, zones, other, tuning, schema);
+    return new Layout(nodes, zones, other, tuning, schema, partitions);
   }
 
   public Layout with(Tuning other) {
-    return new Layout(nodes, zones, limits, other, schema);
+    return new Layout(nodes, zones, limits, other, schema, partitions);
+  }
+
+  /** With a group of {@code nodes} for each partition, and one more for the primary. */
+  public Layout withPartitions(int count) {
+    return new Layout(nodes, zones, limits, tuning, schema, count);
   }
 
   /** The usual schema without some fields, which clients write all the same. */

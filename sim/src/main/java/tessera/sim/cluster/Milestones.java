@@ -7,9 +7,10 @@ import tessera.cluster.group.Roster;
 import tessera.sim.world.Coverage;
 import tessera.sim.world.SimulatedLoop;
 import tessera.store.Store;
+import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
 
-/** Counts what the cluster has been through, from how its stores and its roster change. */
+/** Counts what a group has been through, from how its stores and its roster change. */
 final class Milestones implements Invariant {
   private record Seen(SimulatedLoop process, long diskId, LogId last, LogId committed) {}
 
@@ -19,13 +20,15 @@ final class Milestones implements Invariant {
   private final Map<SimulatedLoop, Long> diskIdsInRepair = new HashMap<>();
   private Roster roster = Roster.INITIAL;
 
-  Milestones(Cluster cluster) {
+  Milestones(Cluster cluster, GroupId group) {
     this.coverage = cluster.world().coverage();
     cluster
         .network()
         .observe(
             packet -> {
-              if (packet.message() instanceof Chunk chunk && chunk.bytes().length > 0) {
+              if (packet.message() instanceof Chunk chunk
+                  && chunk.bytes().length > 0
+                  && packet.envelope().from().group().equals(group)) {
                 coverage.count(chunk.offset() == 0 ? "files copied" : "further chunks copied");
                 if (chunk.delta() != null) {
                   coverage.count("chunks copied by recipe");

@@ -28,6 +28,10 @@ final class OneStatePerSeq implements Invariant {
   }
 
   private void check(Machine machine, Token served) {
+    if (served.seq() == 0 && cluster.groupOf(machine).id().isPartitioned()) {
+      // Before the first round each group has only its own epochs, and nothing was written.
+      return;
+    }
     Epoch first = loggedIn.putIfAbsent(new Name(served.clusterId(), served.seq()), served.epoch());
     if (first != null && !first.equals(served.epoch())) {
       throw cluster.stuck(

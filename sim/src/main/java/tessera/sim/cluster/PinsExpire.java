@@ -33,7 +33,7 @@ final class PinsExpire implements Invariant {
 
   @Override
   public void afterTask(Machine machine) {
-    Member primary = cluster.coordinator().roster().primary().orElse(null);
+    Member primary = cluster.groupOf(machine).roster().primary().orElse(null);
     if (primary == null || !machine.is(primary)) {
       return;
     }

@@ -45,7 +45,9 @@ final class ServesWithinLag implements Invariant {
   @Override
   public void afterTask(Machine machine) {
     long nowNanos = cluster.world().nanos();
-    noteLimit(machine.store());
+    if (cluster.groupOf(machine).id().ordersWrites()) {
+      noteLimit(machine.store());
+    }
     long seq = machine.store().snapshots().newestSeq();
     Map.Entry<Long, Long> lacking = firstReachedNanos.higherEntry(seq);
     if (lacking == null) {

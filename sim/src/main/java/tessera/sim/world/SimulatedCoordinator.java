@@ -186,13 +186,14 @@ public final class SimulatedCoordinator {
     }
     records.put(group, new Versioned(next, expected.version() + 1));
     proposed.removeIf(record -> record.group().equals(group));
-    world.note(
-        () ->
-            "the coordinator records "
-                + describe(next.roster())
-                + (group.isPartitioned() ? " for " + group : ""));
+    world.note(() -> "the coordinator records " + describe(group));
     observer.accept(next);
     return Optional.of(current(group));
+  }
+
+  public String describe(GroupId group) {
+    return describe(current(group).record().roster())
+        + (group.isPartitioned() ? " for " + group : "");
   }
 
   private static String describe(Roster roster) {
