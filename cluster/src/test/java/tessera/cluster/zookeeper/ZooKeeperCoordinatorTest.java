@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +24,7 @@ import tessera.cluster.group.Coordinator.Server;
 import tessera.cluster.group.Coordinator.Sighting;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Member;
+import tessera.cluster.group.Placements;
 import tessera.cluster.group.Roster;
 import tessera.cluster.net.Address;
 import tessera.cluster.net.CuttableLink;
@@ -189,5 +193,61 @@ class ZooKeeperCoordinatorTest {
     assertThat(glance()).isEmpty();
     assertThat(members()).isEmpty();
     assertThat(members()).isEmpty();
+  }
+
+  @Test
+  void eachPartitionHasARecordOfItsOwnWhichARepeatedInitLeavesAlone() throws Exception {
+    var partition = new GroupId(1, 2);
+    var first =
+        new ClusterRecord(1, new Config("", Limits.DEFAULT), Roster.INITIAL)
+            .forGroup(partition.primaryGroup());
+    var keeper = new ClusterRecordStore(ensemble.addresses, CoordinatorTls.NONE);
+    eventually("the records are created", () -> keeper.createIfAbsent(first).equals(first));
+    var created = new Versioned(first.forGroup(partition), 0);
+    ClusterRecord claimed = created.record().with(Roster.INITIAL.claimedBy(member("a", 1)));
+
+    eventually("one is changed", () -> keeper.compareAndSet(created, claimed).isPresent());
+    eventually("init is repeated", () -> keeper.createIfAbsent(first).equals(first));
+
+    for (GroupId group : partition.allGroups()) {
+      ClusterRecord expected = group.equals(partition) ? claimed : first.forGroup(group);
+      String path = ClusterRecordStore.pathOf(1, group);
+      eventually(
+          "the record of " + group,
+          () -> keeper.readAt(path).orElseThrow().record().equals(expected));
+    }
+  }
+
+  @Test
+  void nodesThatPlaceThemselvesAtOnceGetDifferentPlaces() throws Exception {
+    var first =
+        new ClusterRecord(1, new Config("", Limits.DEFAULT), Roster.INITIAL)
+            .forGroup(GroupId.primaryOf(7));
+    var keeper = new ClusterRecordStore(ensemble.addresses, CoordinatorTls.NONE);
+    eventually("the records are created", () -> keeper.createIfAbsent(first).equals(first));
+    List<Callable<GroupId>> nodes = IntStream.range(0, 8).mapToObj(i -> placing("n" + i)).toList();
+
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      assertThat(threads.invokeAll(nodes))
+          .map(placed -> placed.get())
+          .containsExactlyInAnyOrderElementsOf(GroupId.primaryOf(7).allGroups());
+    }
+  }
+
+  private Callable<GroupId> placing(String name) {
+    ZooKeeperCoordinator client = client(ensemble.addresses, SESSION);
+    var entry = new Placements.Entry(name, "", null);
+    return () -> {
+      List<GroupId> given = new ArrayList<>();
+      eventually(
+          name + " is placed",
+          () -> {
+            var answer = new CompletableFuture<Optional<Placements>>();
+            client.place(found -> found.with(entry).withAllPlaced(7), answer::complete);
+            answer.get().flatMap(placements -> placements.groupOf(name)).ifPresent(given::add);
+            return !given.isEmpty();
+          });
+      return given.getFirst();
+    };
   }
 }
