@@ -44,6 +44,7 @@ import tessera.store.maintenance.Maintenance;
 import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.ManifestLog;
+import tessera.store.manifest.Prepared;
 import tessera.store.part.Blob;
 import tessera.store.part.Blobs;
 import tessera.store.part.Part;
@@ -55,6 +56,7 @@ import tessera.store.read.StorageReport;
 import tessera.store.recovery.DamagedStore;
 import tessera.store.recovery.StoreRecovery;
 import tessera.store.repair.Repairer;
+import tessera.store.round.Attempt;
 import tessera.store.round.Builders;
 import tessera.store.round.Round;
 import tessera.store.space.DiskCapacity;
@@ -243,6 +245,11 @@ public final class Store implements AutoCloseable {
    */
   public long committedRound() {
     return manifestLog().committed().round();
+  }
+
+  /** In a partition: the attempt at the next round whose {@code PREPARE} is committed, if any. */
+  public Optional<Attempt> preparedAttempt() {
+    return Optional.ofNullable(manifestLog().committed().prepared()).map(Prepared::attempt);
   }
 
   /** In the primary's group: the committed rounds that some partition may lack, up to the last. */
