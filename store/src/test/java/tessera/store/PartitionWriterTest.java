@@ -34,6 +34,7 @@ import tessera.store.env.Loop.Lane;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
+import tessera.store.read.Snapshot;
 import tessera.store.read.Snapshots;
 import tessera.store.round.Proposal;
 import tessera.store.round.Round;
@@ -346,6 +347,27 @@ class PartitionWriterTest {
 
     assertThat(next.damage).extracting(CorruptDataException::source).containsOnly(name);
     assertThat(next.stock()).isEqualTo(BEFORE);
+  }
+
+  @Test
+  void onceReadyForTheNextSchemaItStaysSo() {
+    Config before = builder.store.config().orElseThrow();
+    Config adding =
+        new ConfigChange.AddFields("{\"weight\":{\"type\":\"integer\"}}").applyTo(before, 2);
+    send(builder, primary.decideWithout(0, adding));
+    assertThat(writerOf(builder).report().reindex().isDone()).isTrue();
+
+    // A rewrite begins to drop the spare edition, and ends when that is wanted again.
+    builder.loop.holdUp(Lane.MERGE);
+    send(builder, primary.decideWithout(0, before));
+    send(builder, primary.decideWithout(0, adding));
+    assertThat(writerOf(builder).report().reindex().isDone()).isTrue();
+    builder.loop.runHeld(Lane.MERGE);
+
+    send(builder, primary.decideWithout(1, adding.underNextSchema(2)));
+    try (Snapshot switched = builder.store.snapshots().at(2)) {
+      assertThat(switched.index().schema().field("weight")).isPresent();
+    }
   }
 
   private Rig succeed(Succession succession) {

@@ -47,4 +47,13 @@ public record LogState(
     keyRuns = List.copyOf(keyRuns);
     untrimmed = List.copyOf(untrimmed);
   }
+
+  /**
+   * In the primary's group: whether it is sure that no later round than this set a configuration.
+   */
+  public boolean isConfiguredAsAt(long earlierRound) {
+    return earlierRound >= round - untrimmed.size()
+        && untrimmed.stream()
+            .noneMatch(each -> each.number() > earlierRound && each.config() != null);
+  }
 }

@@ -162,6 +162,11 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
         : segments().stream().filter(each -> !each.hasEdition(next)).toList();
   }
 
+  /** Of a readable manifest: whether it has a next schema, which could now come into force. */
+  public boolean isIndexedForNextSchema() {
+    return nextSchema() != null && awaitingNextSchema().isEmpty();
+  }
+
   /** The token of a seq that this state holds. No node honours one from before a salvage. */
   public Token token(long clusterId, long heldSeq) {
     Epoch epoch =

@@ -29,6 +29,7 @@ import tessera.store.merge.MergePolicy.Candidate;
 import tessera.store.part.Blob;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
+import tessera.store.round.ReindexReport;
 import tessera.store.segment.StoredSegment;
 import tessera.store.space.DiskSpace.Reservation;
 
@@ -123,8 +124,18 @@ public final class MergeScheduler {
         || merges.stream().anyMatch(merge -> merge.holdsUpWrites(tail.staged()));
   }
 
-  /** See {@link ReindexCapacity#isExhausted}. */
-  public boolean nextSchemaLacksRoom() {
+  public ReindexReport reindexReport() {
+    Manifest staged = tail.staged();
+    return new ReindexReport(
+        ReindexCapacity.neededBytes(staged),
+        context.space().mergeableBytes(),
+        tail.committed().isReadable()
+            && tail.committed().isIndexedForNextSchema()
+            && staged.isIndexedForNextSchema(),
+        nextSchemaLacksRoom());
+  }
+
+  private boolean nextSchemaLacksRoom() {
     Manifest staged = tail.staged();
     if (staged.nextSchema() == null) {
       return false;

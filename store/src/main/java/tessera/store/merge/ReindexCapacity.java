@@ -1,7 +1,5 @@
 package tessera.store.merge;
 
-import static tessera.index.Refusal.Code.UNAVAILABLE;
-
 import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Schema;
@@ -9,7 +7,7 @@ import tessera.store.manifest.Manifest;
 import tessera.store.space.DiskSpace;
 
 /** Whether the primary's disk can hold a second edition of every segment, and its heap make it. */
-public final class ReindexCapacity {
+final class ReindexCapacity {
   /** A rewrite holds two editions, and the scratch file from which it makes the second. */
   private static final int REWRITE_FACTOR = 3;
 
@@ -21,23 +19,15 @@ public final class ReindexCapacity {
   /** The next schema, if a listing is too large for the heap under it. */
   private @Nullable Schema tooLargeUnder;
 
-  ReindexCapacity() {}
-
-  /** Refuses a change of the schema that would stall for want of room, having filled the disk. */
-  public static void require(Manifest staged, DiskSpace space) {
+  /** With less free space, a change of the schema would stall, having filled the disk. */
+  static long neededBytes(Manifest staged) {
     LongSummaryStatistics segments =
         staged.segments().stream()
             .mapToLong(segment -> segment.live().segment().bytes().file().byteSize())
             .summaryStatistics();
     long largest = Math.max(0, segments.getMax());
-    long needed =
-        (segments.getSum() + (REWRITE_FACTOR - 1) * largest)
-            * staged.config().limits().nodesPerDisk();
-    if (needed > space.mergeableBytes()) {
-      throw UNAVAILABLE.because(
-          "indexing every listing again needs %d MiB of free disk space, and the primary can spare %d"
-              .formatted(Math.ceilDiv(needed, 1 << 20), space.mergeableBytes() >> 20));
-    }
+    return (segments.getSum() + (REWRITE_FACTOR - 1) * largest)
+        * staged.config().limits().nodesPerDisk();
   }
 
   /** The room that a merge of segments must be given, as a multiple of its inputs. */

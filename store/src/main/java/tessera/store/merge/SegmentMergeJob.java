@@ -132,9 +132,14 @@ final class SegmentMergeJob implements MergeJob {
 
   @Override
   public boolean suits(Manifest staged) {
+    // A builder's word that it is ready for the next schema must stay true.
     return isOfVersions()
-        || staged.schema().equals(schema)
-        || (next != null && staged.schema().equals(next.schema()));
+        || (hasEditionFor(staged.schema())
+            && (!staged.isIndexedForNextSchema() || hasEditionFor(staged.nextSchema())));
+  }
+
+  private boolean hasEditionFor(@Nullable Schema wanted) {
+    return schema.equals(wanted) || (next != null && next.schema().equals(wanted));
   }
 
   @Override

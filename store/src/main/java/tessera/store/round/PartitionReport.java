@@ -10,12 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param attempt the one that it is working on or has voted on
  * @param mergesBehind whether so many parts await merging that it should be sent no lines
  * @param wantedFloor the version floor that its clock and its versions call for, or 0
+ * @param reindex under the configuration of the committed round
  */
 public record PartitionReport(
     long loggedRound,
     long committedRound,
     @Nullable Attempt attempt,
     boolean mergesBehind,
-    long wantedFloor) {
-  public static final PartitionReport NONE = new PartitionReport(0, 0, null, false, 0);
+    long wantedFloor,
+    ReindexReport reindex) {
+  public static final PartitionReport NONE =
+      new PartitionReport(0, 0, null, false, 0, ReindexReport.NONE);
 }

@@ -17,6 +17,8 @@ import tessera.store.manifest.Manifest;
 import tessera.store.part.Blob;
 import tessera.store.read.SnapshotRegistry;
 import tessera.store.round.Builders;
+import tessera.store.round.PartitionReport;
+import tessera.store.round.ReindexReport;
 
 /** The primary's writer. It admits requests, and gives each its turn at the log. */
 public final class EpochWriter extends LogWriter {
@@ -62,7 +64,7 @@ public final class EpochWriter extends LogWriter {
             queue,
             clusterId,
             () -> servedMillis,
-            merges::nextSchemaLacksRoom,
+            this::reindexReport,
             flusher::configure);
     this.settlements = new KeySettlements(context, tail, clusterId);
     this.reparser = new BatchReparser(context, tail, queue, answers, this::admit, this::advance);
@@ -137,11 +139,7 @@ public final class EpochWriter extends LogWriter {
 
   @Override
   public void reconfigure(ConfigChange change, @Nullable String key, Consumer<WriteOutcome> done) {
-    if (!builders.all().isEmpty()
-        && (change instanceof ConfigChange.AddFields || change instanceof ConfigChange.Reindex)) {
-      reconfigurer.refuse(
-          done, INVALID_REQUEST, "the schema cannot change in a cluster with partitions");
-    } else if (phase == Phase.SERVING) {
+    if (phase == Phase.SERVING) {
       reconfigurer.add(change, key == null ? null : IdempotencyKey.of(key), done);
       advance();
     } else {
@@ -235,6 +233,20 @@ public final class EpochWriter extends LogWriter {
     } else {
       flusher.outage().ifPresent(this::refuseAll);
     }
+  }
+
+  private ReindexReport reindexReport() {
+    return builders.all().stream()
+        .map(builder -> current(builder.report()))
+        .reduce(ReindexReport::and)
+        .orElseGet(merges::reindexReport);
+  }
+
+  /** A builder that lacks the last configuration may speak of another next schema. */
+  private ReindexReport current(PartitionReport report) {
+    return tail.staged().log().isConfiguredAsAt(report.committedRound())
+        ? report.reindex()
+        : report.reindex().onlyRoom();
   }
 
   private void logged(Batch batch) {

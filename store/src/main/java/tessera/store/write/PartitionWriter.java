@@ -102,7 +102,8 @@ public final class PartitionWriter extends LogWriter {
         tail.committed().round(),
         ballot == null ? null : ballot.proposal().attempt(),
         merges.isBehind(),
-        wantedFloor);
+        wantedFloor,
+        merges.reindexReport());
   }
 
   /**

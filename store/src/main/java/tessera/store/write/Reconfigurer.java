@@ -13,9 +13,9 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,9 +32,9 @@ import tessera.store.keys.Receipt;
 import tessera.store.log.Edit;
 import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Manifest;
-import tessera.store.merge.ReindexCapacity;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
+import tessera.store.round.ReindexReport;
 
 /**
  * Turns changes of the configuration into records, and answers each once its record is committed.
@@ -50,7 +50,7 @@ final class Reconfigurer {
   private final LogTail tail;
 
   private final LongSupplier servedMillis;
-  private final BooleanSupplier nextSchemaLacksRoom;
+  private final Supplier<ReindexReport> reindex;
   private final BiFunction<Config, Optional<Part>, Edit> editFor;
   private final WriteQueue queue;
   private final CommitWaiters logged;
@@ -64,11 +64,11 @@ final class Reconfigurer {
       WriteQueue queue,
       long clusterId,
       LongSupplier servedMillis,
-      BooleanSupplier nextSchemaLacksRoom,
+      Supplier<ReindexReport> reindex,
       BiFunction<Config, Optional<Part>, Edit> editFor) {
     this.editFor = editFor;
     this.servedMillis = servedMillis;
-    this.nextSchemaLacksRoom = nextSchemaLacksRoom;
+    this.reindex = reindex;
     this.context = context;
     this.tail = tail;
     this.queue = queue;
@@ -105,7 +105,7 @@ final class Reconfigurer {
     Manifest staged = tail.staged();
     if (staged.nextSchema() == null
         || !tail.isSound()
-        || !staged.awaitingNextSchema().isEmpty()
+        || !reindex.get().isDone()
         || !staged.config().equals(tail.committed().config())) {
       return false;
     }
@@ -168,7 +168,7 @@ final class Reconfigurer {
 
   /** It could never be finished, and until it was cancelled it could stop all but deletes. */
   private void giveUpNextSchemaIfItLacksRoom() {
-    if (!nextSchemaLacksRoom.getAsBoolean()) {
+    if (tail.staged().nextSchema() == null || !reindex.get().isExhausted()) {
       exhaustedSince = OptionalLong.empty();
       return;
     }
@@ -215,7 +215,7 @@ final class Reconfigurer {
     try {
       Config changed = next.change().applyTo(config, tail.staged().seq() + 1);
       if (changed.nextSchema() != null && !changed.nextSchema().equals(config.nextSchema())) {
-        ReindexCapacity.require(tail.staged(), context.space());
+        requireRoom(reindex.get());
       }
       VersionFloorKeeper.requireNotAhead(
           config.limits().floor(), changed.limits().floor(), context.jobs().wallMillis());
@@ -243,6 +243,14 @@ final class Reconfigurer {
           next.change().getClass().getSimpleName());
     }
     logged.add(receipt, !remembered.isEmpty(), next.done());
+  }
+
+  private static void requireRoom(ReindexReport room) {
+    if (room.neededBytes() > room.spareBytes()) {
+      throw UNAVAILABLE.because(
+          "indexing every listing again needs %d MiB of free disk space, and the node that does it can spare %d"
+              .formatted(Math.ceilDiv(room.neededBytes(), 1 << 20), room.spareBytes() >> 20));
+    }
   }
 
   private void append(Config config, SortedMap<IdempotencyKey, Receipt> remembered) {

@@ -1,0 +1,31 @@
+package tessera.store.round;
+
+/**
+ * How a group stands towards a change of the schema.
+ *
+ * @param neededBytes the free disk space that indexing every listing again would need
+ * @param spareBytes what it can spare
+ * @param isDone whether every committed segment has an edition for the next schema. That stays so,
+ *     under any builder, until the configuration changes.
+ * @param isExhausted whether that schema's index has proved too large for the disk or the heap
+ */
+public record ReindexReport(
+    long neededBytes, long spareBytes, boolean isDone, boolean isExhausted) {
+  public static final ReindexReport NONE = new ReindexReport(0, 0, false, false);
+
+  /** How two groups stand together. The room is that of the one which has less left over. */
+  public ReindexReport and(ReindexReport other) {
+    ReindexReport tighter =
+        spareBytes - neededBytes <= other.spareBytes - other.neededBytes ? this : other;
+    return new ReindexReport(
+        tighter.neededBytes,
+        tighter.spareBytes,
+        isDone && other.isDone,
+        isExhausted || other.isExhausted);
+  }
+
+  /** What still holds of it under another configuration. */
+  public ReindexReport onlyRoom() {
+    return new ReindexReport(neededBytes, spareBytes, false, false);
+  }
+}
