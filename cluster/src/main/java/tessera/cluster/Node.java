@@ -56,8 +56,10 @@ import tessera.cluster.env.NodePlacer;
 import tessera.cluster.env.NodePoller;
 import tessera.cluster.env.NodeSettings;
 import tessera.cluster.env.PeerGate;
+import tessera.cluster.fresh.CommonSeq;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.fresh.LatestTokenQueries;
+import tessera.cluster.gather.Gatherer;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Member;
@@ -107,6 +109,7 @@ public final class Node implements Network.Listener, AutoCloseable {
   private final NodeContext context;
   private final FileService files;
   private final SnapshotSelector reads;
+  private final Gatherer gatherer;
   private final BackupRouter backups;
   private final WriteAdmission admission;
   private final PrimaryRoute route;
@@ -134,7 +137,8 @@ public final class Node implements Network.Listener, AutoCloseable {
     self = new LocalNode(settings, environment, store, new News());
     gate = new PeerGate(self, this::admitted);
     Freshness freshness = new Freshness(self);
-    LatestTokenQueries latest = new LatestTokenQueries(self, id -> roleState().askLatest(id));
+    var commonSeq = new CommonSeq(self, freshness);
+    LatestTokenQueries latest = new LatestTokenQueries(self, this::askLatest);
     NodePoller poller = new NodePoller(self, this::nodeReport);
     var congestion = new LinkCongestion(self);
     readiness = new Readiness(self, freshness, poller, congestion, TICK);
@@ -149,12 +153,15 @@ public final class Node implements Network.Listener, AutoCloseable {
             poller,
             congestion,
             freshness,
+            commonSeq,
             latest,
-            new Children(self, freshness, this::roleState, readiness::condition, this::onDamage),
+            new Children(
+                self, freshness, commonSeq, this::roleState, readiness::condition, this::onDamage),
             new RecordAssembler(self),
             new BlobFetcher(self, store.blobs(), this::roleState));
     files = new FileService(self);
-    reads = new SnapshotSelector(self, freshness, latest);
+    reads = new SnapshotSelector(self, commonSeq, latest);
+    gatherer = new Gatherer(context, environment.asks(), reads, readiness::takesAsks);
     backups = new BackupRouter(self, new BackupSessions(self, reads));
     admission =
         new WriteAdmission(
@@ -169,7 +176,15 @@ public final class Node implements Network.Listener, AutoCloseable {
     admin = new AdminRequests(context, statusCollector, this::roleState);
     service =
         new NodeService(
-            context, this::roleState, reads, writes, readiness, admin, backups, this::onDamage);
+            context,
+            this::roleState,
+            reads,
+            gatherer,
+            writes,
+            readiness,
+            admin,
+            backups,
+            this::onDamage);
     roleState = firstRoleState();
   }
 
@@ -185,6 +200,7 @@ public final class Node implements Network.Listener, AutoCloseable {
         settings.name(),
         node.store.last(),
         node.store.committed());
+    node.gatherer.listen();
     node.loop.execute(node::tick);
     return node;
   }
@@ -254,11 +270,9 @@ public final class Node implements Network.Listener, AutoCloseable {
           admin.onMessage(from, envelope.message());
       case AskStatus askStatus -> statusCollector.onAskStatus(from, askStatus);
       case StatusReply statusReply -> statusCollector.onStatusReply(from, statusReply);
-      case AskLatest ask ->
-          context
-              .latest()
-              .find(
-                  found -> self.send(from, new Latest(ask.id(), found.token(), found.committed())));
+      case AskLatest ask -> context.latest().find(found -> self.send(from, found.inAnswerTo(ask)));
+      case Latest latest when !isOwnGroup -> context.latest().answered(latest);
+      case Message.AskVouch _, Message.Vouch _ -> roleState.onMessage(from, envelope.message());
       case Forward write -> admission.take(from.name(), write, reply -> self.send(from, reply));
       case Message.Settle request -> admission.take(request, reply -> self.send(from, reply));
       case Reconfigure request -> admission.take(request, reply -> self.send(from, reply));
@@ -381,6 +395,15 @@ public final class Node implements Network.Listener, AutoCloseable {
     return roleState;
   }
 
+  /** A builder may lack an acknowledged round, so it passes the question on. */
+  private void askLatest(long id) {
+    if (roleState.leads() && !self.group().ordersWrites()) {
+      self.directory().primary().ifPresent(primary -> self.send(primary, new AskLatest(id)));
+    } else {
+      roleState.askLatest(id);
+    }
+  }
+
   private void tick() {
     if (closed) {
       return;
@@ -390,6 +413,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     if (store.clusterId() != 0) {
       store.config().ifPresent(config -> self.canRead(config.formats()));
       context.freshness().update();
+      gatherer.tick();
       readiness.tick(
           roleState.leads() || roleState instanceof Inactive ? 0 : roleState.path().size() - 1);
       self.directory().tick();
@@ -422,7 +446,7 @@ public final class Node implements Network.Listener, AutoCloseable {
             && roleState.hardship().isEmpty(),
         store.isShortOfDisk(),
         roleState.role(),
-        trouble == null && context.freshness().isServing(),
+        trouble == null && context.commonSeq().isServing(),
         context.freshness().lagNanos(),
         roleState.parent().map(Member::name).orElse(null),
         trouble,
@@ -557,6 +581,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     public void committed() {
       context.children().feedAll();
       context.freshness().update();
+      gatherer.wake();
       reads.wake();
     }
 

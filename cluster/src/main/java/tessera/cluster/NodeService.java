@@ -12,9 +12,11 @@ import tessera.cluster.api.BackupService;
 import tessera.cluster.api.Caller;
 import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.api.NodeStatus;
+import tessera.cluster.api.Partitions;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.ServerHealth;
 import tessera.cluster.api.Service;
+import tessera.cluster.gather.Gatherer;
 import tessera.cluster.read.SnapshotSelector;
 import tessera.cluster.replica.Readiness;
 import tessera.cluster.role.NodeContext;
@@ -30,6 +32,7 @@ record NodeService(
     NodeContext context,
     Supplier<RoleState> roleState,
     SnapshotSelector reads,
+    Gatherer gatherer,
     WriteForwarder writes,
     Readiness readiness,
     AdminRequests admin,
@@ -44,6 +47,11 @@ record NodeService(
   @Override
   public void withdraw(CompletableFuture<Snapshot> read) {
     read.cancel(false);
+  }
+
+  @Override
+  public Optional<Partitions> partitions() {
+    return Optional.of(gatherer);
   }
 
   @Override
@@ -70,7 +78,7 @@ record NodeService(
 
   @Override
   public boolean isServing() {
-    return context.freshness().isServing();
+    return context.commonSeq().isServing();
   }
 
   @Override

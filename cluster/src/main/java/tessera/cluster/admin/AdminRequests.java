@@ -58,7 +58,7 @@ public final class AdminRequests {
   }
 
   public NodeStatus status() {
-    long lagNanos = context.freshness().lagNanos();
+    long lagNanos = context.commonSeq().lagNanos();
     OptionalLong lagMillis =
         lagNanos == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(lagNanos / 1_000_000);
     return new NodeStatus(
@@ -66,7 +66,7 @@ public final class AdminRequests {
         self.group(),
         roleState.get().role(),
         self.epoch(),
-        context.freshness().isServing(),
+        context.commonSeq().isServing(),
         lagMillis,
         self.store().stats(),
         self.store().storage(),

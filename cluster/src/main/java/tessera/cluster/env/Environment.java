@@ -7,4 +7,9 @@ import tessera.store.env.Loop;
 
 /** All that a node knows of the world. A simulation supplies its own. */
 public record Environment(
-    Loop loop, Disk disk, Network network, Coordinator coordinator, RandomGenerator random) {}
+    Loop loop,
+    Disk disk,
+    Network network,
+    AskNetwork asks,
+    Coordinator coordinator,
+    RandomGenerator random) {}

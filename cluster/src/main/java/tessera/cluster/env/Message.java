@@ -60,6 +60,7 @@ public sealed interface Message {
       case Forward _, Settle _, Reconfigure _, Relay _ -> true;
       case Wanted _, AskWanted _, Forwarded _, Bounced _, Working _ -> true;
       case Deliver _, Propose _, AskProgress _, Voted _, Progress _ -> true;
+      case AskVouch _, Vouch _, AskLatest _, Latest _ -> true;
       default -> false;
     };
   }
@@ -113,6 +114,7 @@ public sealed interface Message {
    * @param room whether it would take the prober as a child
    * @param retainedAfter a child that is behind this must be copied
    * @param offers merge outputs to copy ahead
+   * @param primarysProof in a partition, where {@code proof} is only the builder's
    */
   @JsonTypeName("Pulse")
   record ProbeReply(
@@ -126,7 +128,8 @@ public sealed interface Message {
       LogPosition retainedAfter,
       List<Blob> offers,
       @JsonProperty("standing") ParentStatus parentStatus,
-      SnapshotPins pins)
+      SnapshotPins pins,
+      @Nullable FreshnessProof primarysProof)
       implements Message {}
 
   /**
@@ -166,7 +169,32 @@ public sealed interface Message {
   record Health(Condition condition, @Nullable String unready, @Nullable String hardship) {}
 
   /** The token names every write that was acknowledged more than this long ago. */
-  record FreshnessProof(Token token, long ageNanos) {}
+  record FreshnessProof(Token token, long ageNanos) {
+    public FreshnessProof olderBy(long nanos) {
+      return new FreshnessProof(token, ageNanos + nanos);
+    }
+  }
+
+  /**
+   * A builder's heartbeat to the primary.
+   *
+   * @param epoch the builder's own
+   * @param read the snapshots that its group has just read
+   */
+  record AskVouch(long id, Epoch epoch, LeasedSeqs leased, List<Long> read) implements Message {}
+
+  /** The reply, which speaks for all the groups. */
+  record Vouch(long id, @Nullable FreshnessProof proof, LeasedSeqs leased, List<Long> read)
+      implements Message {}
+
+  /**
+   * The oldest snapshots that one group needs, or that any does.
+   *
+   * @param used within a lease
+   * @param kept that, or one in which a read may have begun that has not been reported
+   * @param horizon what a primary has let the groups reclaim up to
+   */
+  record LeasedSeqs(long used, long kept, long horizon) {}
 
   /** The primary asks a standby whether it is still in the primary's epoch. */
   record Confirm(long id) implements Message {}
@@ -180,8 +208,14 @@ public sealed interface Message {
    * The answer.
    *
    * @param committed the end of the primary's committed log
+   * @param round with partitions, the last in that log
    */
-  record Latest(long id, Token token, LogPosition committed) implements Message {}
+  record Latest(long id, Token token, LogPosition committed, @Nullable Long round)
+      implements Message {
+    public Latest inAnswerTo(AskLatest ask) {
+      return new Latest(ask.id(), token, committed, round);
+    }
+  }
 
   /** Tells a sender that its epoch is over. The envelope says the rest. */
   record Outdated() implements Message {}

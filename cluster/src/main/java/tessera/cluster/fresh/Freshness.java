@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +20,7 @@ import tessera.store.id.Token;
  * <p>A freshness proof says that a token names all writes acknowledged before some time. The node
  * is fresh as of that time once it has reached the token.
  */
-public final class Freshness {
+public final class Freshness implements ReadPoint {
   private static final Logger LOG = LoggerFactory.getLogger(Freshness.class);
   private static final int MOST_PENDING = 1024;
 
@@ -27,6 +28,8 @@ public final class Freshness {
   private record Mark(Token token, long asOfNanos) {}
 
   private final LocalNode self;
+  private final LongSupplier readableSeq;
+  private final String served;
   private final Deque<Mark> pending = new ArrayDeque<>();
   private @Nullable Mark heard;
   private OptionalLong signOfLifeAt = OptionalLong.empty();
@@ -35,11 +38,22 @@ public final class Freshness {
   private volatile long maxLagNanos;
   private volatile boolean fenced = true;
 
+  /** By the vouches of its own group's leader. */
   public Freshness(LocalNode self) {
-    this.self = self;
+    this(self, () -> NO_LIMIT, "reads");
   }
 
-  /** Any thread. A read must ask before it takes its snapshot. */
+  /**
+   * @param readableSeq no later token counts as reached
+   * @param served what it serves, for the log
+   */
+  Freshness(LocalNode self, LongSupplier readableSeq, String served) {
+    this.self = self;
+    this.readableSeq = readableSeq;
+    this.served = served;
+  }
+
+  @Override
   public boolean isServing() {
     return !fenced && lagNanos() <= maxLagNanos;
   }
@@ -52,12 +66,21 @@ public final class Freshness {
 
   /** Takes a freshness proof whose age is counted up to now. */
   public void vouched(FreshnessProof proof) {
-    Mark mark = new Mark(proof.token(), self.loop().elapsedNanos() - proof.ageNanos());
+    take(new Mark(proof.token(), self.loop().elapsedNanos() - proof.ageNanos()), proof.ageNanos());
+  }
+
+  void takeVouchOf(Freshness other) {
+    if (other.heard != null) {
+      take(other.heard, self.loop().elapsedNanos() - other.heard.asOfNanos());
+    }
+  }
+
+  private void take(Mark mark, long ageNanos) {
     if (heard != null && mark.asOfNanos() - heard.asOfNanos() <= 0) {
       return;
     }
     heard = mark;
-    signOfLife(self.now() - proof.ageNanos());
+    signOfLife(self.now() - ageNanos);
     if (pending.size() == MOST_PENDING) {
       pending.removeFirst();
     }
@@ -104,16 +127,17 @@ public final class Freshness {
     long lagNanos = lagNanos();
     if (!fenced && lagNanos > maxLagNanos) {
       fenced = true;
-      LOG.warn("Refusing reads: {} ms behind, which is past the lag limit", lagNanos / 1_000_000);
+      LOG.warn(
+          "Refusing {}: {} ms behind, which is past the lag limit", served, lagNanos / 1_000_000);
     } else if (fenced && lagNanos <= maxLagNanos / 2) {
       // Only well inside the limit, so that a node near it does not flap.
       fenced = false;
-      LOG.info("Serving reads at snapshot {}", self.store().snapshots().newestSeq());
+      LOG.info("Serving {} at snapshot {}", served, self.store().snapshots().newestSeq());
     }
   }
 
   private void takeReached() {
-    while (!pending.isEmpty()) {
+    while (!pending.isEmpty() && pending.getFirst().token().seq() <= readableSeq.getAsLong()) {
       try {
         if (!self.store().snapshots().reached(pending.getFirst().token())) {
           return;

@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Message.LeasedSeqs;
 import tessera.store.id.LogPosition;
+import tessera.store.read.Snapshots;
 
 /**
  * Ends the leases of old states in two steps. What no node has reported within one lease is
@@ -13,6 +15,9 @@ import tessera.store.id.LogPosition;
  *
  * <p>A node that falls silent may have begun reads that it will never report. So what was open then
  * is kept for a lease. It closes as usual, or one silence after another would keep it for ever.
+ *
+ * <p>With partitions a use in any group keeps a state open, and none is reclaimed past the {@link
+ * PinHorizon}.
  */
 final class PinLeases {
   /** Allows for the news to go down the tree and a report to come up, one heartbeat a level. */
@@ -27,6 +32,9 @@ final class PinLeases {
   private final Window open = new Window();
   private final Window inDoubt = new Window();
   private LogPosition closingBefore = LogPosition.START;
+  private LeasedSeqs ofOwnGroup = new LeasedSeqs(0, 0, 0);
+  private long usedAnywhereSeq;
+  private long horizonSeq;
 
   /** A new primary has not heard what is in use, so it begins with a lease on everything. */
   PinLeases(LocalNode self) {
@@ -46,14 +54,34 @@ final class PinLeases {
   LogPosition advance(Duration lease, boolean silence) {
     // It has been in force until now, even if this node has stood still.
     open.add(closingBefore);
-    closingBefore = used.oldestWithin(lease);
+    LogPosition leased = used.oldestWithin(lease);
+    closingBefore = noLaterThan(usedAnywhereSeq, leased);
     LogPosition readable = open.oldestWithin(ROUND_TRIP).min(closingBefore);
     inDoubt.add(silence ? readable : NOTHING);
-    return readable.min(inDoubt.oldestWithin(lease.plus(ROUND_TRIP)));
+    LogPosition kept = readable.min(inDoubt.oldestWithin(lease.plus(ROUND_TRIP)));
+    Snapshots snapshots = self.store().snapshots();
+    ofOwnGroup = new LeasedSeqs(snapshots.seqAt(leased), snapshots.seqAt(kept), horizonSeq);
+    return noLaterThan(horizonSeq, kept);
+  }
+
+  LeasedSeqs ofOwnGroup() {
+    return ofOwnGroup;
+  }
+
+  /** Takes the primary's word on all the groups. */
+  void hear(LeasedSeqs ofAllGroups) {
+    usedAnywhereSeq = ofAllGroups.used();
+    horizonSeq = Math.max(horizonSeq, ofAllGroups.horizon());
+  }
+
+  private LogPosition noLaterThan(long seq, LogPosition own) {
+    return self.group().isPartitioned() ? own.min(self.store().snapshots().positionOf(seq)) : own;
   }
 
   LogPosition closingBefore() {
-    return closingBefore;
+    return horizonSeq == 0
+        ? closingBefore
+        : closingBefore.max(self.store().snapshots().positionOf(horizonSeq));
   }
 
   private final class Window {

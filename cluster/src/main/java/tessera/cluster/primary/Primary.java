@@ -75,6 +75,7 @@ public final class Primary implements RoleState {
   private final @Nullable ForcedEpoch forcedEpoch;
   private final MergeGate merges;
   private final PinLeases pins;
+  private final VouchLink vouchLink;
   private final FormatUpgrader formats;
   private final PrimaryLease lease;
   private final FarZoneDetector farZoneDetector;
@@ -95,6 +96,7 @@ public final class Primary implements RoleState {
     Roster roster = claim.record().roster();
     this.lease = new PrimaryLease(self.loop());
     this.pins = new PinLeases(self);
+    this.vouchLink = new VouchLink(context, pins);
     this.farZoneDetector = new FarZoneDetector(self, context.poller());
     this.confirmations = new SentTimes(self.loop());
     this.confirming = new IntervalTimer(self, Duration.ofMillis(50));
@@ -243,6 +245,7 @@ public final class Primary implements RoleState {
       advance(handover);
     }
     builders.tick();
+    vouchLink.tick();
     formats.tick();
     farZoneDetector.tick();
   }
@@ -267,7 +270,7 @@ public final class Primary implements RoleState {
             new Handover(
                 request.successor(), self.now(), new IntervalTimer(self, Duration.ofMillis(500)));
       }
-      default -> {}
+      default -> vouchLink.onMessage(from, message);
     }
   }
 
@@ -351,9 +354,13 @@ public final class Primary implements RoleState {
       confirmedAt = self.now();
       try (Snapshot newest = store.snapshots().newest()) {
         context.freshness().vouched(new FreshnessProof(newest.token(), ageNanos.getAsLong()));
-        context
-            .latest()
-            .answered(new Message.Latest(id, newest.token(), store.committed().position()));
+        if (self.group().ordersWrites()) {
+          Long round = self.group().isPartitioned() ? store.committedRound() : null;
+          context
+              .latest()
+              .answered(
+                  new Message.Latest(id, newest.token(), store.committed().position(), round));
+        }
       }
     }
   }

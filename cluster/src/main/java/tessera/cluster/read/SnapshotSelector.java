@@ -9,8 +9,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.fresh.Freshness;
 import tessera.cluster.fresh.LatestTokenQueries;
+import tessera.cluster.fresh.ReadPoint;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.store.id.Epoch;
@@ -32,7 +32,7 @@ public final class SnapshotSelector {
   private static final long NO_TIMER = Long.MAX_VALUE;
 
   private final LocalNode self;
-  private final Freshness freshness;
+  private final ReadPoint point;
   private final LatestTokenQueries latest;
   private final long startNanos;
 
@@ -51,9 +51,9 @@ public final class SnapshotSelector {
   /** The newest snapshot before the store last started over. Reads never go back behind it. */
   private volatile long floorSeq;
 
-  public SnapshotSelector(LocalNode self, Freshness freshness, LatestTokenQueries latest) {
+  public SnapshotSelector(LocalNode self, ReadPoint point, LatestTokenQueries latest) {
     this.self = self;
-    this.freshness = freshness;
+    this.point = point;
     this.latest = latest;
     this.startNanos = self.loop().nanos();
   }
@@ -101,6 +101,7 @@ public final class SnapshotSelector {
   /** Call it when the node moves to a new cluster. */
   public void forgetFloor() {
     floorSeq = 0;
+    point.forgetSeqs();
   }
 
   private long nowNanos() {
@@ -128,7 +129,7 @@ public final class SnapshotSelector {
   }
 
   private void requireServing(ReadConsistency terms) {
-    if (freshness.isServing()) {
+    if (point.isServing()) {
       return;
     }
     // However far behind this node is, a snapshot that it knows reclaimed is gone everywhere.
@@ -148,11 +149,12 @@ public final class SnapshotSelector {
           "at: must be the token that a read returned. This cluster was made from another, in which the same number may name other listings");
     }
     for (Token token : terms.tokens()) {
-      if (!snapshots.reached(token)) {
+      if (!snapshots.reached(token) || token.seq() > point.seqLimit()) {
         return false;
       }
     }
-    return terms.at().isEmpty() || terms.at().getAsLong() <= snapshots.newestSeq();
+    return terms.at().isEmpty()
+        || terms.at().getAsLong() <= Math.min(snapshots.newestSeq(), point.seqLimit());
   }
 
   private boolean isClosing(ReadConsistency terms) {
@@ -164,7 +166,8 @@ public final class SnapshotSelector {
     if (terms.at().isPresent()) {
       return snapshots.at(terms.at().getAsLong());
     }
-    Snapshot newest = snapshots.newest();
+    long limit = point.seqLimit();
+    Snapshot newest = limit == ReadPoint.NO_LIMIT ? snapshots.newest() : pinCommon(limit);
     if (newest.token().seq() < floorSeq) {
       newest.close();
       throw lagging();
@@ -172,10 +175,27 @@ public final class SnapshotSelector {
     return newest;
   }
 
+  /** Its client did not name it, and would not try again if told that it has expired. */
+  private Snapshot pinCommon(long seq) {
+    Snapshots snapshots = self.store().snapshots();
+    try {
+      Snapshot common = snapshots.at(seq);
+      if (!snapshots.isClosing(seq)) {
+        return common;
+      }
+      // That was a use, which opens it again if it is still kept.
+      common.close();
+      throw Code.TOO_STALE.because("the lease of snapshot " + seq + " is ending");
+    } catch (Refusal gone) {
+      throw Code.TOO_STALE.because("the partitions have no snapshot in common: " + gone.detail());
+    }
+  }
+
   private final class Waiter {
     private final CompletableFuture<Snapshot> result = new CompletableFuture<>();
     private ReadConsistency terms;
     private LogPosition awaited = LogPosition.START;
+    private long awaitedRound;
     private long dueNanos;
     private long number;
 
@@ -208,7 +228,9 @@ public final class SnapshotSelector {
       if (terms.fresh()) {
         latest.find(
             found -> {
-              if (terms.wholeLog()) {
+              if (terms.wholeLog() && found.round() != null) {
+                awaitedRound = found.round();
+              } else if (terms.wholeLog()) {
                 awaited = found.committed();
               }
               terms = terms.freshAsOf(found.token());
@@ -250,7 +272,9 @@ public final class SnapshotSelector {
     }
 
     private boolean hasAllAwaited() {
-      return hasReached(terms) && !awaited.isAfter(self.store().committed().position());
+      return hasReached(terms)
+          && !awaited.isAfter(self.store().committed().position())
+          && awaitedRound <= self.store().committedRound();
     }
 
     private void timeOut() {

@@ -100,6 +100,11 @@ public final class Readiness {
         : Optional.ofNullable(leftBecause);
   }
 
+  /** Whether gatherers should choose this node over another of its partition. */
+  public boolean takesAsks() {
+    return condition != Condition.WITHDRAWN && serverHealth.isWarm();
+  }
+
   public Condition condition() {
     return condition;
   }

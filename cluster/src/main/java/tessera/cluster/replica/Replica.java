@@ -242,6 +242,9 @@ public final class Replica implements RoleState {
     if (probeAgeNanos.isEmpty()) {
       return;
     }
+    if (probeReply.primarysProof() != null) {
+      context.commonSeq().vouched(probeReply.primarysProof().olderBy(probeAgeNanos.getAsLong()));
+    }
     long ageNanos = Long.MAX_VALUE / 2;
     FreshnessProof proof = probeReply.proof();
     if (proof != null) {

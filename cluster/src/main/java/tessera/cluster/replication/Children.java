@@ -22,6 +22,7 @@ import tessera.cluster.env.Message.ParentStatus;
 import tessera.cluster.env.Message.Probe;
 import tessera.cluster.env.Message.ProbeReply;
 import tessera.cluster.env.Message.SubtreeReport;
+import tessera.cluster.fresh.CommonSeq;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.Member;
 import tessera.index.io.CorruptDataException;
@@ -45,6 +46,7 @@ public final class Children {
 
   private final LocalNode self;
   private final Freshness freshness;
+  private final CommonSeq commonSeq;
   private final Supplier<LogSource> source;
   private final Supplier<Condition> condition;
   private final Consumer<CorruptDataException> onDamage;
@@ -57,11 +59,13 @@ public final class Children {
   public Children(
       LocalNode self,
       Freshness freshness,
+      CommonSeq commonSeq,
       Supplier<LogSource> source,
       Supplier<Condition> condition,
       Consumer<CorruptDataException> onDamage) {
     this.self = self;
     this.freshness = freshness;
+    this.commonSeq = commonSeq;
     this.source = source;
     this.condition = condition;
     this.onDamage = onDamage;
@@ -182,7 +186,8 @@ public final class Children {
             self.store().retainedAfter(),
             above.offers(),
             parentStatus,
-            pinGossip.forChild()));
+            pinGossip.forChild(),
+            commonSeq.proof()));
   }
 
   /** Call it when the log or its commit point has moved. */

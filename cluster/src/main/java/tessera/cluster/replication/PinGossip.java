@@ -26,6 +26,7 @@ public final class PinGossip {
   private final LocalNode self;
   private final NavigableSet<Long> readBelow = new TreeSet<>();
   private final NavigableMap<Long, Long> heardAt = new TreeMap<>();
+  private List<Long> lastTaken = List.of();
 
   PinGossip(LocalNode self) {
     this.self = self;
@@ -37,7 +38,13 @@ public final class PinGossip {
     List<Long> read = readBelow.stream().limit(MOST_READ).toList();
     readBelow.clear();
     self.store().snapshots().noteRead(read);
+    lastTaken = read;
     return read;
+  }
+
+  /** What that last gave, which a builder passes on to the primary. */
+  public List<Long> lastTaken() {
+    return lastTaken;
   }
 
   /** Takes the parent's word, and returns whether states that were closing are open again. */
@@ -49,21 +56,22 @@ public final class PinGossip {
     return before.isAfter(now);
   }
 
-  void onReport(Collection<Long> read) {
+  public void onReport(Collection<Long> read) {
     readBelow.addAll(read);
     while (readBelow.size() > MOST_READ) {
       readBelow.removeLast();
     }
   }
 
-  SnapshotPins forChild() {
+  public SnapshotPins forChild() {
     forgetOld();
     return new SnapshotPins(
         self.store().snapshots().closingBefore(),
         heardAt.keySet().stream().limit(MOST_READ).toList());
   }
 
-  private void spread(List<Long> read) {
+  /** Takes reads that have come down. */
+  public void spread(List<Long> read) {
     self.store().snapshots().noteRead(read);
     forgetOld();
     read.forEach(seq -> heardAt.put(seq, self.now()));

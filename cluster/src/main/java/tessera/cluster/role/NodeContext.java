@@ -4,6 +4,7 @@ import tessera.cluster.env.CoordinatorClient;
 import tessera.cluster.env.LinkCongestion;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.NodePoller;
+import tessera.cluster.fresh.CommonSeq;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.fresh.LatestTokenQueries;
 import tessera.cluster.replication.BlobFetcher;
@@ -19,6 +20,7 @@ public record NodeContext(
     NodePoller poller,
     LinkCongestion congestion,
     Freshness freshness,
+    CommonSeq commonSeq,
     LatestTokenQueries latest,
     Children children,
     RecordAssembler assembler,

@@ -44,7 +44,8 @@ public final class RunningNode implements AutoCloseable {
     network = PeerNetwork.bind(options.listenForPeers, options.peerTls, loop::execute);
     coordinator =
         new ZooKeeperCoordinator(options.coordinators, options.coordinatorTls, loop::execute);
-    var environment = new Environment(loop, disk, network, coordinator, new SecureRandom());
+    var environment =
+        new Environment(loop, disk, network, network.asks(), coordinator, new SecureRandom());
     node =
         CompletableFuture.supplyAsync(
             () -> {

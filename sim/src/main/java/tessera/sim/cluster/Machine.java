@@ -148,6 +148,7 @@ public final class Machine {
             next,
             disk,
             cluster.network().from(name(), this::isOlderThan),
+            cluster.network().asks().from(name(), next),
             coordinator,
             world.dice().fork());
     next.runNow(() -> startNode(environment));

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Network;
 import tessera.cluster.env.Network.Door;
@@ -29,8 +30,20 @@ public final class SimulatedNetwork {
   /** Peers reconnect about once a second, and a short queue holds 128 connections. */
   private static final Duration UNTIL_THE_ACCEPT_QUEUE_FILLS = Duration.ofMinutes(2);
 
-  /** A message on its way, on one of the connections of its channel. */
-  public record Packet(String from, String to, Envelope envelope, int stripe) {
+  /** What an ask or its reply does where it arrives, or where that is refused. */
+  public record Errand(Runnable arrive, Runnable refused) {}
+
+  /**
+   * A message on its way, on one of the connections of its channel.
+   *
+   * @param errand if there is one, the message only stands for it, and is never delivered
+   */
+  public record Packet(
+      String from, String to, Envelope envelope, int stripe, @Nullable Errand errand) {
+    Packet(String from, String to, Envelope envelope, int stripe) {
+      this(from, to, envelope, stripe, null);
+    }
+
     public Message message() {
       return envelope.message();
     }
@@ -71,6 +84,7 @@ public final class SimulatedNetwork {
   private final Map<Link, Long> lastArrivalNanos = new HashMap<>();
   private final Map<String, Crossing> crossings = new HashMap<>();
   private final List<Rule> rules = new ArrayList<>();
+  private final SimulatedAsks asks = new SimulatedAsks(this);
   private Consumer<Packet> observer = _ -> {};
   private long latencyNanos = 200_000;
 
@@ -122,6 +136,15 @@ public final class SimulatedNetwork {
         }
       }
     };
+  }
+
+  public SimulatedAsks asks() {
+    return asks;
+  }
+
+  /** Sends an ask or a reply, on a connection that carries nothing else. */
+  void carry(String from, String to, boolean isHeavy, Runnable arrive, Runnable refused) {
+    route(new Packet(from, to, pollFrom(from), isHeavy ? -2 : -1, new Errand(arrive, refused)));
   }
 
   public void listen(String address, Loop loop, Network.Listener listener) {
@@ -221,11 +244,8 @@ public final class SimulatedNetwork {
 
   /** A connection fails wherever a fault would meet a poll. */
   private Door door(String from, String to) {
-    var poll =
-        new Envelope(
-            0, new Member(from, 0, 0, from, from, ""), Epoch.NONE, new Message.AskNodeReport(0));
     for (Rule rule : rules) {
-      if (rule.chosen.test(new Packet(from, to, poll, 0))) {
+      if (rule.chosen.test(new Packet(from, to, pollFrom(from), 0))) {
         return rule.door;
       }
     }
@@ -237,6 +257,11 @@ public final class SimulatedNetwork {
             && loop.hasBeenPausedFor(UNTIL_THE_ACCEPT_QUEUE_FILLS)
         ? Door.UNKNOWN
         : Door.OPEN;
+  }
+
+  private static Envelope pollFrom(String from) {
+    return new Envelope(
+        0, new Member(from, 0, 0, from, from, ""), Epoch.NONE, new Message.AskNodeReport(0));
   }
 
   private void send(Packet packet) {
@@ -266,7 +291,12 @@ public final class SimulatedNetwork {
 
   private void arrive(Packet packet) {
     Endpoint endpoint = endpoints.get(packet.to());
-    if (endpoint != null) {
+    Errand errand = packet.errand();
+    if (errand != null && endpoint != null) {
+      endpoint.loop().execute(errand.arrive());
+    } else if (errand != null && refusing.contains(packet.to())) {
+      errand.refused().run();
+    } else if (endpoint != null) {
       endpoint.loop().execute(() -> endpoint.listener().received(packet.envelope()));
     } else if (refusing.contains(packet.to())) {
       hintDisconnected(packet.from(), packet.to());

@@ -355,6 +355,18 @@ public final class SnapshotRegistry implements Snapshots {
   }
 
   @Override
+  public long seqAt(LogPosition position) {
+    Map.Entry<LogPosition, SnapshotState> kept = byPosition.floorEntry(position);
+    return kept == null ? 0 : kept.getValue().manifest().seq();
+  }
+
+  @Override
+  public LogPosition positionOf(long seq) {
+    Map.Entry<Long, SnapshotState> kept = newestBySeq.floorEntry(seq);
+    return kept == null ? LogPosition.START : kept.getValue().manifest().position();
+  }
+
+  @Override
   public LogPosition takeOldestUsed() {
     SnapshotState latest = newest;
     if (latest == null) {

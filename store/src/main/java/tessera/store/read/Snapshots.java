@@ -41,6 +41,12 @@ public interface Snapshots {
   /** The clusters that this one descends from, oldest first. */
   List<AncestorCluster> ancestors();
 
+  /** The number of the last kept state at or before a position, or 0. */
+  long seqAt(LogPosition position);
+
+  /** The position of the last kept state with this number or a lower, or the log's start. */
+  LogPosition positionOf(long seq);
+
   /** The oldest position that is pinned now, or was pinned or the newest since the last call. */
   LogPosition takeOldestUsed();
 

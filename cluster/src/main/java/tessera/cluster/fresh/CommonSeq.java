@@ -1,0 +1,72 @@
+package tessera.cluster.fresh;
+
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Message.FreshnessProof;
+
+/**
+ * The seq at which this node's clients read, and how far that may be behind. With partitions it is
+ * one that all of them have reached. It never falls, and only the cluster's primary vouches for it:
+ * a builder's vouch speaks for its own group's log, which may lack an acknowledged round.
+ */
+public final class CommonSeq implements ReadPoint {
+  private final LocalNode self;
+  private final Freshness ofGroup;
+  private final Freshness ofCluster;
+  private volatile long seq = -1;
+
+  public CommonSeq(LocalNode self, Freshness ofGroup) {
+    this.self = self;
+    this.ofGroup = ofGroup;
+    this.ofCluster = new Freshness(self, () -> seq, "reads across partitions");
+  }
+
+  @Override
+  public long seqLimit() {
+    return self.group().isPartitioned() ? seq : NO_LIMIT;
+  }
+
+  @Override
+  public boolean isServing() {
+    return ofGroup.isServing() && (!self.group().isPartitioned() || ofCluster.isServing());
+  }
+
+  /** See {@link Freshness#lagNanos}. */
+  public long lagNanos() {
+    return self.group().isPartitioned() ? ofCluster.lagNanos() : ofGroup.lagNanos();
+  }
+
+  /** Hears that this node and one of each partition have a seq. Returns whether it is a new one. */
+  public boolean raiseTo(long reached) {
+    if (reached <= seq) {
+      return false;
+    }
+    seq = reached;
+    update();
+    return true;
+  }
+
+  /** Takes the primary's vouch, whose age is counted up to now. */
+  public void vouched(FreshnessProof proof) {
+    ofCluster.vouched(proof);
+  }
+
+  /** The primary's newest vouch, if this node's children have no other way to hear it. */
+  public @Nullable FreshnessProof proof() {
+    return self.group().ordersWrites() ? null : ofCluster.proof();
+  }
+
+  /** Call it as time passes, if there are partitions. */
+  public void update() {
+    if (self.group().ordersWrites()) {
+      ofCluster.takeVouchOf(ofGroup);
+    }
+    ofCluster.update();
+  }
+
+  @Override
+  public void forgetSeqs() {
+    ofCluster.forget();
+    seq = -1;
+  }
+}

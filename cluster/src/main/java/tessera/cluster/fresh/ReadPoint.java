@@ -1,0 +1,17 @@
+package tessera.cluster.fresh;
+
+/** Whether reads may be served, and how far into this node's store they may see. Any thread. */
+public interface ReadPoint {
+  long NO_LIMIT = Long.MAX_VALUE;
+
+  /** A read must ask before it takes its snapshot. */
+  boolean isServing();
+
+  /** The newest snapshot that a read may have, or {@link #NO_LIMIT} for the store's newest. */
+  default long seqLimit() {
+    return NO_LIMIT;
+  }
+
+  /** Call it on the loop when the node moves to a new cluster. */
+  default void forgetSeqs() {}
+}

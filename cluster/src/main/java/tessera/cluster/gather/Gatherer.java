@@ -1,0 +1,139 @@
+package tessera.cluster.gather;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.api.Ask;
+import tessera.cluster.api.Partitions;
+import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.env.AskNetwork;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.fresh.CommonSeq;
+import tessera.cluster.group.Member;
+import tessera.cluster.read.SnapshotSelector;
+import tessera.cluster.role.NodeContext;
+import tessera.index.Refusal;
+import tessera.store.id.Token;
+import tessera.store.read.Snapshot;
+
+/** A node's part in reads across partitions. With one partition it does nothing. */
+public final class Gatherer implements Partitions {
+  /** A spare may be a little behind the node from which the seq was learned. */
+  private static final Duration PATIENCE = Duration.ofMillis(250);
+
+  private final LocalNode self;
+  private final AskNetwork network;
+  private final CommonSeq common;
+  private final SnapshotSelector clientReads;
+  private final SnapshotSelector ownReads;
+  private final Watchers watchers;
+  private final Row row;
+  private final Wave.Shared waves;
+  private volatile Ask.@Nullable Answerer answerer;
+
+  /**
+   * @param clientReads woken when the common seq rises
+   * @param isReady whether other nodes should choose this one
+   */
+  public Gatherer(
+      NodeContext context,
+      AskNetwork network,
+      SnapshotSelector clientReads,
+      BooleanSupplier isReady) {
+    this.self = context.self();
+    this.network = network;
+    this.common = context.commonSeq();
+    this.clientReads = clientReads;
+    this.ownReads = new SnapshotSelector(self, context.freshness(), context.latest());
+    this.watchers =
+        new Watchers(self, context.freshness(), () -> answerer != null && isReady.getAsBoolean());
+    this.row = new Row(self, this::routeTo, this::onReached);
+    this.waves = new Wave.Shared(self.loop(), network, row::nodesOf, new HedgePolicy());
+  }
+
+  /** Has other nodes' asks answered from now on. */
+  public void listen() {
+    network.answerWith(this::answer);
+  }
+
+  /** On the loop. */
+  public void tick() {
+    if (self.group().isPartitioned()) {
+      watchers.update();
+      row.tick();
+      common.update();
+    }
+  }
+
+  /** Call it on the loop after each commit. */
+  public void wake() {
+    if (self.group().isPartitioned()) {
+      ownReads.wake();
+      watchers.update();
+      row.update();
+      common.update();
+    }
+  }
+
+  @Override
+  public int count() {
+    return self.group().partitions();
+  }
+
+  @Override
+  public CompletableFuture<byte[][]> ask(
+      Ask.Kind kind, Token snapshot, boolean isNamedByClient, byte[][] bodies) {
+    List<Ask> asks = new ArrayList<>(bodies.length);
+    for (int partition = 0; partition < bodies.length; partition++) {
+      if (bodies[partition] != null) {
+        asks.add(new Ask(kind, partition, snapshot, bodies[partition]));
+      }
+    }
+    return new Wave(waves, bodies.length, asks, isNamedByClient).start();
+  }
+
+  @Override
+  public void answerWith(Ask.Answerer answerer) {
+    this.answerer = answerer;
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> pin(Ask ask) {
+    Token snapshot = ask.snapshot();
+    return ownReads.read(
+        new ReadConsistency(List.of(snapshot), OptionalLong.of(snapshot.seq()), false, PATIENCE));
+  }
+
+  private void onReached(long seq) {
+    if (common.raiseTo(seq)) {
+      clientReads.wake();
+    }
+  }
+
+  private Ask.Answerer routeTo(Member node) {
+    return node.equals(self.member()) ? this::answer : ask -> network.ask(node.peer(), ask);
+  }
+
+  private CompletableFuture<byte[]> answer(Ask ask) {
+    if (ask.snapshot().clusterId() != self.store().clusterId()
+        || ask.partition() != self.group().partition()) {
+      return refuse("does not hold that partition");
+    }
+    if (ask.kind() == Ask.Kind.WATCH) {
+      var reply = new CompletableFuture<byte[]>();
+      self.loop().execute(() -> watchers.add(ask.snapshot().seq(), reply));
+      return reply;
+    }
+    Ask.Answerer server = answerer;
+    return server == null ? refuse("is starting") : server.answer(ask);
+  }
+
+  private CompletableFuture<byte[]> refuse(String why) {
+    return CompletableFuture.failedFuture(
+        Refusal.Code.UNAVAILABLE.because("node " + self.name() + " " + why));
+  }
+}

@@ -1,0 +1,162 @@
+package tessera.cluster.gather;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import tessera.cluster.api.Ask;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.group.Member;
+import tessera.store.id.GroupId;
+
+/**
+ * Chooses the node of each partition that this one asks, and keeps a spare in view. On the loop.
+ */
+final class Row {
+  /** A node that trails this one by more gives way to one that does not. */
+  private static final Duration MOST_BEHIND = Duration.ofMillis(400);
+
+  /** The chosen node and its spare. */
+  private static final int WATCHED_IF_WELL = 2;
+
+  private record OwnSeq(long seq, long at) {}
+
+  private final LocalNode self;
+  private final Function<Member, Ask.Answerer> routes;
+  private final LongConsumer onReached;
+  private final Deque<OwnSeq> ownSeqs = new ArrayDeque<>();
+  private final Comparator<Peer> bestFirst =
+      Comparator.<Peer, Boolean>comparing(peer -> !peer.isUp())
+          .thenComparingLong(peer -> -Math.min(peer.progress().seq(), expectedSeq()))
+          .thenComparing(Peer::isFar)
+          .thenComparing(peer -> !peer.progress().isReady());
+  private List<Member> ownGroup = List.of();
+  private volatile List<Column> columns = List.of();
+
+  /**
+   * @param onReached told of a seq that this node and all the chosen ones have
+   */
+  Row(LocalNode self, Function<Member, Ask.Answerer> routes, LongConsumer onReached) {
+    this.self = self;
+    this.routes = routes;
+    this.onReached = onReached;
+  }
+
+  /** Any thread. A partition's nodes, the best first. */
+  List<Peer> nodesOf(int partition) {
+    return columns.get(partition).ranked;
+  }
+
+  void tick() {
+    if (columns.isEmpty()) {
+      columns = self.group().partitionGroups().stream().map(Column::new).toList();
+    }
+    ownSeqs.add(new OwnSeq(self.store().snapshots().newestSeq(), self.now()));
+    while (self.passed(MOST_BEHIND, ownSeqs.element().at) && ownSeqs.size() > 1) {
+      ownSeqs.remove();
+    }
+    List<Member> before = ownGroup;
+    ownGroup = membersOf(self.group());
+    boolean hasMoved = !ownGroup.equals(before);
+    columns.forEach(column -> column.tick(hasMoved));
+    update();
+  }
+
+  /** Call it after each commit. */
+  void update() {
+    if (columns.isEmpty()) {
+      return;
+    }
+    long least = self.store().snapshots().newestSeq();
+    for (Column column : columns) {
+      least = Math.min(least, column.seq());
+    }
+    onReached.accept(least);
+  }
+
+  private long expectedSeq() {
+    return ownSeqs.element().seq;
+  }
+
+  /** This run stands for its name, whatever the registry says. */
+  private List<Member> membersOf(GroupId group) {
+    List<Member> members = new ArrayList<>(self.directory().members(group));
+    members.removeIf(member -> member.name().equals(self.name()));
+    if (group.equals(self.group())) {
+      members.add(self.member());
+    }
+    return members;
+  }
+
+  /** One partition's nodes. */
+  private final class Column {
+    private final GroupId group;
+    private List<Member> members = List.of();
+    private List<Peer> preferred = List.of();
+    private volatile List<Peer> ranked = List.of();
+
+    Column(GroupId group) {
+      this.group = group;
+    }
+
+    long seq() {
+      return ranked.isEmpty() ? Progress.UNKNOWN.seq() : ranked.getFirst().progress().seq();
+    }
+
+    void tick(boolean hasMoved) {
+      List<Member> listed = membersOf(group);
+      // Reads need no coordinator, so a node whose session has ended is kept while it answers.
+      for (Peer peer : preferred) {
+        if (peer.isUp() && listed.stream().noneMatch(peer.member()::sharesAddressWith)) {
+          listed.add(peer.member());
+        }
+      }
+      if (hasMoved || !listed.equals(members)) {
+        members = listed;
+        regroup();
+      }
+      preferred.forEach(Peer::tick);
+      ranked = preferred.stream().sorted(bestFirst).toList();
+      watchChosen();
+      int well = 0;
+      for (int i = 0; i < preferred.size() && well < WATCHED_IF_WELL; i++) {
+        preferred.get(i).watch(/* closely= */ false);
+        well += isWell(preferred.get(i)) ? 1 : 0;
+      }
+    }
+
+    private boolean isWell(Peer peer) {
+      Progress progress = peer.progress();
+      return peer.isUp() && !peer.isFar() && progress.isReady() && progress.seq() >= expectedSeq();
+    }
+
+    private void watchChosen() {
+      if (!ranked.isEmpty()) {
+        ranked.getFirst().watch(/* closely= */ true);
+      }
+    }
+
+    private void onNews() {
+      watchChosen();
+      update();
+    }
+
+    private void regroup() {
+      Map<Member, Peer> known = new LinkedHashMap<>();
+      preferred.forEach(peer -> known.put(peer.member(), peer));
+      List<Peer> next = new ArrayList<>();
+      for (Member member : Preference.of(self.member(), ownGroup, members)) {
+        Peer peer = known.remove(member);
+        next.add(peer == null ? new Peer(self, member, routes.apply(member), this::onNews) : peer);
+      }
+      known.values().forEach(Peer::close);
+      preferred = next;
+    }
+  }
+}

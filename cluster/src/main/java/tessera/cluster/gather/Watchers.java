@@ -1,0 +1,53 @@
+package tessera.cluster.gather;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.fresh.Freshness;
+import tessera.index.Refusal;
+
+/**
+ * Tells the gatherers that watch this node of each new seq, and else that it lives. On the loop.
+ */
+final class Watchers {
+  private static final Duration LONGEST_WAIT = Duration.ofMillis(100);
+
+  private record Watch(long knownSeq, long since, CompletableFuture<byte[]> reply) {}
+
+  private final LocalNode self;
+  private final Freshness freshness;
+  private final BooleanSupplier isReady;
+  private final List<Watch> waiting = new ArrayList<>();
+
+  Watchers(LocalNode self, Freshness freshness, BooleanSupplier isReady) {
+    this.self = self;
+    this.freshness = freshness;
+    this.isReady = isReady;
+  }
+
+  void add(long knownSeq, CompletableFuture<byte[]> reply) {
+    var watch = new Watch(knownSeq, self.now(), reply);
+    if (!answerIfDue(watch)) {
+      waiting.add(watch);
+    }
+  }
+
+  /** Call it after each commit and as time passes. */
+  void update() {
+    waiting.removeIf(this::answerIfDue);
+  }
+
+  private boolean answerIfDue(Watch watch) {
+    long seq = self.store().snapshots().newestSeq();
+    if (!freshness.isServing()) {
+      watch.reply.completeExceptionally(
+          Refusal.Code.LAGGING.because("node " + self.name() + " is not serving"));
+    } else if (seq != watch.knownSeq || self.passed(LONGEST_WAIT, watch.since)) {
+      watch.reply.complete(new Progress(seq, isReady.getAsBoolean()).encode());
+    }
+    return watch.reply.isDone();
+  }
+}

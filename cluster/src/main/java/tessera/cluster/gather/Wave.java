@@ -1,0 +1,237 @@
+package tessera.cluster.gather;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.api.Ask;
+import tessera.cluster.env.AskNetwork;
+import tessera.index.Refusal;
+import tessera.index.Refusal.Code;
+import tessera.index.memory.HeapPool;
+import tessera.store.env.Loop;
+
+/**
+ * One ask for each of some partitions, until all are answered or one cannot be. An ask goes on to
+ * another node of its partition when its node fails, falls silent or lags the other partitions.
+ * Thread-safe.
+ */
+final class Wave {
+  /** What all the waves of a node share. */
+  record Shared(Loop loop, AskNetwork network, IntFunction<List<Peer>> nodes, HedgePolicy hedges) {}
+
+  private static final int MOST_TRIES = 4;
+  private static final long UNCOUNTED_BYTES = 256 << 10;
+  private static final long LONGEST_CHECK_NANOS = MILLISECONDS.toNanos(100);
+  private static final long SHORTEST_CHECK_NANOS = MILLISECONDS.toNanos(1);
+
+  /** How long a node that is not known to be up is waited for. */
+  private static final long DOUBT_NANOS = MILLISECONDS.toNanos(400);
+
+  /** The same, if there is nobody else to ask. */
+  private static final long LAST_HOPE_NANOS = SECONDS.toNanos(2);
+
+  /** Past any partition's own deadline, so that only a lost reply meets it. */
+  private static final long DEADLINE_NANOS = SECONDS.toNanos(12);
+
+  private record Try(Peer peer, long askedNanos, CompletableFuture<byte[]> reply) {}
+
+  private final Shared shared;
+  private final boolean isHeavy;
+  private final boolean isNamedByClient;
+  private final List<Leg> legs = new ArrayList<>();
+  private final byte[][] replies;
+  private final CompletableFuture<byte[][]> result = new CompletableFuture<>();
+  private final HeapPool.Account heap;
+  private final long startNanos;
+  private int answered;
+
+  /** How long it took until half of the partitions had answered. */
+  private long medianNanos = Long.MAX_VALUE / 2;
+
+  /**
+   * @param asks at least one, all of one kind
+   * @param isNamedByClient whether the client chose the snapshot, and so may hear that it expired
+   */
+  Wave(Shared shared, int partitions, List<Ask> asks, boolean isNamedByClient) {
+    this.shared = shared;
+    this.isHeavy = asks.getFirst().kind().isHeavy();
+    this.isNamedByClient = isNamedByClient;
+    this.replies = new byte[partitions][];
+    this.heap = shared.loop.heap().open(UNCOUNTED_BYTES);
+    this.startNanos = shared.loop.nanos();
+    asks.forEach(ask -> legs.add(new Leg(ask)));
+  }
+
+  CompletableFuture<byte[][]> start() {
+    shared.hedges.earn(legs.size());
+    var _ = result.handle((_, _) -> end());
+    legs.forEach(this::begin);
+    checkAfter(isHeavy ? LONGEST_CHECK_NANOS : shared.hedges.usualNanos());
+    return result;
+  }
+
+  /** One at a time, so that an I/O thread with an early reply does not wait for them all. */
+  private synchronized void begin(Leg leg) {
+    if (!result.isDone() && !leg.tryAnother()) {
+      fail(leg.unanswered());
+    }
+  }
+
+  private synchronized boolean end() {
+    legs.forEach(Leg::withdraw);
+    heap.close();
+    return true;
+  }
+
+  private void checkAfter(long nanos) {
+    if (!result.isDone()) {
+      shared.network.schedule(Duration.ofNanos(nanos), this::check);
+    }
+  }
+
+  private synchronized void check() {
+    long nowNanos = shared.loop.nanos();
+    for (Leg leg : legs) {
+      if (!result.isDone() && !leg.isOver) {
+        leg.check(nowNanos);
+      }
+    }
+    checkAfter(Math.clamp((nowNanos - startNanos) / 4, SHORTEST_CHECK_NANOS, LONGEST_CHECK_NANOS));
+  }
+
+  /** A search that is slow in every partition would be as slow on another row. */
+  private boolean isLate(long nowNanos) {
+    return nowNanos - startNanos
+        > 2 * (legs.size() == 1 ? shared.hedges.usualNanos() : medianNanos);
+  }
+
+  private void take(int partition, byte[] reply, long nowNanos) {
+    replies[partition] = reply;
+    if (++answered == Math.ceilDiv(legs.size(), 2)) {
+      medianNanos = nowNanos - startNanos;
+    }
+    if (!heap.add(reply.length)) {
+      fail(Code.OVERLOADED.because("this node has too little memory free for so large a read"));
+    } else if (answered == legs.size()) {
+      if (!isHeavy) {
+        shared.hedges.waveTook(nowNanos - startNanos);
+      }
+      result.complete(replies);
+    }
+  }
+
+  private void fail(Refusal refusal) {
+    result.completeExceptionally(refusal);
+  }
+
+  /** One partition's ask. Its methods run under the wave's lock. */
+  private final class Leg {
+    private final Ask ask;
+    private final List<Peer> tried = new ArrayList<>(2);
+    private final List<Try> open = new ArrayList<>(2);
+    private boolean isHedged;
+    private boolean isOver;
+
+    Leg(Ask ask) {
+      this.ask = ask;
+    }
+
+    boolean tryAnother() {
+      return tryFirst(peer -> peer.isUp() && !peer.isStalled() && !peer.isFar())
+          || tryFirst(_ -> true);
+    }
+
+    private boolean tryFirst(Predicate<Peer> isSuitable) {
+      for (Peer peer : shared.nodes.apply(ask.partition())) {
+        if (tried.size() < MOST_TRIES && !tried.contains(peer) && isSuitable.test(peer)) {
+          var sent = new Try(peer, shared.loop.nanos(), peer.ask(ask));
+          tried.add(peer);
+          open.add(sent);
+          var _ = sent.reply.handle((reply, failure) -> onEnd(sent, reply, failure));
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private boolean tryWithinBudget() {
+      return tryFirst(
+          peer -> peer.isUp() && !peer.isStalled() && !peer.isFar() && shared.hedges.trySpend());
+    }
+
+    private Try onEnd(Try ended, byte[] reply, @Nullable Throwable failure) {
+      synchronized (Wave.this) {
+        if (!isOver) {
+          open.remove(ended);
+          if (failure == null) {
+            onReply(ended, reply);
+          } else {
+            onRefusal(failure instanceof Refusal refusal ? refusal : unanswered());
+          }
+        }
+        return ended;
+      }
+    }
+
+    private void onReply(Try winner, byte[] reply) {
+      long nowNanos = shared.loop.nanos();
+      winner.peer.replied(nowNanos);
+      for (Try loser : open) {
+        if (loser.askedNanos - winner.askedNanos < 0) {
+          loser.peer.overtaken(loser.askedNanos);
+        }
+      }
+      withdraw();
+      take(ask.partition(), reply, nowNanos);
+    }
+
+    private void onRefusal(Refusal refusal) {
+      if (refusal.code() == Code.SNAPSHOT_EXPIRED && !isNamedByClient) {
+        fail(Code.TOO_STALE.because(refusal.detail()).at(place()));
+      } else if (!refusal.code().retryable()) {
+        fail(refusal);
+      } else if (open.isEmpty()
+          && !(refusal.code() == Code.OVERLOADED ? tryWithinBudget() : tryAnother())) {
+        fail(refusal.at(place()));
+      }
+    }
+
+    void check(long nowNanos) {
+      if (nowNanos - startNanos > DEADLINE_NANOS) {
+        fail(unanswered());
+      } else if (hasOnlyDoubtsFor(DOUBT_NANOS, nowNanos)) {
+        if (!tryAnother() && hasOnlyDoubtsFor(LAST_HOPE_NANOS, nowNanos)) {
+          fail(unanswered());
+        }
+      } else if (!isHeavy && !isHedged && isLate(nowNanos)) {
+        isHedged = tryWithinBudget();
+      }
+    }
+
+    private boolean hasOnlyDoubtsFor(long nanos, long nowNanos) {
+      return open.stream()
+          .allMatch(sent -> !sent.peer.isUp() && nowNanos - sent.askedNanos > nanos);
+    }
+
+    void withdraw() {
+      isOver = true;
+      open.forEach(sent -> sent.reply.cancel(false));
+      open.clear();
+    }
+
+    Refusal unanswered() {
+      return Code.UNAVAILABLE.because("none of its nodes answers").at(place());
+    }
+
+    private String place() {
+      return "partition " + ask.partition();
+    }
+  }
+}

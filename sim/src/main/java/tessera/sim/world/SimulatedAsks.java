@@ -1,0 +1,78 @@
+package tessera.sim.world;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import tessera.cluster.api.Ask;
+import tessera.cluster.env.AskNetwork;
+import tessera.index.Refusal;
+import tessera.store.env.Loop;
+
+/**
+ * Asks between addresses. They and their replies meet the faults of the {@link SimulatedNetwork}.
+ */
+public final class SimulatedAsks {
+  private final SimulatedNetwork network;
+  private final Map<String, Ask.Answerer> answerers = new HashMap<>();
+
+  SimulatedAsks(SimulatedNetwork network) {
+    this.network = network;
+  }
+
+  /** As the process at this address sees them. */
+  public AskNetwork from(String address, Loop process) {
+    return new AskNetwork() {
+      @Override
+      public CompletableFuture<byte[]> ask(String to, Ask ask) {
+        var call = new Call(address, process, to);
+        network.carry(address, to, ask.kind().isHeavy(), () -> call.arrive(ask), call::refused);
+        return call.result;
+      }
+
+      @Override
+      public void answerWith(Ask.Answerer answerer) {
+        answerers.put(address, answerer);
+      }
+
+      @Override
+      public void schedule(Duration delay, Runnable task) {
+        process.schedule(delay, task);
+      }
+    };
+  }
+
+  private final class Call {
+    private final String from;
+    private final Loop asker;
+    private final String to;
+    private final CompletableFuture<byte[]> result = new CompletableFuture<>();
+
+    Call(String from, Loop asker, String to) {
+      this.from = from;
+      this.asker = asker;
+      this.to = to;
+    }
+
+    void arrive(Ask ask) {
+      var _ =
+          answerers
+              .getOrDefault(to, _ -> new CompletableFuture<>())
+              .answer(ask)
+              .whenComplete(
+                  (reply, failure) -> {
+                    Runnable end =
+                        failure == null
+                            ? () -> result.complete(reply)
+                            : () -> result.completeExceptionally(failure);
+                    network.carry(
+                        to, from, ask.kind().isHeavy(), () -> asker.execute(end), () -> {});
+                  });
+    }
+
+    void refused() {
+      asker.execute(
+          () -> result.completeExceptionally(Refusal.Code.UNAVAILABLE.because(to + " refuses")));
+    }
+  }
+}
