@@ -276,7 +276,9 @@ public final class Candidate implements RoleState {
   }
 
   private void gatherEvidence() {
-    ElectionQuorum quorum = new ElectionQuorum(claim, answers.keySet());
+    ElectionQuorum quorum =
+        new ElectionQuorum(claim, answers.keySet())
+            .withLogs(answers.values().stream().map(LogEnd::last));
     if (!askAll && (forced || (quorum.restsOnRestarted() && quorum.suffices()))) {
       // The others get their full time, however long the group took.
       askAll = true;

@@ -20,6 +20,7 @@ import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.cluster.replication.RelayTree;
 import tessera.cluster.role.ElectionReason;
+import tessera.cluster.role.GroupSize;
 import tessera.cluster.role.NodeContext;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
@@ -94,7 +95,7 @@ public final class FailureDetector {
     }
   }
 
-  /** Whether the other standby has lately answered. While the primary is silent, polls decide. */
+  /** Whether another standby has lately answered. While the primary is silent, polls decide. */
   public boolean hearsTheGroup() {
     return unansweredCalls < CUT_OFF_AFTER || isSilent();
   }
@@ -173,8 +174,9 @@ public final class FailureDetector {
       return;
     }
     List<Member> witnesses = NodeReport.witnesses(nodeReports);
-    ElectionQuorum quorum = context.coordination().weigh(witnesses);
-    if (!quorum.suffices() || nodeReports.size() < 2) {
+    ElectionQuorum quorum = context.weigh(witnesses, nodeReports);
+    boolean hasProspect = nodeReports.size() > 1 || GroupSize.mayBeOne(self);
+    if (!quorum.suffices() || !hasProspect) {
       // The links may be slow rather than the nodes away.
       patience = Collections.min(List.of(patience.plus(POLL), LONGEST_POLL));
       if (rereading.isDue()) {

@@ -1,19 +1,24 @@
 package tessera.cluster.group;
 
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import tessera.store.id.LogId;
 
 /**
  * Whether the nodes that answered must, between them, hold every committed record.
  *
- * <p>Each such record is on the primary and on one standby, so every pair of the primary and a
- * standby needs a witness. A member that has run since it was listed is one. A restarted member
- * cannot know that its disk is not an older copy, so it counts only together with its partner, and
- * only if one of the two still has its listed disk.
+ * <p>Each such record is on a whole commit set, so every commit set needs a witness. A member that
+ * has run since it was listed is one. A restarted member cannot know that its disk is not an older
+ * copy. So one with its listed disk counts only together with a second, or if the whole set
+ * answers.
+ *
+ * <p>A sealed group has committed nothing past its seal, so any log that reaches that will do.
  */
 public final class ElectionQuorum {
   private enum Witness {
@@ -24,13 +29,24 @@ public final class ElectionQuorum {
   }
 
   private final Set<String> waitingFor = new TreeSet<>();
+  private final Optional<LogId> seal;
   private boolean restsOnRestarted;
 
   public ElectionQuorum(Roster roster, Collection<Member> answered) {
+    seal = roster.seal();
     Group group = roster.group();
     if (group != null) {
-      group.standbys().forEach(standby -> weighPair(group.primary(), standby, answered));
+      group.commitSets().forEach(set -> weigh(set, answered));
+      seal.ifPresent(_ -> waitingFor.add(group.primary().name()));
     }
+  }
+
+  /** Adds where the logs of the nodes that answered end, and gives this. */
+  public ElectionQuorum withLogs(Stream<LogId> ends) {
+    if (seal.isPresent() && ends.anyMatch(end -> end.compareTo(seal.get()) >= 0)) {
+      waitingFor.clear();
+    }
+    return this;
   }
 
   /**
@@ -38,7 +54,7 @@ public final class ElectionQuorum {
    * their record. The primary knows of every change of standbys, and every takeover, even a forced
    * one, fences a member. So all members must answer with their listed disks, and know of no later
    * claim. An emptied disk says nothing here, since it has forgotten its promise. Empty if no
-   * answers could show it.
+   * answers could show it, as for a sealed group, which can be replaced with no member fenced.
    */
   public static Optional<ElectionQuorum> ofBeingNewest(Roster roster, Collection<Member> answered) {
     List<String> missing =
@@ -46,7 +62,10 @@ public final class ElectionQuorum {
             .filter(listed -> answered.stream().noneMatch(run -> run.continues(listed)))
             .map(Member::name)
             .toList();
-    return roster.primary().filter(Member::hasAddress).map(_ -> lacking(missing));
+    return roster
+        .primary()
+        .filter(primary -> primary.hasAddress() && roster.seal().isEmpty())
+        .map(_ -> lacking(missing));
   }
 
   /** Evidence that suffices only if no node is named. */
@@ -70,19 +89,18 @@ public final class ElectionQuorum {
     return List.copyOf(waitingFor);
   }
 
-  private void weighPair(Member primary, Member standby, Collection<Member> answered) {
-    Witness first = witness(primary, answered);
-    Witness second = witness(standby, answered);
-    if (first == Witness.UNBROKEN || second == Witness.UNBROKEN) {
+  private void weigh(List<Member> commitSet, Collection<Member> answered) {
+    List<Witness> witnesses = commitSet.stream().map(listed -> witness(listed, answered)).toList();
+    if (witnesses.contains(Witness.UNBROKEN)) {
       return;
     }
     restsOnRestarted = true;
-    boolean bothDisksGone = first == Witness.OTHER_DISK && second == Witness.OTHER_DISK;
-    if (first == Witness.ABSENT || bothDisksGone) {
-      waitingFor.add(primary.name());
-    }
-    if (second == Witness.ABSENT || bothDisksGone) {
-      waitingFor.add(standby.name());
+    int disks = Collections.frequency(witnesses, Witness.RESTARTED);
+    List<Member> absent =
+        commitSet.stream().filter(listed -> witness(listed, answered) == Witness.ABSENT).toList();
+    boolean allDisksGone = absent.isEmpty() && disks == 0;
+    if (disks < 2) {
+      (allDisksGone ? commitSet : absent).forEach(listed -> waitingFor.add(listed.name()));
     }
   }
 

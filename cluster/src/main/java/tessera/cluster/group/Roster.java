@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
 import tessera.store.log.SeqJump;
 
 /**
@@ -104,6 +105,11 @@ public record Roster(
   /** The group's primary, unless its place has been claimed. */
   public Optional<Member> primary() {
     return candidate == null ? members().stream().findFirst() : Optional.empty();
+  }
+
+  /** See {@link Group#seal}. */
+  public Optional<LogId> seal() {
+    return Optional.ofNullable(group).map(Group::seal);
   }
 
   public List<Member> standbys() {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.replication.Child;
@@ -12,8 +13,8 @@ import tessera.store.part.Blob;
 import tessera.store.segment.CatchUpRound;
 
 /**
- * Decides when a merge whose output is being copied ahead may be logged: once a counted standby
- * holds the file, and so does every serving replica that is neither silent nor much slower.
+ * Decides when a merge whose output is being copied ahead may be logged: once a commit set holds
+ * the file, and so does every serving replica that is neither silent nor much slower.
  *
  * <p>A replica that lacks the file stops replaying until it has fetched it. But while a merge
  * waits, every node searches its inputs. So the wait is in proportion to the file, and only the
@@ -21,15 +22,15 @@ import tessera.store.segment.CatchUpRound;
  */
 final class MergeGate {
   /**
-   * Replicas get this many times as long as the first standby took, since each level of the tree
-   * copies the whole file before the next begins.
+   * Replicas get this many times as long as a commit set took, since each level of the tree copies
+   * the whole file before the next begins.
    */
   private static final int GRACE_FACTOR = 4;
 
   /**
-   * The first standby says nothing of another's link, so the largest offer also gets the whole
-   * seconds that it takes at this rate. Other large ones get half of that: they are too few to
-   * leave many segments waiting.
+   * A commit set says nothing of another's link, so the largest offer also gets the whole seconds
+   * that it takes at this rate. Other large ones get half of that: they are too few to leave many
+   * segments waiting.
    */
   private static final long SLOW_BYTES_PER_SECOND = 8 << 20;
 
@@ -75,7 +76,7 @@ final class MergeGate {
     firstHeldAt.keySet().retainAll(offers);
     unsettledAt.keySet().retainAll(offers);
     return offers.stream()
-        .filter(this::isOnAStandby)
+        .filter(this::isOnACommitSet)
         .filter(offer -> !(mindsStandbys && isAwaitedByStandby(offer, patient)))
         .filter(offer -> isSettled(offer) || isGraceOver(offer, offers))
         .toList();
@@ -87,11 +88,14 @@ final class MergeGate {
   }
 
   /** A holder that has stopped taking the log would leave commits to one that lacks the file. */
-  private boolean isOnAStandby(Blob offer) {
-    List<Child> current =
-        counted().filter(child -> child.keepsUpWithin(StandbyBackpressure.MOST_BEHIND)).toList();
-    return (current.isEmpty() ? counted() : current.stream())
-        .anyMatch(child -> child.report().held().contains(offer));
+  private boolean isOnACommitSet(Blob offer) {
+    Predicate<Child> keepsUp = child -> child.keepsUpWithin(StandbyBackpressure.MOST_BEHIND);
+    Predicate<Child> holds = child -> child.report().held().contains(offer);
+    return isTrueOfACommitSet(isTrueOfACommitSet(keepsUp) ? holds.and(keepsUp) : holds);
+  }
+
+  private boolean isTrueOfACommitSet(Predicate<Child> test) {
+    return standbys.reached(test::test).orElse(false);
   }
 
   private boolean isAwaitedByStandby(Blob offer, boolean patient) {

@@ -40,12 +40,12 @@ import tessera.store.write.StoreWriter;
 /**
  * Writes the log of one epoch. Until the coordinator's record lists its group, it only brings
  * standbys level: it commits nothing, takes no writes and does not vouch for freshness. Nor does it
- * while its {@link PrimaryLease} has run out.
+ * while its {@link PrimaryLease} has run out. With too few standbys it only vouches.
  */
 public final class Primary implements RoleState {
   private static final Logger LOG = LoggerFactory.getLogger(Primary.class);
 
-  /** With no word from a standby for this long, writes are refused rather than left in doubt. */
+  /** With no word from a commit set for this long, writes are refused rather than left in doubt. */
   private static final Duration UNCONFIRMED = Duration.ofSeconds(1);
 
   /** Served time stops this soon after the standbys fall silent. */
@@ -80,6 +80,7 @@ public final class Primary implements RoleState {
   private final PrimaryLease lease;
   private final FarZoneDetector farZoneDetector;
   private final SentTimes confirmations;
+  private final RecordConfirmations recordConfirmations;
   private final IntervalTimer confirming;
   private final IntervalTimer inviting;
   private final IntervalTimer reclaiming;
@@ -99,6 +100,7 @@ public final class Primary implements RoleState {
     this.vouchLink = new VouchLink(context, pins);
     this.farZoneDetector = new FarZoneDetector(self, context.poller());
     this.confirmations = new SentTimes(self.loop());
+    this.recordConfirmations = new RecordConfirmations(context, roster.epoch(), this::vouch);
     this.confirming = new IntervalTimer(self, Duration.ofMillis(50));
     this.inviting = new IntervalTimer(self, Duration.ofMillis(200));
     this.reclaiming = new IntervalTimer(self, Duration.ofMillis(250));
@@ -171,6 +173,7 @@ public final class Primary implements RoleState {
     }
     return health
         .ailment()
+        .or(() -> Optional.of("too few standbys answer").filter(_ -> isListed() && lacksStandbys()))
         .map(why -> "cannot commit: " + why)
         .or(() -> Optional.ofNullable(voter).flatMap(RoundVoter::hardship));
   }
@@ -182,10 +185,7 @@ public final class Primary implements RoleState {
 
   /** The writer, if a batch given to it now can be expected to commit. */
   public Optional<StoreWriter> writer() {
-    return isListed()
-            && handover == null
-            && !self.passed(UNCONFIRMED, confirmedAt)
-            && lease.isHeld()
+    return handover == null && !lacksStandbys() && lease.isHeld()
         ? Optional.of(writer)
         : Optional.empty();
   }
@@ -227,9 +227,12 @@ public final class Primary implements RoleState {
       askLatest(self.nextId());
     }
     commit();
-    // A commit needs only one standby. Nothing is assumed of one whose release does not say.
+    // Nothing is assumed of a standby whose release does not say.
     writer.fitRoomTo(
-        countedStandbys().mapToLong(child -> rooms.roomOf(child).orElse(Long.MAX_VALUE)).max());
+        standbys
+            .reached(child -> rooms.roomOf(child).orElse(Long.MAX_VALUE))
+            .map(OptionalLong::of)
+            .orElse(OptionalLong.empty()));
     backpressure.judge(
         mindsStandbys() ? countedStandbys().toList() : List.of(),
         merges.waitsOvertime() && writer.areMergesBehind());
@@ -240,6 +243,10 @@ public final class Primary implements RoleState {
       Duration lease = store.config().orElseThrow().limits().pinLease();
       writer.reclaim(pins.advance(lease, context.children().silentChildren().take()));
       announcePins();
+      if (lacksStandbys() && context.freshness().isServing()) {
+        // No reclaim can commit, and readers still come.
+        store.enforcePinLimits();
+      }
     }
     if (handover != null) {
       advance(handover);
@@ -252,18 +259,14 @@ public final class Primary implements RoleState {
 
   @Override
   public void onMessage(Member from, Message message) {
-    if (message instanceof Confirmed answer) {
-      confirmations
-          .sentAtNanos(answer.id())
-          .ifPresent(askedNanos -> lease.confirmed(from, askedNanos, standbys.possiblyListed()));
-    }
+
     switch (message) {
       case Ack _ when isListed() -> commit();
       case Ack _ -> regroup();
       case Message.Deliver _, Message.Propose _, Message.AskProgress _ when voter != null ->
           voter.onMessage(from, message);
       case Message.Voted _, Message.Progress _ -> builders.onMessage(from, message);
-      case Confirmed confirmed when standbys.counts(from) -> vouch(confirmed.id());
+      case Confirmed answer -> onConfirmed(from, answer.id());
       case HandOver request when handover == null && standbys.counts(request.successor()) -> {
         LOG.info("Handing over to {}", request.successor().name());
         handover =
@@ -283,6 +286,9 @@ public final class Primary implements RoleState {
   public void askLatest(long id) {
     confirmations.stamp(id);
     standbys.possiblyListed().forEach(standby -> self.send(standby, new Confirm(id)));
+    if (isListed() && self.passed(LATELY, confirmedAt)) {
+      recordConfirmations.ask(id);
+    }
   }
 
   @Override
@@ -311,7 +317,11 @@ public final class Primary implements RoleState {
   }
 
   private boolean isListed() {
-    return !standbys.listed().isEmpty();
+    return standbys.hasTakenOver();
+  }
+
+  private boolean lacksStandbys() {
+    return standbys.listed().isEmpty() || self.passed(UNCONFIRMED, confirmedAt);
   }
 
   private void onAppend() {
@@ -321,16 +331,12 @@ public final class Primary implements RoleState {
     }
   }
 
-  /**
-   * Commits what is durable here and on a counted standby, once that includes a record of this
-   * epoch.
-   */
+  /** Commits what is durable on a commit set, once that includes a record of this epoch. */
   private void commit() {
     if (closed || !lease.isHeld()) {
       return;
     }
-    LogPosition acknowledged =
-        countedStandbys().map(Child::durable).reduce(LogPosition.START, LogPosition::max);
+    LogPosition acknowledged = standbys.reached(Child::durable).orElse(LogPosition.START);
     LogPosition safe = acknowledged.min(store.durable());
     if (safe.isAfter(store.committed().position()) && store.epochAt(safe).equals(self.epoch())) {
       commit(safe);
@@ -344,14 +350,23 @@ public final class Primary implements RoleState {
     context.children().announceOffers();
   }
 
-  /**
-   * A counted standby was still in this epoch after the question was sent, so nobody had taken over
-   * by then.
-   */
+  /** A takeover fences a member of every commit set, so one whole set's answers rule it out. */
+  private void onConfirmed(Member from, long id) {
+    OptionalLong askedNanos = confirmations.sentAtNanos(id);
+    List<Member> asked = standbys.possiblyListed();
+    if (askedNanos.isPresent() && asked.contains(from)) {
+      lease.confirmed(from, askedNanos.getAsLong(), asked);
+      if (standbys.haveConfirmed(askedNanos.getAsLong())) {
+        confirmedAt = self.now();
+        vouch(id);
+      }
+    }
+  }
+
+  /** Nobody had taken over when this question was sent. */
   private void vouch(long id) {
     OptionalLong ageNanos = confirmations.ageNanos(id);
-    if (ageNanos.isPresent() && lease.isHeld()) {
-      confirmedAt = self.now();
+    if (!closed && ageNanos.isPresent() && lease.isHeld()) {
       try (Snapshot newest = store.snapshots().newest()) {
         context.freshness().vouched(new FreshnessProof(newest.token(), ageNanos.getAsLong()));
         if (self.group().ordersWrites()) {
@@ -442,6 +457,7 @@ public final class Primary implements RoleState {
         writer.start();
         confirmedAt = self.now();
       }
+      commit();
       writer.logGroup(RosterCodec.encode(roster));
       inviting.postpone(Duration.ZERO);
       askLatest(self.nextId());

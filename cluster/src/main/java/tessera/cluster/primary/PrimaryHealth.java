@@ -13,6 +13,7 @@ import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.NodeReport;
 import tessera.cluster.env.Message.TakeOver;
+import tessera.cluster.group.ElectionQuorum;
 import tessera.cluster.group.Member;
 import tessera.cluster.replication.Child;
 import tessera.cluster.role.NodeContext;
@@ -138,9 +139,7 @@ final class PrimaryHealth {
     }
     Optional<String> ailment = ailment();
     Optional<Member> successor = fit.stream().findFirst().or(() -> stoppedByQuota(nodeReports));
-    if (ailment.isPresent()
-        && successor.isPresent()
-        && NodeReport.witnesses(nodeReports).containsAll(standbys.listed())) {
+    if (ailment.isPresent() && successor.isPresent() && areEvidence(nodeReports)) {
       LOG.warn("Asking {} to replace this primary: {}", successor.get().name(), ailment.get());
       self.send(successor.get(), new TakeOver());
     } else if (ailment.isPresent()) {
@@ -148,10 +147,16 @@ final class PrimaryHealth {
         LOG.warn("This primary cannot commit, nor be replaced just now: {}", ailment.get());
       }
     } else if (self.passed(SHORT, noShorterAt)) {
-      LOG.warn("This primary takes only deletes, and both its standbys have room");
+      LOG.warn("This primary takes only deletes, and two of its standbys have room");
       noShorterAt = self.now();
       handOver.accept(fit.getFirst());
     }
+  }
+
+  private boolean areEvidence(Map<Member, NodeReport> nodeReports) {
+    List<Member> others =
+        NodeReport.witnesses(nodeReports).stream().filter(standbys.listed()::contains).toList();
+    return new ElectionQuorum(self.roster(), others).suffices();
   }
 
   /**

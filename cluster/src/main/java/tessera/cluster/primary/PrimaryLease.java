@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import tessera.cluster.group.Member;
 import tessera.store.env.Loop;
 
@@ -47,5 +48,10 @@ final class PrimaryLease {
     if (confirmedAsOfNanos.keySet().containsAll(all)) {
       confirmedAsOfNanos.values().stream().min(Long::compare).ifPresent(this::renew);
     }
+  }
+
+  /** When the newest question was sent that this standby has answered. */
+  Optional<Long> confirmedAsOfNanos(Member standby) {
+    return Optional.ofNullable(confirmedAsOfNanos.get(standby));
   }
 }

@@ -10,15 +10,17 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.cluster.env.LocalNode;
+import tessera.cluster.group.Group;
 import tessera.cluster.group.Member;
 import tessera.cluster.replication.Child;
 import tessera.cluster.replication.Children;
+import tessera.cluster.role.GroupSize;
+import tessera.store.id.LogPosition;
 
 /**
  * Which of the primary's children should be its standbys, and which other node is worth inviting.
  */
 final class StandbySelector {
-  private static final int WANTED = 2;
 
   /** A standby is kept until it has been silent or behind for this long. */
   private static final Duration LAPSED = Duration.ofMillis(1500);
@@ -45,17 +47,18 @@ final class StandbySelector {
   }
 
   /**
-   * Up to two healthy children, those with room and then near ones first, outside the primary's
-   * zone and in as many zones as can be had, changing as few as possible. One healthy listed
-   * standby always stays, or nothing could commit until the coordinator had answered. One that is
-   * leaving is chosen only for want of any other.
+   * The best of the healthy children, changing as few as possible. One that is leaving is chosen
+   * only for want of any other.
    */
   List<Member> choose(List<Member> listed, List<Member> proposed) {
     rooms.review();
     List<Member> present = Stream.concat(listed.stream(), proposed.stream()).distinct().toList();
+    LogPosition furthest =
+        children.all().stream().map(Child::durable).reduce(LogPosition.START, LogPosition::max);
     List<Member> level =
         children.all().stream()
             .filter(child -> child.keepsUpWithin(LEVEL))
+            .filter(child -> !(present.contains(child.member()) && holdsUpCommits(child, furthest)))
             .map(Child::member)
             .toList();
     keptUpAt.keySet().retainAll(present);
@@ -72,19 +75,39 @@ final class StandbySelector {
     if (!pool.stream().filter(level::contains).allMatch(self::isLeaving)) {
       pool.removeIf(self::isLeaving);
     }
-    List<Member> staying = listed.stream().filter(level::contains).filter(pool::contains).toList();
+    return bestOf(pool, present);
+  }
+
+  /**
+   * Those with room come first, and then near ones. Every commit set holds the primary, so its zone
+   * can be lost as long as that has too few standbys to commit. Beyond that they are spread evenly,
+   * so that losing another zone holds up as few commits as can be. Of equals, the earlier wins.
+   */
+  private List<Member> bestOf(List<Member> nodes, List<Member> present) {
     Predicate<Member> lacksRoom =
         node -> present.contains(node) ? rooms.staysShort(node) : rooms.isShort(node);
+    long sound =
+        nodes.stream()
+            .filter(lacksRoom.or(self::isFar).negate())
+            .map(Member::name)
+            .distinct()
+            .count();
+    int most = GroupSize.mostStandbys(self);
+    // A larger group is not worth making every commit wait for a far or a full node.
+    int wanted = sound < Group.standbysNeededOf(most) ? Math.min(most, 2) : most;
+    List<Member> pool = new ArrayList<>(nodes);
     List<Member> chosen = new ArrayList<>();
-    while (chosen.size() < WANTED && !pool.isEmpty()) {
-      List<Member> from = chosen.isEmpty() && !staying.isEmpty() ? staying : pool;
+    while (chosen.size() < wanted && !pool.isEmpty()) {
       Member next =
           Collections.min(
-              from,
+              pool,
               Comparator.comparing(lacksRoom::test)
                   .thenComparing(self::isFar)
-                  .thenComparing(this::isInPrimarysZone)
-                  .thenComparing(node -> !addsZone(node, chosen)));
+                  .thenComparing(
+                      node ->
+                          isInPrimarysZone(node)
+                              && inZoneOf(node, chosen) + 1 >= Group.standbysNeededOf(wanted))
+                  .thenComparingLong(node -> inZoneOf(node, chosen)));
       chosen.add(next);
       pool.removeIf(node -> node.name().equals(next.name()));
     }
@@ -95,20 +118,18 @@ final class StandbySelector {
   List<Member> recruits(List<Member> chosen) {
     if (self.passed(RECRUITMENT, recruitedAt)) {
       recruitedAt = self.now();
-      boolean spread =
-          chosen.size() == WANTED
-              && chosen.stream().noneMatch(self::isFar)
-              && chosen.stream().noneMatch(rooms::staysShort)
-              && addsZone(chosen.getFirst(), List.of())
-              && addsZone(chosen.getLast(), List.of(chosen.getFirst()));
       List<Member> useful =
-          spread
-              ? List.of()
-              : self.registry().stream().filter(node -> wouldHelp(node, chosen)).toList();
+          self.registry().stream().filter(node -> wouldHelp(node, chosen)).toList();
       recruits =
           useful.isEmpty() ? List.of() : List.of(useful.get(Math.floorMod(turn++, useful.size())));
     }
     return recruits;
+  }
+
+  /** Two standbys that are stuck stop the commit point, and so would seem level for ever. */
+  private boolean holdsUpCommits(Child standby, LogPosition furthest) {
+    return furthest.isAfter(self.store().committed().position().max(standby.durable()))
+        && !standby.hasTakenLogWithin(LEVEL);
   }
 
   private boolean isWorthKeeping(Member standby) {
@@ -119,22 +140,14 @@ final class StandbySelector {
     return !node.name().equals(self.name())
         && !chosen.contains(node)
         && !self.isLeaving(node)
-        && (chosen.size() < WANTED
-            || (chosen.stream().anyMatch(rooms::staysShort) && !rooms.isShort(node))
-            || (!self.isFar(node)
-                && (addsZone(node, chosen)
-                    || chosen.stream().anyMatch(self::isFar)
-                    || (!isInPrimarysZone(node)
-                        && chosen.stream().anyMatch(this::isInPrimarysZone)))));
+        && bestOf(Stream.concat(chosen.stream(), Stream.of(node)).toList(), chosen).contains(node);
   }
 
-  /** The cluster survives the loss of both standbys, but not that of the primary with one. */
   private boolean isInPrimarysZone(Member node) {
     return node.zone().equals(self.member().zone());
   }
 
-  private boolean addsZone(Member node, List<Member> chosen) {
-    return Stream.concat(Stream.of(self.member()), chosen.stream())
-        .noneMatch(member -> member.zone().equals(node.zone()));
+  private static long inZoneOf(Member node, List<Member> chosen) {
+    return chosen.stream().filter(member -> member.zone().equals(node.zone())).count();
   }
 }

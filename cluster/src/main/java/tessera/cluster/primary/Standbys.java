@@ -2,8 +2,10 @@ package tessera.cluster.primary;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.LocalNode;
@@ -11,15 +13,18 @@ import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Group;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
+import tessera.cluster.replication.Child;
+import tessera.cluster.role.GroupSize;
 import tessera.cluster.role.NodeContext;
+import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 
 /**
  * Whose acknowledgements count, and the only safe way to change that.
  *
- * <p>From the moment a new group is proposed until the coordinator's record is known to hold it,
- * only standbys of both groups count. The record is changed only once a standby of the new group
- * holds everything committed. A primary's first group is the same change, from nobody.
+ * <p>The record is changed only once a commit set of the new group holds everything committed. From
+ * then until the outcome is known, commits and vouches need a commit set of each group. A primary's
+ * first group is the same change, from nobody.
  *
  * <p>It also renews the {@link PrimaryLease}, which during a change takes the standbys of both
  * groups.
@@ -27,6 +32,9 @@ import tessera.store.id.LogPosition;
 final class Standbys {
   private static final Duration AUDIT = Duration.ofSeconds(5);
   private static final Duration RETRY = Duration.ofMillis(50);
+
+  /** How long a new primary looks for a standby, before it may list itself alone. */
+  private static final Duration ALONE = Duration.ofSeconds(1);
 
   /** What comes of a change. */
   interface Listener {
@@ -43,9 +51,13 @@ final class Standbys {
   /** The last of the records that opened the epoch. */
   private final LogPosition opening;
 
+  private final long openedAt;
   private Roster roster;
-  private List<Member> listed = List.of();
-  private List<Member> proposed = List.of();
+  private @Nullable Group listed;
+  private @Nullable Group proposed;
+
+  /** The commit point when the proposal was made. */
+  private LogPosition proposedAt = LogPosition.START;
 
   /** A change that may have reached the coordinator. It can no longer be withdrawn. */
   private @Nullable Roster sent;
@@ -70,14 +82,18 @@ final class Standbys {
     this.opening = opening;
     this.lease = lease;
     this.listener = listener;
-    this.calledAt = self.now() - RETRY.toNanos();
+    this.openedAt = self.now();
+    this.calledAt = openedAt - RETRY.toNanos();
   }
 
-  /**
-   * The standbys that the record is known to list for this primary; none until it has taken over.
-   */
+  /** Whether the record is known to list a group of this primary's. */
+  boolean hasTakenOver() {
+    return listed != null;
+  }
+
+  /** The standbys of that group. */
   List<Member> listed() {
-    return listed;
+    return standbysOf(listed);
   }
 
   LogPosition opening() {
@@ -85,22 +101,51 @@ final class Standbys {
   }
 
   List<Member> proposed() {
-    return proposed;
+    return standbysOf(proposed);
   }
 
+  /** Whether the node is a standby, and is to remain one. */
   boolean counts(Member node) {
-    return listed.contains(node) && proposed.contains(node);
+    return listed().contains(node) && proposed().contains(node);
+  }
+
+  /**
+   * The greatest value that enough standbys for a commit have reached.
+   *
+   * <p>A proposed group would never get level with a commit point that runs ahead of it. So commits
+   * wait for it too, but only once it has synced what it had, which may take a new standby long.
+   */
+  <T extends Comparable<T>> Optional<T> reached(Function<Child, T> progress) {
+    boolean isJoint = sent != null || (isProposing() && proposedHolds(proposedAt));
+    return reached(isJoint, node -> context.children().find(node).map(progress));
+  }
+
+  private <T extends Comparable<T>> Optional<T> reached(
+      boolean isJoint, Function<Member, Optional<T>> progress) {
+    if (listed == null || proposed == null) {
+      return Optional.empty();
+    }
+    Optional<T> ofOld = listed.reached(progress);
+    Optional<T> ofNew = isJoint ? proposed.reached(progress) : ofOld;
+    return ofOld.flatMap(old -> ofNew.map(next -> old.compareTo(next) < 0 ? old : next));
+  }
+
+  /** Whether enough standbys to rule out a takeover have answered a question sent then or later. */
+  boolean haveConfirmed(long askedNanos) {
+    return reached(sent != null, lease::confirmedAsOfNanos)
+        .filter(asOf -> asOf >= askedNanos)
+        .isPresent();
   }
 
   /** Every standby that the record may list, any of which a forced recovery may fence. */
   List<Member> possiblyListed() {
     return sent == null
-        ? listed
-        : Stream.concat(listed.stream(), proposed.stream()).distinct().toList();
+        ? listed()
+        : Stream.concat(listed().stream(), proposed().stream()).distinct().toList();
   }
 
   boolean mustSync(Member node) {
-    return listed.contains(node) || proposed.contains(node);
+    return listed().contains(node) || proposed().contains(node);
   }
 
   /** Whether a change may have reached the coordinator, and its outcome is not known yet. */
@@ -108,17 +153,27 @@ final class Standbys {
     return sent != null;
   }
 
-  /** Aims for these standbys, unless a change is under way. There can never be none. */
+  /** Aims for these standbys, unless a change is under way. The last is never dropped. */
   void propose(List<Member> standbys) {
-    if (sent == null) {
-      proposed =
-          standbys.isEmpty() || Set.copyOf(standbys).equals(Set.copyOf(listed)) ? listed : standbys;
+    if (sent != null) {
+      return;
+    }
+    if (listed == null
+        && standbys.isEmpty()
+        && self.passed(ALONE, openedAt)
+        && GroupSize.mayBeOne(self)) {
+      proposed = new Group(self.member(), List.of(), new LogId(roster.epoch(), opening));
+    } else if (standbys.isEmpty() || Set.copyOf(standbys).equals(Set.copyOf(listed()))) {
+      proposed = listed;
+    } else if (!standbys.equals(proposed())) {
+      proposed = new Group(self.member(), standbys);
+      proposedAt = self.store().committed().position();
     }
   }
 
   /** Every attempt starts with a read, so a coordinator that is down leaves no change in doubt. */
   void advance() {
-    boolean isUrgent = sent != null || isReady() || (!listed.isEmpty() && !lease.isHeld());
+    boolean isUrgent = sent != null || isReady() || (hasTakenOver() && !lease.isHeld());
     if (!calling && self.passed(isUrgent ? RETRY : AUDIT, calledAt)) {
       calling = true;
       askedNanos = self.loop().elapsedNanos();
@@ -132,11 +187,25 @@ final class Standbys {
 
   private boolean isReady() {
     LogPosition needed = opening.max(self.store().committed().position());
-    return !proposed.equals(listed)
+    return isProposing()
         && !opening.isAfter(self.store().durable())
-        && proposed.stream()
-            .flatMap(node -> context.children().find(node).stream())
-            .anyMatch(child -> !needed.isAfter(child.durable()));
+        && (proposed().isEmpty() || proposedHolds(needed));
+  }
+
+  private boolean isProposing() {
+    return !Objects.equals(proposed, listed);
+  }
+
+  private boolean proposedHolds(LogPosition position) {
+    return proposed != null
+        && proposed
+            .reached(node -> context.children().find(node).map(Child::durable))
+            .filter(durable -> !position.isAfter(durable))
+            .isPresent();
+  }
+
+  private static List<Member> standbysOf(@Nullable Group group) {
+    return group == null ? List.of() : group.standbys();
   }
 
   private void onRead(Optional<Versioned> read) {
@@ -146,7 +215,7 @@ final class Standbys {
     }
     lease.renew(askedNanos);
     if (sent == null && isReady()) {
-      Roster next = roster.with(new Group(self.member(), proposed));
+      Roster next = roster.with(Objects.requireNonNull(proposed));
       sent = self.reads().newest().mayHavePreviousRelease() ? next : next.underLease();
     }
     if (sent == null) {

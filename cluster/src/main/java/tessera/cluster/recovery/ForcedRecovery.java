@@ -141,7 +141,7 @@ public final class ForcedRecovery {
     if (survey.workingPrimary(nodeReports).isPresent()
         || (!salvaged
             && nodeReports.size() > 1
-            && context.coordination().weigh(witnesses).suffices())) {
+            && context.weigh(witnesses, nodeReports).suffices())) {
       fail(
           Code.INVALID_REQUEST,
           "the cluster is not waiting for any node, so nothing need be given up");

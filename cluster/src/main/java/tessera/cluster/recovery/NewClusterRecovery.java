@@ -123,7 +123,7 @@ public final class NewClusterRecovery {
       Map<Member, NodeReport> nodeReports, Map<Member, NodeReport> named) {
     if (survey.workingPrimary(nodeReports).isPresent()
         || (nodeReports.size() > 1
-            && context.coordination().weigh(NodeReport.witnesses(nodeReports)).suffices())) {
+            && context.weigh(NodeReport.witnesses(nodeReports), nodeReports).suffices())) {
       return Optional.of("the cluster is not waiting for any node, so nothing need be given up");
     }
     List<String> answered = namesOf(nodeReports, _ -> true);

@@ -269,6 +269,6 @@ public final class Repairing implements Inactive {
         (node, nodeReport) ->
             after.add(
                 nodeReport.trouble() == null && !damaged.contains(node) ? node : node.emptied()));
-    return context.coordination().weigh(after).suffices();
+    return context.weigh(after, nodeReports).suffices();
   }
 }

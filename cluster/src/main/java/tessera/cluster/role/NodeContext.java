@@ -1,12 +1,18 @@
 package tessera.cluster.role;
 
+import java.util.Collection;
+import java.util.Map;
+import java.util.stream.Stream;
 import tessera.cluster.env.CoordinatorClient;
 import tessera.cluster.env.LinkCongestion;
 import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Message.NodeReport;
 import tessera.cluster.env.NodePoller;
 import tessera.cluster.fresh.CommonSeq;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.fresh.LatestTokenQueries;
+import tessera.cluster.group.ElectionQuorum;
+import tessera.cluster.group.Member;
 import tessera.cluster.replication.BlobFetcher;
 import tessera.cluster.replication.Children;
 import tessera.cluster.replication.RecordAssembler;
@@ -24,4 +30,14 @@ public record NodeContext(
     LatestTokenQueries latest,
     Children children,
     RecordAssembler assembler,
-    BlobFetcher fetcher) {}
+    BlobFetcher fetcher) {
+  /** Whether a takeover can be had if these nodes answer, with the logs that they have reported. */
+  public ElectionQuorum weigh(Collection<Member> answering, Map<Member, NodeReport> nodeReports) {
+    return coordination
+        .weigh(answering)
+        .withLogs(
+            answering.stream()
+                .flatMap(node -> Stream.ofNullable(nodeReports.get(node)))
+                .map(coordination::worthOf));
+  }
+}

@@ -167,7 +167,7 @@ public final class ClusterSurvey {
         NodeReport.witnesses(nodeReports).stream()
             .filter(node -> !primary.equals(Optional.of(node)))
             .toList();
-    ElectionQuorum quorum = context.coordination().weigh(survivors);
+    ElectionQuorum quorum = context.weigh(survivors, nodeReports);
     long serving =
         survivors.stream()
             .filter(node -> Objects.requireNonNull(nodeReports.get(node)).serving())

@@ -27,6 +27,12 @@ public final class ClusterSimulation {
                   "recoveries that need a new cluster",
                   "new clusters",
                   "changes of standbys",
+                  "groups of 1 listed",
+                  "groups of 4 listed",
+                  "outages of two nodes",
+                  "outages of a zone",
+                  "disks after an outage: OLD",
+                  "disks after an outage: EMPTY",
                   "handovers done",
                   "changes of limits",
                   "formats raised",
@@ -83,6 +89,7 @@ public final class ClusterSimulation {
     RecordLoss recordLoss = new RecordLoss(cluster, dice.fork());
     Clients clients = new Clients(cluster);
     clients.allowDependentLines();
+    Outage outage = new Outage(cluster, clients, dice.fork());
     Storm storm = new Storm(cluster, clients);
     storm.start();
     world.runFor(Duration.ofSeconds(dice.between(8, 25)));
@@ -90,10 +97,13 @@ public final class ClusterSimulation {
     if (rollout != null) {
       raiseFormats(rollout, clients, storm);
     }
+    if (cluster.machines().size() >= 3 && dice.chance(0.12) && recoversByItself()) {
+      outage.strike();
+    }
     if (cluster.machines().size() >= 3 && dice.chance(0.2)) {
       loseMachines(clients);
-    } else if (cluster.machines().size() >= 4 && dice.chance(0.1) && recoversByItself()) {
-      passAWorkingPair(clients);
+    } else if (dice.chance(0.15) && recoversByItself() && model.canSpareACommitSet()) {
+      passAWorkingCommitSet(clients);
       return;
     } else if (dice.chance(0.1) && recoversByItself()) {
       clients.expectTrouble(Cluster.PATIENCE.multipliedBy(2));
@@ -107,7 +117,7 @@ public final class ClusterSimulation {
     if (recovers()) {
       clients.finish();
       new Tidiness(cluster).require(dice.chance(0.01));
-      if (rollout == null && cluster.running().size() >= 4 && dice.chance(0.15)) {
+      if (rollout == null && model.canSpareACommitSet() && dice.chance(0.2)) {
         new UnseenGroup(cluster, dice).passBy();
       }
     } else {
@@ -116,25 +126,25 @@ public final class ClusterSimulation {
     }
   }
 
-  /** The primary and a standby are cut off, and may stand still for a time. The others recover. */
-  private void passAWorkingPair(Clients clients) {
-    List<Machine> pair = List.of(cluster.primary(), dice.pick(cluster.standbys()));
+  /** A commit set is cut off, and may stand still for a time. The others recover. */
+  private void passAWorkingCommitSet(Clients clients) {
+    List<Machine> passed = model.drawCommitSet(dice);
     clients.expectTrouble(Cluster.PATIENCE.multipliedBy(3));
-    var cut = Cluster.around(pair.toArray(Machine[]::new));
+    var cut = Cluster.around(passed.toArray(Machine[]::new));
     var _ = dice.chance(0.5) ? cluster.network().drop(cut) : cluster.network().reject(cut);
     cluster
         .coordinator()
         .impose(
             dice.pick(List.of(Fate.REFUSED, Fate.LOST, Fate.NO_QUORUM)),
-            call -> pair.contains(cluster.machine(call.node())));
+            call -> passed.contains(cluster.machine(call.node())));
     world.runFor(dice.millis(1_500, 5_000));
     clients.checkUnfinished();
     if (dice.chance(0.3)) {
-      pair.forEach(Machine::pause);
-      world.after(dice.millis(20_000, 70_000), () -> pair.forEach(Machine::resume));
+      passed.forEach(Machine::pause);
+      world.after(dice.millis(20_000, 70_000), () -> passed.forEach(Machine::resume));
     }
     world.coverage().count("working primaries passed");
-    new ForcedRecovery(cluster, pair).force(clients);
+    new ForcedRecovery(cluster, passed).force(clients);
   }
 
   /** The storm starts again just as the formats rise. */
@@ -149,14 +159,14 @@ public final class ClusterSimulation {
     }
   }
 
-  /** One, or two that were cut off together just before, and so may take writes with them. */
+  /** One, or a commit set that was cut off just before, and so may take writes with it. */
   private void loseMachines(Clients clients) {
     // Machines that a blackout stopped come back one by one, and these must not be among them.
     world.runFor(Duration.ofSeconds(2));
     clients.expectTrouble(Cluster.PATIENCE);
     Machine[] lost =
-        cluster.machines().size() >= 4 && cluster.group().isPresent() && dice.chance(0.4)
-            ? new Machine[] {cluster.primary(), dice.pick(cluster.standbys())}
+        model.canSpareACommitSet() && dice.chance(0.5)
+            ? model.drawCommitSet(dice).toArray(Machine[]::new)
             : new Machine[] {dice.pick(cluster.machines())};
     cluster.network().drop(Cluster.around(lost));
     world.runFor(dice.millis(1, 1_000));

@@ -1,34 +1,63 @@
 package tessera.sim.chaos;
 
+import java.util.Collections;
 import java.util.List;
-import java.util.function.BiPredicate;
-import tessera.cluster.group.Group;
+import java.util.Optional;
+import java.util.stream.Stream;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
 import tessera.sim.cluster.Machine.Loss;
+import tessera.sim.world.Dice;
+import tessera.store.id.LogId;
 
 /** What the protocol claims to survive, and when it claims to go on without an operator. */
 record FaultModel(Cluster cluster) {
   /**
-   * Any disk may be emptied, and any outside the group may be anything. But in each pair of primary
-   * and standby, one may be old only if the other has lost nothing since it was listed.
+   * Any disk may be emptied, and any outside the group may be anything. But a commit set may have
+   * only one old disk, and then needs one that has lost nothing since it was listed.
    */
   boolean allows(Machine victim, Loss loss) {
-    BiPredicate<Member, Member> breaks =
-        (hit, partner) -> {
-          Loss partners = cluster.machine(partner).lossSince(partner);
-          return cluster.machine(hit).equals(victim)
-              && (partners == Loss.OLD || (partners == Loss.EMPTY && loss == Loss.OLD));
-        };
     return cluster.coordinator().possibleRosters().stream()
-        .noneMatch(roster -> anyPair(roster, breaks.or((one, other) -> breaks.test(other, one))));
+        .flatMap(FaultModel::commitSets)
+        .filter(set -> set.stream().map(cluster::machine).anyMatch(victim::equals))
+        .map(
+            set ->
+                set.stream()
+                    .map(
+                        listed ->
+                            cluster.machine(listed).equals(victim)
+                                ? loss
+                                : cluster.machine(listed).lossSince(listed))
+                    .toList())
+        .allMatch(
+            losses ->
+                !losses.contains(Loss.OLD)
+                    || (Collections.frequency(losses, Loss.OLD) == 1
+                        && losses.contains(Loss.NONE)));
   }
 
   /** Whether the machines that are up can show that one of them has every committed record. */
   boolean canHaveEvidence() {
-    return !anyPair(cluster.coordinator().roster(), (one, other) -> !isEvidence(one, other));
+    Roster roster = cluster.coordinator().roster();
+    return roster
+        .seal()
+        .map(this::isReached)
+        .orElseGet(() -> commitSets(roster).allMatch(this::isEvidence));
+  }
+
+  /** The primary, and just enough of its standbys for it to commit. */
+  List<Machine> drawCommitSet(Dice dice) {
+    return dice.pick(commitSets(cluster.coordinator().roster()).toList()).stream()
+        .map(cluster::machine)
+        .toList();
+  }
+
+  /** Whether two machines run beside any commit set. */
+  boolean canSpareACommitSet() {
+    return commitSets(cluster.coordinator().roster())
+        .anyMatch(set -> cluster.running().size() >= set.size() + 2);
   }
 
   boolean runsWithItsDisk(Member listed) {
@@ -43,19 +72,24 @@ record FaultModel(Cluster cluster) {
         .anyMatch(config -> !config.formats().mayHavePreviousRelease());
   }
 
-  private boolean isEvidence(Member primary, Member standby) {
-    List<Member> pair = List.of(primary, standby);
-    List<Member> present =
-        pair.stream().filter(member -> cluster.machine(member).takesPart()).toList();
-    return present.stream().anyMatch(member -> cluster.machine(member).is(member))
-        || (present.equals(pair)
-            && pair.stream()
-                .anyMatch(member -> cluster.machine(member).store().diskId() == member.diskId()));
+  private boolean isReached(LogId seal) {
+    return cluster.machines().stream()
+        .anyMatch(each -> each.takesPart() && each.store().last().compareTo(seal) >= 0);
   }
 
-  private static boolean anyPair(Roster roster, BiPredicate<Member, Member> test) {
-    Group group = roster.group();
-    return group != null
-        && group.standbys().stream().anyMatch(standby -> test.test(group.primary(), standby));
+  private boolean isEvidence(List<Member> commitSet) {
+    List<Member> present =
+        commitSet.stream().filter(member -> cluster.machine(member).takesPart()).toList();
+    long disks =
+        present.stream()
+            .filter(member -> cluster.machine(member).store().diskId() == member.diskId())
+            .count();
+    return present.stream().anyMatch(member -> cluster.machine(member).is(member))
+        || disks >= (present.equals(commitSet) ? 1 : 2);
+  }
+
+  private static Stream<List<Member>> commitSets(Roster roster) {
+    return Optional.ofNullable(roster.group()).stream()
+        .flatMap(group -> group.commitSets().stream());
   }
 }

@@ -20,9 +20,9 @@ import tessera.store.id.Token;
 import tessera.store.write.WriteOutcome.Saved;
 
 /**
- * The primary and a standby go on working behind a cut, while an operator founds a new cluster on
- * the other nodes, under faults. Each cluster must keep what it has acknowledged, and the new one
- * must honour a token of the old just if it has that write.
+ * A commit set goes on working behind a cut, while an operator founds a new cluster on the other
+ * nodes, under faults. Each cluster must keep what it has acknowledged, and the new one must honour
+ * a token of the old just if it has that write.
  */
 final class UnseenGroup {
   /** Long enough for the others to miss the primary, and to have synced what they have. */
@@ -39,13 +39,13 @@ final class UnseenGroup {
   private final Map<String, Token> acknowledged = new LinkedHashMap<>();
   private int writes;
 
-  /** Takes a healthy cluster of at least four running nodes. */
+  /** Takes a healthy cluster that has two nodes beside a commit set. */
   UnseenGroup(Cluster cluster, Dice dice) {
     this.cluster = cluster;
     this.world = cluster.world();
     this.dice = dice;
     primary = cluster.primary();
-    unseen = List.of(primary, dice.pick(cluster.standbys()));
+    unseen = new FaultModel(cluster).drawCommitSet(dice);
     named = new ArrayList<>(cluster.running());
     named.removeAll(unseen);
   }

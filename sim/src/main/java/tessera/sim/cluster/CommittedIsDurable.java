@@ -2,6 +2,7 @@ package tessera.sim.cluster;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import tessera.cluster.group.Group;
 import tessera.cluster.group.Member;
@@ -10,8 +11,9 @@ import tessera.store.Store;
 import tessera.store.id.LogId;
 
 /**
- * Every committed record has been synced by the listed primary and by a listed standby: by those
- * very runs of the nodes, and whenever the record or the list changes.
+ * Every committed record has been synced by the listed primary and by a listed standby, or two of
+ * three: by those very runs of the nodes, and whenever the record or the list changes. A sealed
+ * primary commits nothing past its seal.
  */
 final class CommittedIsDurable implements Invariant {
   private final Cluster cluster;
@@ -69,12 +71,18 @@ final class CommittedIsDurable implements Invariant {
 
     if (!checked.equals(LogId.START) && listed.filter(this::hasSynced).isEmpty()) {
       throw cluster.stuck(
-          checked + " is committed, but not synced by the listed primary and a listed standby");
+          checked
+              + " is committed, but not synced by the listed primary and enough listed standbys");
     }
   }
 
   private boolean hasSynced(Group group) {
-    return hasSynced(group.primary()) && group.standbys().stream().anyMatch(this::hasSynced);
+    long holders = group.standbys().stream().filter(this::hasSynced).count();
+    if (group.standbys().isEmpty()) {
+      return hasSynced(group.primary())
+          && checked.compareTo(Objects.requireNonNullElse(group.seal(), LogId.START)) <= 0;
+    }
+    return hasSynced(group.primary()) && holders >= (group.standbys().size() == 3 ? 2 : 1);
   }
 
   /** A log that ends in a later epoch holds all that was committed, or {@link OneHistory} fails. */

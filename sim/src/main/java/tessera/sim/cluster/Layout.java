@@ -37,7 +37,7 @@ public record Layout(
         nodes,
         dice.between(1, 3),
         limits,
-        Tunings.draw(dice, List.of(2, 3, 4, 8)),
+        Tunings.draw(dice, List.of(2, 3, 4, 8)).withStandbys(dice.chance(0.2) ? 2 : 3),
         dice.chance(0.7) ? Schema.listings() : drawSchema(dice));
   }
 
@@ -61,6 +61,11 @@ public record Layout(
   /** With a group of {@code nodes} for each partition, and one more for the primary. */
   public Layout withPartitions(int count) {
     return new Layout(nodes, zones, limits, tuning, schema, count);
+  }
+
+  /** With the group that a cluster of any size has until its formats have risen. */
+  public Layout withTwoStandbys() {
+    return with(tuning.withStandbys(2));
   }
 
   /** The usual schema without some fields, which clients write all the same. */

@@ -87,6 +87,9 @@ final class Milestones implements Invariant {
     } else {
       coverage.count(next.forcedIn().equals(next.epoch()) ? "forced recoveries" : "takeovers");
     }
+    if (next.candidate() == null && next.standbys().size() != roster.standbys().size()) {
+      coverage.count("groups of " + next.members().size() + " listed");
+    }
     roster = next;
   }
 }

@@ -43,6 +43,8 @@ class FoundBySimulationTest {
     Machine primary = cluster.primary();
     cluster.network().drop(carrying(Append.class));
     logWithoutCommit(cluster, primary, "makes-the-best-log");
+    // Or the standby would take over alone, and follow nobody.
+    cluster.coordinator().impose(Fate.REFUSED, call -> call.kind() == Kind.COMPARE_AND_SET);
     primary.cutPower();
     cluster.runFor(ofSeconds(3));
     cluster.heal();
@@ -54,7 +56,7 @@ class FoundBySimulationTest {
 
   @Test
   void aReplicaCopiesAfreshWhenTheFileThatItAwaitsIsReclaimed() {
-    Cluster cluster = Cluster.running(world, Layout.of(4).with(EVERY_MERGE_IS_A_FILE));
+    Cluster cluster = Cluster.running(world, Layout.of(5).with(EVERY_MERGE_IS_A_FILE));
     Machine replica = cluster.replicas().getFirst();
     cluster.network().drop(sentBy(replica).and(carrying(AskChunk.class)));
     for (int i = 0; i < 20; i++) {
@@ -97,7 +99,7 @@ class FoundBySimulationTest {
 
   @Test
   void aNodeWhoseCopyProvesDamagedAsItIsInstalledStopsServingAtOnce() {
-    Cluster cluster = Cluster.running(world, Layout.of(4).with(EVERY_MERGE_IS_A_FILE));
+    Cluster cluster = Cluster.running(world, Layout.of(5).with(EVERY_MERGE_IS_A_FILE));
     Machine replica = cluster.replicas().getFirst();
     List<Packet> packets = new ArrayList<>();
     cluster.network().observe(packets::add);
@@ -148,7 +150,7 @@ class FoundBySimulationTest {
 
   @Test
   void aCandidateAdoptsTheOneOfTwoEqualLogsThatReachesBackFarEnough() {
-    Cluster cluster = Cluster.running(world, Layout.of(4));
+    Cluster cluster = Cluster.running(world, Layout.of(4).withTwoStandbys());
     Machine primary = cluster.primary();
     Machine keeper = cluster.replicas().getFirst();
     Machine other = cluster.standbys().getLast();

@@ -59,7 +59,7 @@ class ScenarioTest {
   void aReaderThatNeverLeavesHoldsNoMoreThanThePinnedBytesLimit() {
     long limitBytes = 256 << 10;
     Limits limits = new Limits(ofSeconds(5), ofSeconds(3), Duration.ofHours(1), limitBytes, 1);
-    Cluster cluster = Cluster.running(world, Layout.of(4).with(limits));
+    Cluster cluster = Cluster.running(world, Layout.of(5).with(limits));
     try (Snapshot pin = cluster.read(cluster.replicas().getFirst(), ReadConsistency.NEWEST)) {
       for (int i = 0; i < 3_000; i++) {
         // A put that changes nothing would retire nothing.

@@ -102,7 +102,7 @@ class BulkTest extends Scenario {
 
   @Test
   void aDeposedPrimaryFailsNoPreconditionOnWhatItHas() {
-    start(4);
+    start(5);
     drop(sentTo(p).or(sentBy(p)));
     cutFromCoordinator(p);
     CompletableFuture<WriteOutcome> outcome =
@@ -150,7 +150,7 @@ class BulkTest extends Scenario {
   }
 
   private void load() {
-    start(4);
+    start(5);
     for (int i = 0; i < 10; i++) {
       saveBatch();
     }

@@ -20,7 +20,7 @@ import tessera.store.env.Loop.Lane;
 import tessera.store.id.LogId;
 
 /** A record is committed once the primary and the listed run of a standby have synced it. */
-class CommitTest extends Scenario {
+class CommitTest extends GroupOfThreeScenario {
   @Test
   void aWriteWaitsForAStandby() {
     start(4);
@@ -135,10 +135,11 @@ class CommitTest extends Scenario {
   }
 
   @Test
-  void twoNodesStopWritesAndThenReadsWithoutEither() {
+  void twoNodesStopWritesAndThenReadsWithoutEitherAndTheCoordinators() {
     start(2);
     for (Machine lost : List.of(s1, p)) {
       Machine left = lost.equals(p) ? s1 : p;
+      cutFromCoordinator(left);
       lost.cutPower();
       cluster.runFor(limits().maxLag());
 

@@ -26,7 +26,7 @@ class ConfigTest extends Scenario {
 
   @Test
   void onlyALowerLagLimitTakesASeqAndAllLimitsOutliveTheirRecord() {
-    start(4);
+    start(5);
     long seq = cluster.save(W).token().seq();
     Saved saved = (Saved) cluster.await(cluster.setLimits(r, OTHER.withMaxLag(ofSeconds(9))));
     assertThat(saved.token().seq()).isEqualTo(seq);
@@ -47,7 +47,7 @@ class ConfigTest extends Scenario {
 
   @Test
   void aShorterLagLimitFencesSooner() {
-    start(4);
+    start(5);
     cluster.await(cluster.setLimits(p, OTHER));
     cluster.awaitHealthy();
 
@@ -135,7 +135,7 @@ class ConfigTest extends Scenario {
   }
 
   private void startWithLongLagLimit() {
-    start(4);
+    start(5);
     cluster.await(cluster.setLimits(p, OTHER.withMaxLag(ofSeconds(30))));
     cluster.runFor(ofSeconds(1));
   }

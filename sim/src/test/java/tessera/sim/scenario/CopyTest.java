@@ -28,7 +28,7 @@ class CopyTest extends Scenario {
   @ParameterizedTest
   @CsvSource({"full, 10", "hung, 45"})
   void aNodeLeavesAParentThatCannotMakeAnImage(String trouble, int seconds) {
-    start(4);
+    start(5);
     r.wipe();
     writeFor(ofSeconds(6));
     cluster.runFor(ofSeconds(6));
@@ -52,7 +52,7 @@ class CopyTest extends Scenario {
 
   @Test
   void aCopyFillsItsSourcesLinkButKeepsTheQueueShort() {
-    start(4);
+    start(5);
     r.wipe();
     IntStream.range(0, 6).forEach(this::saveLongListings);
     cluster.runFor(ofSeconds(10));

@@ -36,7 +36,7 @@ import tessera.store.id.Token;
 /**
  * A takeover needs a witness for each pair of the primary and a standby, whatever disks come back.
  */
-class ElectionQuorumTest extends Scenario {
+class ElectionQuorumTest extends GroupOfThreeScenario {
   @Test
   void aRestartedPrimaryCannotAnswerAloneForItsPair() {
     start(3);

@@ -99,7 +99,7 @@ class FilesTest extends Scenario {
 
   @Test
   void aLargeMergeWaitsAwhileForAReplicaOnASlowLink() {
-    start(Layout.of(4).with(Limits.DEFAULT));
+    start(Layout.of(5).with(Limits.DEFAULT));
     Predicate<Packet> askingForALargeFile =
         packet -> packet.message() instanceof AskChunk ask && ask.blob().lengthBytes() > 24 << 20;
     List<Packet> asked = watch(sentBy(r).and(askingForALargeFile));
@@ -125,7 +125,7 @@ class FilesTest extends Scenario {
   @Test
   void soDoesOneThatIsNotTheLargest() {
     start(
-        Layout.of(4)
+        Layout.of(5)
             .with(Limits.DEFAULT)
             .with(new Tuning(ofMillis(20), 32 << 20, 1 << 20, 2, 64 << 20)));
     var largest = drop(askingFor(50, Integer.MAX_VALUE));
@@ -271,9 +271,9 @@ class FilesTest extends Scenario {
 
   @Test
   void aCopyFinishesItsRoundThoughFilesAreRetiredBeforeTheirTurn() {
-    Tuning small = Layout.of(4).tuning();
+    Tuning small = Layout.of(5).tuning();
     start(
-        Layout.of(4)
+        Layout.of(5)
             .with(
                 new Tuning(
                     small.flushInterval(),
@@ -301,7 +301,7 @@ class FilesTest extends Scenario {
 
   @Test
   void aCopyDropsTheFilesThatWereRetiredAfterItFetchedThem() {
-    start(4);
+    start(5);
     r.kill();
     writeFor(ofSeconds(24));
     List<Packet> listings = watch(sentTo(r).and(carrying(Message.FileList.class)));

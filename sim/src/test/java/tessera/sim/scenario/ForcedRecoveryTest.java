@@ -30,7 +30,7 @@ import tessera.store.id.Token;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** A forced recovery issues no seq that an earlier history issued, even one that no node knows. */
-class ForcedRecoveryTest extends Scenario {
+class ForcedRecoveryTest extends GroupOfThreeScenario {
   private CompletableFuture<String> failing;
 
   @Test

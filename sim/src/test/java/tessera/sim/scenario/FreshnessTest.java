@@ -40,7 +40,7 @@ class FreshnessTest extends Scenario {
 
   @Test
   void aReplicaThatHearsRepliesButNoRecordsStopsServing() {
-    start(4);
+    start(5);
     drop(logTo(r));
     saveAndOutwaitTheLimit();
     awaitSent(r + " is still vouched for", sentTo(r).and(carrying(ProbeReply.class)));
@@ -106,7 +106,7 @@ class FreshnessTest extends Scenario {
 
   @Test
   void aPausedReplicaRefusesTheFirstReadAfterItWakes() {
-    start(4);
+    start(5);
     r.pause();
     drop(around(r));
     saveAndOutwaitTheLimit();
@@ -118,7 +118,7 @@ class FreshnessTest extends Scenario {
 
   @Test
   void aSleepThatTheMonotonicClockMissedCountsAsLag() {
-    start(4);
+    start(5);
     drop(around(r));
     r.pause();
     long asleepNanos = world.nanos();
@@ -130,7 +130,7 @@ class FreshnessTest extends Scenario {
 
   @Test
   void aReplyThatWaitedInASocketIsAsOldAsItsProbe() {
-    start(4);
+    start(5);
     drop(logTo(r));
     long seq = r.store().snapshots().newestSeq();
     // Or a later probe reply could overtake the old ones, and make them moot.
@@ -163,7 +163,7 @@ class FreshnessTest extends Scenario {
 
   @Test
   void aRestartedNodeServesNothingUntilItHasCaughtUp() {
-    start(4);
+    start(5);
     saveBatch();
     cluster.awaitHealthy();
     r.kill();
@@ -177,7 +177,7 @@ class FreshnessTest extends Scenario {
 
   @Test
   void aDeposedPrimaryFencesItselfAndItsChildren() {
-    start(4);
+    start(5);
     awaitSent(r + " follows " + p, sentBy(r).and(sentTo(p)).and(Scenario::isHeartbeat));
     cluster.runFor(ofMillis(200));
     cutFromCoordinator(p, r);
@@ -215,7 +215,7 @@ class FreshnessTest extends Scenario {
 
   @Test
   void aFencedReplicaServesAgainOnlyWellInsideTheLimit() {
-    start(4);
+    start(5);
     Predicate<Packet> replies = sentTo(r).and(carrying(ProbeReply.class));
     var silence = drop(replies);
     cluster.await(r + " stops serving", () -> !r.isServing());
@@ -232,7 +232,7 @@ class FreshnessTest extends Scenario {
 
   @Test
   void aReadWithATokenSeesItsWriteOrIsRefused() {
-    start(4);
+    start(5);
     var behind = hold(logTo(r));
     Token w = cluster.save(W).token();
 
@@ -244,7 +244,7 @@ class FreshnessTest extends Scenario {
 
   @Test
   void aFreshReadTakesNoAnswerToAnEarlierQuestion() {
-    start(4);
+    start(5);
     drop(logTo(r));
     var answers = hold(carrying(Latest.class));
     CompletableFuture<Snapshot> earlier = r.call(node -> node.read(FRESH));
@@ -278,7 +278,7 @@ class FreshnessTest extends Scenario {
 
   @Test
   void onlyAReaderOfTheConfigurationWaitsForAChangeThatTakesNoSeq() {
-    start(4);
+    start(5);
     Token w = cluster.save(W).token();
     cluster.runFor(ofMillis(300));
     var behind = hold(logTo(r));

@@ -112,8 +112,7 @@ class HandoverTest extends Scenario {
   @Test
   void aWriteIsStillRefusedSoonWhenThePrimaryIsLost() {
     start(5);
-    p.kill();
-    s1.kill();
+    List.of(p, s1, s2).forEach(Machine::kill);
     cluster.runFor(ofMillis(100));
     CompletableFuture<WriteOutcome> outcome = cluster.put(r, W);
     cluster.runFor(ofMillis(1200));

@@ -27,7 +27,7 @@ class LargeBatchTest extends Scenario {
 
   @Test
   void aBatchMayTakeLongToCrossToThePrimaryAndSoMayThoseBehindIt() {
-    start(4);
+    start(5);
     cluster.network().throttle(onChannel(Channel.WRITES), MIB / 25);
 
     var large = write(r, PUT, MIB);
@@ -40,7 +40,7 @@ class LargeBatchTest extends Scenario {
 
   @Test
   void oneThatHasCrossedIsAwaitedNoLongerThanAnother() {
-    start(4);
+    start(5);
     cluster.network().throttle(onChannel(Channel.WRITES), MIB / 25);
     drop(carrying(Forwarded.class));
 
@@ -54,7 +54,7 @@ class LargeBatchTest extends Scenario {
 
   @Test
   void oneThatIsLostIsNotAwaitedWhileLaterOnesKeepTheLinkBusy() {
-    start(4);
+    start(5);
     cluster.network().throttle(onChannel(Channel.WRITES), MIB / 25);
     var lost = drop(carrying(Forwarded.class));
     var unanswered = cluster.put(r, "unanswered");
@@ -72,7 +72,7 @@ class LargeBatchTest extends Scenario {
 
   @Test
   void batchesThatWaitToBeIndexedAheadLeaveRoomForOtherWrites() {
-    start(4);
+    start(5);
     for (int i = 0; i < 10; i++) {
       saveBatch();
     }

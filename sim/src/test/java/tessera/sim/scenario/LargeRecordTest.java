@@ -110,8 +110,8 @@ class LargeRecordTest extends Scenario {
 
   @Test
   void itCrossesOnceToAFarZoneWhoseConnectionsAreUneven() {
-    Layout usual = Layout.of(4);
-    start(new Layout(4, 4, usual.limits(), Tuning.DEFAULT, usual.schema()));
+    Layout usual = Layout.of(5);
+    start(new Layout(5, 5, usual.limits(), Tuning.DEFAULT, usual.schema()));
     Machine far = r;
     Predicate<Packet> crossing = around(far);
     var distance = cluster.network().slow(crossing, ofMillis(35));

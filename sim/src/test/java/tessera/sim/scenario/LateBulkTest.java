@@ -30,7 +30,7 @@ class LateBulkTest extends Scenario {
 
   @Test
   void aSlowParseAndAShortWaitTogetherOutlastTheSightingOfAClient() {
-    start(4);
+    start(5);
     cluster.await(cluster.put(r, "brings a recent stamp"));
     p.loop().stall(Lane.FLUSH);
     var _ = write(p, "{'delete_where':{'stock':99}}", "first", Caller.PATIENT);
@@ -70,7 +70,7 @@ class LateBulkTest extends Scenario {
 
   @Test
   void theBatchesOfANodeThatHasDiedLetOthersPass() {
-    start(4);
+    start(5);
     saveBatch();
     cluster.runFor(ofSeconds(5));
     p.loop().stall(Lane.FLUSH);
@@ -90,7 +90,7 @@ class LateBulkTest extends Scenario {
 
   @Test
   void aSenderThatAnswersSlowlyIsNotShutOutByOthers() {
-    start(4);
+    start(5);
     saveBatch();
     cluster.runFor(ofSeconds(5));
     p.loop().stall(Lane.FLUSH);
@@ -108,7 +108,7 @@ class LateBulkTest extends Scenario {
   }
 
   private CompletableFuture<WriteOutcome> abandonARename() {
-    start(4);
+    start(5);
     for (int i = 0; i < 10; i++) {
       saveBatch();
     }

@@ -40,7 +40,7 @@ class LateRequestTest extends Scenario {
 
   @Test
   void aBatchThatALinkHeldIsNotApplied() {
-    start(4);
+    start(5);
     cluster.await(cluster.put(r, "brings a recent stamp"));
     var link = hold(sentBy(r).and(carrying(Forward.class)));
     CompletableFuture<WriteOutcome> late = putW(r);
@@ -53,7 +53,7 @@ class LateRequestTest extends Scenario {
 
   @Test
   void aBatchThatItsNodeGaveUpOnIsNotApplied() {
-    start(4);
+    start(5);
     var link = hold(sentBy(r).and(carrying(Forward.class)));
     assertThat(refusalOf(cluster.await(putW(r)))).isEqualTo(Code.OUTCOME_UNKNOWN);
     link.lift();
@@ -63,7 +63,7 @@ class LateRequestTest extends Scenario {
 
   @Test
   void anAnswerThatALinkHeldDoesNotVouchForTheClient() {
-    start(4);
+    start(5);
     var link = hold(sentBy(r).and(carrying(Wanted.class)));
     var _ = putW(r);
     leaveAndDeleteW(ofSeconds(1));
@@ -75,19 +75,19 @@ class LateRequestTest extends Scenario {
 
   @Test
   void aReplicaThatStoodStillWithABatchDoesNotApplyIt() {
-    start(4);
+    start(5);
     pauseWithABatch(r);
   }
 
   @Test
   void aPrimaryThatStoodStillWithABatchDoesNotPassItOn() {
-    start(4);
+    start(5);
     pauseWithABatch(p);
   }
 
   @Test
   void aChangeOfLimitsThatALinkHeldIsNotApplied() {
-    start(4);
+    start(5);
     var link = hold(sentBy(r).and(carrying(Reconfigure.class)));
     var _ = r.call(service -> service.reconfigure(keepDeletes(ofSeconds(1)), client));
     cluster.runFor(ofMillis(100));
@@ -101,7 +101,7 @@ class LateRequestTest extends Scenario {
 
   @Test
   void aHandoverThatANodeStoodStillWithDoesNotEndALaterEpoch() {
-    start(4);
+    start(5);
     whenSeen = r::pause;
     var _ = r.call(service -> service.handOver(null, client));
     cluster.await("the pause", () -> !r.isRunning());
@@ -116,7 +116,7 @@ class LateRequestTest extends Scenario {
 
   @Test
   void aClientThatWaitsIsServedOverASlowLink() {
-    start(4);
+    start(5);
     cluster.network().slow(sentBy(r).and(carrying(Forward.class)), ofSeconds(2));
     cluster.network().slow(sentTo(r).and(carrying(AskWanted.class)), ofMillis(900));
 
@@ -125,7 +125,7 @@ class LateRequestTest extends Scenario {
 
   @Test
   void aSteadyWriterIsNotAsked() {
-    start(4);
+    start(5);
     cluster.await(cluster.put(r, "brings a recent stamp"));
     var questions = watch(carrying(AskWanted.class));
     for (int i = 0; i < 100; i++) {

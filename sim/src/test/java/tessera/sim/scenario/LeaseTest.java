@@ -23,7 +23,7 @@ import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedCoordinator.Kind;
 
 /** A forced recovery ends the old primary's lease, which nothing short of two faults does. */
-class LeaseTest extends Scenario {
+class LeaseTest extends GroupOfThreeScenario {
   private static final Duration SEVERAL_TERMS = ofSeconds(100);
 
   @Test

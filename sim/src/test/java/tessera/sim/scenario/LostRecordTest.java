@@ -14,7 +14,7 @@ import tessera.sim.cluster.Machine;
 import tessera.store.id.Token;
 
 /** The coordinators have lost their data, and {@code init --cluster-id} has been run. */
-class LostRecordTest extends Scenario {
+class LostRecordTest extends GroupOfThreeScenario {
   @Test
   void emptyNodesBeginNoHistoryAndTheSurvivorsIsKept() {
     start(3);

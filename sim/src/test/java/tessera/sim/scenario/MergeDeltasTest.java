@@ -49,7 +49,7 @@ class MergeDeltasTest extends Scenario {
 
   @Test
   void aDeltaWaitsForALogThatIsLate() {
-    start(roomy(4));
+    start(roomy(5));
     List<Packet> chunks = watch(sentTo(r).and(carrying(Chunk.class)));
     var log = hold(logTo(r));
     Blob merged = merge();
@@ -66,7 +66,7 @@ class MergeDeltasTest extends Scenario {
 
   @Test
   void aWrongChunkIsFoundByTheChecksumAndTheFileIsSentWhole() {
-    start(roomy(4));
+    start(roomy(5));
     Machine parent = parentOf(r);
     cluster.network().observe(packet -> spoilLiterals(packet, r));
     List<Packet> whole = watch(sentTo(r).and(carrying(Chunk.class)).and(MergeDeltasTest::isWhole));

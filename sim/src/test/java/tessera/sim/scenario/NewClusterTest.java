@@ -26,7 +26,7 @@ import tessera.store.config.Limits;
 import tessera.store.id.Token;
 
 /** What cannot be fenced goes on as another cluster, and neither erases the other. */
-class NewClusterTest extends Scenario {
+class NewClusterTest extends GroupOfThreeScenario {
   private Token kept;
   private Token lost;
 

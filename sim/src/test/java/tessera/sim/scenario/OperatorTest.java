@@ -17,27 +17,27 @@ import tessera.sim.cluster.Machine;
 class OperatorTest extends Scenario {
   @Test
   void aDeadNodeStaysListedThroughRestartsOfAllTheOthersUntilItIsRemoved() {
-    start(4);
+    start(5);
     r.kill();
     cluster.runFor(ofSeconds(30));
-    List.of(p, s1, s2).forEach(Machine::restart);
+    List.of(p, s1, s2, s3).forEach(Machine::restart);
     cluster.runFor(ofSeconds(30));
 
     ClusterStatus status = statusAt(s1);
-    assertThat(status.nodes()).hasSize(4);
+    assertThat(status.nodes()).hasSize(5);
     assertThat(status.missing()).extracting(Missing::name).containsExactly(r.name());
     assertThat(status.missing().getFirst().lastHeard()).isBetween(ofSeconds(60), ofSeconds(63));
 
     assertThat(remove(r.name())).isEqualTo(r.name());
-    assertThat(statusAt(s2).nodes()).hasSize(3);
+    assertThat(statusAt(s2).nodes()).hasSize(4);
     boot(r);
     cluster.runFor(ofSeconds(3));
-    assertThat(statusAt(s2).nodes()).hasSize(4).allMatch(ClusterStatus.Entry::serving);
+    assertThat(statusAt(s2).nodes()).hasSize(5).allMatch(ClusterStatus.Entry::serving);
   }
 
   @Test
   void aPausedNodeIsMissingAtOnceAndStaysSoWhileTheCoordinatorsAreDown() {
-    start(4);
+    start(5);
     r.pause();
     assertThat(statusAt(p).missing()).extracting(Missing::name).containsExactly(r.name());
     cluster.runFor(ofSeconds(30));
@@ -52,10 +52,13 @@ class OperatorTest extends Scenario {
 
   @Test
   void theStatusSaysWhyThePrimaryCouldNotBeLost() {
-    start(4);
+    start(5);
     assertThat(statusAt(p).cannotFailOverBecause()).isNull();
     s1.pause();
-    assertThat(statusAt(p).cannotFailOverBecause()).contains("a standby is away", s1.name());
+    assertThat(statusAt(p).cannotFailOverBecause()).isNull();
+    s3.pause();
+    assertThat(statusAt(p).cannotFailOverBecause())
+        .contains("a standby is away", s1.name(), s3.name());
     r.kill();
     cluster.runFor(ofSeconds(20));
     assertThat(statusAt(p).cannotFailOverBecause()).contains("only one node serves");
@@ -63,18 +66,17 @@ class OperatorTest extends Scenario {
 
   @Test
   void onlyANodeThatHasStoppedAndLeftTheGroupCanBeRemoved() {
-    start(4);
+    start(5);
     assertThatThrownBy(() -> remove(r.name())).hasMessageContaining("stop it first");
     assertThatThrownBy(() -> remove("nobody")).hasMessageContaining("no node is named");
-    p.kill();
-    s1.kill();
+    List.of(p, s1, s3).forEach(Machine::kill);
     cluster.runFor(ofSeconds(20));
     assertThatThrownBy(() -> remove(s1.name())).hasMessageContaining("still in the group");
   }
 
   @Test
   void aNodeThatServesIsNotRemovedThoughTheCoordinatorsHaveLostIt() {
-    start(4);
+    start(5);
     cutFromCoordinator(r);
     cluster.runFor(ofSeconds(40));
     assertThat(refusalOf(r, after(cluster.save(W).token()))).isEmpty();
@@ -86,7 +88,7 @@ class OperatorTest extends Scenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 13})
+  @ValueSource(ints = {5, 13})
   void norIsItCalledMissing(int nodes) {
     start(nodes);
     Machine unregistered = nodes > 5 ? leaf() : r;
@@ -114,13 +116,13 @@ class OperatorTest extends Scenario {
 
   @Test
   void aNodeThatHasJustStartedTakesNoDeadPrimaryForAWorkingOne() {
-    start(4);
+    start(5);
     cluster.machines().forEach(Machine::kill);
     r.wipe();
     boot(r);
 
     assertThat(statusAt(r).primary()).isNull();
-    assertThat(statusAt(r).waitingFor()).hasSize(3);
+    assertThat(statusAt(r).waitingFor()).hasSize(4);
   }
 
   private ClusterStatus statusAt(Machine node) {

@@ -67,7 +67,7 @@ class PinsTest extends Scenario {
 
   @Test
   void pagesReadBetweenHeartbeatsKeepTheirSnapshot() {
-    start(4, FOR_EVER, 0);
+    start(5, FOR_EVER, 0);
     Token cursor = saveBatch();
     for (int page = 0; page < 5; page++) {
       writeFor(LEASE.minusSeconds(1));
@@ -230,7 +230,7 @@ class PinsTest extends Scenario {
 
   @Test
   void aNodeThatKeepsFallingSilentCostsOneMoreLeaseAtMost() {
-    start(4, FOR_EVER, 0);
+    start(5, FOR_EVER, 0);
     Token unused = saveBatch();
     for (int second = 0; second < TWO_LEASES.toSeconds() + 2; second++) {
       r.pause();
@@ -263,7 +263,7 @@ class PinsTest extends Scenario {
 
   @Test
   void aReplicaThatHearsNothingHoldsNothingPastItsLease() {
-    start(4, FOR_EVER, 0);
+    start(5, FOR_EVER, 0);
     drop(sentTo(r));
     Token unseen = saveBatch();
     writeFor(LEASE.plusMillis(2500));
@@ -273,7 +273,7 @@ class PinsTest extends Scenario {
 
   @Test
   void aNewPrimaryWaitsOutTheLeaseBeforeItReclaims() {
-    start(4, FOR_EVER, 0);
+    start(5, FOR_EVER, 0);
     Token cursor = saveBatch();
     saveBatch();
     assertKept(cursor, r);
@@ -320,7 +320,7 @@ class PinsTest extends Scenario {
 
   @Test
   void thePinOfAPausedReplicaEndsWithItsLease() {
-    start(4, FOR_EVER, 0);
+    start(5, FOR_EVER, 0);
     try (Snapshot scan = cluster.read(r, after(saveBatch()))) {
       writeFor(ofSeconds(1));
       r.pause();
@@ -337,7 +337,7 @@ class PinsTest extends Scenario {
   @Test
   void aPinEndsAtTheAgeLimitAndItsReaderSeesNothingChange() {
     Duration maxAge = ofSeconds(6);
-    start(4, maxAge, 0);
+    start(5, maxAge, 0);
     writeFor(ofSeconds(3));
     try (Snapshot scan = cluster.read(r, after(saveBatch()))) {
       List<?> listings = listingsOf(scan);
@@ -354,7 +354,7 @@ class PinsTest extends Scenario {
   @Test
   void aPinEndsAtTheLimitOnBytes() {
     long limitBytes = 128 << 10;
-    start(4, FOR_EVER, limitBytes);
+    start(5, FOR_EVER, limitBytes);
     try (Snapshot scan = cluster.read(r, after(saveBatch()))) {
       for (int second = 0; second < 15; second++) {
         writeFor(ofSeconds(1));
@@ -412,7 +412,7 @@ class PinsTest extends Scenario {
 
   @Test
   void aRestartedReplicaStillHasAKeptSnapshot() {
-    start(4, FOR_EVER, 0);
+    start(5, FOR_EVER, 0);
     writeFor(TWO_LEASES);
     try (Snapshot scan = cluster.read(s1, after(saveBatch()))) {
       writeFor(TWO_LEASES);
@@ -426,7 +426,7 @@ class PinsTest extends Scenario {
 
   @Test
   void aCopiedReplicaSendsTheReaderOfAKeptSnapshotElsewhere() {
-    start(4, FOR_EVER, 0);
+    start(5, FOR_EVER, 0);
     r.wipe();
     writeFor(TWO_LEASES);
     try (Snapshot scan = cluster.read(s1, after(saveBatch()))) {
@@ -548,7 +548,7 @@ class PinsTest extends Scenario {
 
   @Test
   void aSlowCopyPinsItsImageAndSoEndsUnderWrites() {
-    start(4, FOR_EVER, 0);
+    start(5, FOR_EVER, 0);
     r.wipe();
     writeFor(TWO_LEASES);
     List<Packet> images = watch(sentTo(r).and(carrying(ImageReply.class)));
@@ -568,7 +568,7 @@ class PinsTest extends Scenario {
 
   @Test
   void aLargeCopyPinsNothingUntilItsLastRound() {
-    start(4, FOR_EVER, 0);
+    start(5, FOR_EVER, 0);
     r.wipe();
     long lastRoundBytes = 8 * cluster.layout().tuning().logFileBytes();
     while (p.store().largeBlobs().stream().mapToLong(Blob::lengthBytes).sum()
@@ -591,13 +591,13 @@ class PinsTest extends Scenario {
 
   @Test
   void aReplicaWithAFullDiskDropsItsOwnOldSnapshotsAndGoesOn() {
-    start(4, FOR_EVER, 0);
+    start(5, FOR_EVER, 0);
     assertAFullReplicaGoesOn();
   }
 
   @Test
   void aReplicaWithAFullDiskGoesOnFarBelowTheLimitOnBytes() {
-    start(4, FOR_EVER, 1L << 40);
+    start(5, FOR_EVER, 1L << 40);
     assertAFullReplicaGoesOn();
   }
 
@@ -622,7 +622,7 @@ class PinsTest extends Scenario {
 
   /** By the time that it returns, the others no longer have the log from its start. */
   private void startWithoutTheReplica(Duration maxPinAge, long maxPinnedBytes) {
-    start(4, maxPinAge, maxPinnedBytes);
+    start(5, maxPinAge, maxPinnedBytes);
     r.wipe();
     writeFor(TWO_LEASES);
   }

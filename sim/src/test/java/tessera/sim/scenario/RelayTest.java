@@ -28,7 +28,7 @@ import tessera.store.write.WriteOutcome.Saved;
 class RelayTest extends Scenario {
   @Test
   void twoNodesThatMoveUnderEachOtherPartAgain() {
-    start(5);
+    start(Layout.of(5).withTwoStandbys());
     Machine one = cluster.replicas().getFirst();
     Machine other = cluster.replicas().getLast();
     // Until the primary has stopped inviting them, they would not look for another parent.
@@ -53,7 +53,7 @@ class RelayTest extends Scenario {
 
   @Test
   void aReplicaWhoseParentSendsNoFilesMovesToAnother() {
-    start(4);
+    start(5);
     Machine parent = parentOf(r);
     List<Packet> asked = watch(sentBy(r).and(carrying(AskChunk.class)));
     drop(sentBy(parent).and(sentTo(r)).and(carrying(Chunk.class)));
@@ -200,7 +200,7 @@ class RelayTest extends Scenario {
 
   @Test
   void aReplicaAcrossAnOceanGetsTheLog() {
-    start(4);
+    start(5);
     r.kill();
     cluster.save(W);
     cluster.network().slow(around(r), ofMillis(160));

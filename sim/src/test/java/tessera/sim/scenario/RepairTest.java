@@ -41,8 +41,8 @@ class RepairTest extends Scenario {
     p.flipByte(file.name(), BODY);
     s1.flipByte(file.name(), BODY + 1);
     // Neither may take the other's copy for sound, nor lose its place before it has been repaired.
-    var sound = drop(sentBy(s2, r).and(carrying(Chunk.class)));
-    cutFromCoordinator(p, s1, s2, r);
+    var sound = drop(sentBy(s2, s3).and(carrying(Chunk.class)));
+    cutFromCoordinator(p, s1, s2, s3);
 
     cluster.await("both find it", () -> !p.takesPart() && !s1.takesPart());
     cluster.runFor(A_WHILE);
@@ -69,13 +69,14 @@ class RepairTest extends Scenario {
 
   @Test
   void aDamagedNodeDoesNotTakeOldNewsForALivePrimary() {
-    start(4);
+    start(5);
     Blob file = largeFile();
     drop(carrying(Chunk.class));
     damage(r, file);
     cutFromCoordinator(r);
     var isolation = drop(Cluster.around(r));
     s2.cutPower();
+    s3.cutPower();
     cluster.await("the group shrinks", () -> cluster.standbys().equals(List.of(s1)));
     p.cutPower();
     s1.kill();
@@ -451,7 +452,7 @@ class RepairTest extends Scenario {
 
   @Test
   void aNodeWhoseFileNoPeerStillHasCopiesThePresentState() {
-    start(4);
+    start(5);
     Blob file = largeFile();
     long diskId = r.store().diskId();
     r.kill();

@@ -11,7 +11,7 @@ import tessera.cluster.group.Roster;
 import tessera.sim.cluster.Machine;
 
 /** The coordinators have come back with an old copy of their directories. */
-class RolledBackRecordTest extends Scenario {
+class RolledBackRecordTest extends GroupOfThreeScenario {
   @Test
   void aStaleNodeBesideEmptyOnesDoesNotRepairIt() {
     start(4);

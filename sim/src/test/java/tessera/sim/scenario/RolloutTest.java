@@ -63,8 +63,8 @@ class RolloutTest extends Scenario {
 
   @Test
   void theFormatsRiseOnlyOnceEveryNodeReadsThem() {
-    start(4);
-    List.of(p, s1, s2).forEach(this::upgrade);
+    start(5);
+    List.of(p, s1, s2, s3).forEach(this::upgrade);
     if (cluster.primary().equals(r)) {
       cluster.await(p.call(service -> service.handOver(null, Caller.PATIENT)));
     }
@@ -85,7 +85,7 @@ class RolloutTest extends Scenario {
   @ParameterizedTest
   @ValueSource(strings = {"its own log", "the cluster's log", "a copy"})
   void aNodeOfAnOldReleaseSaysSoAndKeepsItsData(String metIn) {
-    start(4);
+    start(5);
     if (!metIn.equals("its own log")) {
       r.kill();
       remove(r);
@@ -119,9 +119,9 @@ class RolloutTest extends Scenario {
 
   @Test
   void theFormatsWaitForAStoppedNodeUntilItIsRemoved() {
-    start(4);
+    start(5);
     cluster.await(r.stop());
-    List.of(p, s1, s2).forEach(this::upgrade);
+    List.of(p, s1, s2, s3).forEach(this::upgrade);
     cluster.runFor(LONG_ENOUGH);
     assertThat(formatsOf(cluster.primary()))
         .as("the formats, with one node stopped")

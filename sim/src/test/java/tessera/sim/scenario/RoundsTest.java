@@ -69,7 +69,7 @@ class RoundsTest extends Scenario {
   }
 
   private Rule pileUpPatches() {
-    start(4);
+    start(5);
     Rule output = hold(carrying(Chunk.class));
     while (output.caught() == 0) {
       writeFor(ofMillis(200));

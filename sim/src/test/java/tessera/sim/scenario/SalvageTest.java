@@ -36,7 +36,7 @@ import tessera.store.read.StorageReport;
 import tessera.store.write.WriteOutcome;
 
 /** A piece of which no node has a sound copy costs only what it held, and only once it is named. */
-class SalvageTest extends Scenario {
+class SalvageTest extends GroupOfThreeScenario {
   private static final String LATEST = "latest";
 
   private List<StorageReport.Segment> files;

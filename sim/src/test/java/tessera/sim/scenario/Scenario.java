@@ -85,6 +85,7 @@ abstract class Scenario implements AutoCloseable {
   Machine p;
   Machine s1;
   Machine s2;
+  Machine s3;
   Machine r;
 
   private int batches;
@@ -100,16 +101,20 @@ abstract class Scenario implements AutoCloseable {
   }
 
   void start(Layout layout) {
-    cluster = Cluster.running(world, layout);
+    cluster = Cluster.running(world, adapt(layout));
     cluster.save("first");
     cluster.runFor(ofSeconds(1));
     cluster.awaitHealthy();
     cast();
   }
 
+  Layout adapt(Layout layout) {
+    return layout;
+  }
+
   /** The other machines have never run. */
   void startTheFirst(int nodes, int ofMachines) {
-    cluster = new Cluster(world, Layout.of(ofMachines));
+    cluster = new Cluster(world, adapt(Layout.of(ofMachines)));
     begin(cluster.machines().subList(0, nodes));
   }
 
@@ -135,6 +140,7 @@ abstract class Scenario implements AutoCloseable {
     p = cluster.primary();
     s1 = cluster.standbys().getFirst();
     s2 = cluster.standbys().getLast();
+    s3 = cluster.standbys().size() < 3 ? null : cluster.standbys().get(1);
     r = cluster.replicas().isEmpty() ? null : cluster.replicas().getFirst();
   }
 
@@ -344,15 +350,27 @@ abstract class Scenario implements AutoCloseable {
 
   // Writes.
 
-  /** Saves {@link #W} on the primary and this standby, and keeps it from all the others. */
-  Token saveOnlyOn(Machine standby) {
-    drop(carrying(Append.class).and(sentTo(standby).negate()));
+  /** Saves {@link #W} on the primary and these standbys, and keeps it from all the others. */
+  Token saveOnlyOn(Machine... standbys) {
+    drop(carrying(Append.class).and(sentTo(standbys).negate()));
     Token token = cluster.save(W).token();
     LogPosition position = p.store().last().position();
     assertThat(cluster.machines())
         .filteredOn(each -> each.isUp() && hasLogged(each, position))
-        .containsExactlyInAnyOrder(p, standby);
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.concat(Stream.of(p), Stream.of(standbys)).toList());
     return token;
+  }
+
+  /** Repeats a write until it is acknowledged, and gives the time that that took. */
+  Duration timeToSave(Machine through, String id) {
+    long startNanos = world.nanos();
+    while (!(cluster.await(cluster.put(through, id)) instanceof Saved)) {
+      if (world.nanos() - startNanos > Cluster.PATIENCE.toNanos()) {
+        throw cluster.stuck("writes have not come back");
+      }
+    }
+    return Duration.ofNanos(world.nanos() - startNanos);
   }
 
   /** A write that the primary has logged, and may never answer. */

@@ -33,7 +33,7 @@ class SchemaTest extends SchemaScenario {
 
   @Test
   void wordsOfANewFieldAreFoundFromOneSnapshotOnAndNotBefore() {
-    start(4);
+    start(5);
     writeFor(ofSeconds(1));
     write("old", "{'put':{'id':'old','colour':'red'}}");
     // One large segment cannot be copied, so all the others get their second edition first.

@@ -33,7 +33,7 @@ class SettleTest extends Scenario {
 
   @Test
   void aKeyThatHasAnAnswerGivesIt() {
-    start(4);
+    start(5);
     Saved saved = cluster.save(W);
     WriteOutcome refused = cluster.await(write("{'delete':{'id':'x'},'if':{'stock':1}}", "if"));
 
@@ -46,7 +46,7 @@ class SettleTest extends Scenario {
 
   @Test
   void aBatchOnItsWayToThePrimaryIsRefused() {
-    start(4);
+    start(5);
     var link = hold(carrying(Forward.class));
     var late = cluster.put(r, W);
     cluster.runFor(ofMillis(100));

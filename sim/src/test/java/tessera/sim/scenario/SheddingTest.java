@@ -19,7 +19,7 @@ import tessera.store.write.WriteOutcome.Saved;
 class SheddingTest extends SchemaScenario {
   @Test
   void theBatchesOfADeadNodeTurnNobodyAway() {
-    start(4);
+    start(5);
     byte[] body =
         "{\"put\":{\"id\":\"a\",\"note\":\"%s\"}}\n"
             .formatted("x".repeat(500_000))

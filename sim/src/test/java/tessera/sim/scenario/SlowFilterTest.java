@@ -75,7 +75,7 @@ class SlowFilterTest extends SchemaScenario {
   }
 
   private CompletableFuture<WriteOutcome> startAScan() {
-    start(4);
+    start(5);
     write("bare", "{'delete':{'id':'first'}}\n{'put':{'id':'stays'}}\n{'put':{'id':'spared'}}");
     for (int i = 0; i < 10; i++) {
       saveBatch();

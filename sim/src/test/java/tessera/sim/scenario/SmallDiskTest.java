@@ -227,7 +227,7 @@ class SmallDiskTest extends Scenario {
 
   @Test
   void aReplicaWithNoRoomForACopyKeepsItsLogAndCatchesUpOnceEmptied() {
-    start(4);
+    start(5);
     cluster.machines().forEach(machine -> machine.disk().fill(DISK_BYTES));
     growTo(DISK_BYTES * 6 / 10);
     // A restarted node applies a record only if a later one says that it was committed.

@@ -25,7 +25,7 @@ import tessera.store.id.Epoch;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** However the group changes, every committed record is on the primary and on a listed standby. */
-class StandbyChangeTest extends Scenario {
+class StandbyChangeTest extends GroupOfThreeScenario {
   @Test
   void fullNodesThatReachANewPrimaryFirstGiveWayToOneWithRoom() {
     start(5);

@@ -22,7 +22,7 @@ import tessera.store.id.Epoch;
 import tessera.store.id.Token;
 
 /** Nodes that have the cluster's id, and are not its own: those of a restore, and copies. */
-class StrangersTest extends Scenario {
+class StrangersTest extends GroupOfThreeScenario {
   private List<Machine> originals;
   private List<Machine> copies;
 

@@ -16,7 +16,7 @@ class SynonymsTest extends Scenario {
 
   @Test
   void newRulesTakeOneSeqHoweverOftenTheyAreSent() {
-    start(4);
+    start(5);
     long seq = cluster.save(W).token().seq();
 
     for (int i = 0; i < 2; i++) {

@@ -36,7 +36,7 @@ import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 
 /** Each step of a takeover: claim, fence, check the claim, adopt the best log, list a group. */
-class TakeoverTest extends Scenario {
+class TakeoverTest extends GroupOfThreeScenario {
   @Test
   void aCandidateAdoptsAWriteThatOnlyOneStandbyHasAndDoesNotKnowCommitted() {
     start(3);

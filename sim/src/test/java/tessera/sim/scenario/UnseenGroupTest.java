@@ -9,7 +9,7 @@ import tessera.sim.cluster.Machine;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** The record is lost, and a group that no other node remembers is at work behind a cut. */
-class UnseenGroupTest extends Scenario {
+class UnseenGroupTest extends GroupOfThreeScenario {
   @Test
   void aGroupThatTookOverUnseenAndIsCutOffIsNotPassedBy() {
     startTheFirst(3, 4);

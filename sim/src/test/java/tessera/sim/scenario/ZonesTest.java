@@ -40,7 +40,7 @@ class ZonesTest extends Scenario {
   @Test
   void theStandbysAreNearSoThatLosingOneDoesNotSlowWrites() {
     startWithAFarZone(13);
-    assertThat(cluster.standbys()).hasSize(2).noneMatch(this::isFar);
+    assertThat(cluster.standbys()).hasSize(3).noneMatch(this::isFar);
     cluster.standbys().getFirst().pause();
     for (int i = 0; i < 40; i++) {
       long sentNanos = world.nanos();
@@ -48,7 +48,7 @@ class ZonesTest extends Scenario {
       assertThat(Duration.ofNanos(world.nanos() - sentNanos)).isLessThan(ofMillis(60));
       cluster.runFor(ofMillis(200));
     }
-    assertThat(cluster.standbys()).hasSize(2).noneMatch(this::isFar);
+    assertThat(cluster.standbys()).hasSize(3).noneMatch(this::isFar);
   }
 
   @Test
@@ -174,11 +174,39 @@ class ZonesTest extends Scenario {
   }
 
   @Test
-  void soCanThatOfBothStandbys() {
+  void soCanThatOfTwoStandbys() {
     startInZones(4, 2);
-    assertThat(zoneOf(s1)).isEqualTo(zoneOf(s2));
+    List<Machine> elsewhere =
+        cluster.standbys().stream().filter(each -> !zoneOf(each).equals(zoneOf(p))).toList();
+    assertThat(elsewhere).hasSize(2);
 
-    assertWritesGoOnWithout(zoneOf(s1));
+    assertWritesGoOnWithout(zoneOf(elsewhere.getFirst()));
+  }
+
+  @Test
+  void ofThreeZonesAStandbysIsLostWithNoWriteDelayed() {
+    startInZones(13, 3);
+    String zone = zoneOf(zoneOf(s1).equals(zoneOf(p)) ? s2 : s1);
+    assertThat(cluster.standbys()).extracting(ZonesTest::zoneOf).doesNotHaveDuplicates();
+
+    cluster.running().stream().filter(each -> zoneOf(each).equals(zone)).forEach(Machine::cutPower);
+
+    assertThat(timeToSave(p, W)).isLessThan(ofMillis(60));
+  }
+
+  @Test
+  void withOneNearStandbyNoCommitWaitsForAFarOne() {
+    startInZones(4, 2);
+    far =
+        cluster.machines().stream()
+            .filter(each -> !zoneOf(each).equals(zoneOf(p)))
+            .map(Machine::name)
+            .toList();
+    separate();
+    writeFor(ofSeconds(25));
+
+    assertThat(cluster.standbys()).hasSize(2);
+    assertThat(timeToSave(p, W)).isLessThan(ofMillis(60));
   }
 
   private void assertWritesGoOnWithout(String zone) {

@@ -13,6 +13,8 @@ import tessera.index.memory.HeapBudget;
  * @param bulkStepListings how many listings of a bulk batch are worked on at a time, and are worth
  *     a job
  * @param lateChangesBytes the most that a merge's record carries of what changed after its files
+ * @param standbys the most that a primary lists. Tests take two, to have the smaller group of a
+ *     rollout or of three nodes beside plain replicas.
  */
 public record Tuning(
     Duration flushInterval,
@@ -22,7 +24,9 @@ public record Tuning(
     long checkpointBytes,
     long snapshotHeapBytes,
     int bulkStepListings,
-    long lateChangesBytes) {
+    long lateChangesBytes,
+    int standbys) {
+  private static final int USUAL_STANDBYS = 3;
   private static final int USUAL_BULK_STEP = 4096;
   private static final long INLINE_BYTES_PER_LISTING = 4096;
 
@@ -64,6 +68,28 @@ public record Tuning(
         8 * inlineMergeBytes);
   }
 
+  /** The group has its usual size. */
+  public Tuning(
+      Duration flushInterval,
+      long logFileBytes,
+      long inlineMergeBytes,
+      int mergeWidth,
+      long checkpointBytes,
+      long snapshotHeapBytes,
+      int bulkStepListings,
+      long lateChangesBytes) {
+    this(
+        flushInterval,
+        logFileBytes,
+        inlineMergeBytes,
+        mergeWidth,
+        checkpointBytes,
+        snapshotHeapBytes,
+        bulkStepListings,
+        lateChangesBytes,
+        USUAL_STANDBYS);
+  }
+
   /** The heap for what a bulk batch indexes while other writes wait. More is indexed ahead. */
   public long bulkInlineBytes() {
     return bulkStepListings * INLINE_BYTES_PER_LISTING;
@@ -96,7 +122,8 @@ public record Tuning(
         checkpointBytes,
         bytes,
         bulkStepListings,
-        lateChangesBytes);
+        lateChangesBytes,
+        standbys);
   }
 
   public Tuning withBulkStepListings(int listings) {
@@ -108,6 +135,20 @@ public record Tuning(
         checkpointBytes,
         snapshotHeapBytes,
         listings,
-        lateChangesBytes);
+        lateChangesBytes,
+        standbys);
+  }
+
+  public Tuning withStandbys(int most) {
+    return new Tuning(
+        flushInterval,
+        logFileBytes,
+        inlineMergeBytes,
+        mergeWidth,
+        checkpointBytes,
+        snapshotHeapBytes,
+        bulkStepListings,
+        lateChangesBytes,
+        most);
   }
 }

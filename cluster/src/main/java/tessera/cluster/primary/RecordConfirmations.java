@@ -1,0 +1,58 @@
+package tessera.cluster.primary;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import tessera.cluster.env.IntervalTimer;
+import tessera.cluster.group.Roster;
+import tessera.cluster.role.NodeContext;
+import tessera.store.id.Epoch;
+
+/**
+ * Puts a primary's questions to the coordinators while too few standbys answer them, so that reads
+ * go on. Every takeover begins by changing the record. So if a quorum's read still names this
+ * primary, nobody had taken over when the read was sent.
+ */
+final class RecordConfirmations {
+  private final NodeContext context;
+  private final Epoch epoch;
+  private final LongConsumer confirmed;
+  private final IntervalTimer reads;
+  private List<Long> unasked = new ArrayList<>();
+  private boolean reading;
+
+  /** {@code confirmed} takes the id of each question that the record has answered. */
+  RecordConfirmations(NodeContext context, Epoch epoch, LongConsumer confirmed) {
+    this.context = context;
+    this.epoch = epoch;
+    this.confirmed = confirmed;
+    this.reads = new IntervalTimer(context.self(), Duration.ofMillis(100));
+  }
+
+  /** A question that comes while a read is out waits for the next. */
+  void ask(long id) {
+    unasked.add(id);
+    if (reading || !reads.isDue()) {
+      return;
+    }
+    List<Long> asked = unasked;
+    unasked = new ArrayList<>();
+    reading = true;
+    context
+        .coordination()
+        .read(
+            read -> {
+              reading = false;
+              if (read.isPresent() && namesThisPrimary(read.get().record().roster())) {
+                asked.forEach(confirmed::accept);
+              }
+            });
+  }
+
+  private boolean namesThisPrimary(Roster roster) {
+    return roster.epoch().equals(epoch)
+        && roster.primary().equals(Optional.of(context.self().member()));
+  }
+}

@@ -1,0 +1,161 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.around;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.api.Service;
+import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedCoordinator.Fate;
+import tessera.store.env.Loop.Lane;
+
+/** A primary with no standby takes no writes, and vouches for reads by the coordinators' record. */
+class LonePrimaryTest extends Scenario {
+  private static final ReadConsistency FRESH =
+      new ReadConsistency(List.of(), OptionalLong.empty(), true, ofMillis(500));
+
+  @Test
+  void readsGoOnWithoutTheStandby() {
+    start(2);
+    s1.cutPower();
+
+    assertOnlyReadsGoOn(p);
+  }
+
+  @Test
+  void theStandbySealsItselfAndReadsGoOnWithoutThePrimary() {
+    start(2);
+    p.cutPower();
+
+    assertOnlyReadsGoOn(s1);
+  }
+
+  @Test
+  void aSealedPrimaryThatRestartsServesAgain() {
+    sealWithAWriteThatThePrimaryLost();
+    s1.cutPower();
+    s1.start();
+
+    cluster.await(s1 + " serves", s1::isServing);
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aLogThatEndsBeforeTheSealIsNoEvidence() {
+    sealWithAWriteThatThePrimaryLost();
+    s1.cutPower();
+    boot(p);
+
+    assertWaits(p, s1);
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void anyLogThatReachesTheSealIs() {
+    replaceTheSealedPrimary();
+
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void soASealedPrimaryCannotKnowThatItsLostRecordWasTheNewest() {
+    replaceTheSealedPrimary();
+    boot(cluster.machine("n3"));
+    cluster.awaitHealthy();
+    cluster.save("later");
+    cluster.running().forEach(Machine::cutPower);
+    cluster.coordinator().loseAll();
+    cluster.heal();
+    boot(s1, cluster.machine("n4"));
+    cluster.runFor(A_WHILE);
+
+    assertThat(roster().isLost()).as("the record is lost, without evidence").isTrue();
+  }
+
+  @Test
+  void anOperatorGoesOnWithoutASealedPrimary() {
+    sealWithAWriteThatThePrimaryLost();
+    s1.cutPower();
+    boot(p, cluster.machine("n3"));
+    cluster.runFor(A_WHILE);
+
+    recoverWithout(p, s1);
+
+    assertRecoversWithout(W);
+    assertThat(cluster.holds(s1, "first")).isTrue();
+  }
+
+  @Test
+  void aCoordinatorWithoutAQuorumKeepsNoDeposedPrimaryFresh() {
+    startTheFirst(2, 3);
+    cluster.coordinator().impose(Fate.NO_QUORUM, call -> call.node().equals(p.name()));
+    drop(around(p));
+    awaitPrimary(s1);
+    boot(r);
+    timeToSave(s1, W);
+    cluster.runFor(limits().maxLag().plusSeconds(1));
+
+    assertThat(p.isServing()).isFalse();
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aNewPrimaryThatIsCutOffLeavesTheOthersFreeToTakeOver() {
+    start(3);
+    claim(s1);
+    cluster.await(
+        s1 + " opens its epoch", () -> s1.store().last().epoch().equals(roster().epoch()));
+    drop(around(s1));
+
+    assertThat(timeToSave(s2, W)).isLessThan(ofSeconds(4));
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void nobodySealsWhileANodeOfThePreviousReleaseMayReturn() {
+    startOnThePreviousRelease(2);
+    p.cutPower();
+    cluster.runFor(A_WHILE);
+
+    assertThat(roster().seal()).isEmpty();
+    assertRecoversWith("first");
+  }
+
+  private void assertOnlyReadsGoOn(Machine left) {
+    assertThat(world.runUntil(() -> !left.isServing(), ofMinutes(2)))
+        .as("a gap in reads")
+        .isFalse();
+    assertThat(refusalOf(left, FRESH)).isEmpty();
+    assertThat(refusalOf(cluster.await(cluster.put(left, W)))).isEqualTo(Code.UNAVAILABLE);
+    assertThat(cluster.await(left.call(Service::cluster)).nodes())
+        .anyMatch(node -> String.valueOf(node.trouble()).startsWith("cannot commit"));
+    assertRecoversWithout(W);
+  }
+
+  /** Shoppers have then seen a write that only the sealed primary has. */
+  private void sealWithAWriteThatThePrimaryLost() {
+    startTheFirst(2, 4);
+    p.loop().stall(Lane.SYNC);
+    awaitAck(s1, log(W).position());
+    p.cutPower();
+    awaitPrimary(s1);
+    assertThat(roster().seal()).isPresent();
+    assertThat(cluster.holds(s1, W)).isTrue();
+  }
+
+  private void replaceTheSealedPrimary() {
+    sealWithAWriteThatThePrimaryLost();
+    imposeOnListing(Fate.REFUSED, s1);
+    p.start();
+    cluster.await(p + " serves", p::isServing);
+    s1.cutPower();
+    awaitPrimary(p);
+  }
+}
