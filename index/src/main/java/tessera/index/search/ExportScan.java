@@ -11,7 +11,10 @@ import tessera.index.listing.MisfitFinder;
 import tessera.index.memory.AllocationMeter;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.RankMerge;
+import tessera.index.search.fuzzy.Census;
 import tessera.index.search.fuzzy.MatchTiers;
+import tessera.index.search.gather.Decisions;
+import tessera.index.search.gather.Gather;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.DocFilter;
 import tessera.index.search.plan.Matches;
@@ -40,6 +43,7 @@ public final class ExportScan {
   private final ExportRequest request;
   private final DocBatch batch = new DocBatch();
   private final BytesRefBuilder stored = new BytesRefBuilder();
+  private final Census census;
   private final SearchContext context;
 
   /** Runs while the plans are made or read, which is when they grow. */
@@ -55,6 +59,30 @@ public final class ExportScan {
    */
   public ExportScan(
       IndexView view, ExportRequest request, @Nullable SearchAfter after, SearchContext context) {
+    this(view, request, after, Census.OF_ONE_INDEX, context);
+  }
+
+  /**
+   * The export of one partition.
+   *
+   * @param decisions what {@link Gather#decisions} gave for the request at this snapshot
+   */
+  public ExportScan(
+      IndexView view,
+      ExportRequest request,
+      @Nullable SearchAfter after,
+      byte[] decisions,
+      SearchContext context) {
+    this(view, request, after, Decisions.decode(decisions), context);
+  }
+
+  private ExportScan(
+      IndexView view,
+      ExportRequest request,
+      @Nullable SearchAfter after,
+      Census census,
+      SearchContext context) {
+    this.census = census;
     this.context = context;
     this.view = view;
     this.request = request;
@@ -134,7 +162,8 @@ public final class ExportScan {
   private RankMerge plan() {
     List<RankMerge.Lane> lanes = new ArrayList<>();
     for (Matches matches :
-        MatchTiers.of(view.with(access.segments()), request.query, batch, context).all()) {
+        MatchTiers.of(view.with(access.segments()), request.query, null, census, batch, context)
+            .all()) {
       lanes.add(new RankMerge.Lane(matches.plan, metered(sliced(matches.plan)), after));
     }
     return new RankMerge(lanes, batch);

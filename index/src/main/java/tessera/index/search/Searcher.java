@@ -13,26 +13,18 @@ import tessera.index.memory.HeapBudget;
 import tessera.index.search.answer.DeferredHits;
 import tessera.index.search.answer.HitWriter;
 import tessera.index.search.answer.JsonOutput;
-import tessera.index.search.collect.RankOrder;
-import tessera.index.search.explain.Explainer;
-import tessera.index.search.explain.Highlighter;
-import tessera.index.search.facet.FacetCollector;
-import tessera.index.search.fuzzy.MatchTiers;
+import tessera.index.search.fuzzy.Census;
 import tessera.index.search.fuzzy.PreviousMatching;
 import tessera.index.search.gather.Gather;
 import tessera.index.search.gather.MalformedMessageException;
 import tessera.index.search.gather.Responder;
-import tessera.index.search.page.Collectors;
-import tessera.index.search.page.MatchSet;
-import tessera.index.search.page.Pager;
-import tessera.index.search.page.SortedHit;
-import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.FrequentRanges;
 import tessera.index.search.request.CursorSynonyms;
 import tessera.index.search.request.GetsRequest;
 import tessera.index.search.request.Query;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
+import tessera.index.search.result.IndexSearch;
 import tessera.index.search.result.SearchBuffers;
 import tessera.index.segment.IdFinder;
 import tessera.index.segment.IndexView;
@@ -150,44 +142,11 @@ public final class Searcher {
       @Nullable SearchAfter after,
       SearchContext context,
       BytesRefBuilder json) {
-    DocBatch batch = scratch.batch;
     FrequentRanges.of(view).note(request.query);
     CursorSynonyms synonyms = after == null ? null : after.synonyms();
-    MatchTiers strata = MatchTiers.of(view, request.query, synonyms, batch, context);
-    RankOrder ranked = new RankOrder(view, batch);
-    FacetCollector facetCollector =
-        new FacetCollector(view, request, ranked, scratch.facets, context);
-    long count = facetCollector.count(request.facets.orElse(List.of()), strata);
-    Collectors collectors = new Collectors(ranked, batch, scratch.values, context);
-    Pager pager = new Pager(view, request, new MatchSet(request.query, strata), collectors, budget);
-    List<SortedHit> hits = pager.page(after);
-
-    JsonOutput out = new JsonOutput(json);
-    for (SortedHit entry : hits) {
-      scratch.hitWriter.add(entry.hit().live(), entry.hit().doc());
-    }
-    out.raw("\"hits\":");
-    scratch.hitWriter.writePage(request.fields, out, json);
-    pager.writeScores(hits, out);
-    if (request.highlight.isPresent()) {
-      new Highlighter(view.schema().analysis(), strata.queryTerms(), context)
-          .write(hits.stream().map(SortedHit::hit).toList(), request.highlight.get(), out);
-    }
-    if (request.explain.isPresent()) {
-      new Explainer(view, strata, batch, context).write(request.explain.get(), out);
-    }
-    out.raw(",\"total\":").total(count, request.countUpTo);
-    pager.writeDistinctTotal(out);
-    if (request.query.matchOptions().most()) {
-      out.raw(",\"fallback\":" + strata.fellBack());
-    }
-    if (request.facets.isPresent()) {
-      facetCollector.write(out);
-    }
-    return hits.isEmpty() || hits.size() < request.limit
-        ? Optional.empty()
-        : Optional.of(
-            new SearchAfter(hits.getLast().place(request.fingerprint()), strata.usedSynonyms()));
+    IndexSearch search =
+        new IndexSearch(view, request, synonyms, Census.OF_ONE_INDEX, scratch, context);
+    return search.result(after).write(request, search, json);
   }
 
   private static boolean find(

@@ -15,6 +15,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.segment.IndexView;
 import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
@@ -48,8 +49,19 @@ final class Comparison {
   /** Each read's distinct answers: its pages, the lines of each of its parts, or its listing. */
   private final Map<Read, Set<List<String>>> answers = new ConcurrentHashMap<>();
 
+  private final Map<IndexView, Partitions> partitioned = new ConcurrentHashMap<>();
+
+  /** 0 for none. The property puts every test's searches to partitions. */
+  private int partitionCount = Integer.getInteger("partitions", 0);
+
   Comparison(Oracle oracle) {
     this.oracle = oracle;
+  }
+
+  /** From now on, each search must also give the same bytes in so many partitions. */
+  Comparison alsoInPartitions(int count) {
+    partitionCount = count;
+    return this;
   }
 
   /** Follows cursors to the end or to the given number of pages, each in the snapshot supplied. */
@@ -60,6 +72,11 @@ final class Comparison {
     do {
       Snapshot snapshot = snapshots.get();
       Reader.Page page = readers.get().search(snapshot, body, after);
+      if (partitionCount > 0) {
+        partitioned
+            .computeIfAbsent(snapshot.index(), whole -> Partitions.byHash(whole, partitionCount))
+            .requireSame(page, body, after);
+      }
       seqs.add(snapshot.token().seq());
       pages.add(page.json());
       after = page.next();

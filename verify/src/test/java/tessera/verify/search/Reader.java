@@ -29,7 +29,13 @@ import tools.jackson.databind.JsonNode;
 final class Reader {
   /** An answer, and its cursor if the page is full. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Page(String json, byte @Nullable [] next) {}
+  record Page(String json, byte @Nullable [] next) {
+    static Page of(Optional<SearchAfter> next, BytesRefBuilder members) {
+      return new Page(
+          "{" + members.get().utf8ToString() + (next.isPresent() ? ",\"next\":1}" : "}"),
+          next.map(SearchAfter::encodeWithSynonyms).orElse(null));
+    }
+  }
 
   private static final int LINES_PER_CONFIRMATION = 700;
 
@@ -46,9 +52,7 @@ final class Reader {
     } catch (RuntimeException failure) {
       throw new AssertionError(body + " at " + snapshot.token().seq(), failure);
     }
-    return new Page(
-        "{" + json.get().utf8ToString() + (next.isPresent() ? ",\"next\":1}" : "}"),
-        next.map(SearchAfter::encodeWithSynonyms).orElse(null));
+    return Page.of(next, json);
   }
 
   /**

@@ -34,7 +34,7 @@ class SkewedPagesTest extends CatalogueFixture {
     for (int from = 0; from < LISTINGS; from += BATCH) {
       catalogue.apply(IntStream.range(from, from + BATCH).mapToObj(this::put));
     }
-    Comparison comparison = new Comparison(catalogue.oracle);
+    Comparison comparison = new Comparison(catalogue.oracle).alsoInPartitions(3);
     for (int limit : List.of(1, 2, 3, 7, 40)) {
       ObjectNode search = Json.parse("{" + members.replace('\'', '"') + "}").asObject();
       comparison.search(search.put("limit", limit), Integer.MAX_VALUE, catalogue::snapshot);

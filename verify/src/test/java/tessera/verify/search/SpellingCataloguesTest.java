@@ -77,7 +77,8 @@ class SpellingCataloguesTest {
         history.add(catalogue.snapshot());
       }
 
-      Comparison comparison = new Comparison(catalogue.oracle);
+      Comparison comparison =
+          new Comparison(catalogue.oracle).alsoInPartitions(seed % 5 == 0 ? 16 : 3);
       for (int i = 0; i < 400; i++) {
         Snapshot snapshot = history.get(random.nextInt(history.size()));
         comparison.search(search(), 3, () -> snapshot);

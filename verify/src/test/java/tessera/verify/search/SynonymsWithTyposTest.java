@@ -30,7 +30,7 @@ class SynonymsWithTyposTest extends CatalogueFixture {
     catalogue.setSynonyms(Json.parse("[{\"from\": \"%s\", \"to\": \"%s\"}]".formatted(from, to)));
     ObjectNode search = Json.object().put("q", q).put("typos", true);
     search.putArray("highlight").add("title");
-    Comparison comparison = new Comparison(catalogue.oracle);
+    Comparison comparison = new Comparison(catalogue.oracle).alsoInPartitions(3);
     comparison.search(search, 1, catalogue::snapshot);
     comparison.check();
   }

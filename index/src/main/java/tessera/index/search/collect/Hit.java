@@ -1,5 +1,6 @@
 package tessera.index.search.collect;
 
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.segment.LiveSegment;
@@ -14,7 +15,7 @@ import tessera.index.segment.Segment;
  *     headline
  */
 public record Hit(long key, boolean lowerTier, LiveSegment live, int doc)
-    implements Comparable<Hit> {
+    implements Comparable<Hit>, Ranked {
   public Segment segment() {
     return live.segment();
   }
@@ -26,9 +27,19 @@ public record Hit(long key, boolean lowerTier, LiveSegment live, int doc)
 
   /** The key from which a later page goes on. */
   public SearchAfter searchAfter(long fingerprint) {
+    return new SearchAfter(fingerprint, key, lowerTier, rank(), id());
+  }
+
+  @Override
+  public long rank() {
+    return segment().rank(doc);
+  }
+
+  @Override
+  public BytesRef id() {
     BytesRefBuilder id = new BytesRefBuilder();
     segment().id(doc, id);
-    return new SearchAfter(fingerprint, key, lowerTier, segment().rank(doc), id.get());
+    return id.get();
   }
 
   @Override

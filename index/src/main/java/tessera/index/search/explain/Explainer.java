@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.fuzzy.MatchTiers;
@@ -18,18 +21,32 @@ import tessera.index.segment.LiveSegment;
 
 /** Says, of chosen listings, which words they lack and which entries keep them out. */
 public record Explainer(IndexView view, MatchTiers matches, DocBatch batch, SearchContext context) {
-  /** Appends {@code ,"explanations":[...]}. */
-  public void write(Explain asked, JsonOutput out) {
-    List<String> ids = asked.ids();
-    IdFinder finder =
-        new IdFinder(view.segments(), ids.stream().map(id -> id.getBytes(UTF_8)).toList());
-    out.raw(",\"explanations\":[");
+  /** For each id, the members of its explanation; null if this index lacks the listing. */
+  public List<@Nullable BytesRef> reasons(Explain asked) {
+    List<byte[]> ids = asked.ids().stream().map(id -> id.getBytes(UTF_8)).toList();
+    IdFinder finder = new IdFinder(view.segments(), ids);
+    List<@Nullable BytesRef> all = new ArrayList<>(ids.size());
     for (int i = 0; i < ids.size(); i++) {
-      out.commaUnlessFirst(i).raw("{\"id\":").string(ids.get(i));
-      if (finder.segment(i) == IdFinder.NOWHERE) {
+      all.add(null);
+      if (finder.segment(i) != IdFinder.NOWHERE) {
+        BytesRefBuilder json = new BytesRefBuilder();
+        writeReasons(asked, finder.segment(i), finder.doc(i), new JsonOutput(json));
+        all.set(i, json.get());
+      }
+    }
+    return all;
+  }
+
+  /** Appends {@code ,"explanations":[...]}. */
+  public static void write(Explain asked, List<@Nullable BytesRef> reasons, JsonOutput out) {
+    out.raw(",\"explanations\":[");
+    for (int i = 0; i < reasons.size(); i++) {
+      out.commaUnlessFirst(i).raw("{\"id\":").string(asked.ids().get(i));
+      BytesRef members = reasons.get(i);
+      if (members == null) {
         out.raw(",\"exists\":false,\"matches\":false");
       } else {
-        writeReasons(asked, finder.segment(i), finder.doc(i), out);
+        out.raw(members);
       }
       out.raw("}");
     }

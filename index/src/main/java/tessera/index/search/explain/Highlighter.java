@@ -2,8 +2,9 @@ package tessera.index.search.explain;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
-import tessera.index.Refusal;
+import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.SearchContext;
 import tessera.index.listing.StoredText;
 import tessera.index.schema.Field;
@@ -23,15 +24,11 @@ public final class Highlighter {
   /** So many more are read, or half of a word might be taken for another word. */
   private static final int CONTEXT_CHARS = 200;
 
-  /**
-   * Of one page, as {@link WordOffsets#work} counts. It takes a few seconds at worst, so a page
-   * that can never be answered in time is told so, and not asked to try again.
-   */
-  private static final int MAX_WORK = 10_000_000;
-
   private final Analysis analysis;
   private final QueryTerms sought;
   private final SearchContext context;
+
+  /** Of the present hit. */
   private long work;
 
   public Highlighter(Analysis analysis, QueryTerms sought, SearchContext context) {
@@ -40,16 +37,18 @@ public final class Highlighter {
     this.context = context;
   }
 
-  /** Appends {@code ,"highlights":[...]}, with an object for each hit. */
-  public void write(List<Hit> hits, List<Field> fields, JsonOutput out) {
+  /** Gives each hit's highlight, while the taker wants more. */
+  public void highlight(List<Hit> hits, List<Field> fields, Predicate<Highlight> taker) {
     StoredText text = new StoredText();
     ListingReader listings = new ListingReader();
     hits.forEach(hit -> listings.add(hit.live(), hit.doc()));
-    out.raw(",\"highlights\":[");
-    for (int hit = 0; listings.next(); hit++) {
+    boolean wantsMore = true;
+    for (int hit = 0; wantsMore && listings.next(); hit++) {
       BytesRef stored = listings.written();
       Hit listing = hits.get(hit);
-      out.commaUnlessFirst(hit).raw("{");
+      BytesRefBuilder json = new BytesRefBuilder();
+      JsonOutput out = new JsonOutput(json).raw("{");
+      work = 0;
       for (int i = 0; i < fields.size(); i++) {
         Field field = fields.get(i);
         out.commaUnlessFirst(i).string(field.name()).raw(":");
@@ -60,13 +59,8 @@ public final class Highlighter {
         out.requireRoom();
       }
       out.raw("}");
-      if (work > MAX_WORK && hit > 0) {
-        throw Refusal.Code.TOO_LARGE.because(
-            "highlight: the texts of these %d hits are too much work, and the first %d fit: lower the limit, or name fewer fields"
-                .formatted(hits.size(), hit));
-      }
+      wantsMore = taker.test(new Highlight(json.get(), work));
     }
-    out.raw("]");
   }
 
   private BitSet marksIn(String text, Field field, Hit hit) {

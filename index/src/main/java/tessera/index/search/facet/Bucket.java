@@ -1,5 +1,6 @@
 package tessera.index.search.facet;
 
-/** A value, by its {@linkplain tessera.index.terms.Term#key key}, and how many matches have it. */
-@SuppressWarnings("ArrayRecordComponent") // The key is the table's own, and is never compared.
-record Bucket(byte[] key, int count) {}
+import org.apache.lucene.util.BytesRef;
+
+/** A value, after the name of its attribute if it has one, and how many matches have it. */
+public record Bucket(BytesRef value, long count) {}

@@ -1,129 +1,102 @@
 package tessera.index.search.facet;
 
-import java.util.ArrayList;
-import java.util.Iterator;
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import java.util.Arrays;
 import java.util.List;
 import tessera.index.SearchContext;
-import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.collect.RankOrder;
 import tessera.index.search.fuzzy.MatchTiers;
 import tessera.index.search.plan.Matches;
-import tessera.index.search.request.Facet;
 import tessera.index.search.request.Query;
-import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 
-/** The facets of one search, each counted over the matches that it covers. */
+/** Counts the matches of one index, and facets over the first of them in rank order. */
 public final class FacetCollector {
-  private static final FacetResult NOTHING = new FacetResult.Values(new Bucket[0], 0);
+  /** Only ids that were chosen to crowd one partition need a sample of more. */
+  private static final int MAX_SAMPLE = 1 << 20;
 
-  private record Entry(Facet facet, FacetResult counted, long total) {}
+  /** Sampling so many costs less than finding a second cut among them. */
+  private static final int SAMPLED_WHOLE = 256;
 
   private final IndexView view;
-  private final SearchRequest request;
   private final RankOrder order;
   private final FacetCounter counter;
   private final SearchContext context;
-  private final List<Entry> entries = new ArrayList<>();
 
   public FacetCollector(
-      IndexView view,
-      SearchRequest request,
-      RankOrder order,
-      FacetCounter counter,
-      SearchContext context) {
+      IndexView view, RankOrder order, FacetCounter counter, SearchContext context) {
     this.view = view;
-    this.request = request;
     this.order = order;
     this.counter = counter;
     this.context = context;
   }
 
-  /** Counts any facets, and returns the search's own {@link MatchTiers#count}. */
-  public long count(List<Facet> asked, MatchTiers matches) {
-    List<Facet> usual = new ArrayList<>(asked.size());
-    for (Facet facet : asked) {
-      if (!isWider(facet) && hasBuckets(facet)) {
-        usual.add(facet);
-      }
-    }
-    FacetCounter.Result own = count(usual, request.query, matches);
-    Iterator<FacetResult> usualCounts = own.facets().iterator();
-    for (Facet facet : asked) {
-      FacetCounter.Result result = own;
-      Iterator<FacetResult> counts = usualCounts;
-      if (isWider(facet)) {
-        Query query = request.query.withoutFilterOn(facet.field());
-        result = count(hasBuckets(facet) ? List.of(facet) : List.of(), query, matches.under(query));
-        counts = result.facets().iterator();
-      }
-      FacetResult counted = hasBuckets(facet) ? counts.next() : NOTHING;
-      entries.add(new Entry(facet, counted, result.matchCount()));
-    }
-    return own.matchCount();
-  }
-
-  /** Appends {@code ,"facets":{...}} and {@code ,"facet_totals":{...}}. */
-  public void write(JsonOutput out) {
-    out.raw(",\"facets\":{");
-    for (int i = 0; i < entries.size(); i++) {
-      out.commaUnlessFirst(i).string(entries.get(i).facet.field().name()).raw(":[");
-      entries.get(i).counted.write(out);
-      out.raw("]");
-    }
-    out.raw("},\"facet_totals\":{");
-    for (int i = 0; i < entries.size(); i++) {
-      out.commaUnlessFirst(i).string(entries.get(i).facet.field().name()).raw(":");
-      out.total(entries.get(i).total, request.countUpTo);
-    }
-    out.raw("}");
-  }
-
-  private boolean hasBuckets(Facet facet) {
-    return request.facetLimit > 0 || !facet.ranges().isEmpty();
-  }
-
-  private boolean isWider(Facet facet) {
-    return facet.ignoresOwnFilter() && request.query.filters(facet.field());
-  }
-
-  /** The result's count is that of the matches, or any number past the bound if there are more. */
-  private FacetCounter.Result count(List<Facet> facets, Query query, MatchTiers matches) {
-    long bound = request.countUpTo;
-    if (!facets.isEmpty() && bound >= listingCount()) {
+  /**
+   * Counts the facets over the first so many matches. The result's count is that of all matches, or
+   * any number past the bound if there are more.
+   */
+  public FacetCounts count(FacetGroup group, MatchTiers matches, long bound, ValueLimit limit) {
+    if (!group.facets().isEmpty() && bound >= listingCount()) {
       // The facets cover every match, so their pass is the count too.
-      return count(facets, scopeOfAll(query, matches));
+      return counter.count(
+          group.facets(), limit, scope(group.query(), matches, matches.all(), bound, bound));
     }
-    if (!facets.isEmpty() || order.countNeedsSurvey(matches.exact(), bound)) {
+    long total = total(group, matches, bound);
+    if (group.facets().isEmpty()) {
+      return new FacetCounts(List.of(), total);
+    }
+    FacetScope scope = scope(group.query(), matches, matches.all(), bound, total);
+    return new FacetCounts(counter.count(group.facets(), limit, scope).facets(), total);
+  }
+
+  /** A partition's part of a count, if the cut falls within a range of its matches. */
+  public FacetPart part(FacetGroup group, MatchTiers matches, FacetPart.Ask ask) {
+    if (group.facets().isEmpty() || ask.sure() >= listingCount()) {
+      FacetCounts all = count(group, matches, ask.most(), ask.values());
+      long counted = Math.min(all.matchCount(), ask.most());
+      return new FacetPart(
+          new FacetCounts(all.facets(), counted), FacetSample.NONE, all.matchCount() > counted);
+    }
+    long total = total(group, matches, ask.most());
+    long end = Math.min(total, ask.most());
+    long sure = total <= ask.sure() ? total : end <= SAMPLED_WHOLE ? 0 : ask.sure();
+    if (end - sure > MAX_SAMPLE) {
+      throw TOO_LARGE.because(
+          "count_up_to: the matches lie too unevenly among the partitions; lower it, or use \"all\"");
+    }
+    FacetCounts counted = FacetCounts.NONE;
+    List<Matches> parts = List.copyOf(matches.all());
+    int[] starts = new int[parts.size()];
+    if (sure > 0) {
+      FacetScope scope = scope(group.query(), matches, parts, sure, total);
+      counted = counter.count(group.facets(), ask.values(), scope);
+      starts = scope.ends();
+    }
+    FacetSample sample =
+        sure == end
+            ? FacetSample.NONE
+            : counter.sample(
+                group.facets(), scope(group.query(), matches, parts, end, total), starts);
+    return new FacetPart(counted, sample, total > end);
+  }
+
+  private long total(FacetGroup group, MatchTiers matches, long bound) {
+    if (!group.facets().isEmpty() || order.countNeedsSurvey(matches.exact(), bound)) {
       order.survey(matches.exact(), bound);
     }
-    long total = matches.count(bound);
-    if (facets.isEmpty()) {
-      return new FacetCounter.Result(List.of(), total);
-    }
-    FacetScope scope =
-        total <= bound ? scopeOfAll(query, matches) : scopeOfFirst(bound, query, matches);
-    return new FacetCounter.Result(count(facets, scope).facets(), total);
+    return matches.count(bound);
   }
 
-  private FacetCounter.Result count(List<Facet> facets, FacetScope scope) {
-    return counter.count(facets, request.facetLimit, scope);
-  }
-
-  private FacetScope scopeOfAll(Query query, MatchTiers matches) {
-    List<Matches> parts = matches.all();
-    int[] ends = new int[parts.size()];
-    for (int i = 0; i < ends.length; i++) {
-      ends[i] = parts.get(i).plan.end();
+  /** The first so many of a total. */
+  private FacetScope scope(
+      Query query, MatchTiers matches, List<Matches> parts, long count, long total) {
+    int[] ends = count < total ? order.ends(parts, count) : new int[parts.size()];
+    if (count >= total) {
+      Arrays.setAll(ends, i -> parts.get(i).plan.end());
     }
     return new FacetScope(view, query, matches.isLiteral(), parts, ends, context);
-  }
-
-  private FacetScope scopeOfFirst(long count, Query query, MatchTiers matches) {
-    List<Matches> parts = matches.all();
-    return new FacetScope(
-        view, query, matches.isLiteral(), parts, order.ends(parts, count), context);
   }
 
   private long listingCount() {

@@ -1,11 +1,8 @@
 package tessera.index.search.facet;
 
-import static tessera.index.Refusal.Code.TOO_LARGE;
-
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.util.IntsRefBuilder;
-import tessera.index.Json;
 import tessera.index.memory.HeapBudget;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Matches;
@@ -17,9 +14,6 @@ import tessera.index.segment.Segment;
 public final class FacetCounter {
   /** A longer list of the ids that a facet has met is not kept for the next search. */
   private static final int MAX_SPARE_IDS = 1 << 17;
-
-  /** The answers of some facets, in their order, and how many matches they cover. */
-  record Result(List<FacetResult> facets, long matchCount) {}
 
   private final HeapBudget budget;
   private final DocBatch batch;
@@ -41,7 +35,7 @@ public final class FacetCounter {
     largeSegmentCounter = new LargeSegmentCounter(batch, values, budget);
   }
 
-  Result count(List<Facet> facets, int limit, FacetScope scope) {
+  FacetCounts count(List<Facet> facets, ValueLimit limit, FacetScope scope) {
     ValueTable table = ValueTable.shared(scope.view(), budget);
     try {
       return new Pass(facets, scope, table).run(limit);
@@ -52,24 +46,39 @@ public final class FacetCounter {
     List<FacetResult> counted = new ArrayList<>();
     long matchCount = 0;
     for (Facet facet : facets) {
-      Result alone = countAlone(facet, limit, scope);
-      counted.addAll(alone.facets);
-      matchCount = alone.matchCount;
+      FacetCounts alone = countAlone(facet, limit, scope);
+      counted.addAll(alone.facets());
+      matchCount = alone.matchCount();
     }
-    return new Result(counted, matchCount);
+    return new FacetCounts(counted, matchCount);
   }
 
-  private Result countAlone(Facet facet, int limit, FacetScope scope) {
+  private FacetCounts countAlone(Facet facet, ValueLimit limit, FacetScope scope) {
     try {
       ValueTable table = ValueTable.forOneSearch(budget);
       return new Pass(List.of(facet), scope, table).run(limit);
     } catch (ValueTable.Full _) {
-      throw TOO_LARGE.because(
-          "facets: field %s: has more than %d distinct values, or %d MiB of them; lower count_up_to"
-              .formatted(
-                  Json.excerpt(facet.field().name()),
-                  budget.facetValues(),
-                  budget.facetBytes() >> 20));
+      throw ValueTable.tooManyValues(facet, budget);
+    }
+  }
+
+  /** The values of each match from a doc of each part on, up to the scope's ends. */
+  FacetSample sample(List<Facet> facets, FacetScope scope, int[] starts) {
+    FacetSampler sampler = new FacetSampler(scope, starts, batch, values, idReader);
+    return sampler.sample(facets.stream().map(facet -> column(sampler, facet, scope)).toList());
+  }
+
+  private FacetSample.Column column(FacetSampler sampler, Facet facet, FacetScope scope) {
+    ValueTable table = ValueTable.shared(scope.view(), budget);
+    try {
+      return sampler.column(facet, table);
+    } catch (ValueTable.Full _) {
+      table.retire(scope.view(), budget);
+    }
+    try {
+      return sampler.column(facet, ValueTable.forOneSearch(budget));
+    } catch (ValueTable.Full _) {
+      throw ValueTable.tooManyValues(facet, budget);
     }
   }
 
@@ -97,7 +106,7 @@ public final class FacetCounter {
       }
     }
 
-    Result run(int limit) {
+    FacetCounts run(ValueLimit limit) {
       try {
         for (int i = 0; i < scope.parts().size(); i++) {
           Matches part = scope.parts().get(i);
@@ -120,16 +129,16 @@ public final class FacetCounter {
       }
     }
 
-    private Result answer(int limit) {
+    private FacetCounts answer(ValueLimit limit) {
       List<FacetResult> counted = new ArrayList<>(facets.size());
       for (int i = 0; i < facets.size(); i++) {
         Facet facet = facets.get(i);
         counted.add(
             facet.ranges().isEmpty()
-                ? FacetResult.Values.of(facet, valueCounts.take(met.get(i), limit, table))
-                : FacetResult.Ranges.of(facet, inRanges[i], limit));
+                ? valueCounts.take(met.get(i), limit, table)
+                : FacetResult.Ranges.of(inRanges[i]));
       }
-      return new Result(counted, matchCount);
+      return new FacetCounts(counted, matchCount);
     }
 
     private void addEach(Matches part, int end) {

@@ -58,6 +58,21 @@ final class IdReader {
     }
   }
 
+  /** Reads the ids of some docs of one segment, and notes how many each doc has. */
+  void readEach(Field field, Segment segment, int[] docs, ValueTable table, IntsRefBuilder counts) {
+    KeywordColumn column = segment.keywords(field);
+    OrdinalRange range = OrdinalRange.of(segment, field);
+    column.locate(docs, 0, docs.length, places);
+    ordinals.clear();
+    for (int i = 0; i < docs.length; i++) {
+      int before = ordinals.length();
+      range.read(column, places, i, i + 1, ordinals);
+      counts.append(ordinals.length() - before);
+    }
+    sizeIds();
+    findIds(segment, field, 0, ordinals.length(), table);
+  }
+
   /** Reads the id of each slot. */
   void read(Field field, Segment segment, SlotCounts.Slice slice, ValueTable table) {
     ordinals.growNoCopy(slice.length());

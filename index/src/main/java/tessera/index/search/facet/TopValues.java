@@ -33,7 +33,7 @@ final class TopValues {
     Bucket[] buckets = new Bucket[Math.min(limit, candidates)];
     rank(ids, candidates, buckets.length, table);
     for (int i = 0; i < buckets.length; i++) {
-      buckets[i] = new Bucket(table.key(ids[best[i]]), counts[best[i]]);
+      buckets[i] = new Bucket(table.value(ids[best[i]]), counts[best[i]]);
     }
     return buckets;
   }

@@ -1,6 +1,8 @@
 package tessera.index.search.facet;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRefBuilder;
 
@@ -38,10 +40,19 @@ final class ValueCounts {
   }
 
   /** The commonest of the values that a facet has met, whose counters it then clears. */
-  Bucket[] take(IntsRefBuilder met, int limit, ValueTable table) {
-    Bucket[] buckets = topValues.take(met.ints(), met.length(), counts, limit, table);
+  FacetResult.Values take(IntsRefBuilder met, ValueLimit limit, ValueTable table) {
+    if (met.length() <= limit.allUpTo()) {
+      List<Bucket> all = new ArrayList<>(met.length());
+      for (int i = 0; i < met.length(); i++) {
+        all.add(new Bucket(table.value(met.intAt(i)), counts[met.intAt(i)]));
+      }
+      clear(met);
+      return new FacetResult.Values(all, 0);
+    }
+    Bucket[] best = topValues.take(met.ints(), met.length(), counts, limit.best(), table);
+    long unlisted = best.length < met.length() ? best[best.length - 1].count() : 0;
     met.clear();
-    return buckets;
+    return new FacetResult.Values(Arrays.asList(best), unlisted);
   }
 
   /** Clears what a facet that was cut short has counted. */

@@ -1,5 +1,7 @@
 package tessera.index.search.facet;
 
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -10,8 +12,11 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.StringHelper;
+import tessera.index.Json;
+import tessera.index.Refusal;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.memory.HeapBudget;
+import tessera.index.search.request.Facet;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.SegmentCache;
 import tessera.index.terms.Term;
@@ -133,6 +138,22 @@ final class ValueTable {
 
   byte[] key(int id) {
     return keys[id >>> PAGE_SHIFT][id & (PAGE_SIZE - 1)];
+  }
+
+  /** What follows the field in its key. */
+  BytesRef value(int id) {
+    byte[] key = key(id);
+    return new BytesRef(key, Term.KIND_BYTES, key.length - Term.KIND_BYTES);
+  }
+
+  /** For a facet whose values do not fit in a table of its own. */
+  static Refusal tooManyValues(Facet facet, HeapBudget budget) {
+    return TOO_LARGE.because(
+        "facets: field %s: has more than %d distinct values, or %d MiB of them; lower count_up_to"
+            .formatted(
+                Json.excerpt(facet.field().name()),
+                budget.facetValues(),
+                budget.facetBytes() >> 20));
   }
 
   /** A value's first bytes, as a number that sorts as they do. */

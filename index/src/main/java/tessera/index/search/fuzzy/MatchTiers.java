@@ -3,6 +3,7 @@ package tessera.index.search.fuzzy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.search.plan.DocBatch;
@@ -41,40 +42,39 @@ public final class MatchTiers {
   private final SearchContext context;
   private final QueryExpansion queryExpansion;
   private final List<Matches> exact;
+
+  /** The near matches that have been planned, by how many words they lack. */
+  private final List<List<Near>> levels = new ArrayList<>(0);
+
   private @Nullable List<Near> near;
   private boolean fellBack;
-
-  /** Whether any typos or guesses count. It is known once {@link #near} is. */
-  private boolean isLoose;
 
   /** There are at least so many exact matches. */
   private long exactCount;
 
-  /** How many words a match may lack. It is known once {@link #near} is, if these decide. */
-  private int givenUp;
+  /** How many words a match may lack, or -1 until that is decided. */
+  private int givenUp = -1;
 
-  /** The matches of the same words with no filter, once they have been needed. */
-  private @Nullable MatchTiers unfiltered;
+  /** The matches of the same words with no filter and no synonym, once they have been needed. */
+  private @Nullable MatchTiers deciding;
 
-  /** The matches that decide on typos and on words given up, if the words have synonyms. */
-  private @Nullable MatchTiers asTyped;
-
-  /** The matches of which these are a {@linkplain #part part}, or else these. */
+  /** The matches whose decisions these follow, or else these. */
   private MatchTiers requested = this;
 
-  public static MatchTiers of(IndexView view, Query query, DocBatch batch, SearchContext context) {
-    return of(view, query, null, batch, context);
-  }
-
-  /** For a later page, whose cursor may have kept the synonyms of earlier rules. */
+  /**
+   * Plans the exact matches.
+   *
+   * @param ofCursor a later page's cursor may have kept the synonyms of earlier rules
+   */
   public static MatchTiers of(
       IndexView view,
       Query query,
       @Nullable CursorSynonyms ofCursor,
+      Census census,
       DocBatch batch,
       SearchContext context) {
-    QueryExpansion queryExpansion = new QueryExpansion(view, query, ofCursor, batch, context);
-    return new MatchTiers(view, query, queryExpansion, batch, context);
+    QueryExpansion expansion = new QueryExpansion(view, query, ofCursor, census, batch, context);
+    return new MatchTiers(view, query, expansion, batch, context);
   }
 
   private MatchTiers(
@@ -108,8 +108,7 @@ public final class MatchTiers {
   /** The matches of the same words under other filters. */
   public MatchTiers under(Query other) {
     MatchTiers under = new MatchTiers(view, other, queryExpansion, batch, context);
-    under.unfiltered = unfiltered;
-    under.asTyped = view.countsWithinFilters() ? null : asTyped;
+    under.requested = view.countsWithinFilters() ? under : requested;
     return under;
   }
 
@@ -166,10 +165,29 @@ public final class MatchTiers {
     return count + count(parts, budget - count);
   }
 
+  /**
+   * Puts to the {@link Census} every question on which the matches may depend, however few of them
+   * have been read. So all partitions ask the same.
+   */
+  public void decide() {
+    if (query.words().isEmpty()) {
+      return;
+    }
+    if (query.matchOptions().admitsNear() && !areMatchedAsTyped(ENOUGH)) {
+      var _ = widen();
+      var _ = givenUp();
+    }
+    var _ = queryExpansion.givesUpLinks(this::areMatchedAsTyped);
+  }
+
+  /** Whether words have been given up. No listing here need lack one. */
+  public boolean mayLackWords() {
+    return givenUp() > 0;
+  }
+
   /** Whether some match lacks a word. */
   public boolean fellBack() {
-    boolean mayHave = queryExpansion.hasSynonyms() ? givenUpAsTyped() > 0 : !hasExact(ENOUGH);
-    return mayHave && !near().isEmpty() && fellBack;
+    return mayLackWords() && !near().isEmpty() && fellBack;
   }
 
   /** Those that count on this page, or may on a later one. */
@@ -179,6 +197,7 @@ public final class MatchTiers {
 
   public QueryTerms queryTerms() {
     var _ = near();
+    boolean isLoose = !query.words().isEmpty() && widen();
     return new QueryTerms(queryExpansion.segments(), queryExpansion.words(), isLoose, batch);
   }
 
@@ -186,99 +205,111 @@ public final class MatchTiers {
     return queryExpansion;
   }
 
+  /** Whether so many of the listings that decide have every word exactly, with no synonym. */
+  boolean areMatchedAsTyped(int atLeast) {
+    return hasAtLeast(
+        new Census.Question(Census.Kind.EXACT_MATCHES, "", atLeast), MatchTiers::countExact);
+  }
+
   private List<Near> findNear() {
-    MatchOptions matchOptions = query.matchOptions();
-    boolean extended = view.schema().analysis().isExtended();
-    isLoose = queryExpansion.widen(this::areMatchedAsTyped);
-    List<Near> found = isLoose ? lacking(0) : new ArrayList<>(0);
-    if (queryExpansion.hasSynonyms()) {
-      for (int missing = 1, last = givenUpAsTyped(); missing <= last; missing++) {
-        var _ = addLacking(missing, 0, found);
-      }
-    } else if (matchOptions.most() && !(extended && hasExactWithoutFilters(ENOUGH))) {
-      long count = count(exact, ENOUGH - 1) + count(matchesOf(found), ENOUGH - 1);
-      int enough = ENOUGH;
-      for (int missing = 1;
-          missing < queryExpansion.wordCount() && count < enough && mayLack(missing);
-          missing++) {
-        enough = Math.max(ENOUGH, matchOptions.candidates());
-        givenUp = missing;
-        count += addLacking(missing, enough - 1, found);
-      }
+    List<Near> found = new ArrayList<>(level(0));
+    for (int missing = 1; missing <= givenUp(); missing++) {
+      List<Near> level = level(missing);
+      fellBack = fellBack || count(matchesOf(level), 0) > 0;
+      level.removeIf(part -> part.matches().isKnownEmpty());
+      found.addAll(level);
     }
     return found;
   }
 
-  /** Adds the matches that lack just so many words, and counts them as {@link #count} does. */
-  private long addLacking(int missing, long budget, List<Near> found) {
-    List<Near> level = lacking(missing);
-    long count = count(matchesOf(level), budget);
-    level.removeIf(part -> part.matches().isKnownEmpty());
-    found.addAll(level);
-    fellBack |= count > 0;
-    return count;
+  private boolean widen() {
+    return queryExpansion.widen(this::areMatchedAsTyped, this::hasCountedMatchAsTyped);
   }
 
-  /** How many words the same search would give up if there were no rules. */
-  private int givenUpAsTyped() {
-    if (!query.matchOptions().most() || queryExpansion.wordCount() < 2) {
+  private boolean hasCountedMatchAsTyped() {
+    return (exactCount > 0 && !queryExpansion.hasSynonyms())
+        || (requested.deciding != null && requested.deciding.exactCount > 0);
+  }
+
+  private int givenUp() {
+    if (givenUp < 0) {
+      givenUp = requested.equals(this) ? wordsToGiveUp() : requested.givenUp();
+    }
+    return givenUp;
+  }
+
+  private int wordsToGiveUp() {
+    MatchOptions matchOptions = query.matchOptions();
+    if (!matchOptions.most() || query.words().isEmpty() || areMatchedAsTyped(ENOUGH)) {
       return 0;
     }
-    MatchTiers plain = asTyped();
-    if (!plain.hasExact(ENOUGH)) {
-      var _ = plain.near();
+    var _ = widen();
+    int missing = 0;
+    for (int enough = ENOUGH;
+        missing + 1 < queryExpansion.wordCount() && !areMatchedLacking(missing, enough);
+        enough = Math.max(ENOUGH, matchOptions.candidates())) {
+      missing++;
     }
-    return plain.givenUp;
+    return missing;
+  }
+
+  /** Whether so many of the listings that decide lack no more words than this. */
+  private boolean areMatchedLacking(int missing, int atLeast) {
+    return hasAtLeast(
+        new Census.Question(Census.Kind.NEAR_MATCHES, Integer.toString(missing), atLeast),
+        (matches, enough) -> matches.countLacking(missing, enough));
   }
 
   /**
-   * Whether the matches that decide would give up words this far, given that too few of this
-   * query's matches lack fewer. A search that has enough under its filters has enough without, so
-   * it never asks.
+   * Counts among the matches that decide. A search that has enough under its filters has enough
+   * without, so it never plans those.
    */
-  private boolean mayLack(int missing) {
-    if (!query.isFiltered()) {
-      return true;
-    }
-    MatchTiers all = view.countsWithinFilters() ? requested : unfiltered();
-    return all.equals(this)
-        || (!all.hasExact(ENOUGH) && !all.near().isEmpty() && missing <= all.givenUp);
+  private boolean hasAtLeast(
+      Census.Question question, ToLongBiFunction<MatchTiers, Integer> counter) {
+    Census.Counter own =
+        enough -> {
+          long count = queryExpansion.hasSynonyms() ? 0 : counter.applyAsLong(this, enough);
+          return count >= enough || requested.deciding().equals(this)
+              ? count
+              : counter.applyAsLong(requested.deciding(), enough);
+        };
+    return queryExpansion.census().hasAtLeast(question, own);
   }
 
-  /** Whether so many of the listings that decide have every word exactly, with no synonym. */
-  boolean areMatchedAsTyped(int atLeast) {
-    return queryExpansion.hasSynonyms()
-        ? asTyped().hasExact(atLeast)
-        : hasExactWithoutFilters(atLeast);
+  private MatchTiers deciding() {
+    // Widening may have brought in synonyms since the last call.
+    QueryExpansion asTyped = queryExpansion.withoutSynonyms();
+    if (deciding == null || !deciding.queryExpansion.equals(asTyped)) {
+      boolean keepsFilters = view.countsWithinFilters() || !query.isFiltered();
+      deciding =
+          keepsFilters && asTyped.equals(queryExpansion)
+              ? this
+              : new MatchTiers(
+                  view, keepsFilters ? query : query.unfiltered(), asTyped, batch, context);
+    }
+    return deciding;
   }
 
-  private MatchTiers asTyped() {
-    if (!requested.equals(this)) {
-      return requested.asTyped();
+  private long countExact(int enough) {
+    if (exactCount < enough) {
+      exactCount = count(exact, enough - 1);
     }
-    if (asTyped == null) {
-      Query deciding = view.countsWithinFilters() ? query : query.unfiltered();
-      asTyped = new MatchTiers(view, deciding, queryExpansion.withoutSynonyms(), batch, context);
-    }
-    return asTyped;
+    return exactCount;
   }
 
-  private boolean hasExactWithoutFilters(int atLeast) {
-    return hasExact(atLeast) || (query.isFiltered() && unfiltered().hasExact(atLeast));
+  private long countLacking(int mostMissing, int enough) {
+    long count = countExact(enough);
+    for (int missing = 0; missing <= mostMissing && count < enough; missing++) {
+      count += count(matchesOf(level(missing)), enough - 1 - count);
+    }
+    return count;
   }
 
-  private boolean hasExact(int atLeast) {
-    if (exactCount < atLeast) {
-      exactCount = count(exact, atLeast - 1);
+  private List<Near> level(int missing) {
+    while (levels.size() <= missing) {
+      levels.add(widen() || !levels.isEmpty() ? lacking(levels.size()) : List.of());
     }
-    return exactCount >= atLeast;
-  }
-
-  private MatchTiers unfiltered() {
-    if (unfiltered == null) {
-      unfiltered = query.isFiltered() ? under(query.unfiltered()) : this;
-    }
-    return unfiltered;
+    return levels.get(missing);
   }
 
   private List<Near> lacking(int missing) {

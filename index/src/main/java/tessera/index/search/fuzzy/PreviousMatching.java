@@ -31,7 +31,8 @@ public record PreviousMatching(IndexView view, DocBatch batch, SearchContext con
    */
   public boolean isTheSame(Query query, boolean isScored, @Nullable CursorSynonyms ofCursor) {
     MatchOptions matchOptions = query.matchOptions();
-    MatchTiers matches = MatchTiers.of(view, query.unfiltered(), ofCursor, batch, context);
+    MatchTiers matches =
+        MatchTiers.of(view, query.unfiltered(), ofCursor, Census.OF_ONE_INDEX, batch, context);
     QueryExpansion queryExpansion = matches.queryExpansion();
     List<ParsedQuery> texts = new ArrayList<>(List.of(query.parsed()));
     if (queryExpansion.hasSynonyms()) {
@@ -77,6 +78,6 @@ public record PreviousMatching(IndexView view, DocBatch batch, SearchContext con
     for (HalfTypedGuess guess : WordGuesses.halfTyped(texts.getFirst(), new GuessFilter(view))) {
       new GuessForms(view, batch).addHalfTyped(guess, guesses);
     }
-    return guesses.haveHolders(1, batch, context);
+    return guesses.countHolders(1, batch, context) > 0;
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class QueryExpansion {
   private final ParsedQuery query;
   private final MatchOptions matchOptions;
   private final QuerySynonyms synonyms;
+  private final Census census;
   private final DocBatch batch;
   private final SearchContext context;
   private final TypoFinder typoFinder;
@@ -65,6 +67,7 @@ final class QueryExpansion {
       IndexView view,
       Query query,
       @Nullable CursorSynonyms ofCursor,
+      Census census,
       DocBatch batch,
       SearchContext context) {
     this(
@@ -72,6 +75,7 @@ final class QueryExpansion {
         query,
         query.matchOptions().synonyms() ? view.synonyms() : Synonyms.NONE,
         ofCursor,
+        census,
         batch,
         context);
   }
@@ -81,16 +85,18 @@ final class QueryExpansion {
       Query query,
       Synonyms rules,
       @Nullable CursorSynonyms ofCursor,
+      Census census,
       DocBatch batch,
       SearchContext context) {
     this.view = view;
     this.query = query.parsed();
     request = query;
+    this.census = census;
     this.batch = batch;
     this.context = context;
     matchOptions = query.matchOptions();
     typoFinder = new TypoFinder(view, context);
-    synonymForms = new SynonymForms(view, typoFinder, batch, context);
+    synonymForms = new SynonymForms(view, typoFinder, census, batch, context);
     synonyms = new QuerySynonyms(this.query, rules, ofCursor, context);
     // They are not listed, since a long query that repeats a phrase may have millions.
     synonyms.forEach(_ -> countAlternative(), _ -> countAlternative());
@@ -128,7 +134,8 @@ final class QueryExpansion {
       return this;
     }
     if (withoutSynonyms == null) {
-      withoutSynonyms = new QueryExpansion(view, request, Synonyms.NONE, null, batch, context);
+      withoutSynonyms =
+          new QueryExpansion(view, request, Synonyms.NONE, null, census, batch, context);
     }
     return withoutSynonyms;
   }
@@ -189,8 +196,9 @@ final class QueryExpansion {
    *
    * @param areMatched whether so many listings have every word, synonyms and filters aside. It may
    *     be slow, and is asked only if something depends on it.
+   * @param hasOwnMatch whether such a listing is known to be in this index
    */
-  boolean widen(IntPredicate areMatched) {
+  boolean widen(IntPredicate areMatched, BooleanSupplier hasOwnMatch) {
     if (widened == null) {
       boolean extended = view.schema().analysis().isExtended();
       hasTypos = matchOptions.typos() && !(extended && areMatched.test(MatchTiers.ENOUGH));
@@ -200,15 +208,26 @@ final class QueryExpansion {
         distinct.forEach(QueryTerm::allowTypos);
       }
       if (mayGuess()) {
-        boolean isUnmatched = (hasTypos || !query.links().isEmpty()) && !areMatched.test(1);
         widened |= addGuesses();
-        widened |= isUnmatched && giveUpLinks();
+        if (givesUpLinks(areMatched)) {
+          giveUpLinks();
+          widened = true;
+        }
         if (hasTypos) {
-          addFurtherTypos(isUnmatched ? unknownWords() : Set.of());
+          addFurtherTypos(unknownWords(hasOwnMatch.getAsBoolean()));
         }
       }
     }
     return widened;
+  }
+
+  /** Whether a match may lack the words that only link others. Takes what {@link #widen} does. */
+  boolean givesUpLinks(IntPredicate areMatched) {
+    return !query.links().isEmpty() && mayGuess() && !areMatched.test(1);
+  }
+
+  Census census() {
+    return census;
   }
 
   QuerySynonyms synonyms() {
@@ -270,13 +289,11 @@ final class QueryExpansion {
                 byPlace.get(place).guessed));
   }
 
-  /** Says whether there are any. */
-  private boolean giveUpLinks() {
+  private void giveUpLinks() {
     var _ = segments();
     for (int link : query.links()) {
       byPlace.get(link).giveUpFor(byPlace.get(query.firstTellingPlace()));
     }
-    return !query.links().isEmpty();
   }
 
   private void addFurtherTypos(Set<QueryTerm> unknown) {
@@ -292,10 +309,13 @@ final class QueryExpansion {
   }
 
   /** Those that no listing has, unless by a synonym. */
-  private Set<QueryTerm> unknownWords() {
+  private Set<QueryTerm> unknownWords(boolean hasOwnMatch) {
     Set<QueryTerm> unknown = new LinkedHashSet<>();
     for (int word = 0; word < distinct.size(); word++) {
-      if (!withoutSynonyms().isInAnyListing(word)) {
+      int place = word;
+      if (!census.hasAtLeast(
+          new Census.Question(Census.Kind.HOLDERS_OF_WORD, Integer.toString(place), 1),
+          _ -> hasOwnMatch || withoutSynonyms().isInAnyListing(place) ? 1 : 0)) {
         unknown.add(distinct.get(word));
       }
     }

@@ -31,15 +31,18 @@ final class SynonymForms {
 
   private final IndexView view;
   private final TypoFinder typoFinder;
+  private final Census census;
   private final DocBatch batch;
   private final SearchContext context;
   private final Map<String, SynonymPhrase> phrases = new HashMap<>();
   private final Map<Key, WordForms> made = new HashMap<>();
   private boolean hasLooseForms;
 
-  SynonymForms(IndexView view, TypoFinder typoFinder, DocBatch batch, SearchContext context) {
+  SynonymForms(
+      IndexView view, TypoFinder typoFinder, Census census, DocBatch batch, SearchContext context) {
     this.view = view;
     this.typoFinder = typoFinder;
+    this.census = census;
     this.batch = batch;
     this.context = context;
   }
@@ -107,7 +110,9 @@ final class SynonymForms {
       QueryWord word = words.get(place);
       int enough = word.maxTypos() > 0 ? MatchTiers.ENOUGH : 1;
       if (word.mayHaveTypoIfUnknown()
-          && !justWord(word.word()).haveHolders(enough, batch, context)) {
+          && !census.hasAtLeast(
+              new Census.Question(Census.Kind.HOLDERS_OF_SYNONYM, word.word(), enough),
+              wanted -> justWord(word.word()).countHolders(wanted, batch, context))) {
         for (Term typo : typoFinder.typosOf(word)) {
           byte[] key = typo.key();
           String text = new String(key, Term.KIND_BYTES, key.length - Term.KIND_BYTES, UTF_8);

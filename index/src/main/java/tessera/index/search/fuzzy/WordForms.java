@@ -267,14 +267,14 @@ final class WordForms {
     return holders;
   }
 
-  /** Whether at least so many listings that are not deleted have any of them. */
-  boolean haveHolders(int wanted, DocBatch batch, SearchContext context) {
+  /** How many listings that are not deleted have any of them. It stops at so many. */
+  int countHolders(int wanted, DocBatch batch, SearchContext context) {
     int count = 0;
     for (int index = 0; index < view.segments().size() && count < wanted; index++) {
       LiveSegment live = view.segments().get(index);
       count += holdersIn(index, batch).countLive(live, wanted - count, batch, context);
     }
-    return count >= wanted;
+    return count;
   }
 
   private WordForms inHeadline() {

@@ -1,7 +1,5 @@
 package tessera.index.search.gather;
 
-import static tessera.index.Refusal.Code.INVALID_REQUEST;
-
 import java.util.List;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -49,10 +47,19 @@ public interface Gather<T> {
    *
    * @param members what the request was parsed from
    */
-  @SuppressWarnings("DoNotCallSuggester")
   static Gather<Optional<SearchAfter>> search(
       JsonNode members, SearchRequest request, @Nullable SearchAfter after, int partitions) {
-    throw INVALID_REQUEST.because("search: does not work with partitions yet");
+    return new SearchGather(Responder.encode(members), request, after, partitions);
+  }
+
+  /**
+   * Settles what an export's words match, for each partition's {@code ExportScan}. It appends
+   * nothing.
+   *
+   * @param members those of a valid export
+   */
+  static Gather<byte[]> decisions(JsonNode members, int partitions) {
+    return new DecisionGather(Responder.encode(members), partitions);
   }
 
   /** As {@code Searcher.getAll}. It returns how many were found. */

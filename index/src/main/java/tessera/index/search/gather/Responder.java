@@ -1,19 +1,32 @@
 package tessera.index.search.gather;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.Json;
 import tessera.index.SearchContext;
 import tessera.index.search.result.SearchBuffers;
 import tessera.index.segment.IndexView;
+import tools.jackson.core.json.JsonWriteFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectWriter;
 
 /** A partition's side of every {@link Gather}. */
 public final class Responder {
   /** A reply takes no further listing once it has so many bytes. The gatherer asks for the rest. */
   static final int FULL_REPLY_BYTES = 1 << 20;
 
+  /** A search's text may hold half of a surrogate pair, which UTF-8 cannot. */
+  private static final ObjectWriter ASCII =
+      Json.MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
+
   /** An ask starts with its kind. */
   enum Kind {
-    LISTINGS;
+    LISTINGS,
+    SEARCH,
+    DECISIONS;
 
     private static final List<Kind> ALL = List.of(values());
 
@@ -34,6 +47,13 @@ public final class Responder {
     MessageWriter out = new MessageWriter(reply);
     switch (Kind.ALL.get(in.smallCount(Kind.ALL.size() - 1))) {
       case LISTINGS -> ListingGather.reply(view, buffers.hitWriter, in, out);
+      case SEARCH -> new PartitionSearch(view, in, buffers, context).reply(out);
+      case DECISIONS -> DecisionGather.reply(view, buffers.batch, in, context, out);
     }
+  }
+
+  /** A request as its asks carry it. Each partition parses it again. */
+  static BytesRef encode(JsonNode members) {
+    return new BytesRef(ASCII.writeValueAsString(members).getBytes(UTF_8));
   }
 }

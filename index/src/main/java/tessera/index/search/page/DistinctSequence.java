@@ -3,6 +3,7 @@ package tessera.index.search.page;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.index.search.collect.Ranked;
 import tessera.index.search.request.SearchAfter;
 
 /**
@@ -12,7 +13,7 @@ import tessera.index.search.request.SearchAfter;
  * sequence from its start. One seller may have most of the matches. So once many listings have been
  * passed over, the values that are shown become an exclusion, and the planner skips the rest.
  */
-final class DistinctSequence implements HitSequence {
+final class DistinctSequence<H extends Ranked> {
   private static final int MAX_ROUND = 8_192;
 
   /** Excluding a value costs about as much as passing over so many listings. */
@@ -21,44 +22,61 @@ final class DistinctSequence implements HitSequence {
   /** An exclusion of more values would take too much memory. */
   private static final int MAX_EXCLUDED = 100_000;
 
-  private final HitSequence inner;
+  private final HitSequence<H> inner;
+  private final HitSource<H> source;
   private final ShownValues shown;
+  private final List<SortedHit<H>> page = new ArrayList<>();
+  private SkippedValues skipped = SkippedValues.NONE;
+  private @Nullable SearchAfter reached;
+  private boolean hasEnded;
+  private int round;
+  private long passedOver;
+  private long hitCount;
 
-  /** It can be asked for hits only once. */
-  DistinctSequence(HitSequence inner, ShownValues shown) {
+  DistinctSequence(HitSequence<H> inner, HitSource<H> source, ShownValues shown) {
     this.inner = inner;
+    this.source = source;
     this.shown = shown;
   }
 
-  @Override
-  public List<SortedHit> first(int count, MatchSet matches, @Nullable SearchAfter after) {
-    List<SortedHit> page = new ArrayList<>();
-    MatchSet unshown = matches;
-    SearchAfter reached = null;
-    long passedOver = 0;
-    for (int round = firstRound(count, after); ; round = Math.min(MAX_ROUND, 2 * round)) {
-      List<SortedHit> read = inner.first(round, unshown, reached);
-      int firstNew = read.size() - SortedHit.after(after, read).size();
-      for (int i = 0; i < read.size() && page.size() < count; i++) {
-        if (!shown.add(read, i)) {
-          passedOver++;
-        } else if (i >= firstNew) {
-          page.add(read.get(i));
-        }
-      }
-      if (page.size() == count || read.size() < round) {
-        return page;
-      }
-      reached = read.getLast().place();
+  /**
+   * The first hits after a place. If the inner sequence throws, the same call goes on from there.
+   *
+   * @param counted it also reads until it has met so many hits from the start
+   */
+  List<SortedHit<H>> first(int count, @Nullable SearchAfter after, int counted) {
+    round = Math.max(round, firstRound(count, after, counted));
+    while (!hasEnded && (page.size() < count || hitCount < counted)) {
       if (passedOver > (long) COST_OF_EXCLUSION * shown.count() && shown.count() <= MAX_EXCLUDED) {
-        unshown = matches.under(shown.excludedFrom(matches.query()));
+        skipped = shown.toSkip();
         passedOver = 0;
       }
+      List<SortedHit<H>> read = inner.first(round, skipped, reached);
+      int firstNew = read.size() - SortedHit.after(after, read).size();
+      for (int i = 0; i < read.size() && (page.size() < count || hitCount < counted); i++) {
+        if (shown.add(source.valuesOf(read, i))) {
+          hitCount++;
+          if (i >= firstNew && page.size() < count) {
+            page.add(read.get(i));
+          }
+        } else {
+          passedOver++;
+        }
+      }
+      hasEnded = read.size() < round;
+      reached = hasEnded ? null : read.getLast().place();
+      round = Math.min(MAX_ROUND, 2 * round);
     }
+    return page;
+  }
+
+  /** How many hits it has met, on all pages. */
+  long hitCount() {
+    return hitCount;
   }
 
   /** Enough for most first and second pages, unless a few values have most of the listings. */
-  private static int firstRound(int count, @Nullable SearchAfter after) {
-    return Math.min(MAX_ROUND, (after == null ? 2 : 4) * count + 8);
+  static int firstRound(int count, @Nullable SearchAfter after, int counted) {
+    return Math.min(MAX_ROUND, Math.max((after == null ? 2 : 4) * count, 2 * counted) + 8);
   }
 }

@@ -8,7 +8,7 @@ import tessera.index.search.request.Query;
  * A query and its matches. A part of them is planned as a query of its own, so it gets whatever
  * lists, bitmaps and indexes a shopper's filter would.
  */
-public record MatchSet(Query query, MatchTiers tiers) {
+record MatchSet(Query query, MatchTiers tiers) {
   MatchSet and(Condition condition) {
     return under(query.and(condition));
   }

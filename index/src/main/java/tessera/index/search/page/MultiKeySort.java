@@ -23,7 +23,7 @@ final class MultiKeySort implements Sort {
   /** Reading so many more hits costs less than a search for a tie that they would have ended. */
   private static final int SPARE_HITS = 32;
 
-  private static final Comparator<SortedHit> BY_KEYS =
+  private static final Comparator<SortedHit<Hit>> BY_KEYS =
       Comparator.comparing(SortedHit::keys, SortKey::compare);
 
   private final Order.ByValue order;
@@ -39,8 +39,8 @@ final class MultiKeySort implements Sort {
   }
 
   @Override
-  public List<SortedHit> first(int count, MatchSet matches, @Nullable SearchAfter after) {
-    List<SortedHit> page = new ArrayList<>();
+  public List<SortedHit<Hit>> first(int count, MatchSet matches, @Nullable SearchAfter after) {
+    List<SortedHit<Hit>> page = new ArrayList<>();
     SearchAfter from = after == null ? null : startOf(after.firstKey());
     while (true) {
       int wanted = count - page.size() + SPARE_HITS;
@@ -66,15 +66,15 @@ final class MultiKeySort implements Sort {
   }
 
   /** The sort is stable, and each tie of the first key comes in rank order. */
-  private List<SortedHit> sorted(List<Hit> hits, MatchSet matches) {
-    List<SortedHit> entries = entriesOf(hits, matches);
+  private List<SortedHit<Hit>> sorted(List<Hit> hits, MatchSet matches) {
+    List<SortedHit<Hit>> entries = entriesOf(hits, matches);
     entries.sort(BY_KEYS);
     return entries;
   }
 
-  private List<SortedHit> entriesOf(List<Hit> hits, MatchSet matches) {
+  private List<SortedHit<Hit>> entriesOf(List<Hit> hits, MatchSet matches) {
     List<List<SortKey>> others = rest.keysOf(hits, matches);
-    List<SortedHit> entries = new ArrayList<>(hits.size());
+    List<SortedHit<Hit>> entries = new ArrayList<>(hits.size());
     for (int i = 0; i < hits.size(); i++) {
       entries.add(
           SortedHit.of(SingleKeySort.keyOf(hits.get(i), order), others.get(i), hits.get(i)));
@@ -83,7 +83,11 @@ final class MultiKeySort implements Sort {
   }
 
   private void addTie(
-      SortKey key, int count, MatchSet matches, @Nullable SearchAfter after, List<SortedHit> page) {
+      SortKey key,
+      int count,
+      MatchSet matches,
+      @Nullable SearchAfter after,
+      List<SortedHit<Hit>> page) {
     long value = order.flipped(key.value());
     MatchSet tie =
         key.equals(SortKey.LAST)

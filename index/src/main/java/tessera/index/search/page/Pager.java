@@ -3,98 +3,89 @@ package tessera.index.search.page;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.memory.HeapBudget;
-import tessera.index.search.answer.JsonOutput;
-import tessera.index.search.relevance.Scorer;
-import tessera.index.search.request.Order;
-import tessera.index.search.request.Relevance;
+import tessera.index.search.collect.Ranked;
+import tessera.index.search.relevance.Score;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
-import tessera.index.segment.IndexView;
+import tessera.index.search.request.SortKey;
 
 /** Builds the sequence that a request asks for, and takes one page of it. */
-public final class Pager {
-  private final IndexView view;
+public final class Pager<H extends Ranked> {
+  /** So many hits of a source, after a place. */
+  public record Reach(int count, @Nullable SearchAfter after) {}
+
   private final SearchRequest request;
-  private final Collectors collectors;
-  private final HeapBudget budget;
-  private final MatchSet matches;
+  private final @Nullable SearchAfter after;
 
-  /** Before {@code distinct} leaves any out. It is made on first use. */
-  private @Nullable HitSequence ordered;
+  /** Before {@code distinct} leaves any out. */
+  private final HitSequence<H> ordered;
 
-  private @Nullable RerankedSequence reranked;
+  private final @Nullable RerankedSequence<H> reranked;
+  private final @Nullable DistinctSequence<H> distinct;
+
+  /** The hits before the page. */
+  private final int offset;
+
+  /** With those of the page. */
+  private final int count;
+
+  /** So many distinct hits settle their total. */
+  private final int counted;
 
   public Pager(
-      IndexView view,
-      SearchRequest request,
-      MatchSet matches,
-      Collectors collectors,
-      HeapBudget budget) {
-    this.matches = matches;
-    this.view = view;
+      SearchRequest request, @Nullable SearchAfter after, HitSource<H> source, HeapBudget budget) {
     this.request = request;
-    this.collectors = collectors;
-    this.budget = budget;
-  }
-
-  public List<SortedHit> page(@Nullable SearchAfter after) {
-    if (request.limit == 0) {
-      return List.of();
-    }
+    this.after = after;
+    reranked =
+        request.relevance.isEmpty()
+            ? null
+            : new RerankedSequence<>(source, request.relevance.get());
+    HitSequence<H> unpinned = reranked == null ? source : reranked;
+    ordered =
+        request.pins.isEmpty()
+            ? unpinned
+            : new PinnedSequence<>(unpinned, request.keyCount() - 1, source);
+    distinct =
+        request.distinct.isEmpty()
+            ? null
+            : new DistinctSequence<>(ordered, source, new ShownValues(budget));
     // A request is repeated whole with its cursor, which is past the offset already.
-    int skipped = after == null ? request.offset : 0;
-    List<SortedHit> entries = sequence().first(skipped + request.limit, matches, after);
-    return entries.subList(Math.min(skipped, entries.size()), entries.size());
+    offset = after == null && request.limit > 0 ? request.offset : 0;
+    count = offset + request.limit;
+    counted = request.countHitsUpTo.orElse(-1) + 1;
   }
 
-  /** Appends {@code ,"scores":[...]} for the page that was taken, if the request asks for that. */
-  public void writeScores(List<SortedHit> page, JsonOutput out) {
-    if (request.relevance.filter(relevance -> relevance.showsScores).isEmpty()) {
-      return;
+  /** If the source throws because it lacks hits, call this again once it has them. */
+  public Page<H> page() {
+    List<SortedHit<H>> hits;
+    if (distinct != null) {
+      hits = distinct.first(count, after, counted);
+    } else {
+      hits = count == 0 ? List.of() : ordered.first(count, SkippedValues.NONE, after);
     }
-    out.raw(",\"scores\":[");
-    for (int i = 0; reranked != null && i < page.size(); i++) {
-      reranked.writeScore(page.get(i).hit(), out.commaUnlessFirst(i));
-    }
-    out.raw("]");
+    return new Page<>(
+        hits.subList(Math.min(offset, hits.size()), hits.size()),
+        this::scoreOf,
+        distinct == null ? 0 : distinct.hitCount());
   }
 
-  /** Appends {@code ,"distinct_total":{...}}, if the request asks for that. */
-  public void writeDistinctTotal(JsonOutput out) {
-    request.countHitsUpTo.ifPresent(
-        bound ->
-            out.raw(",\"distinct_total\":")
-                .total(sequence().first(bound + 1, matches, null).size(), bound));
+  /**
+   * The place from which {@link #page} first reads its source, and about how far it usually reads.
+   * A window of relevance may need more.
+   */
+  public Reach firstReach() {
+    if (count == 0 && counted == 0) {
+      return new Reach(0, null);
+    }
+    int pins = request.pins.map(pinned -> pinned.ids().size()).orElse(0);
+    if (distinct != null) {
+      return new Reach(DistinctSequence.firstRound(count, after, counted) + pins, null);
+    }
+    SearchAfter unpinned = pins == 0 ? after : SearchAfter.among(SortKey.LAST, after);
+    return new Reach(count + pins, reranked == null ? unpinned : null);
   }
 
-  private HitSequence sequence() {
-    ordered = ordered == null ? order() : ordered;
-    return request.distinct.isEmpty()
-        ? ordered
-        : new DistinctSequence(ordered, new ShownValues(request.distinct.get(), budget));
-  }
-
-  private HitSequence order() {
-    HitSequence sequence = sort(request.sort, request.hasPlainOrder());
-    if (request.relevance.isPresent()) {
-      Relevance relevance = request.relevance.get();
-      Scorer scorer = new Scorer(view, collectors.batch, collectors.context);
-      reranked = new RerankedSequence(sequence, matches, relevance, scorer);
-      sequence = reranked;
-    }
-    if (request.pins.isPresent()) {
-      sequence =
-          new PinnedSequence(
-              sequence, request.keyCount() - 1, request.pins.get(), view, collectors);
-    }
-    return sequence;
-  }
-
-  private Sort sort(List<Order> keys, boolean isWhole) {
-    if (keys.size() > 1 && keys.getFirst() instanceof Order.ByValue first) {
-      Sort rest = sort(keys.subList(1, keys.size()), false);
-      return new MultiKeySort(first, rest, view.schema(), collectors);
-    }
-    return new SingleKeySort(keys.getFirst(), view.schema(), collectors, isWhole);
+  private @Nullable Score scoreOf(H hit) {
+    return reranked == null ? null : reranked.scoreOf(hit);
   }
 }

@@ -24,11 +24,11 @@ import tessera.index.search.request.SortKey;
 record SingleKeySort(Order order, Schema schema, Collectors collectors, boolean isWhole)
     implements Sort {
   @Override
-  public List<SortedHit> first(int count, MatchSet matches, @Nullable SearchAfter after) {
+  public List<SortedHit<Hit>> first(int count, MatchSet matches, @Nullable SearchAfter after) {
     List<Hit> hits = collectors.first(count, order, matches, after, !isWhole);
-    List<SortedHit> entries = new ArrayList<>(hits.size());
+    List<SortedHit<Hit>> entries = new ArrayList<>(hits.size());
     for (Hit hit : hits) {
-      entries.add(new SortedHit(List.of(new SortKey(hit.key(), hit.lowerTier())), hit));
+      entries.add(new SortedHit<>(List.of(new SortKey(hit.key(), hit.lowerTier())), hit));
     }
     return entries;
   }
@@ -39,13 +39,12 @@ record SingleKeySort(Order order, Schema schema, Collectors collectors, boolean 
       return hits.stream().map(hit -> List.of(keyOf(hit, byValue))).toList();
     }
     // No column holds how well a listing matches, so these few are searched for.
-    List<BytesRef> ids = hits.stream().map(SortedHit::idOf).toList();
+    List<BytesRef> ids = hits.stream().map(Hit::id).toList();
     Map<BytesRef, List<SortKey>> keys = new HashMap<>();
     if (!ids.isEmpty()) {
       MatchSet just =
           matches.and(new Condition.Ids(schema.fields().getFirst(), new HashSet<>(ids)));
-      first(ids.size(), just, null)
-          .forEach(entry -> keys.put(SortedHit.idOf(entry.hit()), entry.keys()));
+      first(ids.size(), just, null).forEach(entry -> keys.put(entry.hit().id(), entry.keys()));
     }
     return ids.stream().map(id -> Objects.requireNonNull(keys.get(id))).toList();
   }

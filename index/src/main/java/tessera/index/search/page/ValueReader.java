@@ -35,7 +35,7 @@ final class ValueReader {
   }
 
   /** Those of the entry at an index. It is quickest when asked for each in turn. */
-  List<BytesRef> valuesOf(List<SortedHit> entries, int index) {
+  List<BytesRef> valuesOf(List<SortedHit<Hit>> entries, int index) {
     if (index % GROUP == 0) {
       load(entries.subList(index, Math.min(entries.size(), index + GROUP)));
     }
@@ -43,9 +43,9 @@ final class ValueReader {
     return field.type().isNumeric() ? numberOf(hit) : keywordsOf(hit);
   }
 
-  private void load(List<SortedHit> group) {
+  private void load(List<SortedHit<Hit>> group) {
     int sum = 0;
-    for (SortedHit entry : group) {
+    for (SortedHit<Hit> entry : group) {
       Hit hit = entry.hit();
       doc[0] = hit.doc();
       sum +=

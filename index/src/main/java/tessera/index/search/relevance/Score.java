@@ -1,27 +1,50 @@
 package tessera.index.search.relevance;
 
 import java.math.BigDecimal;
-import java.util.EnumMap;
-import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.request.Relevance;
 import tessera.index.search.request.Signal;
 
 /** The parts of one listing's score. Shares and sums are in thousandths, rounded down. */
+@SuppressWarnings("EnumOrdinal") // A window has hundreds, and an EnumMap would box each share.
 public final class Score {
   private static final int ONE = 1_000;
   private static final int PLACES = 3;
   private static final long AFTER_ANY_SCORE = 1L << 40;
   private static final Signal[] SIGNALS = Signal.values();
 
-  private final Map<Signal, Integer> shares = new EnumMap<>(Signal.class);
+  private final int[] shares = new int[SIGNALS.length];
   private int boostPoints;
   private boolean isExact = true;
   private boolean isGuessed;
 
+  /** Reads back what {@link #encode} gave. */
+  public static Score decode(IntSupplier in) {
+    Score score = new Score();
+    for (int i = 0; i < score.shares.length; i++) {
+      score.shares[i] = in.getAsInt();
+    }
+    score.boostPoints = in.getAsInt();
+    score.isExact = in.getAsInt() != 0;
+    score.isGuessed = in.getAsInt() != 0;
+    return score;
+  }
+
+  /** Gives all its parts, for a partition to send. */
+  public void encode(IntConsumer out) {
+    for (int share : shares) {
+      out.accept(share);
+    }
+    out.accept(boostPoints);
+    out.accept(isExact ? 1 : 0);
+    out.accept(isGuessed ? 1 : 0);
+  }
+
   /** A share of nothing is 0. */
   void set(Signal signal, long part, long whole) {
-    shares.put(signal, whole == 0 ? 0 : (int) (ONE * part / whole));
+    shares[signal.ordinal()] = whole == 0 ? 0 : (int) (ONE * part / whole);
   }
 
   /**
@@ -33,7 +56,7 @@ public final class Score {
   }
 
   /** Whether it has every word, and some only joined, split or by another guess. */
-  public boolean isGuessed() {
+  boolean isGuessed() {
     return isGuessed;
   }
 
@@ -41,7 +64,7 @@ public final class Score {
    * The least comes first. No guess may pass an exact match, so in a window that has one, the exact
    * matches come before all others.
    */
-  public long sortKey(Relevance relevance, boolean windowHasGuess) {
+  long sortKey(Relevance relevance, boolean windowHasGuess) {
     return (windowHasGuess && !isExact ? AFTER_ANY_SCORE : 0) - total(relevance);
   }
 
@@ -52,7 +75,7 @@ public final class Score {
   public long total(Relevance relevance) {
     long total = (long) ONE * boostPoints;
     for (Signal signal : SIGNALS) {
-      total += (long) relevance.weight(signal) * shares.getOrDefault(signal, 0);
+      total += (long) relevance.weight(signal) * shares[signal.ordinal()];
     }
     return total;
   }
@@ -61,7 +84,7 @@ public final class Score {
   public void write(Relevance relevance, JsonOutput out) {
     out.raw("{\"score\":").raw(decimal(total(relevance)));
     for (Signal signal : SIGNALS) {
-      out.raw(",\"").raw(signal.jsonName).raw("\":").raw(decimal(shares.getOrDefault(signal, 0)));
+      out.raw(",\"").raw(signal.jsonName).raw("\":").raw(decimal(shares[signal.ordinal()]));
     }
     out.raw(",\"boosts\":").number(boostPoints).raw("}");
   }

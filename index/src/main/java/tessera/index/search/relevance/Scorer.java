@@ -9,6 +9,7 @@ import tessera.index.listing.StoredText;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.search.collect.Hit;
+import tessera.index.search.collect.Ranked;
 import tessera.index.search.fuzzy.MatchQuality;
 import tessera.index.search.fuzzy.QueryTerms;
 import tessera.index.search.plan.DocBatch;
@@ -22,7 +23,7 @@ import tessera.index.segment.ListingReader;
 /** Scores a window of matches. */
 public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
   /**
-   * A score for each, in their order.
+   * A score for each, in their order, without what depends on the others: see {@link #sortKeys}.
    *
    * @param window with the keys of {@code best_match}
    */
@@ -37,7 +38,6 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
     if (matcher.wordCount() > 0) {
       addHeadlines(window, matcher, scores);
     }
-    addRanks(window, scores);
     for (Relevance.Boost boost : relevance.boosts) {
       ListingMatcher holders = new ListingMatcher(view, boost.holders(), batch, context);
       for (int i = 0; i < window.size(); i++) {
@@ -47,6 +47,16 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
       }
     }
     return scores;
+  }
+
+  /** Completes the scores of a whole window, and gives each one's key. The least comes first. */
+  public static long[] sortKeys(
+      List<? extends Ranked> window, List<Score> scores, Relevance relevance) {
+    addRanks(window, scores);
+    boolean hasGuess = scores.stream().anyMatch(Score::isGuessed);
+    long[] keys = new long[scores.size()];
+    Arrays.setAll(keys, i -> scores.get(i).sortKey(relevance, hasGuess));
+    return keys;
   }
 
   /** It counts in half words, since that is what any typos cost. */
@@ -87,9 +97,9 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
   }
 
   /** Only the order of the ranks counts, so the field may have any scale. */
-  private static void addRanks(List<Hit> window, List<Score> scores) {
+  private static void addRanks(List<? extends Ranked> window, List<Score> scores) {
     long[] ranks = new long[window.size()];
-    Arrays.setAll(ranks, i -> window.get(i).segment().rank(window.get(i).doc()));
+    Arrays.setAll(ranks, i -> window.get(i).rank());
     long[] sorted = ranks.clone();
     Arrays.sort(sorted);
     for (int i = 0; i < ranks.length; i++) {

@@ -169,7 +169,7 @@ public final class CursorSynonyms {
   }
 
   /** These, and then some other bytes. */
-  byte[] encodeBefore(byte[] rest) {
+  public byte[] encodeBefore(byte[] rest) {
     int length = Long.BYTES + Short.BYTES + (areAll() ? bytes : 0) + rest.length;
     ByteBuffer out = ByteBuffer.allocate(length).putLong(rules);
     out.putShort((short) (areAll() ? kept.size() : -1));
@@ -183,7 +183,7 @@ public final class CursorSynonyms {
   }
 
   /** Reads those of a query with so many words, and leaves the buffer after them. */
-  static CursorSynonyms decode(ByteBuffer in, int wordCount) {
+  public static CursorSynonyms decode(ByteBuffer in, int wordCount) {
     try {
       CursorSynonyms all = new CursorSynonyms(in.getLong());
       int count = in.getShort();

@@ -105,6 +105,18 @@ public final class SearchAfter implements Comparable<SearchAfter> {
     return new SearchAfter(fingerprint, keys, rank, id);
   }
 
+  public List<SortKey> keys() {
+    return keys;
+  }
+
+  public long rank() {
+    return rank;
+  }
+
+  public BytesRef id() {
+    return id;
+  }
+
   public SortKey firstKey() {
     return keys.getFirst();
   }

@@ -8,11 +8,13 @@ import tessera.index.search.plan.DocBatch;
 /** What one thread reuses from read to read. A read that throws leaves them unusable. */
 public final class SearchBuffers {
   public final DocBatch batch = new DocBatch();
-  public final long[] values = new long[DocBatch.CAPACITY];
+  final long[] values = new long[DocBatch.CAPACITY];
   public final HitWriter hitWriter = new HitWriter();
-  public final FacetCounter facets;
+  final FacetCounter facets;
+  final HeapBudget budget;
 
   public SearchBuffers(HeapBudget budget) {
+    this.budget = budget;
     facets = new FacetCounter(batch, values, budget);
   }
 }

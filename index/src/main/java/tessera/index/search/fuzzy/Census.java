@@ -1,0 +1,38 @@
+package tessera.index.search.fuzzy;
+
+/**
+ * Says whether the whole catalogue has so many listings of some kind. These answers are all that
+ * one listing's match may take from the others, so they are all that partitions must agree on.
+ *
+ * <p>Which questions a search asks may depend only on its request and on earlier answers.
+ */
+public interface Census {
+  Census OF_ONE_INDEX = (question, own) -> own.count(question.atLeast()) >= question.atLeast();
+
+  /** What is counted. No question depends on an answer of a later kind. */
+  enum Kind {
+    /** Listings that have every word as it was typed. */
+    EXACT_MATCHES,
+    /** Listings that have one word of the query, by its place. */
+    HOLDERS_OF_WORD,
+    /** Listings that have one word of a synonym. */
+    HOLDERS_OF_SYNONYM,
+    /** Listings that lack at most so many words, with whatever typos the other answers allow. */
+    NEAR_MATCHES
+  }
+
+  /**
+   * Are there so many?
+   *
+   * @param subject tells one search's questions of a kind apart
+   */
+  record Question(Kind kind, String subject, int atLeast) {}
+
+  /** Counts the listings of the index at hand. */
+  interface Counter {
+    /** Their number, or any from {@code enough} up to that. */
+    long count(int enough);
+  }
+
+  boolean hasAtLeast(Question question, Counter own);
+}

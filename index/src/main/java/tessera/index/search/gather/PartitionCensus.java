@@ -1,0 +1,65 @@
+package tessera.index.search.gather;
+
+import java.util.ArrayList;
+import java.util.List;
+import tessera.index.search.fuzzy.Census;
+
+/**
+ * A partition's {@link Census}. Where the gatherer has settled nothing yet, it counts its own
+ * listings, assumes that the other partitions are alike, and goes on. Its reply says what it
+ * counted and assumed, for the {@link CensusMerge} to judge.
+ */
+final class PartitionCensus implements Census {
+  /** Counting to fewer would save nothing. */
+  private static final int FEW = 10;
+
+  /**
+   * @param isAll false if it stopped counting
+   */
+  record Tally(Question question, int count, boolean isAll, boolean assumed) {
+    void write(MessageWriter out) {
+      Decisions.write(question, out).count(count).flag(isAll).flag(assumed);
+    }
+
+    static Tally read(MessageReader in) {
+      Question question = Decisions.readQuestion(in);
+      return new Tally(question, in.smallCount(question.atLeast()), in.flag(), in.flag());
+    }
+  }
+
+  private final Share share;
+  private final boolean countsFully;
+  private final Decisions known;
+  private final List<Tally> tallies = new ArrayList<>();
+
+  /** Reads what {@link CensusMerge#writeAsk} wrote. */
+  PartitionCensus(MessageReader ask) {
+    share = new Share(1 + ask.smallCount(Integer.MAX_VALUE - 1));
+    countsFully = ask.flag();
+    known = Decisions.read(ask);
+  }
+
+  @Override
+  public boolean hasAtLeast(Question question, Counter own) {
+    Boolean answer = known.get(question);
+    if (answer != null) {
+      return answer;
+    }
+    int wanted = question.atLeast();
+    int enough = countsFully || wanted <= FEW ? wanted : (int) share.atMost(wanted);
+    int count = (int) Math.min(enough, own.count(enough));
+    // A lone listing is more often the only one than one of many.
+    boolean assumed = count == enough || (count - 1L) * share.partitions() >= wanted;
+    tallies.add(new Tally(question, count, count < enough, assumed));
+    known.put(question, assumed);
+    return assumed;
+  }
+
+  Share share() {
+    return share;
+  }
+
+  void writeReply(MessageWriter reply) {
+    reply.list(tallies, tally -> tally.write(reply));
+  }
+}

@@ -1,0 +1,138 @@
+package tessera.index.search.gather;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRef;
+import tessera.index.Json;
+import tessera.index.SearchContext;
+import tessera.index.search.collect.Hit;
+import tessera.index.search.facet.FacetGroup;
+import tessera.index.search.page.IndexHits;
+import tessera.index.search.page.SortedHit;
+import tessera.index.search.plan.FrequentRanges;
+import tessera.index.search.relevance.Score;
+import tessera.index.search.relevance.Scorer;
+import tessera.index.search.request.CursorSynonyms;
+import tessera.index.search.request.SearchRequest;
+import tessera.index.search.request.SortKey;
+import tessera.index.search.result.IndexSearch;
+import tessera.index.search.result.SearchBuffers;
+import tessera.index.segment.IdFinder;
+import tessera.index.segment.IndexView;
+
+/** A partition's work on one {@link SearchAsk}. */
+final class PartitionSearch {
+  private final IndexView view;
+  private final SearchRequest request;
+  private final List<FacetGroup> groups;
+  private final PartitionCensus census;
+  private final SearchAsk ask;
+  private final IndexSearch search;
+  private final IndexHits source;
+  private final List<Hit> shown = new ArrayList<>();
+
+  PartitionSearch(IndexView view, MessageReader in, SearchBuffers buffers, SearchContext context) {
+    this.view = view;
+    request = SearchRequest.parse(Json.read(in.array()), view.schema());
+    groups = FacetGroup.allOf(request);
+    int wordCount = request.query.parsed().words().size();
+    CursorSynonyms synonyms =
+        in.optional(() -> CursorSynonyms.decode(ByteBuffer.wrap(in.array()), wordCount));
+    census = new PartitionCensus(in);
+    ask = SearchAsk.read(in, request, groups.size());
+    in.end();
+    if (ask.isOpening()) {
+      FrequentRanges.of(view).note(request.query);
+    }
+    search = new IndexSearch(view, request, synonyms, census, buffers, context);
+    source = search.hits(false);
+  }
+
+  void reply(MessageWriter out) {
+    ask.counts()
+        .forEach((group, own) -> FacetCodec.write(search.part(groups.get(group), own), out));
+    search.matches.decide();
+    findFetched();
+    if (ask.hits().count() > 0) {
+      writeHits(ask.hits(), out);
+    }
+    if (ask.isOpening()) {
+      out.flag(source.fellBack());
+      writePinned(out);
+      search.reasons().forEach(reasons -> out.optional(reasons, out::bytes));
+    }
+    if (ask.wantsSynonyms()) {
+      out.bytes(new BytesRef(search.matches.usedSynonyms().encodeBefore(new byte[0])));
+    }
+    census.writeReply(out);
+    if (!shown.isEmpty()) {
+      ShownListings.write(shown, search, request.highlight.isPresent(), out);
+    }
+  }
+
+  private void writeHits(SearchAsk.Hits wanted, MessageWriter out) {
+    int count = wanted.count();
+    if (wanted.areScored() && ask.isOpening()) {
+      // The window's size depends on what matches, so the gatherer cannot have known it.
+      int window = request.relevance.orElseThrow().window(search.matches.mayLackWords());
+      count = Math.max(count, (int) census.share().atMost(window));
+    }
+    List<SortedHit<Hit>> sorted = source.first(count, wanted.skipped(), wanted.after());
+    List<Hit> hits = sorted.stream().map(SortedHit::hit).toList();
+    List<Score> scores = wanted.areScored() && !hits.isEmpty() ? source.scores(hits) : null;
+    out.count(hits.size());
+    for (int i = 0; i < hits.size(); i++) {
+      RemoteHit.write(
+          sorted.get(i).place(0), scores == null ? null : scores.get(i), valuesOf(sorted, i), out);
+    }
+    out.flag(hits.size() == count);
+    List<Hit> likeliest = scores == null ? hits : byScore(hits, scores);
+    shown.addAll(likeliest.subList(0, Math.min(wanted.shown(), hits.size())));
+  }
+
+  /** As if they were the whole window. */
+  private List<Hit> byScore(List<Hit> hits, List<Score> scores) {
+    long[] keys = Scorer.sortKeys(hits, scores, request.relevance.orElseThrow());
+    return IntStream.range(0, hits.size())
+        .boxed()
+        .sorted(Comparator.comparingLong(i -> keys[i]))
+        .map(hits::get)
+        .toList();
+  }
+
+  private void writePinned(MessageWriter out) {
+    Map<Integer, Hit> pinned = request.pins.isEmpty() ? Map.of() : source.pinned();
+    List<SortKey> unused = Collections.nCopies(request.sort.size(), new SortKey(0, false));
+    out.list(
+        pinned.entrySet(),
+        pin -> {
+          SortedHit<Hit> hit = new SortedHit<>(unused, pin.getValue());
+          RemoteHit.write(hit.place(0), null, valuesOf(List.of(hit), 0), out.count(pin.getKey()));
+        });
+    if (ask.hits().shown() > 0 && ask.hits().after() == null) {
+      shown.addAll(0, pinned.values());
+    }
+  }
+
+  private List<BytesRef> valuesOf(List<SortedHit<Hit>> hits, int index) {
+    return request.distinct.isEmpty() ? List.of() : source.valuesOf(hits, index);
+  }
+
+  private void findFetched() {
+    if (ask.fetched().isEmpty()) {
+      return;
+    }
+    List<byte[]> ids = ask.fetched().stream().map(id -> BytesRef.deepCopyOf(id).bytes).toList();
+    IdFinder finder = new IdFinder(view.segments(), ids);
+    for (int i = 0; i < ids.size(); i++) {
+      MalformedMessageException.unless(
+          finder.segment(i) != IdFinder.NOWHERE, "names a listing that the snapshot lacks");
+      shown.add(new Hit(0, false, view.segments().get(finder.segment(i)), finder.doc(i)));
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package tessera.index.search.gather;
+
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import tessera.index.search.collect.Ranked;
+import tessera.index.search.relevance.Score;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.SearchRequest;
+import tessera.index.search.request.SortKey;
+
+/**
+ * A hit as its partition describes it.
+ *
+ * @param place by the keys of the request's {@code sort}
+ * @param score without what depends on the other hits; null unless it was asked for
+ * @param values those of the request's {@code distinct} field
+ */
+record RemoteHit(SearchAfter place, @Nullable Score score, List<BytesRef> values, int partition)
+    implements Ranked {
+  @Override
+  public long rank() {
+    return place.rank();
+  }
+
+  @Override
+  public BytesRef id() {
+    return place.id();
+  }
+
+  static void write(
+      SearchAfter place, @Nullable Score score, List<BytesRef> values, MessageWriter out) {
+    writePlace(place, out);
+    if (score != null) {
+      score.encode(out::signed);
+    }
+    out.list(values, out::bytes);
+  }
+
+  static RemoteHit read(MessageReader in, SearchRequest request, boolean isScored, int partition) {
+    return new RemoteHit(
+        readPlace(in, request),
+        isScored ? Score.decode(() -> (int) in.signed()) : null,
+        readValues(in, request),
+        partition);
+  }
+
+  static void writePlace(SearchAfter place, MessageWriter out) {
+    for (SortKey key : place.keys()) {
+      out.signed(key.value()).flag(key.lowerTier());
+    }
+    out.signed(place.rank()).bytes(place.id());
+  }
+
+  static SearchAfter readPlace(MessageReader in, SearchRequest request) {
+    SortKey[] keys = new SortKey[request.sort.size()];
+    for (int i = 0; i < keys.length; i++) {
+      keys[i] = new SortKey(in.signed(), in.flag());
+    }
+    return new SearchAfter(0, Arrays.asList(keys), in.signed(), in.bytes());
+  }
+
+  static List<BytesRef> readValues(MessageReader in, SearchRequest request) {
+    List<BytesRef> values = in.list(in::bytes);
+    for (BytesRef value : values) {
+      MalformedMessageException.unless(
+          request.distinct.isPresent()
+              && (!request.distinct.get().type().isNumeric() || value.length == Long.BYTES),
+          "has a value that is not of the distinct field");
+    }
+    return values;
+  }
+}

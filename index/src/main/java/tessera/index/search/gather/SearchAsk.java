@@ -1,0 +1,71 @@
+package tessera.index.search.gather;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import tessera.index.search.facet.FacetPart;
+import tessera.index.search.page.SkippedValues;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.SearchRequest;
+
+/**
+ * What a gatherer wants of one partition in one round of a search. The reply has its parts in this
+ * order, but for the listings, which come last, after the partition's census.
+ *
+ * @param counts by the place of their {@link FacetGroup}
+ * @param isOpening whether the reply is to say what no later one does: whether a match lacks a
+ *     word, the pinned listings, and the explanations
+ * @param wantsSynonyms whether it is to have those that a cursor must keep
+ * @param fetched the ids of further listings to show
+ */
+record SearchAsk(
+    SortedMap<Integer, FacetPart.Ask> counts,
+    Hits hits,
+    boolean isOpening,
+    boolean wantsSynonyms,
+    List<BytesRef> fetched) {
+
+  /**
+   * The next hits in the order of the request's {@code sort}.
+   *
+   * @param count at least so many, if there are that many
+   * @param areScored whether they may lie in the window of relevance
+   * @param shown so many of the likeliest come with their listings, which may save a round
+   */
+  record Hits(
+      int count, @Nullable SearchAfter after, SkippedValues skipped, boolean areScored, int shown) {
+    static final Hits NONE = new Hits(0, null, SkippedValues.NONE, false, 0);
+  }
+
+  /** With room for the pinned listings, which a page may have to pass over. */
+  private static final int MAX_HITS = SearchRequest.MAX_HITS + 200;
+
+  boolean isEmpty() {
+    return counts.isEmpty() && hits.count == 0 && fetched.isEmpty();
+  }
+
+  void write(MessageWriter out) {
+    out.list(
+        counts.entrySet(), each -> FacetCodec.write(each.getValue(), out.count(each.getKey())));
+    out.count(hits.count).optional(hits.after, after -> RemoteHit.writePlace(after, out));
+    out.list(hits.skipped.values(), out::bytes).flag(hits.areScored).count(hits.shown);
+    out.flag(isOpening).flag(wantsSynonyms).list(fetched, out::bytes);
+  }
+
+  static SearchAsk read(MessageReader in, SearchRequest request, int groupCount) {
+    SortedMap<Integer, FacetPart.Ask> counts = new TreeMap<>();
+    for (int left = in.length(); left > 0; left--) {
+      counts.put(in.smallCount(groupCount - 1), FacetCodec.readAsk(in));
+    }
+    Hits hits =
+        new Hits(
+            in.smallCount(MAX_HITS),
+            in.optional(() -> RemoteHit.readPlace(in, request)),
+            new SkippedValues(RemoteHit.readValues(in, request)),
+            in.flag() && request.relevance.isPresent(),
+            in.smallCount(MAX_HITS));
+    return new SearchAsk(counts, hits, in.flag(), in.flag(), in.list(in::bytes));
+  }
+}

@@ -1,0 +1,25 @@
+package tessera.index.search.page;
+
+import java.util.List;
+import java.util.SortedMap;
+import org.apache.lucene.util.BytesRef;
+import tessera.index.search.collect.Ranked;
+import tessera.index.search.relevance.Score;
+
+/**
+ * The matches in the order of a request's {@code sort}, with all that a {@link Pager} needs to know
+ * of them. They are those of one index, or those that its partitions have sent.
+ */
+public interface HitSource<H extends Ranked> extends HitSequence<H> {
+  /** The pinned listings that pass the filters, by their places in the request. */
+  SortedMap<Integer, H> pinned();
+
+  /** Whether some match lacks a word. */
+  boolean fellBack();
+
+  /** For each, the parts of its score that depend on no other hit. */
+  List<Score> scores(List<H> window);
+
+  /** The {@code distinct} values of the hit at an index. It is quickest when asked for in turn. */
+  List<BytesRef> valuesOf(List<SortedHit<H>> hits, int index);
+}

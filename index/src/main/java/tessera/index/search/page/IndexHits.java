@@ -1,0 +1,104 @@
+package tessera.index.search.page;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import tessera.index.search.collect.Hit;
+import tessera.index.search.fuzzy.MatchTiers;
+import tessera.index.search.plan.ListingMatcher;
+import tessera.index.search.relevance.Score;
+import tessera.index.search.relevance.Scorer;
+import tessera.index.search.request.Order;
+import tessera.index.search.request.PinnedIds;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.SearchRequest;
+import tessera.index.segment.IdFinder;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+
+/** The hits of one index. */
+public final class IndexHits implements HitSource<Hit> {
+  private final IndexView view;
+  private final SearchRequest request;
+  private final MatchSet matches;
+  private final Collectors collectors;
+  private final Sort sort;
+  private @Nullable ValueReader reader;
+
+  /** The matches that have none of so many skipped values. */
+  private MatchSet unskipped;
+
+  private int skippedCount;
+
+  /**
+   * @param isWhole whether its hits are compared with those of no other index
+   */
+  public IndexHits(
+      IndexView view,
+      SearchRequest request,
+      MatchTiers tiers,
+      Collectors collectors,
+      boolean isWhole) {
+    this.view = view;
+    this.request = request;
+    this.collectors = collectors;
+    matches = new MatchSet(request.query, tiers);
+    unskipped = matches;
+    sort = sort(request.sort, isWhole && request.hasPlainOrder());
+  }
+
+  @Override
+  public List<SortedHit<Hit>> first(int count, SkippedValues skipped, @Nullable SearchAfter after) {
+    if (skipped.values().size() > skippedCount) {
+      unskipped =
+          matches.under(skipped.excludedFrom(request.query, request.distinct.orElseThrow()));
+      skippedCount = skipped.values().size();
+    }
+    return sort.first(count, unskipped, after);
+  }
+
+  @Override
+  public SortedMap<Integer, Hit> pinned() {
+    PinnedIds pins = request.pins.orElseThrow();
+    IdFinder finder = new IdFinder(view.segments(), pins.ids());
+    ListingMatcher passes =
+        new ListingMatcher(view, pins.filters(), collectors.batch, collectors.context);
+    SortedMap<Integer, Hit> pinned = new TreeMap<>();
+    for (int i = 0; i < pins.ids().size(); i++) {
+      LiveSegment live =
+          finder.segment(i) == IdFinder.NOWHERE ? null : view.segments().get(finder.segment(i));
+      if (live != null && passes.includes(live, finder.doc(i))) {
+        pinned.put(i, new Hit(0, false, live, finder.doc(i)));
+      }
+    }
+    return pinned;
+  }
+
+  @Override
+  public boolean fellBack() {
+    return matches.tiers().fellBack();
+  }
+
+  @Override
+  public List<Score> scores(List<Hit> window) {
+    return new Scorer(view, collectors.batch, collectors.context)
+        .score(
+            window, request.query, matches.tiers().queryTerms(), request.relevance.orElseThrow());
+  }
+
+  @Override
+  public List<BytesRef> valuesOf(List<SortedHit<Hit>> hits, int index) {
+    reader = reader == null ? new ValueReader(request.distinct.orElseThrow()) : reader;
+    return reader.valuesOf(hits, index);
+  }
+
+  private Sort sort(List<Order> keys, boolean isWhole) {
+    if (keys.size() > 1 && keys.getFirst() instanceof Order.ByValue first) {
+      Sort rest = sort(keys.subList(1, keys.size()), false);
+      return new MultiKeySort(first, rest, view.schema(), collectors);
+    }
+    return new SingleKeySort(keys.getFirst(), view.schema(), collectors, isWhole);
+  }
+}

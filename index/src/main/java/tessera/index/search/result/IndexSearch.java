@@ -1,0 +1,123 @@
+package tessera.index.search.result;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
+import tessera.index.search.answer.HitWriter;
+import tessera.index.search.answer.JsonOutput;
+import tessera.index.search.collect.Hit;
+import tessera.index.search.collect.RankOrder;
+import tessera.index.search.explain.Explainer;
+import tessera.index.search.explain.Highlight;
+import tessera.index.search.explain.Highlighter;
+import tessera.index.search.facet.FacetCollector;
+import tessera.index.search.facet.FacetCounts;
+import tessera.index.search.facet.FacetGroup;
+import tessera.index.search.facet.FacetPart;
+import tessera.index.search.facet.ValueLimit;
+import tessera.index.search.fuzzy.Census;
+import tessera.index.search.fuzzy.MatchTiers;
+import tessera.index.search.page.Collectors;
+import tessera.index.search.page.IndexHits;
+import tessera.index.search.page.Page;
+import tessera.index.search.page.Pager;
+import tessera.index.search.request.CursorSynonyms;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.SearchRequest;
+import tessera.index.segment.IndexView;
+
+/** One search of one index, which is the whole catalogue or a partition of it. */
+public final class IndexSearch implements Fetcher<Hit> {
+  public final MatchTiers matches;
+  private final IndexView view;
+  private final SearchRequest request;
+  private final SearchBuffers buffers;
+  private final SearchContext context;
+  private final RankOrder ranked;
+  private final FacetCollector facets;
+
+  /**
+   * @param ofCursor the synonyms that the page before has kept
+   */
+  public IndexSearch(
+      IndexView view,
+      SearchRequest request,
+      @Nullable CursorSynonyms ofCursor,
+      Census census,
+      SearchBuffers buffers,
+      SearchContext context) {
+    this.view = view;
+    this.request = request;
+    this.buffers = buffers;
+    this.context = context;
+    matches = MatchTiers.of(view, request.query, ofCursor, census, buffers.batch, context);
+    ranked = new RankOrder(view, buffers.batch);
+    facets = new FacetCollector(view, ranked, buffers.facets, context);
+  }
+
+  /** For an index that is the whole catalogue. */
+  public SearchResult<Hit> result(@Nullable SearchAfter after) {
+    ValueLimit limit = new ValueLimit(request.facetLimit, 0);
+    List<FacetCounts> counts = new ArrayList<>(1);
+    for (FacetGroup group : FacetGroup.allOf(request)) {
+      counts.add(facets.count(group, matchesOf(group), request.countUpTo, limit));
+    }
+    // What a cursor keeps of the synonyms follows the decisions, and not how much was read.
+    matches.decide();
+    Page<Hit> page = new Pager<>(request, after, hits(true), buffers.budget).page();
+    return new SearchResult<>(page, counts, matches.fellBack(), reasons(), matches::usedSynonyms);
+  }
+
+  public FacetPart part(FacetGroup group, FacetPart.Ask ask) {
+    return facets.part(group, matchesOf(group), ask);
+  }
+
+  /**
+   * The matches in order.
+   *
+   * @param isWhole whether they are compared with those of no other index
+   */
+  public IndexHits hits(boolean isWhole) {
+    Collectors collectors = new Collectors(ranked, buffers.batch, buffers.values, context);
+    return new IndexHits(view, request, matches, collectors, isWhole);
+  }
+
+  /** See {@link Explainer#reasons}. */
+  public List<@Nullable BytesRef> reasons() {
+    return request.explain.isEmpty()
+        ? Collections.<@Nullable BytesRef>emptyList()
+        : new Explainer(view, matches, buffers.batch, context).reasons(request.explain.get());
+  }
+
+  @Override
+  public void writeListings(List<Hit> hits, JsonOutput out, BytesRefBuilder json) {
+    writerOf(hits).writePage(request.fields, out, json);
+  }
+
+  /** See {@link HitWriter#writeEach}. */
+  public void writeEach(List<Hit> hits, Predicate<BytesRef> taker) {
+    writerOf(hits).writeEach(request.fields, taker);
+  }
+
+  @Override
+  public void highlight(List<Hit> hits, Predicate<Highlight> taker) {
+    new Highlighter(view.schema().analysis(), matches.queryTerms(), context)
+        .highlight(hits, request.highlight.orElseThrow(), taker);
+  }
+
+  private HitWriter writerOf(List<Hit> hits) {
+    for (Hit hit : hits) {
+      buffers.hitWriter.add(hit.live(), hit.doc());
+    }
+    return buffers.hitWriter;
+  }
+
+  private MatchTiers matchesOf(FacetGroup group) {
+    return group.query().equals(request.query) ? matches : matches.under(group.query());
+  }
+}
