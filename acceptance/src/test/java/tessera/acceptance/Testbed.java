@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import tessera.bench.cluster.Await;
 import tessera.bench.cluster.ClusterLimits;
 import tessera.bench.cluster.LocalCluster;
+import tessera.bench.cluster.Security;
 import tessera.bench.soak.Audit;
 import tessera.bench.traffic.Driver;
 import tessera.bench.workload.Workload;
@@ -45,8 +46,13 @@ final class Testbed implements AutoCloseable {
 
   Testbed(Path directory, int replicas, ClusterLimits limits)
       throws IOException, InterruptedException {
+    this(directory, 1, replicas, limits);
+  }
+
+  Testbed(Path directory, int partitions, int replicas, ClusterLimits limits)
+      throws IOException, InterruptedException {
     this.limits = limits;
-    cluster = LocalCluster.create(directory, replicas, limits);
+    cluster = LocalCluster.create(directory, partitions, replicas, limits, Security.NONE);
     driver = new Driver(cluster.addresses(), Duration.ofSeconds(60));
     writable = driver.nodes();
   }

@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.sim.chaos.ClusterSimulation;
+import tessera.sim.chaos.PartitionedSimulation;
 import tessera.sim.store.StoreSimulation;
 import tessera.sim.world.Coverage;
 import tessera.sim.world.World;
@@ -12,6 +13,7 @@ import tessera.sim.world.World;
 /** What a seed can be spent on. */
 public enum Simulation {
   CLUSTER,
+  PARTITIONS,
   STORE;
 
   /** How one seed went. Equal seeds give equal fingerprints. */
@@ -41,6 +43,7 @@ public enum Simulation {
   List<String> requiredCoverage() {
     return switch (this) {
       case CLUSTER -> ClusterSimulation.REQUIRED_COVERAGE;
+      case PARTITIONS -> PartitionedSimulation.REQUIRED_COVERAGE;
       case STORE -> StoreSimulation.REQUIRED_COVERAGE;
     };
   }
@@ -48,6 +51,7 @@ public enum Simulation {
   private void play(World world) {
     switch (this) {
       case CLUSTER -> ClusterSimulation.run(world);
+      case PARTITIONS -> PartitionedSimulation.run(world);
       case STORE -> new StoreSimulation(world).run();
     }
   }

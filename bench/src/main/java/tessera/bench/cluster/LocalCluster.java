@@ -38,6 +38,12 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster create(
       Path directory, int replicas, ClusterLimits limits, Security security)
       throws IOException, InterruptedException {
+    return create(directory, 1, replicas, limits, security);
+  }
+
+  public static LocalCluster create(
+      Path directory, int partitions, int replicas, ClusterLimits limits, Security security)
+      throws IOException, InterruptedException {
     Files.createDirectories(directory);
     try (Stream<Path> files = Files.list(directory)) {
       if (files.findAny().isPresent()) {
@@ -45,6 +51,10 @@ public final class LocalCluster implements AutoCloseable {
       }
     }
     List<String> up = new ArrayList<>(List.of("up", "--replicas=" + replicas));
+    if (partitions > 1) {
+      // Earlier releases, which this also starts, lack the option.
+      up.add("--partitions=" + partitions);
+    }
     up.addAll(limits.flags());
     up.addAll(security.flags());
     LocalCluster cluster = new LocalCluster(directory.toAbsolutePath(), up, security);

@@ -1,12 +1,12 @@
 package tessera.bench.measure;
 
-import java.util.HashMap;
-import java.util.function.BiPredicate;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
@@ -66,9 +66,14 @@ final class PartialWindow {
     rivals.keySet().retainAll(inWindow);
 
     var weight = new BigDecimal(search.at("/weights/rank").asInt(DEFAULT_RANK_WEIGHT));
-    // A guess anywhere in the window puts the exact matches first, and it may be an unknown match's.
+    // A guess anywhere in the window puts the exact matches first, and it may be an unknown
+    // match's.
     return areInOrder(ranked, rivals, (hit, rival) -> mayPrecede(hit, rival, weight))
-        || areInOrder(ranked, rivals, (hit, rival) -> isExact(hit) == isExact(rival) ? mayPrecede(hit, rival, weight) : isExact(hit));
+        || areInOrder(
+            ranked,
+            rivals,
+            (hit, rival) ->
+                isExact(hit) == isExact(rival) ? mayPrecede(hit, rival, weight) : isExact(hit));
   }
 
   private static boolean areInOrder(

@@ -3,8 +3,6 @@ package tessera.sim.chaos;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import tessera.cluster.api.ClusterStatus;
-import tessera.cluster.api.Service;
 import tessera.sim.client.Clients;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
@@ -57,35 +55,36 @@ public final class ClusterSimulation {
               Stream.of(Fault.values()).map(fault -> "faults: " + fault.label()))
           .toList();
 
-  private static final Duration POLL = Duration.ofMillis(100);
-
-  /** Long enough for any takeover that could happen. */
-  private static final Duration WAITING = Duration.ofSeconds(8);
-
   private final World world;
   private final Dice dice;
   private final Cluster cluster;
   private final FaultModel model;
+  private final Recovery recovery;
 
   private ClusterSimulation(World world) {
     this.world = world;
     dice = world.dice().fork();
     cluster = new Cluster(world, Layout.draw(dice));
     model = new FaultModel(cluster);
+    recovery = new Recovery(cluster, dice);
   }
 
   public static void run(World world) {
     new ClusterSimulation(world).run();
   }
 
+  static void startUnevenly(Cluster cluster, Dice dice) {
+    for (Machine machine : cluster.machines()) {
+      machine.setJobTime(Duration.ofNanos(dice.spread(100_000, 3_000_000)));
+      cluster.world().after(dice.millis(1, 1_000), machine::start);
+    }
+  }
+
   private void run() {
     world.note(cluster.layout()::toString);
     cluster.network().setLatency(Duration.ofNanos(dice.spread(50_000, 2_000_000)));
     Rollout rollout = dice.chance(0.1) ? new Rollout(cluster, dice.fork()) : null;
-    for (Machine machine : cluster.machines()) {
-      machine.setJobTime(Duration.ofNanos(dice.spread(100_000, 3_000_000)));
-      world.after(dice.millis(1, 1_000), machine::start);
-    }
+    startUnevenly(cluster, dice);
     RecordLoss recordLoss = new RecordLoss(cluster, dice.fork());
     Clients clients = new Clients(cluster);
     clients.allowDependentLines();
@@ -97,15 +96,15 @@ public final class ClusterSimulation {
     if (rollout != null) {
       raiseFormats(rollout, clients, storm);
     }
-    if (cluster.machines().size() >= 3 && dice.chance(0.12) && recoversByItself()) {
+    if (cluster.machines().size() >= 3 && dice.chance(0.12) && recovery.happensByItself()) {
       outage.strike();
     }
     if (cluster.machines().size() >= 3 && dice.chance(0.2)) {
       loseMachines(clients);
-    } else if (dice.chance(0.15) && recoversByItself() && model.canSpareACommitSet()) {
+    } else if (dice.chance(0.15) && recovery.happensByItself() && model.canSpareACommitSet()) {
       passAWorkingCommitSet(clients);
       return;
-    } else if (dice.chance(0.1) && recoversByItself()) {
+    } else if (dice.chance(0.1) && recovery.happensByItself()) {
       clients.expectTrouble(Cluster.PATIENCE.multipliedBy(2));
       if (!recordLoss.strike()) {
         clients.checkUnfinished();
@@ -114,7 +113,7 @@ public final class ClusterSimulation {
       }
     }
     clients.stop();
-    if (recovers()) {
+    if (recovery.needsNoForce()) {
       clients.finish();
       new Tidiness(cluster).require(dice.chance(0.01));
       if (rollout == null && model.canSpareACommitSet() && dice.chance(0.2)) {
@@ -151,7 +150,7 @@ public final class ClusterSimulation {
   private void raiseFormats(Rollout rollout, Clients clients, Storm storm) {
     clients.expectTrouble(Cluster.PATIENCE);
     rollout.finish();
-    if (recoversByItself()) {
+    if (recovery.happensByItself()) {
       rollout.awaitTheNewestFormats();
       storm.resume();
       world.runFor(Duration.ofSeconds(dice.between(8, 25)));
@@ -173,51 +172,5 @@ public final class ClusterSimulation {
     Stream.of(lost).forEach(Machine::cutPower);
     cluster.heal();
     world.coverage().add("machines lost", lost.length);
-  }
-
-  /**
-   * Whether it recovers without force: by itself, or once the machines that it waits for return.
-   */
-  private boolean recovers() {
-    if (recoversByItself()) {
-      return true;
-    }
-    ClusterStatus status = cluster.await(dice.pick(cluster.running()).call(Service::cluster));
-    if (status.waitingFor().isEmpty()) {
-      throw cluster.stuck("there can be no evidence, but the cluster waits for nobody: " + status);
-    }
-    cluster.running().forEach(new LostPieces(cluster)::of);
-    if (model.canHaveEvidence()) {
-      // A witness has been repaired meanwhile.
-      return recoversByItself();
-    }
-    world.coverage().count("waits for evidence");
-    if (dice.chance(0.5)) {
-      status.waitingFor().forEach(name -> cluster.machine(name).start());
-      return recoversByItself();
-    }
-    return false;
-  }
-
-  /** False once evidence has been out of reach for a while. Fails if it is at hand and unused. */
-  private boolean recoversByItself() {
-    long startNanos = world.nanos();
-    long evidenceNanos = startNanos;
-    while (!cluster.isHealthy()) {
-      if (model.canHaveEvidence()) {
-        evidenceNanos = world.nanos();
-      } else if (world.nanos() - evidenceNanos > WAITING.toNanos()) {
-        return false;
-      }
-      if (world.nanos() - startNanos > Cluster.PATIENCE.toNanos()) {
-        throw cluster.stuck("the faults have stopped, and the cluster has not recovered");
-      }
-      world.runFor(POLL);
-    }
-    long seconds = (world.nanos() - startNanos) / 1_000_000_000;
-    world
-        .coverage()
-        .count("recovered within " + (seconds < 5 ? " 5" : seconds < 20 ? "20" : "60") + " s");
-    return true;
   }
 }

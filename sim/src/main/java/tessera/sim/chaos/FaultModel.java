@@ -9,6 +9,7 @@ import tessera.cluster.group.Roster;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
 import tessera.sim.cluster.Machine.Loss;
+import tessera.sim.cluster.SimulatedGroup;
 import tessera.sim.world.Dice;
 import tessera.store.id.LogId;
 
@@ -19,7 +20,7 @@ record FaultModel(Cluster cluster) {
    * only one old disk, and then needs one that has lost nothing since it was listed.
    */
   boolean allows(Machine victim, Loss loss) {
-    return cluster.coordinator().possibleRosters().stream()
+    return cluster.coordinator().possibleRosters(cluster.groupOf(victim).id()).stream()
         .flatMap(FaultModel::commitSets)
         .filter(set -> set.stream().map(cluster::machine).anyMatch(victim::equals))
         .map(
@@ -40,10 +41,14 @@ record FaultModel(Cluster cluster) {
 
   /** Whether the machines that are up can show that one of them has every committed record. */
   boolean canHaveEvidence() {
-    Roster roster = cluster.coordinator().roster();
+    return cluster.groups().stream().allMatch(this::canHaveEvidence);
+  }
+
+  private boolean canHaveEvidence(SimulatedGroup group) {
+    Roster roster = group.roster();
     return roster
         .seal()
-        .map(this::isReached)
+        .map(seal -> isReached(group, seal))
         .orElseGet(() -> commitSets(roster).allMatch(this::isEvidence));
   }
 
@@ -72,8 +77,8 @@ record FaultModel(Cluster cluster) {
         .anyMatch(config -> !config.formats().mayHavePreviousRelease());
   }
 
-  private boolean isReached(LogId seal) {
-    return cluster.machines().stream()
+  private boolean isReached(SimulatedGroup group, LogId seal) {
+    return group.machines().stream()
         .anyMatch(each -> each.takesPart() && each.store().last().compareTo(seal) >= 0);
   }
 

@@ -2,11 +2,14 @@ package tessera.sim.chaos;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Roster;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
+import tessera.sim.cluster.SimulatedGroup;
 import tessera.sim.world.Dice;
 
 /**
@@ -18,26 +21,33 @@ final class RecordLoss {
 
   private final Cluster cluster;
   private final Dice dice;
+
+  /** The one whose record may go back. A loss is of all groups' records. */
+  private final SimulatedGroup group;
+
   private final List<Versioned> records = new ArrayList<>();
 
   /** To be made before any machine starts. */
   RecordLoss(Cluster cluster, Dice dice) {
     this.cluster = cluster;
     this.dice = dice;
-    cluster.coordinator().observe(_ -> records.add(cluster.coordinator().current()));
+    group = cluster.drawGroup(dice);
+    cluster
+        .coordinator()
+        .observe(group.id(), _ -> records.add(cluster.coordinator().current(group.id())));
   }
 
   /** Strikes a healthy cluster, and starts every machine. Gives whether the record is back. */
   boolean strike() {
     cluster.runFor(Duration.ofSeconds(1));
-    Roster knownToAll = cluster.coordinator().roster();
+    Roster knownToAll = group.roster();
     // Nothing could tell on a record that is as new as the stalest node, or that lists no group.
     List<Versioned> earlier =
         records.stream()
             .filter(each -> knownToAll.isAfter(each.record().roster()))
             .filter(each -> each.record().roster().group() != null)
             .toList();
-    Machine stale = cluster.primary();
+    Machine stale = group.leader();
     if (dice.chance(0.5)) {
       stale.kill();
       cluster.runFor(dice.millis(100, 8_000));
@@ -52,7 +62,8 @@ final class RecordLoss {
         }
       }
     }
-    Roster newest = cluster.coordinator().roster();
+    Map<SimulatedGroup, Roster> newest = new LinkedHashMap<>();
+    cluster.groups().forEach(each -> newest.put(each, each.roster()));
     if (earlier.isEmpty() || dice.chance(0.3)) {
       cluster.world().coverage().count("records lost");
       cluster.coordinator().loseAll();
@@ -65,11 +76,11 @@ final class RecordLoss {
     cluster.runFor(dice.millis(1_000, 15_000));
     cluster.machines().forEach(Machine::start);
     cluster.runFor(A_WHILE);
-    return isBack(newest);
+    return newest.entrySet().stream().allMatch(each -> isBack(each.getKey(), each.getValue()));
   }
 
-  private boolean isBack(Roster newest) {
-    if (!cluster.coordinator().roster().isLost()) {
+  private boolean isBack(SimulatedGroup struck, Roster newest) {
+    if (!struck.roster().isLost()) {
       cluster.world().coverage().count("records written again");
       return true;
     }

@@ -13,6 +13,7 @@ import tessera.index.schema.Schema;
 import tessera.sim.client.Clients;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
+import tessera.sim.cluster.SimulatedGroup;
 import tessera.sim.world.Dice;
 import tessera.sim.world.World;
 
@@ -72,7 +73,9 @@ final class Storm {
     strikeAtIntervals();
     // The narrow windows, which faults at random times would seldom hit.
     double duringChanges = dice.pick(List.of(0.0, 0.2, 0.5));
-    cluster.coordinator().observe(_ -> strikeSoon(duringChanges, this::chooseVictim));
+    for (SimulatedGroup group : cluster.groups()) {
+      cluster.coordinator().observe(group.id(), _ -> strikeSoon(duringChanges, this::chooseVictim));
+    }
     for (int i = dice.between(0, 3); i > 0; i--) {
       ambush(dice.pick(Injector.MESSAGE_KINDS));
     }
@@ -166,7 +169,7 @@ final class Storm {
 
   /** Mostly the primary or candidate, and the group: faults elsewhere decide little. */
   private Machine chooseVictim() {
-    Roster roster = cluster.coordinator().roster();
+    Roster roster = cluster.drawGroup(dice).roster();
     Member owner = roster.primary().orElse(roster.candidate());
     List<Member> group = roster.members();
     if (owner != null && dice.chance(0.35)) {

@@ -27,6 +27,7 @@ import tessera.cluster.group.Roster;
 import tessera.index.Refusal;
 import tessera.index.schema.Schema;
 import tessera.sim.probe.Reader;
+import tessera.sim.world.Dice;
 import tessera.sim.world.SimulatedCoordinator;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
@@ -104,6 +105,7 @@ public final class Cluster {
     history = new OneHistory(this);
     watchThisCluster(within(primaryGroup(), history));
     invariants.addFirst(new PassedPrimaryIsIdle(this));
+    invariants.add(new OneOrderOfRounds(this));
     invariants.add(schemas);
     invariants.add(synonyms);
     invariants.add(floors);
@@ -246,6 +248,10 @@ public final class Cluster {
   /** The one that the methods below are about, unless they say otherwise. */
   public SimulatedGroup primaryGroup() {
     return groups.getFirst();
+  }
+
+  public SimulatedGroup drawGroup(Dice dice) {
+    return groups.size() == 1 ? primaryGroup() : dice.pick(groups);
   }
 
   public SimulatedGroup partition(int partition) {

@@ -50,6 +50,10 @@ public record Layout(
         1);
   }
 
+  public Layout withNodes(int count) {
+    return new Layout(count, zones, limits, tuning, schema, partitions);
+  }
+
   public Layout with(Limits other) {
     return new Layout(nodes, zones, other, tuning, schema, partitions);
   }

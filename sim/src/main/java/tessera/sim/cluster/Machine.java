@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -191,6 +192,23 @@ public final class Machine {
                           stopped.complete(left);
                         }));
     return stopped;
+  }
+
+  /** From its next start on, its node is not told its partition. */
+  public void leavePlacementToTheCluster() {
+    choosePartition(OptionalInt.empty());
+  }
+
+  public void choosePartition(OptionalInt partition) {
+    settings =
+        new NodeSettings(
+            settings.name(),
+            settings.peer(),
+            settings.http(),
+            settings.zone(),
+            settings.tuning(),
+            settings.reads(),
+            partition);
   }
 
   /** Gives it another release, from its next start on. */

@@ -7,11 +7,9 @@ import java.util.Objects;
 import java.util.TreeMap;
 import tessera.cluster.group.Roster;
 import tessera.store.Store;
-import tessera.store.config.Config;
 import tessera.store.config.VersionFloor;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogPosition;
-import tessera.store.log.Edit;
 import tessera.verify.history.History.FloorChange;
 
 /**
@@ -39,9 +37,8 @@ final class OneFloor implements Invariant {
     read = read.isAfter(store.retainedAfter()) ? read : store.retainedAfter();
     while (store.committed().position().isAfter(read)) {
       read = read.next();
-      if (store.read(read).edit() instanceof Edit.Configure(Config config, _)) {
-        note(config.limits().floor());
-      }
+      OneHistory.configSetBy(store.read(read).edit())
+          .ifPresent(config -> note(config.limits().floor()));
     }
   }
 
@@ -60,7 +57,9 @@ final class OneFloor implements Invariant {
     if (floor == null || forced) {
       return;
     }
-    if (!bySeq.containsKey(floor.since()) && !machine.wasEverDamaged()) {
+    if (!bySeq.containsKey(floor.since())
+        && !machine.wasEverDamaged()
+        && machine.store().groupId().ordersWrites()) {
       noteThoseInTheLog(machine.store());
     }
     note(floor);

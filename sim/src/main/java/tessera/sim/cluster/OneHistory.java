@@ -111,6 +111,14 @@ final class OneHistory implements Invariant {
     seqs.putIfAbsent(committed.position(), store.snapshots().newestSeq());
   }
 
+  static Optional<Config> configSetBy(Edit edit) {
+    return switch (edit) {
+      case Edit.Configure configure -> Optional.of(configure.config());
+      case Edit.Decide decide -> Optional.ofNullable(decide.round().config());
+      default -> Optional.empty();
+    };
+  }
+
   private void notePendingLag(Config config) {
     if (config.pendingLag() != null) {
       lagSeqs.add(config.pendingLag().since());
@@ -160,9 +168,7 @@ final class OneHistory implements Invariant {
       if (!checksums.containsKey(id)) {
         countPatches(record.edit());
         checkFormat(machine, record);
-        if (record.edit() instanceof Edit.Configure(Config config, _)) {
-          notePendingLag(config);
-        }
+        configSetBy(record.edit()).ifPresent(this::notePendingLag);
       }
       int checksum = Arrays.hashCode(record.bytes());
       if (checksums.computeIfAbsent(id, _ -> checksum) != checksum) {

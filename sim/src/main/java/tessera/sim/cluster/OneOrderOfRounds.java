@@ -1,0 +1,146 @@
+package tessera.sim.cluster;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tessera.store.Store;
+import tessera.store.config.Limits;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.round.Attempt;
+import tessera.store.round.Round;
+
+/**
+ * The groups of a partitioned cluster commit one order of rounds. A partition publishes only what
+ * the primary has decided, and always holds what it needs for the rest: a round is neither decided
+ * before its {@code PREPARE}s are committed, nor trimmed before every partition has published it.
+ */
+final class OneOrderOfRounds implements Invariant {
+  /** The furthest state that any node of a partition has committed. */
+  private record Progress(LogPosition position, long round, Optional<Attempt> prepared) {
+    static final Progress NONE = new Progress(LogPosition.START, 0, Optional.empty());
+  }
+
+  private final Cluster cluster;
+  private final List<Round> decided = new ArrayList<>();
+  private final List<Progress> partitions;
+  private final Map<Machine, LogId> checked = new HashMap<>();
+
+  OneOrderOfRounds(Cluster cluster) {
+    this.cluster = cluster;
+    partitions = new ArrayList<>(Collections.nCopies(cluster.layout().partitions(), Progress.NONE));
+  }
+
+  @Override
+  public void taskInterrupted(Machine machine) {
+    afterTask(machine);
+  }
+
+  @Override
+  public void afterTask(Machine machine) {
+    Store store = machine.store();
+    if (!store.groupId().isPartitioned()
+        || store.committed().equals(checked.put(machine, store.committed()))) {
+      return;
+    }
+    if (store.groupId().ordersWrites()) {
+      store.untrimmedRounds().forEach(round -> checkDecision(machine, round));
+      checkTrimming(machine, store.committedRound() - store.untrimmedRounds().size());
+    } else {
+      checkPublication(machine, store);
+    }
+  }
+
+  private void checkDecision(Machine machine, Round round) {
+    if (round.number() == decided.size() + 1) {
+      if (round.firstSeq() != seqAfter(decided.size()) + 1) {
+        throw cluster.stuck("%s leaves a gap in the seqs: %s".formatted(machine, round));
+      }
+      decided.add(round);
+      round.prepared().forEach(this::checkPrepared);
+      checkWindow(round);
+      cluster
+          .world()
+          .coverage()
+          .count("rounds with lines for " + round.prepared().size() + " partitions");
+    } else if (round.number() > decided.size() || !round(round.number()).equals(round)) {
+      throw cluster.stuck("%s has another order of rounds: %s".formatted(machine, round));
+    }
+  }
+
+  private void checkPrepared(int partition) {
+    Progress progress = partitions.get(partition);
+    for (Round due : decided.subList((int) progress.round, decided.size())) {
+      if (due.prepared().contains(partition)
+          && !(due.number() == progress.round + 1
+              && progress.prepared.equals(Optional.of(due.attempt())))) {
+        throw cluster.stuck(
+            "partition %d lacks the PREPARE of round %d, attempt %s: %s"
+                .formatted(partition, due.number(), due.attempt(), progress));
+      }
+    }
+  }
+
+  /** A round is opened after the one before it was decided. */
+  private void checkWindow(Round round) {
+    long oldestLacked = publishedEverywhere() + 1;
+    if (round.prepared().isEmpty() || oldestLacked >= round.number()) {
+      return;
+    }
+    long trailMillis =
+        round(round.number() - 1).servedMillis() - round(oldestLacked).servedMillis();
+    Duration window = Collections.max(cluster.limitsAsked().stream().map(Limits::maxLag).toList());
+    if (trailMillis > window.toMillis()) {
+      throw cluster.stuck(
+          "round %d was opened while a partition trailed by %d ms"
+              .formatted(round.number(), trailMillis));
+    }
+    if (trailMillis > 0) {
+      cluster.world().coverage().count("rounds while a partition trails");
+    }
+  }
+
+  private void checkTrimming(Machine machine, long trimmed) {
+    if (trimmed > publishedEverywhere()) {
+      throw cluster.stuck(
+          "%s has trimmed round %d, which some partition lacks: %s"
+              .formatted(machine, trimmed, partitions));
+    }
+  }
+
+  private void checkPublication(Machine machine, Store store) {
+    long round = store.committedRound();
+    if (round > decided.size()) {
+      throw cluster.stuck(
+          "%s has published round %d, which is not committed".formatted(machine, round));
+    }
+    long seq = store.stats().snapshot();
+    if (seq != seqAfter(round)) {
+      throw cluster.stuck(
+          "%s is at seq %d after round %d, and not at %d"
+              .formatted(machine, seq, round, seqAfter(round)));
+    }
+    int partition = store.groupId().partition();
+    if (store.committed().position().isAfter(partitions.get(partition).position)) {
+      partitions.set(
+          partition, new Progress(store.committed().position(), round, store.preparedAttempt()));
+      checkPrepared(partition);
+    }
+  }
+
+  private long publishedEverywhere() {
+    return partitions.stream().mapToLong(Progress::round).min().orElseThrow();
+  }
+
+  private long seqAfter(long round) {
+    return round == 0 ? 0 : round(round).lastSeq();
+  }
+
+  private Round round(long number) {
+    return decided.get((int) number - 1);
+  }
+}
