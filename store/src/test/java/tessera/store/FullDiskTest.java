@@ -7,6 +7,8 @@ import static tessera.index.Refusal.Code.UNAVAILABLE;
 import static tessera.store.Rig.put;
 import static tessera.store.Rig.puts;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tessera.store.config.Tuning;
 import tessera.store.env.DiskFullException;
 import tessera.store.id.Epoch;
 import tessera.store.log.LogRecord;
@@ -85,6 +88,34 @@ class FullDiskTest {
     assertThat(replica.stock()).isEqualTo(primary.stock());
     Rig.assertRefused(TOO_STALE, () -> replica.stockAt(1));
     assertThat(replica.stockAt(35)).isEqualTo(primary.stockAt(35));
+  }
+
+  @Test
+  void aSmallDiskHasSmallLogFiles(@TempDir Path directory) throws IOException {
+    rewrite(40);
+    long diskBytes = 4 * primary.store.stats().diskBytes();
+    try (Rig small = new Rig(directory)) {
+      small.tuning = new Tuning(Duration.ofMillis(25), (int) diskBytes, 16 << 10, 4, 32 << 10);
+      small.restart();
+      small.quota.leaveFree(diskBytes);
+      small.loop.pass(Duration.ofSeconds(1));
+      small.follow(primary);
+      assertThat(small.stock()).isEqualTo(primary.stock());
+    }
+    try (var files = Files.list(directory)) {
+      assertThat(files.filter(file -> file.getFileName().toString().startsWith("log-")))
+          .isNotEmpty()
+          .allSatisfy(file -> assertThat(writtenBytes(file)).isLessThan(diskBytes / 16));
+    }
+  }
+
+  private static long writtenBytes(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int end = bytes.length;
+    while (end > 0 && bytes[end - 1] == 0) {
+      end--;
+    }
+    return end;
   }
 
   @Test

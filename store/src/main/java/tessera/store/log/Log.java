@@ -110,6 +110,7 @@ public final class Log {
     if (!record.previous().equals(last) || last.epoch().isAfter(record.id().epoch())) {
       throw new IllegalArgumentException("record " + record.id() + " does not follow " + last);
     }
+    leaveFileOver(context.space().largestLogFileBytes());
     if (!files.getLast().hasRoomFor(record)) {
       startFile(record.id().position());
     }

@@ -30,6 +30,7 @@ public final class DiskSpace {
   private static final String BALLAST = "ballast";
   private static final int BLOCK_BYTES = 4096;
   private static final int MAX_MARGIN_BYTES = 4 << 20;
+  private static final int LOG_FILES_PER_DISK = 32;
 
   private final Disk disk;
   private final Disk.File ballast;
@@ -211,6 +212,16 @@ public final class DiskSpace {
   /** As of the last {@link #refresh}. */
   public DiskCapacity capacity() {
     return capacity;
+  }
+
+  /**
+   * One small part keeps a whole log file, and only the primary's merges move it. If that file were
+   * a large share of a standby's disk, the standby could lack the room to reach those merges.
+   */
+  public long largestLogFileBytes() {
+    return capacity.totalBytes() == 0
+        ? Long.MAX_VALUE
+        : Math.max(leastBytes(), capacity.totalBytes() / LOG_FILES_PER_DISK);
   }
 
   /** What the store may take in all, here and on a standby. */
