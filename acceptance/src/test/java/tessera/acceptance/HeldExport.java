@@ -16,6 +16,7 @@ final class HeldExport {
   private final CountDownLatch letGo = new CountDownLatch(1);
   private final FutureTask<ExportTrace> reading;
   private volatile long snapshot;
+  private volatile long millisPerLine = MILLIS_PER_LINE;
 
   HeldExport(Testbed bed, String node) throws InterruptedException {
     reading = new FutureTask<>(() -> bed.driver.export(node, Testbed.fresh(), this::pace));
@@ -25,6 +26,11 @@ final class HeldExport {
 
   long snapshot() {
     return snapshot;
+  }
+
+  /** Until {@link #finish}. A client that waited for a paused node would time out and leave. */
+  void stopReading() {
+    millisPerLine = Long.MAX_VALUE;
   }
 
   /** Reads the rest at full speed. */
@@ -37,7 +43,7 @@ final class HeldExport {
     if (letGo.getCount() > 0 && !soFar.cursors().isEmpty()) {
       snapshot = soFar.opening().seq();
       underWay.countDown();
-      boolean _ = letGo.await(MILLIS_PER_LINE, MILLISECONDS);
+      boolean _ = letGo.await(millisPerLine, MILLISECONDS);
     }
     return true;
   }

@@ -45,7 +45,7 @@ class PinIT {
   /** The kill is over before the next heartbeat in most runs, though not in all. */
   @Test
   void aPageWhoseNodeIsKilledAtOnceRenewsItsLease() throws Exception {
-    try (Testbed bed = new Testbed(directory, 3, Testbed.limits(20, 300, 0))) {
+    try (Testbed bed = new Testbed(directory, 4, Testbed.limits(20, 300, 0))) {
       String killed = bed.driver.nodesWithRole("replica").getFirst();
       String primary = bed.primary();
       bed.rewrite(100);
@@ -97,11 +97,12 @@ class PinIT {
 
   @Test
   void aPausedReplicaLosesItsPinAndIsCopiedAgain() throws Exception {
-    try (Testbed bed = new Testbed(directory, 3, Testbed.limits(2, 300, 0))) {
+    try (Testbed bed = new Testbed(directory, 4, Testbed.limits(2, 300, 0))) {
       String primary = bed.primary();
       String paused = bed.driver.nodesWithRole("replica").getFirst();
       bed.rewrite(LARGE_CATALOGUE);
       HeldExport export = new HeldExport(bed, paused);
+      export.stopReading();
       bed.pause(paused);
 
       // With the pin held, each round would add all its log and merge output to the disk.
