@@ -22,6 +22,7 @@ import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
 import tessera.store.part.Blob;
 import tessera.store.round.Attempt;
+import tessera.store.round.KeptBatch;
 import tessera.store.round.PartitionReport;
 import tessera.store.round.Proposal;
 import tessera.store.round.Round;
@@ -478,7 +479,8 @@ public sealed interface Message {
    * @param awaited an attempt whose vote the primary lacks. If that has been cast, it is sent
    *     again.
    */
-  record AskProgress(long id, boolean inOrder, @Nullable Attempt awaited) implements Message {}
+  record AskProgress(long id, boolean inOrder, @Nullable Attempt awaited, @Nullable KeptBatch kept)
+      implements Message {}
 
   record Progress(long id, PartitionReport report, boolean canCommit) implements Message {}
 }

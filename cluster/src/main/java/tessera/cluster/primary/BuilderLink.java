@@ -17,6 +17,7 @@ import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 import tessera.store.round.Attempt;
 import tessera.store.round.Builders;
+import tessera.store.round.KeptBatch;
 import tessera.store.round.PartitionReport;
 import tessera.store.round.Proposal;
 import tessera.store.round.Round;
@@ -114,7 +115,7 @@ final class BuilderLink implements Builders.Builder {
     vote = null;
   }
 
-  void tick() {
+  void tick(@Nullable KeptBatch kept) {
     Leader named = self.directory().leader(group).orElse(null);
     boolean isNew = named != null && !named.equals(builder);
     if (isNew) {
@@ -127,7 +128,7 @@ final class BuilderLink implements Builders.Builder {
       questions.clear();
     }
     if (polling.isDue() || isNew) {
-      ask();
+      ask(kept);
     }
   }
 
@@ -155,15 +156,15 @@ final class BuilderLink implements Builders.Builder {
     }
   }
 
-  private void ask() {
+  private void ask(@Nullable KeptBatch kept) {
     Attempt awaited = awaited();
-    send(new Message.AskProgress(self.nextId(), /* inOrder= */ false, awaited));
+    send(new Message.AskProgress(self.nextId(), /* inOrder= */ false, awaited, kept));
     if (hasReported && lacksAny(report, deliveredRound, awaited)) {
       if (questions.size() == MOST_QUESTIONS) {
         questions.removeFirst();
       }
       questions.add(new Question(self.nextId(), deliveredRound, awaited));
-      send(new Message.AskProgress(questions.getLast().id, /* inOrder= */ true, null));
+      send(new Message.AskProgress(questions.getLast().id, /* inOrder= */ true, null, null));
     }
   }
 

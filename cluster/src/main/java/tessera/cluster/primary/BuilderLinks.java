@@ -1,10 +1,12 @@
 package tessera.cluster.primary;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
 import tessera.cluster.group.Member;
 import tessera.store.round.Builders;
+import tessera.store.round.KeptBatch;
 
 /**
  * The primary's links to the builders of all partitions, for one epoch. Other leaders have none.
@@ -12,6 +14,7 @@ import tessera.store.round.Builders;
 final class BuilderLinks implements Builders {
   private final List<BuilderLink> links;
   private Runnable onNews = () -> {};
+  private @Nullable KeptBatch kept;
 
   BuilderLinks(LocalNode self) {
     links =
@@ -32,8 +35,13 @@ final class BuilderLinks implements Builders {
     onNews = listener;
   }
 
+  @Override
+  public void keep(KeptBatch batch) {
+    kept = batch;
+  }
+
   void tick() {
-    links.forEach(BuilderLink::tick);
+    links.forEach(link -> link.tick(kept));
     onNews.run();
   }
 

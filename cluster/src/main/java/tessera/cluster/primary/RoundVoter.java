@@ -36,6 +36,7 @@ final class RoundVoter {
       }
       case Message.AskProgress ask -> {
         Optional.ofNullable(ask.awaited()).flatMap(writer::voteOn).ifPresent(cast);
+        Optional.ofNullable(ask.kept()).ifPresent(writer::keepOnly);
         self.send(from, new Message.Progress(ask.id(), writer.report(), canCommit()));
       }
       default -> {}

@@ -46,6 +46,9 @@ public interface Builders {
   /** By partition. */
   List<? extends Builder> all();
 
+  /** Tells them all, from now on. */
+  default void keep(KeptBatch kept) {}
+
   /** {@code onNews} runs when a vote has come, or anything else may have changed. */
   default void listen(Runnable onNews) {}
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param committedRound the last whose {@code PUBLISH} its group has committed
  * @param attempt the one that it is working on or has voted on
  * @param mergesBehind whether so many parts await merging that it should be sent no lines
+ * @param preparesBulk whether it is selecting or indexing for a batch with a filter
  * @param wantedFloor the version floor that its clock and its versions call for, or 0
  * @param reindex under the configuration of the committed round
  */
@@ -17,8 +18,9 @@ public record PartitionReport(
     long committedRound,
     @Nullable Attempt attempt,
     boolean mergesBehind,
+    boolean preparesBulk,
     long wantedFloor,
     ReindexReport reindex) {
   public static final PartitionReport NONE =
-      new PartitionReport(0, 0, null, false, 0, ReindexReport.NONE);
+      new PartitionReport(0, 0, null, false, false, 0, ReindexReport.NONE);
 }

@@ -13,9 +13,15 @@ public sealed interface Verdict {
    * The lines can be applied.
    *
    * @param hasVersions whether any has a version, so that the answer lists the stale ones
+   * @param matched how many listings each line with a filter selected
    */
-  record Accepted(List<LineId> missing, List<LineId> stale, boolean hasVersions)
-      implements Verdict {}
+  record Accepted(
+      List<LineId> missing, List<LineId> stale, boolean hasVersions, List<Integer> matched)
+      implements Verdict {
+    public Accepted(List<LineId> missing, List<LineId> stale, boolean hasVersions) {
+      this(missing, stale, hasVersions, List.of());
+    }
+  }
 
   /**
    * They cannot.
@@ -32,6 +38,6 @@ public sealed interface Verdict {
     }
   }
 
-  /** They were not judged, as the round can take no more. Never the first entry's verdict. */
+  /** They were not judged: those before have filled the round, or their filters need more time. */
   record Deferred() implements Verdict {}
 }

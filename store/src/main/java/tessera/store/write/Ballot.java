@@ -27,6 +27,7 @@ import tessera.store.round.Vote;
 final class Ballot {
   private final StoreContext context;
   private final LogTail tail;
+  private final BulkVoter bulk;
   private final Proposal proposal;
   private final Consumer<Vote> onVote;
   private final Runnable onGap;
@@ -44,11 +45,13 @@ final class Ballot {
   Ballot(
       StoreContext context,
       LogTail tail,
+      BulkVoter bulk,
       Proposal proposal,
       Consumer<Vote> onVote,
       Runnable onGap) {
     this.context = context;
     this.tail = tail;
+    this.bulk = bulk;
     this.proposal = proposal;
     this.onVote = onVote;
     this.onGap = onGap;
@@ -97,6 +100,10 @@ final class Ballot {
 
   private void judge() {
     stop();
+    if (batches.getFirst().isBulk()) {
+      bulk.judge(proposal, batches.getFirst(), this::judgedBulk);
+      return;
+    }
     FlushRun run =
         new FlushRun(
             context,
@@ -118,6 +125,15 @@ final class Ballot {
       run.build(tail.staged().servedMillis(), (commit, parts) -> prepare(commit, parts, verdicts));
     } else {
       finish(new Vote(proposal.attempt(), /* prepared= */ false, verdicts));
+    }
+  }
+
+  private void judgedBulk(Verdict verdict, BulkFlush.@Nullable Result made) {
+    if (prepares && made != null) {
+      prepare(made.commit(), made.payload(), List.of(verdict));
+      bulk.onPrepared();
+    } else {
+      finish(new Vote(proposal.attempt(), /* prepared= */ false, List.of(verdict)));
     }
   }
 

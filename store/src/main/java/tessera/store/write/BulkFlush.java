@@ -27,6 +27,7 @@ import tessera.store.log.Edit;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
+import tessera.store.round.Verdict;
 
 /**
  * Turns one bulk batch into one commit on top of a manifest, as a {@link Flush} does for others.
@@ -73,7 +74,8 @@ final class BulkFlush {
   }
 
   /** All that is to be logged and answered. */
-  record Result(Edit.Commit commit, List<byte[]> payload, Receipt receipt) {}
+  record Result(
+      Edit.Commit commit, List<byte[]> payload, Receipt receipt, Verdict.Accepted verdict) {}
 
   private final Manifest base;
   private final Batch batch;
@@ -153,7 +155,8 @@ final class BulkFlush {
       segments.add(prebuilt.file().part());
       removals.add(prebuilt.removal(made.stream().map(Made::prebuiltDocs)));
     }
-    Receipt receipt = receipt(made);
+    Verdict.Accepted verdict = verdict(made);
+    Receipt receipt = Receipts.of(batch, base.seq() + 1, List.of(verdict));
     Optional<Part> keys = Optional.empty();
     if (batch.key != null) {
       payload.add(KeyRunWriter.build(new TreeMap<>(Map.of(batch.key, receipt)), servedMillis));
@@ -163,7 +166,8 @@ final class BulkFlush {
     return new Result(
         new Edit.Commit(seq, seq, servedMillis, segments, keys, removals, patchings),
         payload,
-        receipt);
+        receipt,
+        verdict);
   }
 
   private Made run(BulkShare share, Consumer<Document> toIndex, PartId versionsId)
@@ -206,7 +210,7 @@ final class BulkFlush {
         parts, removals, patchings, prebuiltDocs, share.matched, share.missing, share.stale);
   }
 
-  private Receipt receipt(List<Made> shares) {
+  private Verdict.Accepted verdict(List<Made> shares) {
     SortedMap<Integer, String> missing = new TreeMap<>();
     SortedMap<Integer, String> stale = new TreeMap<>();
     int[] matched = new int[shares.getFirst().matched.length];
@@ -216,11 +220,13 @@ final class BulkFlush {
       Arrays.setAll(matched, line -> matched[line] + share.matched[line]);
     }
     boolean hasVersions = batch.lines.stream().anyMatch(Batch.Line::hasVersions);
-    return new Receipt(
-        batch.digest,
-        base.seq() + 1,
-        List.copyOf(missing.values()),
-        hasVersions ? List.copyOf(stale.values()) : null,
-        IntStream.of(matched).boxed().toList());
+    return new Verdict.Accepted(
+        listed(missing), listed(stale), hasVersions, IntStream.of(matched).boxed().toList());
+  }
+
+  private static List<Verdict.LineId> listed(SortedMap<Integer, String> idsByLine) {
+    return idsByLine.entrySet().stream()
+        .map(each -> new Verdict.LineId(each.getKey(), each.getValue()))
+        .toList();
   }
 }

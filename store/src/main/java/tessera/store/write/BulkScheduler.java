@@ -32,7 +32,7 @@ final class BulkScheduler {
   private final WriteQueue queue;
   private final PendingAnswers answers;
   private final Predicate<BulkTask> wantsTurn;
-  private final Consumer<BulkTask> end;
+  private final BulkTask.Owner owner;
   private final Runnable onGap;
 
   /** All that have not ended, oldest first. */
@@ -46,13 +46,13 @@ final class BulkScheduler {
       WriteQueue queue,
       PendingAnswers answers,
       Predicate<BulkTask> wantsTurn,
-      Consumer<BulkTask> end,
+      BulkTask.Owner owner,
       Runnable onGap) {
     this.jobs = jobs;
     this.queue = queue;
     this.answers = answers;
     this.wantsTurn = wantsTurn;
-    this.end = end;
+    this.owner = owner;
     this.onGap = onGap;
   }
 
@@ -69,7 +69,7 @@ final class BulkScheduler {
         return;
       }
     }
-    BulkTask task = new BulkTask(request);
+    BulkTask task = new BulkTask(request, owner);
     tasks.add(task);
     if (task.equals(nextInTurn())) {
       enqueue(task);
@@ -89,7 +89,7 @@ final class BulkScheduler {
     if (task.repeats.isEmpty()) {
       tasks.remove(task);
     } else {
-      BulkTask next = new BulkTask(task.repeats.removeFirst());
+      BulkTask next = new BulkTask(task.repeats.removeFirst(), owner);
       next.repeats.addAll(task.repeats);
       tasks.set(tasks.indexOf(task), next);
     }
@@ -157,7 +157,7 @@ final class BulkScheduler {
   private void dropLatestTry(BulkTask task) {
     WriteRequest request = task.latestTry();
     if (task.repeats.pollLast() == null) {
-      end.accept(task);
+      owner.end(task);
     }
     answers.refuse(request, UNAVAILABLE, "the batch's client has stopped waiting for it");
   }

@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tessera.index.Refusal;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
 import tessera.index.memory.HeapBudget;
@@ -20,6 +21,7 @@ import tessera.index.segment.SegmentAccess;
 import tessera.index.write.RowSegments;
 import tessera.store.config.Tuning;
 import tessera.store.manifest.Manifest;
+import tessera.store.round.Verdict;
 import tessera.store.write.Targets.Target;
 
 /**
@@ -40,6 +42,25 @@ final class BulkShare {
     /** Takes a doc without reading it, if it has what the batch made of the doc as it is now. */
     default boolean addIfKnown(ListingId id, LiveSegment live, int doc) {
       return false;
+    }
+  }
+
+  /** A refusal for one listing, with that listing's place in the order in which they are taken. */
+  static final class Refused extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final Refusal refusal;
+    final int place;
+
+    private Refused(Refusal refusal, Target target) {
+      super(null, null, false, false);
+      this.refusal = refusal;
+      this.place =
+          target.lines().stream()
+              .filter(line -> line.where() == null)
+              .mapToInt(line -> line.operation().line())
+              .findFirst()
+              .orElse(Verdict.Refused.AFTER_ALL_LINES);
     }
   }
 
@@ -90,7 +111,8 @@ final class BulkShare {
   /**
    * Applies the batch to its listings. For a job.
    *
-   * @throws Refusal if the batch must be refused for one of them
+   * @throws Refused if the batch must be refused for one of them
+   * @throws Refusal if it must be for another reason
    */
   BulkShare run(Indexer indexer) {
     Versioning.requireFiltersAboveFloor(targets.batch(), base);
@@ -140,7 +162,11 @@ final class BulkShare {
       }
       for (Target target : own) {
         if (!isKnown(target, indexer)) {
-          keep(apply(target), indexer);
+          try {
+            keep(apply(target), indexer);
+          } catch (Refusal refusal) {
+            throw new Refused(refusal, target);
+          }
         }
         if (rowBytes + versions.sizeBytes() > maxRowBytes) {
           throw TOO_LARGE.because(

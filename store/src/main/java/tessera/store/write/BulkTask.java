@@ -4,11 +4,14 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.index.Refusal;
 import tessera.index.memory.HeapPool;
 import tessera.store.file.DataFile;
 import tessera.store.file.FileLease;
 import tessera.store.id.LogPosition;
+import tessera.store.keys.Receipt;
 import tessera.store.manifest.Manifest;
+import tessera.store.round.Verdict;
 
 /** A batch with a filter, and what has been prepared for it. Belongs to the loop. */
 final class BulkTask {
@@ -39,7 +42,25 @@ final class BulkTask {
     UNAVOIDABLE
   }
 
+  /** Hears what becomes of it. */
+  interface Owner {
+    /** Its turn has made a commit. If logging that fails, this throws as the log does. */
+    void flushed(BulkTask task, BulkFlush.Result result);
+
+    /** Ends it with what was logged for it, or for an earlier try with its key. */
+    void answer(BulkTask task, Receipt receipt);
+
+    /** Ends it. Of the refusals of several partitions, that with the lowest place counts. */
+    void refuse(BulkTask task, Refusal refusal, int place);
+
+    /** Ends it, and leaves its answer to the caller. */
+    void end(BulkTask task);
+
+    default void onTurnEnded() {}
+  }
+
   final WriteRequest request;
+  final Owner owner;
 
   /** Later tries of the same batch. They wait for this one to end. */
   final Deque<WriteRequest> repeats = new ArrayDeque<>();
@@ -66,8 +87,18 @@ final class BulkTask {
   /** Nobody waited for it at the last such check, and no repeat has come since. */
   boolean unattended;
 
-  BulkTask(WriteRequest request) {
+  BulkTask(WriteRequest request, Owner owner) {
     this.request = request;
+    this.owner = owner;
+  }
+
+  void refuse(Refusal refusal) {
+    owner.refuse(this, refusal, Verdict.Refused.AFTER_ALL_LINES);
+  }
+
+  /** Whether it was parsed for the schema of this state. */
+  boolean isFor(Manifest state) {
+    return batch().schema.fingerprint() == state.schema().fingerprint();
   }
 
   Batch batch() {

@@ -1,149 +1,58 @@
 package tessera.store.write;
 
-import static tessera.index.Refusal.Code.OVERLOADED;
-import static tessera.index.Refusal.Code.TOO_LARGE;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.Callable;
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
-import tessera.index.memory.HeapPool;
-import tessera.index.segment.SegmentCache;
-import tessera.store.blob.BlobStore;
-import tessera.store.context.StoreContext;
-import tessera.store.env.DiskFullException;
-import tessera.store.env.Loop.Lane;
-import tessera.store.file.DataFile;
-import tessera.store.file.FileLease;
+import tessera.store.file.Jobs;
 import tessera.store.keys.Receipt;
-import tessera.store.log.RecordTooLargeException;
 import tessera.store.manifest.LogTail;
-import tessera.store.manifest.Manifest;
-import tessera.store.part.Blob;
-import tessera.store.part.PartId;
-import tessera.store.write.BulkTask.Overlays;
-import tessera.store.write.BulkTask.Stage;
 
-/**
- * Commits the batches that select listings by a filter, each in a flush of its own.
- *
- * <p>Other writes wait only for a short one. A flush whose filters are slow, or find many listings,
- * gives up its turn. A {@link BulkDraft} is made beside the other flushes, and the next turn only
- * brings that up to date. One that finds much to index gives up its turn too: a {@link
- * BulkSegmentBuilder} does that work, its file is copied ahead as a merge's is, and the batch is
- * then flushed again with its help. Nothing is logged before that one record, so a takeover finds
- * the batch whole or not at all.
- */
-final class BulkWriter {
-  private static final int MAX_AWAITING_BUILD = 16;
-
-  /** A batch whose listings keep changing while it is built is refused after so many builds. */
-  private static final int MAX_BUILDS = 3;
-
-  /** After so many rounds of selection that could not be used, a batch gets no draft. */
-  private static final int MAX_ROUNDS = 10;
-
-  private final StoreContext context;
+/** The primary's side of the batches that select listings by a filter: their turns and answers. */
+final class BulkWriter implements BulkTask.Owner {
+  private final Jobs jobs;
   private final LogTail tail;
-  private final BlobStore blobs;
   private final WriteQueue queue;
   private final PendingAnswers answers;
-  private final LongSupplier servedMillis;
+  private final BulkWorker worker;
   private final Runnable onGap;
-  private final SegmentCache caches = new SegmentCache();
   private final BulkScheduler scheduler;
-  private final BulkDrafter drafts;
-  private boolean isFlushing;
 
-  /** The one task that has the right to build. */
-  private @Nullable BulkTask builder;
-
-  /** {@code onGap} runs when a flush has ended, and when one has come due. */
+  /** {@code onGap} runs when a turn has come due. */
   BulkWriter(
-      StoreContext context,
+      Jobs jobs,
       LogTail tail,
-      BlobStore blobs,
       WriteQueue queue,
       PendingAnswers answers,
-      LongSupplier servedMillis,
+      BulkWorker worker,
       Runnable onGap) {
-    this.context = context;
+    this.jobs = jobs;
     this.tail = tail;
-    this.blobs = blobs;
     this.queue = queue;
     this.answers = answers;
-    this.servedMillis = servedMillis;
+    this.worker = worker;
     this.onGap = onGap;
-    scheduler =
-        new BulkScheduler(context.jobs(), queue, answers, this::wantsTurn, this::end, onGap);
-    drafts = new BulkDrafter(context, tail, caches, this::prepared, this::preparationFailed);
+    scheduler = new BulkScheduler(jobs, queue, answers, worker::wantsTurn, this, onGap);
   }
 
   void add(WriteRequest request) {
     scheduler.add(request);
   }
 
-  boolean isFlushing() {
-    return isFlushing;
-  }
-
   boolean isEmpty() {
     return scheduler.isEmpty();
   }
 
-  /** The parts that no merge may replace now. */
-  Set<PartId> heldParts() {
-    return drafts.heldParts();
-  }
-
-  /** Hears of each batch without a filter that is logged. */
-  void note(Batch batch) {
-    drafts.note(batch);
-  }
-
   void giveUpBuilds() {
     for (BulkTask task : scheduler.tasks()) {
-      if (task.stage != Stage.READY && !task.hasPlace()) {
-        refuse(task, UNAVAILABLE.because("the primary has changed"));
+      if (task.stage != BulkTask.Stage.READY && !task.hasPlace()) {
+        task.refuse(UNAVAILABLE.because("the primary has changed"));
       }
-    }
-  }
-
-  Optional<Blob> offer() {
-    return builder != null && builder.prebuilt != null && builder.stage == Stage.OFFERED
-        ? Optional.of(builder.prebuilt.file().blob())
-        : Optional.empty();
-  }
-
-  /** Lets the batch commit that made this offer, if any did. */
-  void approve(Blob copied) {
-    if (builder != null && offer().equals(Optional.of(copied))) {
-      builder.stage = Stage.READY;
-      context.jobs().later(onGap);
-    }
-  }
-
-  /** Refuses the batch whose file waits to be copied ahead, if one does. */
-  void giveUpOffer(Refusal refusal) {
-    if (builder != null && offer().isPresent()) {
-      refuse(builder, refusal);
     }
   }
 
   /** Starts what is due, but for flushes. Call it between flushes, while the tail is sound. */
   void advance() {
-    if (builder != null
-        && builder.stage == Stage.BUILD_DUE
-        && !builder.lastTurnAt.isAfter(tail.committed().position())) {
-      build(builder);
-    }
+    worker.advance();
     scheduler.advance();
   }
 
@@ -153,305 +62,43 @@ final class BulkWriter {
       return;
     }
     queue.removeFirst();
-    if (isFor(tail.staged(), task)) {
-      task.stage = Stage.FLUSHING;
-      isFlushing = true;
-      new Run(task).start();
+    if (task.isFor(tail.staged())) {
+      worker.flush(task);
     } else {
       end(task);
       queue.putBack(new WriteQueue.Outdated(task.request));
-      context.jobs().later(onGap);
+      jobs.later(onGap);
     }
   }
 
   /** Refuses every batch. The caller takes their entries out of the queue. */
   void refuseAll(String why) {
-    isFlushing = false;
     while (!scheduler.isEmpty()) {
-      scheduler.tasks().forEach(task -> refuse(task, UNAVAILABLE.because(why)));
+      scheduler.tasks().forEach(task -> task.refuse(UNAVAILABLE.because(why)));
     }
   }
 
-  private boolean wantsTurn(BulkTask task) {
-    return switch (task.stage) {
-      case READY -> true;
-      case AWAITING_DRAFT -> drafts.hasRoomFor(task);
-      case AWAITING_BUILD -> builder == null;
-      case QUEUED, FLUSHING, DRAFTING, BUILD_DUE, BUILDING, OFFERED, ENDED -> false;
-    };
+  @Override
+  public void flushed(BulkTask task, BulkFlush.Result result) {
+    tail.append(result.commit(), result.payload());
+    answer(task, result.receipt());
   }
 
-  private static boolean isFor(Manifest state, BulkTask task) {
-    return task.batch().schema.fingerprint() == state.schema().fingerprint();
+  @Override
+  public void answer(BulkTask task, Receipt receipt) {
+    end(task);
+    answers.await(task.request, receipt);
   }
 
-  private void needsRound(BulkTask task) {
-    if (task.rounds == MAX_ROUNDS) {
-      refuse(task, OVERLOADED.because("listings change faster than these filters can test them"));
-    } else if (drafts.hasRoomFor(task)) {
-      task.stage = Stage.DRAFTING;
-      drafts.start(task);
-    } else {
-      task.stage = Stage.AWAITING_DRAFT;
-      dropDraft(task);
-    }
-  }
-
-  private void needsBuild(BulkTask task) {
-    dropPrebuilt(task);
-    task.lastTurnAt = tail.staged().position();
-    if (task.builds == MAX_BUILDS) {
-      refuse(
-          task, OVERLOADED.because("the selected listings keep changing while they are indexed"));
-    } else if (builder == null || builder.equals(task)) {
-      builder = task;
-      task.stage = Stage.BUILD_DUE;
-    } else if (scheduler.tasks().stream().filter(each -> each.stage == Stage.AWAITING_BUILD).count()
-        < MAX_AWAITING_BUILD) {
-      task.stage = Stage.AWAITING_BUILD;
-    } else {
-      refuse(task, OVERLOADED.because("too many large batches with filters are waiting"));
-    }
-  }
-
-  private void build(BulkTask task) {
-    if (!isFor(tail.committed(), task)) {
-      task.stage = Stage.READY;
-      return;
-    }
-    task.stage = Stage.BUILDING;
-    task.builds++;
-    new BulkSegmentBuilder(
-            context,
-            tail.committed(),
-            tail.newPartId(PartId.Kind.SEGMENT),
-            () -> task.hasEnded() || context.jobs().isStopped(),
-            new BulkSegmentBuilder.Listener() {
-              @Override
-              public void built(@Nullable PrebuiltSegment prebuilt) {
-                if (!task.hasEnded()) {
-                  offer(task, prebuilt);
-                }
-              }
-
-              @Override
-              public void failed(Exception failure) {
-                if (!task.hasEnded()) {
-                  preparationFailed(task, failure);
-                }
-              }
-            })
-        .start(task.batch(), task.overlays == Overlays.AVOIDED, caches);
-  }
-
-  private void offer(BulkTask task, @Nullable PrebuiltSegment prebuilt) {
-    if (prebuilt == null) {
-      prepared(task);
-    } else {
-      task.stage = Stage.OFFERED;
-      task.prebuilt = prebuilt;
-      task.lease = new FileLease(List.of(prebuilt.file().extent().file()));
-      blobs.adopt(prebuilt.file());
-    }
-  }
-
-  private void prepared(BulkTask task) {
-    task.stage = Stage.READY;
-    onGap.run();
-  }
-
-  private void preparationFailed(BulkTask task, Exception failure) {
-    fail(task, failure);
-    onGap.run();
-  }
-
-  private void fail(BulkTask task, Exception failure) {
-    if (task.overlays == Overlays.AVOIDED
-        && (failure instanceof Refusal
-            || failure instanceof DiskFullException
-            || (failure instanceof BulkFlush.TooMuchToIndex && task.builds > 0))) {
-      task.overlays = Overlays.UNAVOIDABLE;
-      task.builds = 0;
-      task.stage = Stage.READY;
-      setAside(task);
-      return;
-    }
-    switch (failure) {
-      case BulkDrafter.NeedsRound _ -> needsRound(task);
-      case BulkFlush.TooMuchToIndex _ -> needsBuild(task);
-      case Refusal refusal -> refuse(task, refusal);
-      case RecordTooLargeException tooLarge ->
-          refuse(task, TOO_LARGE.because("this batch's record comes to " + tooLarge.getMessage()));
-      case Exception bug when StoreContext.isBug(bug) ->
-          refuse(task, InternalErrors.refusalFor(bug));
-      default -> {
-        context.absorb(failure);
-        boolean isFull = failure instanceof DiskFullException;
-        refuse(
-            task,
-            UNAVAILABLE.because(
-                isFull ? "the primary's disk is full" : "the primary found damaged data"));
-      }
-    }
-  }
-
-  private void refuse(BulkTask task, Refusal refusal) {
+  @Override
+  public void refuse(BulkTask task, Refusal refusal, int place) {
     end(task);
     answers.refuseJudged(task.request, refusal);
   }
 
-  private void end(BulkTask task) {
-    task.stage = Stage.ENDED;
+  @Override
+  public void end(BulkTask task) {
+    worker.end(task);
     scheduler.remove(task);
-    setAside(task);
-  }
-
-  private void setAside(BulkTask task) {
-    dropPrebuilt(task);
-    if (task.equals(builder)) {
-      builder = null;
-    }
-  }
-
-  private void dropDraft(BulkTask task) {
-    if (task.heap != null) {
-      task.heap.close();
-      task.heap = null;
-    }
-    drafts.drop(task);
-  }
-
-  /** A file that a record has named stays. */
-  private void dropPrebuilt(BulkTask task) {
-    dropDraft(task);
-    if (task.prebuilt != null && task.lease != null) {
-      blobs.dropIfSpare(task.prebuilt.file().blob());
-      task.lease.release();
-    }
-    task.prebuilt = null;
-    task.lease = null;
-    task.rounds = 0;
-  }
-
-  /** One flush on its way through the lanes. Once its task has ended, it is ignored. */
-  private final class Run {
-    private final BulkTask task;
-    private final Batch batch;
-    private final Manifest base = tail.staged();
-    private final List<DataFile> uses;
-    private final BulkFlush flush;
-    private final HeapPool.Account heap;
-
-    Run(BulkTask task) {
-      this.task = task;
-      batch = task.batch();
-      heap = task.heap != null ? task.heap : context.jobs().heap().open(batch.heapBytes);
-      task.heap = heap;
-      uses = new ArrayList<>(task.filesWith(base));
-      BulkDraft draft = drafts.of(task);
-      if (draft != null) {
-        uses.addAll(draft.selection().base.files());
-      }
-      flush = new BulkFlush(base, batch, task.prebuilt, context.tuning(), servedMillis.getAsLong());
-    }
-
-    void start() {
-      step(
-          () -> Optional.ofNullable(batch.key).flatMap(base::receipt),
-          first -> first.ifPresentOrElse(this::answer, this::select));
-    }
-
-    private void select() {
-      BulkDraft draft = drafts.of(task);
-      Runnable limit = new TurnLimit(context, task.rounds);
-      if (draft != null && draft.suits(base)) {
-        step(() -> draft.restIn(base, limit), rest -> apply(rest.targets(), rest.kept()));
-      } else if (drafts.hasBegun(task) && task.rounds < MAX_ROUNDS) {
-        giveUp(new BulkDrafter.NeedsRound());
-      } else {
-        step(() -> selectFew(limit), this::plan);
-      }
-    }
-
-    /** For a job. */
-    private Targets selectFew(Runnable limit) {
-      FilterSelection selection = FilterSelection.find(base, batch, caches, heap, limit);
-      if (task.rounds < MAX_ROUNDS
-          && selection.hasMoreThan(context.tuning().bulkInlineListings())) {
-        throw new BulkDrafter.NeedsRound();
-      }
-      return new Targets(selection);
-    }
-
-    private void plan(Targets targets) {
-      task.plan(targets, context.tuning().bulkOverlayListings());
-      apply(targets, List.of());
-    }
-
-    private void apply(Targets targets, List<Callable<BulkFlush.Made>> drafted) {
-      List<Callable<BulkFlush.Made>> jobs = new ArrayList<>(flush.jobs(targets, tail::newPartId));
-      jobs.addAll(drafted);
-      Collection<PinnedState> others = drafts.statesBeside(task);
-      if (others.isEmpty() || targets.wholeSize() > context.tuning().bulkOverlayListings()) {
-        others.forEach(PinnedState::loseTrack);
-        steps(jobs, this::assemble);
-      } else {
-        step(
-            targets::ids,
-            ids -> {
-              others.forEach(state -> state.note(ids));
-              steps(jobs, this::assemble);
-            });
-      }
-    }
-
-    private void assemble(List<BulkFlush.Made> made) {
-      PartId keysId = tail.newPartId(PartId.Kind.KEYS);
-      step(() -> flush.result(made, keysId), this::log);
-    }
-
-    private void log(BulkFlush.Result result) {
-      try {
-        tail.append(result.commit(), result.payload());
-      } catch (DiskFullException | RecordTooLargeException failure) {
-        giveUp(failure);
-        return;
-      }
-      answer(result.receipt());
-    }
-
-    private void answer(Receipt receipt) {
-      end(task);
-      answers.await(task.request, receipt);
-      isFlushing = false;
-      onGap.run();
-    }
-
-    private void giveUp(Exception failure) {
-      if (!task.hasEnded()) {
-        fail(task, failure);
-        isFlushing = false;
-        onGap.run();
-      }
-    }
-
-    private <T> void step(Callable<T> job, Consumer<T> next) {
-      steps(List.of(job), results -> next.accept(results.getFirst()));
-    }
-
-    private <T> void steps(List<Callable<T>> jobs, Consumer<List<T>> next) {
-      context
-          .jobs()
-          .runAll(
-              Lane.FLUSH,
-              uses,
-              jobs,
-              results -> {
-                if (!task.hasEnded()) {
-                  next.accept(results);
-                }
-              },
-              this::giveUp);
-    }
   }
 }

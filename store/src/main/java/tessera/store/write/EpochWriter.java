@@ -1,12 +1,10 @@
 package tessera.store.write;
 
-import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.store.blob.BlobStore;
 import tessera.store.config.ConfigChange;
@@ -14,7 +12,6 @@ import tessera.store.context.StoreContext;
 import tessera.store.keys.IdempotencyKey;
 import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Manifest;
-import tessera.store.part.Blob;
 import tessera.store.read.SnapshotRegistry;
 import tessera.store.round.Builders;
 import tessera.store.round.PartitionReport;
@@ -53,7 +50,7 @@ public final class EpochWriter extends LogWriter {
     this.flusher =
         builders.all().isEmpty()
             ? new Flusher(
-                context, tail, queue, answers, () -> servedMillis, this::logged, this::advance)
+                context, tail, queue, answers, () -> servedMillis, bulkFlusher::note, this::advance)
             : new RoundRunner(
                 context, tail, queue, answers, () -> servedMillis, builders, this::advance);
 
@@ -68,8 +65,9 @@ public final class EpochWriter extends LogWriter {
             flusher::configure);
     this.settlements = new KeySettlements(context, tail, clusterId);
     this.reparser = new BatchReparser(context, tail, queue, answers, this::admit, this::advance);
-    this.bulk =
-        new BulkWriter(context, tail, blobs, queue, answers, () -> servedMillis, this::advance);
+    BulkWorker worker =
+        flusher instanceof RoundRunner rounds ? rounds.newBulkWorker() : bulkFlusher;
+    this.bulk = new BulkWriter(context.jobs(), tail, queue, answers, worker, this::advance);
   }
 
   @Override
@@ -89,10 +87,6 @@ public final class EpochWriter extends LogWriter {
     } else if (batch.refusal != null) {
       answers.refuseInvalid(request, batch.refusal);
 
-    } else if (batch.isBulk() && !builders.all().isEmpty()) {
-      answers.refuseInvalid(
-          request,
-          INVALID_REQUEST.because("delete_where and patch_where do not work with partitions"));
     } else if (phase == Phase.WAITING) {
       answers.refuse(request, UNAVAILABLE, "the primary is still taking over");
     } else if (context.space().takesOnlyDeletes() && !batch.onlyDeletes()) {
@@ -170,17 +164,6 @@ public final class EpochWriter extends LogWriter {
   }
 
   @Override
-  public List<Blob> offers() {
-    return Stream.concat(super.offers().stream(), bulk.offer().stream()).toList();
-  }
-
-  @Override
-  public void logMerge(Blob offer) {
-    super.logMerge(offer);
-    bulk.approve(offer);
-  }
-
-  @Override
   void endWork() {
     refuseAll("the primary has changed");
     answers.close();
@@ -201,20 +184,14 @@ public final class EpochWriter extends LogWriter {
     return servedMillis;
   }
 
-  @Override
-  void giveUpOffers() {
-    super.giveUpOffers();
-    bulk.giveUpOffer(UNAVAILABLE.because("the standbys' disks have no room for this batch"));
-  }
-
   /** Merges are logged only between flushes, whose look-ups name positions in their inputs. */
   @Override
   void advance() {
-    if (phase != Phase.SERVING || flusher.isFlushing() || bulk.isFlushing()) {
+    if (phase != Phase.SERVING || flusher.isFlushing() || bulkFlusher.isFlushing()) {
       return;
     }
     betweenFlushesSinceTick = true;
-    merges.logReady(bulk.heldParts());
+    merges.logReady(bulkFlusher.heldParts());
     sweeper.logReady(servedMillis);
     dropKeysOnShortDisk();
     boolean isReady = flusher.getReady();
@@ -247,10 +224,6 @@ public final class EpochWriter extends LogWriter {
     return tail.staged().log().isConfiguredAsAt(report.committedRound())
         ? report.reindex()
         : report.reindex().onlyRoom();
-  }
-
-  private void logged(Batch batch) {
-    bulk.note(batch);
   }
 
   private void startTurn() {
@@ -306,7 +279,7 @@ public final class EpochWriter extends LogWriter {
   /** A new floor would outdate a draft, so the clock waits for that. */
   @Override
   void onFloorDue(long floor) {
-    if (!raisingFloor && bulk.heldParts().isEmpty()) {
+    if (!raisingFloor && bulkFlusher.heldParts().isEmpty()) {
       raisingFloor = true;
       reconfigurer.add(
           ConfigChange.SetLimits.ofFloor(floor, null), null, _ -> raisingFloor = false);

@@ -1,5 +1,7 @@
 package tessera.store.write;
 
+import static tessera.index.Refusal.Code.UNAVAILABLE;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +46,7 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
   final LogTail tail;
   final MergeScheduler merges;
   final VersionSweeper sweeper;
+  final BulkFlusher bulkFlusher;
   Phase phase = Phase.WAITING;
   private final SnapshotRegistry kept;
   private final BlobStore blobs;
@@ -62,6 +65,7 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
     this.blobs = blobs;
     this.merges = new MergeScheduler(context, tail, blobs, partitions, this::advance);
     this.sweeper = new VersionSweeper(context, tail, this::advance);
+    this.bulkFlusher = new BulkFlusher(context, tail, blobs, this::servedMillis, this::advance);
     this.floorKeeper = new VersionFloorKeeper(context, sweeper);
     context.jobs().after(TICK, this::tick);
   }
@@ -98,12 +102,13 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
 
   @Override
   public List<Blob> offers() {
-    return merges.offers();
+    return Stream.concat(merges.offers().stream(), bulkFlusher.offer().stream()).toList();
   }
 
   @Override
   public void logMerge(Blob offer) {
     merges.approve(offer);
+    bulkFlusher.approve(offer);
   }
 
   @Override
@@ -202,10 +207,6 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
     lastRequestNanos = context.jobs().nanos();
   }
 
-  void giveUpOffers() {
-    merges.giveUpOffers();
-  }
-
   private void tick() {
     if (phase == Phase.CLOSED) {
       return;
@@ -230,7 +231,9 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
       offersFittedNanos = now;
     } else if (now - offersFittedNanos >= UNFIT_OFFERS_WAIT.toNanos()) {
       offersFittedNanos = now;
-      giveUpOffers();
+      merges.giveUpOffers();
+      bulkFlusher.giveUpOffer(
+          UNAVAILABLE.because("the standbys' disks have no room for this batch"));
     }
   }
 

@@ -1,11 +1,11 @@
 package tessera.store.write;
 
-import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.Refusal;
+import tessera.index.schema.Schema;
 import tessera.store.blob.BlobStore;
 import tessera.store.config.ConfigChange;
 import tessera.store.context.StoreContext;
@@ -24,6 +25,7 @@ import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Prepared;
 import tessera.store.read.SnapshotRegistry;
 import tessera.store.round.Attempt;
+import tessera.store.round.KeptBatch;
 import tessera.store.round.PartitionReport;
 import tessera.store.round.Proposal;
 import tessera.store.round.Round;
@@ -45,6 +47,7 @@ public final class PartitionWriter extends LogWriter {
 
   private final int partition;
   private final ParsedShares shares;
+  private final BulkVoter bulk = new BulkVoter(bulkFlusher);
 
   /** The latest attempt at the next round. */
   private @Nullable Ballot ballot;
@@ -79,14 +82,23 @@ public final class PartitionWriter extends LogWriter {
       return;
     }
     endBallot();
+    bulk.onProposal(proposal);
     noteRequest();
     proposedNanos = context.jobs().nanos();
-    Ballot next = new Ballot(context, tail, proposal, onVote, this::advance);
+    Ballot next = new Ballot(context, tail, bulk, proposal, onVote, this::advance);
     ballot = next;
     shares.read(
         proposal,
         tail.staged().schema(),
-        batches -> next.start(batches.stream().map(this::admit).toList()));
+        batches -> {
+          batches.stream().filter(batch -> !batch.isBulk()).forEach(bulkFlusher::note);
+          next.start(batches.stream().map(this::admit).toList());
+        });
+  }
+
+  /** Gives up the work on batches with filters that the primary no longer wants. */
+  public void keepOnly(KeptBatch kept) {
+    bulk.keepOnly(kept);
   }
 
   /** The vote that it has cast on an attempt, if that is still its latest. */
@@ -102,6 +114,7 @@ public final class PartitionWriter extends LogWriter {
         tail.committed().round(),
         ballot == null ? null : ballot.proposal().attempt(),
         merges.isBehind(),
+        bulk.isPreparing(),
         wantedFloor,
         merges.reindexReport());
   }
@@ -156,9 +169,11 @@ public final class PartitionWriter extends LogWriter {
   void advance() {
     if (phase == Phase.SERVING
         && tail.staged().prepared() == null
-        && (ballot == null || !ballot.isFlushing())) {
-      merges.logReady(Set.of());
+        && (ballot == null || !ballot.isFlushing())
+        && !bulk.isFlushing()) {
+      merges.logReady(bulkFlusher.heldParts());
       sweeper.logReady(servedMillis());
+      bulkFlusher.advance();
     }
   }
 
@@ -185,6 +200,7 @@ public final class PartitionWriter extends LogWriter {
   @Override
   void endWork() {
     endBallot();
+    bulk.dropAll();
     shares.clear();
   }
 
@@ -212,6 +228,7 @@ public final class PartitionWriter extends LogWriter {
       stopAt(round);
       return;
     }
+    Schema nextSchema = tail.staged().nextSchema();
     try {
       tail.append(new Edit.Publish(round, applies), List.of());
     } catch (DiskFullException evenWithBallast) {
@@ -220,6 +237,11 @@ public final class PartitionWriter extends LogWriter {
     loss = null;
     shares.endRound(round, settledBy(round));
     endBallot();
+    bulk.endTurn();
+    if (!Objects.equals(nextSchema, tail.staged().nextSchema())) {
+      // What was indexed ahead would lack the edition that this partition is to report as done.
+      bulk.dropAll();
+    }
   }
 
   /** To publish the round without its lines would tear its batches. */
@@ -257,9 +279,7 @@ public final class PartitionWriter extends LogWriter {
   }
 
   private @Nullable Refusal objectionTo(Batch batch) {
-    if (batch.isBulk()) {
-      return INVALID_REQUEST.because("delete_where and patch_where do not work with partitions");
-    } else if (context.space().takesOnlyDeletes() && !batch.onlyDeletes()) {
+    if (context.space().takesOnlyDeletes() && !batch.onlyDeletes()) {
       return UNAVAILABLE.because(
           "the disks of partition " + partition + " are nearly full; it takes only deletes");
     } else if (tail.isFull() || isOutrunningAStandby) {

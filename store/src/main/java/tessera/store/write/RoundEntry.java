@@ -3,7 +3,6 @@ package tessera.store.write;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
@@ -49,7 +48,9 @@ final class RoundEntry {
 
   /** Whether it is likely enough that one of its partitions refuses what another accepts. */
   boolean mayNeedPasses() {
-    return batch().split != null && shares().size() > 1 && batch().split.conditionalBytes() > 0;
+    return batch().split != null
+        && shares().size() > 1
+        && (batch().split.conditionalBytes() > 0 || batch().isBulk());
   }
 
   void noteSilent(int partition, Epoch builder) {
@@ -90,9 +91,10 @@ final class RoundEntry {
     verdicts.add(verdict);
   }
 
-  /** Whether some partition had no room to judge it. */
+  /** Whether some partition had no room or time to judge it. */
   boolean isDeferred() {
-    return all(Verdict.Deferred.class).findAny().isPresent();
+    return all(Verdict.Deferred.class).findAny().isPresent()
+        && !(batch().isBulk() && isRefusedForTheRound());
   }
 
   /** Whether every partition applied it if all accept it, and none did otherwise. */
@@ -103,11 +105,13 @@ final class RoundEntry {
 
   /** Whether it is judged no further. Room comes and goes, so the passes might never settle. */
   boolean isRefusedForTheRound() {
-    return batch().refusal != null || all(Verdict.Refused.class).anyMatch(RoundEntry::stands);
+    return batch().refusal != null || all(Verdict.Refused.class).anyMatch(this::stands);
   }
 
-  private static boolean stands(Verdict.Refused refused) {
-    return refused.isInvalid()
+  /** A batch with a filter is alone in its round, so no other pass could judge it otherwise. */
+  private boolean stands(Verdict.Refused refused) {
+    return batch().isBulk()
+        || refused.isInvalid()
         || refused.code().retryable()
         || refused.line() == Verdict.Refused.AFTER_ALL_LINES;
   }
@@ -127,20 +131,7 @@ final class RoundEntry {
 
   /** Of one that every partition has accepted. */
   Receipt receipt(long seq) {
-    boolean hasVersions = all(Verdict.Accepted.class).anyMatch(Verdict.Accepted::hasVersions);
-    return new Receipt(
-        batch().digest,
-        seq,
-        ids(Verdict.Accepted::missing),
-        hasVersions ? ids(Verdict.Accepted::stale) : null);
-  }
-
-  private List<String> ids(Function<Verdict.Accepted, List<Verdict.LineId>> listed) {
-    return all(Verdict.Accepted.class)
-        .flatMap(accepted -> listed.apply(accepted).stream())
-        .sorted(Comparator.comparingInt(Verdict.LineId::line))
-        .map(Verdict.LineId::id)
-        .toList();
+    return Receipts.of(batch(), seq, all(Verdict.Accepted.class).toList());
   }
 
   private <T extends Verdict> Stream<T> all(Class<T> kind) {

@@ -41,6 +41,10 @@ final class RoundIntake {
     this.builders = builders;
   }
 
+  RoundEntry newEntry(WriteRequest request) {
+    return new RoundEntry(++lastId, request);
+  }
+
   List<RoundEntry> take() {
     List<RoundEntry> taken = new ArrayList<>();
     List<RoundEntry> waiting = new ArrayList<>();
@@ -52,7 +56,7 @@ final class RoundIntake {
     while (!load.isFull && queue.first() instanceof WriteQueue.Plain(WriteRequest request)) {
       queue.removeFirst();
       RoundEntry known = returned.remove(request);
-      RoundEntry entry = known != null ? known : new RoundEntry(++lastId, request);
+      RoundEntry entry = known != null ? known : newEntry(request);
       Refusal refusal = isTroubled || known != null ? refusalOf(entry) : null;
       if (refusal != null) {
         answers.refuse(request, refusal.code(), refusal.detail());
@@ -90,10 +94,11 @@ final class RoundIntake {
     return entry.buildersLostBefore(share.partition(), builderOf(share).epoch()) > 1;
   }
 
-  private @Nullable Refusal refusalOf(RoundEntry entry) {
+  /** Why it should wait no longer, if so. */
+  @Nullable Refusal refusalOf(RoundEntry entry) {
     for (BatchShare share : entry.shares()) {
       Builders.Builder builder = builderOf(share);
-      if (builder.silence().compareTo(HOLD) > 0) {
+      if (isDown(builder)) {
         return UNAVAILABLE.because(
             "partition %d has no builder with a standby; the batch was not applied"
                 .formatted(share.partition()));
@@ -106,6 +111,10 @@ final class RoundIntake {
       }
     }
     return null;
+  }
+
+  static boolean isDown(Builders.Builder builder) {
+    return builder.silence().compareTo(HOLD) > 0;
   }
 
   private Builders.Builder builderOf(BatchShare share) {

@@ -37,7 +37,12 @@ final class RoundLog {
   }
 
   Attempt newAttempt() {
-    return new Attempt(tail.staged().id().epoch(), ++attempts);
+    attempts++;
+    return lastAttempt();
+  }
+
+  Attempt lastAttempt() {
+    return new Attempt(tail.staged().id().epoch(), attempts);
   }
 
   /** Whether every round that is logged is committed, so that builders may judge on top of it. */

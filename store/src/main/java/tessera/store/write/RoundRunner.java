@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -134,10 +135,19 @@ final class RoundRunner implements BatchLogger {
     lastWasAlone = entries.size() == 1;
     lastWasEmpty = entries.isEmpty();
     if (!entries.isEmpty()) {
-      Run run = new Run(entries);
-      running = run;
-      run.lookUpKeys();
+      open(entries, intake::putBack);
     }
+  }
+
+  /** Opens a round. When it ends, {@code onEnd} gets the entries that it has not answered. */
+  void open(List<RoundEntry> entries, Consumer<List<RoundEntry>> onEnd) {
+    Run run = new Run(entries, onEnd);
+    running = run;
+    run.lookUpKeys();
+  }
+
+  BulkWorker newBulkWorker() {
+    return new BulkRounds(context.jobs(), builders, this, intake, log);
   }
 
   @Override
@@ -177,11 +187,13 @@ final class RoundRunner implements BatchLogger {
   /** The open round. */
   private final class Run {
     private final RoundPasses passes;
+    private final Consumer<List<RoundEntry>> onEnd;
     private final long openedNanos = context.jobs().nanos();
     private @Nullable Attempt attempt;
     private long proposedNanos;
 
-    Run(List<RoundEntry> entries) {
+    Run(List<RoundEntry> entries, Consumer<List<RoundEntry>> onEnd) {
+      this.onEnd = onEnd;
       passes = new RoundPasses(entries);
     }
 
@@ -326,7 +338,7 @@ final class RoundRunner implements BatchLogger {
           waiting.add(entry);
         }
       }
-      intake.putBack(waiting);
+      onEnd.accept(waiting);
       running = null;
     }
   }
