@@ -123,7 +123,7 @@ class Cluster:
 
     def await_health(self):
         until(lambda: all(node.status().get("serving") for node in self.nodes)
-              and len(self.with_role("standby")) == 2
+              and len(self.with_role("standby")) >= 2
               and self.nodes[0].ask("GET", "/v1/cluster")[1].get("can_fail_over"), "a healthy cluster", 240)
 
     def with_role(self, role):

@@ -10,7 +10,7 @@ LEASE = 10
 
 
 def test(cluster):
-    cluster.add_nodes(4)
+    cluster.add_nodes(5)
     cluster.start("--max-lag", "30s", "--pin-lease", f"{LEASE}s")
     (primary,), (replica,) = cluster.with_role("primary"), cluster.with_role("replica")
     snapshot = primary.save([{"put": {"id": "a", "title": "kettle"}}])

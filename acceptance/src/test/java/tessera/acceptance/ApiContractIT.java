@@ -55,7 +55,7 @@ class ApiContractIT {
 
   @BeforeAll
   static void start() throws Exception {
-    cluster = LocalCluster.create(directory, 3, LIMITS);
+    cluster = LocalCluster.create(directory, 4, LIMITS);
     nodes = cluster.addresses().stream().map(address -> new NodeClient(address.http())).toList();
   }
 
@@ -294,7 +294,7 @@ class ApiContractIT {
             assertThat(all.get("can_fail_over").booleanValue()).isTrue();
             assertThat(all.get("waiting_for")).isEmpty();
             assertThat(all.findValuesAsString("role"))
-                .containsExactlyInAnyOrder("primary", "standby", "standby", "replica");
+                .containsExactlyInAnyOrder("primary", "standby", "standby", "standby", "replica");
             assertThat(all.findValuesAsString("http"))
                 .containsExactlyInAnyOrderElementsOf(
                     nodes.stream().map(NodeClient::address).toList());

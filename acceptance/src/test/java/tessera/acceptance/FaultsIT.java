@@ -36,6 +36,11 @@ class FaultsIT {
         "all-killed");
   }
 
+  @Test
+  void twoNodesOrAZoneAreLostAtOnceAndWritesAreSoonBack() throws Exception {
+    play("two-nodes:primary", "two-nodes:standby", "zone:primary");
+  }
+
   private void play(String... faults) throws Exception {
     Path launcher = Path.of(System.getProperty("tessera.home"), "bin", "tessera-bench");
     List<String> command = new ArrayList<>(List.of(launcher.toString(), "faults"));

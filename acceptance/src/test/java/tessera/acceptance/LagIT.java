@@ -1,5 +1,6 @@
 package tessera.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import static tessera.acceptance.Testbed.PATIENCE;
@@ -12,8 +13,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.bench.cluster.Await;
 import tessera.bench.cluster.ClusterLimits;
+import tessera.bench.cluster.LocalProcess;
 import tessera.client.NodeClient;
 import tessera.verify.history.Answer;
+import tessera.verify.history.SentBatch;
 import tessera.verify.oracle.Json;
 
 class LagIT {
@@ -54,6 +57,10 @@ class LagIT {
       String replica = bed.replicas().getFirst();
       Answer written = bed.commit("{\"put\":{\"id\":\"sold\"}}");
       bed.newestSnapshot(replica);
+      // With them, it would take over and serve alone.
+      for (LocalProcess coordinator : bed.cluster.coordinators()) {
+        coordinator.pause();
+      }
       bed.pause(primary);
       Thread.sleep(MAX_LAG.plusMillis(100));
 
@@ -64,8 +71,35 @@ class LagIT {
         assertThat(client.ready().isOk()).isFalse();
 
         bed.cluster.node(primary).resume();
+        for (LocalProcess coordinator : bed.cluster.coordinators()) {
+          coordinator.resume();
+        }
         Await.until("the replica to serve", PATIENCE, () -> get(bed, replica).isOk());
         Eventually.holds(() -> assertThat(client.ready().isOk()).isTrue());
+      }
+      bed.assertPromisesKept();
+    }
+  }
+
+  @Test
+  void eitherOfTwoNodesServesReadsAloneAndTakesNoWrites() throws Exception {
+    try (Testbed bed = new Testbed(directory, 1, LIMITS)) {
+      bed.commit("{\"put\":{\"id\":\"sold\"}}");
+      for (boolean losesPrimary : List.of(false, true)) {
+        String lost = losesPrimary ? bed.primary() : bed.replicas().getFirst();
+        String left = losesPrimary ? bed.replicas().getFirst() : bed.primary();
+        bed.kill(lost);
+        Thread.sleep(MAX_LAG.plusSeconds(4));
+
+        assertThat(get(bed, left).isOk()).isTrue();
+        assertThat(bed.driver.get(left, "sold", Testbed.fresh()).isOk()).isTrue();
+        byte[] delete = "{\"delete\":{\"id\":\"sold\"}}".getBytes(UTF_8);
+        assertThat(bed.driver.write(left, SentBatch.of("on-" + left, delete)).code())
+            .isEqualTo("unavailable");
+
+        bed.cluster.node(lost).start();
+        bed.commit("{\"put\":{\"id\":\"after\"}}");
+        bed.newestSnapshot(lost);
       }
       bed.assertPromisesKept();
     }
@@ -75,8 +109,8 @@ class LagIT {
   void aLoweredLimitBindsAReplicaThatIsCutOffOnceTheCommandReturns() throws Exception {
     try (var sites = new TwoSites(directory)) {
       sites.init(Release.THIS, "--max-lag=30s");
-      sites.start(TwoSites.Site.NEAR, 1, 2, 3);
-      sites.awaitHealth(1, 2, 3);
+      sites.start(TwoSites.Site.NEAR, 1, 2, 3, 5);
+      sites.awaitHealth(1, 2, 3, 5);
       sites.start(TwoSites.Site.FAR, 4);
       sites.save(1, "recalled");
       assertThat(sites.ids(4)).containsExactly("recalled");

@@ -67,7 +67,7 @@ class LateWritesIT {
 
   @BeforeAll
   static void start() throws Exception {
-    bed = new Testbed(data, 3, Testbed.limits(15, 300, 0));
+    bed = new Testbed(data, 4, Testbed.limits(15, 300, 0));
     bed.rewrite(1);
     replica = bed.cluster.node(bed.replicas().getLast());
     replica.stop();

@@ -25,7 +25,8 @@ class RecoveryIT {
   void waitsForTheGroupUntilForcedAndThenReportsWhatWasLost(
       @TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
     try (Testbed bed = new Testbed(directory, 4, Testbed.limits(15, 300, 0))) {
-      Await.until("two standbys", PATIENCE, () -> bed.driver.nodesWithRole("standby").size() == 2);
+      Await.until(
+          "three standbys", PATIENCE, () -> bed.driver.nodesWithRole("standby").size() == 3);
       List<String> group = bed.driver.nodesWithRole("primary", "standby");
       String standby = bed.driver.nodesWithRole("standby").getFirst();
       List<String> gone = group.stream().filter(node -> !node.equals(standby)).toList();

@@ -17,7 +17,7 @@ public final class LocalProcess {
   private final String name;
   private final String http;
   private final Path data;
-  private final List<String> command;
+  private List<String> command;
   private final Path log;
 
   // A handle knows its process's start time, so it never signals another that reuses the pid.
@@ -58,6 +58,11 @@ public final class LocalProcess {
 
   public List<String> command() {
     return command;
+  }
+
+  /** From its next start on. */
+  public void addOption(String option) {
+    command = Stream.concat(command.stream(), Stream.of(option)).toList();
   }
 
   public Path log() {

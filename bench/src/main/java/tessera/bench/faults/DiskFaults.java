@@ -42,6 +42,20 @@ final class DiskFaults {
   static String oldDisk(Scene scene) throws IOException, InterruptedException {
     LocalProcess victim = scene.victim();
     Path image = victim.data().resolveSibling(victim.name() + ".image");
+    long lostBatches = takeImageAndAge(scene, victim, image);
+    stop(scene, victim);
+    DataFiles.restore(image, victim.data());
+    restart(scene, victim);
+    return scene.outageOf(victim)
+        + "; "
+        + (scene.isAimedAt(Target.COORDINATOR)
+            ? "its disk lacked a handover"
+            : Scene.require(lostBatches > 0, "its disk lacked " + lostBatches + " batches"));
+  }
+
+  /** Copies a server's disk and waits some seconds. Gives how many batches the copy then lacks. */
+  static long takeImageAndAge(Scene scene, LocalProcess victim, Path image)
+      throws IOException, InterruptedException {
     victim.pause();
     DataFiles.copy(victim.data(), image);
     victim.resume();
@@ -57,15 +71,7 @@ final class DiskFaults {
       DataFiles.delete(image);
       throw new Scene.Missed(victim.name() + " lost its part while its disk was copied");
     }
-    long lostBatches = newestSnapshot(scene) - imageSnapshot;
-    stop(scene, victim);
-    DataFiles.restore(image, victim.data());
-    restart(scene, victim);
-    return scene.outageOf(victim)
-        + "; "
-        + (scene.isAimedAt(Target.COORDINATOR)
-            ? "its disk lacked a handover"
-            : Scene.require(lostBatches > 0, "its disk lacked " + lostBatches + " batches"));
+    return newestSnapshot(scene) - imageSnapshot;
   }
 
   /** Damage under a running node, which must find it and serve none of it. */

@@ -155,8 +155,8 @@ public final class FaultsCommand implements Callable<Integer> {
       int needed =
           switch (aim.target()) {
             case RELAY -> 5;
-            case REPLICA -> 3;
-            case PRIMARY, STANDBY, COORDINATOR, CLUSTER -> 2;
+            case REPLICA -> 4;
+            case PRIMARY, STANDBY, COORDINATOR, CLUSTER -> aim.kind() == Kind.TWO_NODES ? 3 : 2;
           };
       if (replicas < needed) {
         throw refusal(aim + " needs --replicas " + needed + " or more");

@@ -15,6 +15,8 @@ enum Kind {
   SLOW_LINK,
   WIPE,
   OLD_DISK,
+  TWO_NODES,
+  ZONE,
   FLIP,
   FLIP_AT_REST,
   FULL_DISK,
@@ -39,6 +41,8 @@ enum Kind {
       case SLOW_LINK -> LinkFaults.slowLink(scene);
       case WIPE -> DiskFaults.wipe(scene);
       case OLD_DISK -> DiskFaults.oldDisk(scene);
+      case TWO_NODES -> Outages.twoNodes(scene);
+      case ZONE -> Outages.zone(scene);
       case FLIP -> DiskFaults.flip(scene);
       case FLIP_AT_REST -> DiskFaults.flipAtRest(scene);
       case FULL_DISK -> DiskFaults.fullDisk(scene);
@@ -57,6 +61,7 @@ enum Kind {
     List<Target> nodes = List.of(Target.PRIMARY, Target.STANDBY, Target.RELAY, Target.REPLICA);
     return switch (this) {
       case NONE, HANDOVER, ALL_KILLED, COORDINATORS_DOWN -> List.of(Target.CLUSTER);
+      case TWO_NODES, ZONE -> List.of(Target.PRIMARY, Target.STANDBY);
       // A coordinator holds no exports, and reads its files only as it starts.
       case FLIP, DURING_EXPORT, LONG_PAUSE -> nodes;
       default ->

@@ -10,12 +10,12 @@ record Roles(JsonNode cluster) {
     return cluster.path("epoch").asLong();
   }
 
-  /** Whether so many nodes serve, with a primary that could be lost and two standbys. */
+  /** Whether so many nodes serve, with a primary that could be lost and all its standbys. */
   boolean isWhole(int nodes) {
     return cluster.path("can_fail_over").asBoolean()
         && names(node -> node.path("serving").asBoolean()).size() == nodes
         && nodesThatAre(Target.PRIMARY).size() == 1
-        && nodesThatAre(Target.STANDBY).size() == 2;
+        && nodesThatAre(Target.STANDBY).size() == Math.min(3, nodes - 1);
   }
 
   List<String> nodesThatAre(Target target) {

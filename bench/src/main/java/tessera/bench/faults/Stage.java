@@ -21,6 +21,8 @@ final class Stage implements AutoCloseable {
   /** After this a client tries another node. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
+  private static final int ZONES = 3;
+
   final LocalCluster cluster;
   final Driver driver;
   final Health health;
@@ -38,10 +40,13 @@ final class Stage implements AutoCloseable {
   void prepareFor(Collection<Kind> kinds, Optional<Sandbox> sandbox)
       throws IOException, InterruptedException {
     Predicate<Means> needed = means -> kinds.stream().anyMatch(kind -> kind.needs(means));
-    if (Stream.of(Means.values()).noneMatch(needed)) {
+    if (Stream.of(Means.values()).noneMatch(needed) && !kinds.contains(Kind.ZONE)) {
       return;
     }
     cluster.down();
+    if (kinds.contains(Kind.ZONE)) {
+      cluster.nodes().forEach(node -> node.addOption("--zone=zone-" + zoneOf(node)));
+    }
     links = needed.test(Means.LINKS) ? new Links(sandbox.orElseThrow(), servers()) : null;
     disks = needed.test(Means.DISKS) ? new Disks(sandbox.orElseThrow(), servers()) : null;
     clocks =
@@ -65,6 +70,15 @@ final class Stage implements AutoCloseable {
 
   List<LocalProcess> servers() {
     return Stream.concat(cluster.coordinators().stream(), cluster.nodes().stream()).toList();
+  }
+
+  /** The coordinator and the nodes of this server's zone. */
+  List<LocalProcess> inZoneOf(LocalProcess server) {
+    return servers().stream().filter(other -> zoneOf(other) == zoneOf(server)).toList();
+  }
+
+  private int zoneOf(LocalProcess server) {
+    return 1 + servers().indexOf(server) % ZONES;
   }
 
   /** Signals them all before it waits for any. */

@@ -23,7 +23,7 @@ final class TimedFaults {
 
   /**
    * Kills the primary, and strikes again once its successor has claimed the next epoch. The target
-   * "primary" is that successor, and "standby" is the other one.
+   * "primary" is that successor, and "standby" is another.
    */
   static String duringTakeover(Scene scene) throws IOException, InterruptedException {
     List<LocalProcess> nodes = scene.stage.cluster.nodes();
