@@ -78,7 +78,7 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--zone",
       paramLabel = "NAME",
-      description = "The primary and its standbys are kept in different zones.")
+      description = "Standbys are placed so that any one zone can be lost.")
   String zone = "";
 
   @Option(

@@ -56,6 +56,13 @@ final class StatusReport {
     if (cluster.path("primary").isString() && cluster.path("cannot_fail_over_because").isString()) {
       out.println("  because " + cluster.path("cannot_fail_over_because").asString());
     }
+    int spare = cluster.path("can_lose_nodes").asInt(0);
+    if (spare > 0) {
+      out.printf(
+          "  could lose any %s, %s%n",
+          spare == 1 ? "one node" : spare + " nodes at once",
+          cluster.path("can_lose_zone").asBoolean() ? "or any one zone" : "but not a zone");
+    }
     if (isPartitioned(cluster) && cluster.path("listings").isNumber()) {
       out.printf(
           Locale.ROOT,

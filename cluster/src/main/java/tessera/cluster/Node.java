@@ -91,6 +91,7 @@ import tessera.store.Store;
 import tessera.store.checkpoint.Image;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop;
+import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 import tessera.store.id.LogPosition;
 import tessera.store.log.ValidLogEnd;
@@ -454,7 +455,8 @@ public final class Node implements Network.Listener, AutoCloseable {
         readiness.health(roleState.hardship().orElse(null)),
         end.beforeOpening(),
         store.isUnderQuota() ? true : null,
-        store.unloggedAncestor().orElse(null));
+        store.unloggedAncestor().orElse(null),
+        roleState.unheardStandbys());
   }
 
   /** Why a takeover cannot count on this node, if it cannot. */
@@ -500,6 +502,8 @@ public final class Node implements Network.Listener, AutoCloseable {
   }
 
   private final class News implements LocalNode.Listener {
+    private Epoch lastListed = Epoch.NONE;
+
     @Override
     public void newEpoch() {
       context.children().dropAll();
@@ -510,7 +514,11 @@ public final class Node implements Network.Listener, AutoCloseable {
     @Override
     public void newRoster() {
       context.fallback().onRoster();
-      context.freshness().restartSilence();
+      // A mere change of standbys may be news from a primary that has long been dead.
+      if (!self.roster().epoch().equals(lastListed)) {
+        context.freshness().restartSilence();
+      }
+      self.roster().primary().ifPresent(_ -> lastListed = self.roster().epoch());
     }
 
     @Override

@@ -243,6 +243,8 @@ final class AdminHandler {
             .put("epoch", cluster.epoch().value())
             .put("primary", cluster.primary())
             .put("can_fail_over", cluster.canFailOver())
+            .put("can_lose_nodes", cluster.tolerance().nodes())
+            .put("can_lose_zone", cluster.tolerance().zone())
             .put("cannot_fail_over_because", cluster.cannotFailOverBecause());
     cluster.waitingFor().forEach(json.putArray("waiting_for")::add);
     json.set("formats", Json.MAPPER.valueToTree(cluster.formats()));

@@ -67,6 +67,12 @@ final class ClusterMetrics {
             "partition_up", "1 for a partition whose leader is at work", "partition", built),
         Metrics.gauge(
             "can_fail_over", "1 while the primary could be lost", cluster.canFailOver() ? 1 : 0),
+        Metrics.gauge(
+            "can_lose_nodes", "How many nodes could be lost at once", cluster.tolerance().nodes()),
+        Metrics.gauge(
+            "can_lose_zone",
+            "1 while any one zone could be lost",
+            cluster.tolerance().zone() ? 1 : 0),
         Metrics.flags("node_missing", "1 for a known node that does not answer", "node", missing),
         Metrics.flags("node_ready", "1 for a node that is in the rotation", "node", ready),
         Metrics.flags(

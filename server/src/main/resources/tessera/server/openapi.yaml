@@ -1353,6 +1353,8 @@ components:
               epoch: {type: integer, format: int64}
               listings: {type: [integer, "null"], format: int64}
         can_fail_over: {type: boolean}
+        can_lose_nodes: {type: integer, description: "How many nodes could be lost at once, with writes going on."}
+        can_lose_zone: {type: boolean, description: "Whether all the nodes of any one zone could."}
         cannot_fail_over_because: {type: [string, "null"], description: "In words, and null while it can."}
         coordinators:
           type: array

@@ -28,6 +28,7 @@ class AdminHandlerTest extends ServerFixture {
     String expected =
         """
         {"cluster_id":"77","epoch":3,"primary":"n0","can_fail_over":false,"waiting_for":["n2"],
+         "can_lose_nodes":2,"can_lose_zone":true,
          "cannot_fail_over_because":"of reasons","listings":5,"partitions":1,
          "groups":[{"partition":0,"leader":"n0","epoch":3,"listings":5}],
          "coordinators":[{"address":"c:1","up":true},{"address":"c:2","up":false}],
@@ -95,6 +96,8 @@ class AdminHandlerTest extends ServerFixture {
     assertThat(client.metrics().text().lines())
         .contains(
             "tessera_can_fail_over 0.0",
+            "tessera_can_lose_nodes 2.0",
+            "tessera_can_lose_zone 1.0",
             "tessera_node_missing{node=\"n0\"} 0.0",
             "tessera_node_missing{node=\"n1\"} 1.0",
             "tessera_coordinator_up{coordinator=\"c:1\"} 1.0",

@@ -304,6 +304,7 @@ final class FakeService implements Service {
             EPOCH,
             "n0",
             "of reasons",
+            new ClusterStatus.Tolerance(2, true),
             List.of("n2"),
             new Formats(1, 2, 3, 4),
             nodes,

@@ -11,21 +11,22 @@ import tessera.client.Credentials;
 import tessera.client.NodeClient;
 import tessera.cluster.secrets.Secrets;
 import tessera.cluster.secrets.SecretsFile;
+import tessera.store.config.Formats;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Decides when a cluster is up: every node serves and, given three in each group, it could lose any
- * one.
+ * Decides when a cluster is up: every node serves and, given three or four in each group, it could
+ * lose any one or two.
  */
 final class ReadinessCheck implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   private final Map<String, NodeClient> clients = new LinkedHashMap<>();
-  private final boolean hasSpareNodes;
+  private final int spareNodes;
   private String complaint = "the nodes had not answered";
 
   ReadinessCheck(ClusterLayout layout) throws IOException {
-    hasSpareNodes = layout.size().replicas() >= 2;
+    spareNodes = layout.size().replicas() - 1;
     Path secretsFile = layout.secrets();
     Credentials credentials = Credentials.NONE;
     if (secretsFile != null) {
@@ -54,10 +55,15 @@ final class ReadinessCheck implements AutoCloseable {
             .valueStream()
             .filter(node -> node.path("serving").asBoolean())
             .count();
+    // The fourth member joins only once the formats have risen.
+    int most = cluster.at("/formats/log").asInt(0) < Formats.LOG ? 1 : 2;
     boolean up =
         serving >= clients.size()
             && cluster.path("primary").isString()
-            && (!hasSpareNodes || cluster.path("can_fail_over").asBoolean());
+            && cluster
+                    .path("can_lose_nodes")
+                    .asInt(cluster.path("can_fail_over").asBoolean() ? 1 : 0)
+                >= Math.min(spareNodes, most);
     return up ? Optional.of(cluster) : Optional.empty();
   }
 

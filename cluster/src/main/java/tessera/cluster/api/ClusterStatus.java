@@ -13,6 +13,7 @@ public record ClusterStatus(
     Epoch epoch,
     @Nullable String primary,
     @Nullable String cannotFailOverBecause,
+    Tolerance tolerance,
     List<String> waitingFor,
     @Nullable Formats formats,
     List<Entry> nodes,
@@ -32,6 +33,22 @@ public record ClusterStatus(
       @Nullable String leader,
       @Nullable Long listings,
       List<String> nodes) {}
+
+  /**
+   * What could be lost at once, right now, with writes going on and no operator. The coordinators
+   * are taken to survive it.
+   *
+   * @param nodes any nodes, up to this many
+   * @param zone whether all the nodes of any one zone
+   */
+  public record Tolerance(int nodes, boolean zone) {
+    public static final Tolerance NONE = new Tolerance(0, false);
+
+    /** That of two groups, both of which every write needs. */
+    public Tolerance weakest(Tolerance other) {
+      return new Tolerance(Math.min(nodes, other.nodes), zone && other.zone);
+    }
+  }
 
   /** Whether the primary could be lost right now. */
   public boolean canFailOver() {

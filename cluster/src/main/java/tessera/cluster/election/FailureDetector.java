@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -64,7 +66,10 @@ public final class FailureDetector {
   private OptionalLong deferringSince = OptionalLong.empty();
   private long quietSince;
   private long primaryAliveAt;
-  private int unansweredCalls;
+
+  /** For each other standby, by name, how many calls in a row it has not answered. */
+  private final Map<String, Integer> unansweredCalls = new TreeMap<>();
+
   private boolean busy;
   private boolean closed;
 
@@ -86,7 +91,7 @@ public final class FailureDetector {
       patience = POLL;
       quietSince = self.now();
       primaryAliveAt = quietSince;
-      callOtherStandby();
+      callOtherStandbys();
     } else if (!busy && context.coordination().isInTouch() && polling.isDue() && hasHeldBack()) {
       busy = true;
       quietSince = self.now();
@@ -97,22 +102,37 @@ public final class FailureDetector {
 
   /** Whether another standby has lately answered. While the primary is silent, polls decide. */
   public boolean hearsTheGroup() {
-    return unansweredCalls < CUT_OFF_AFTER || isSilent();
+    return unansweredCalls.isEmpty()
+        || unheardStandbys().size() < unansweredCalls.size()
+        || isSilent();
+  }
+
+  public List<String> unheardStandbys() {
+    return unansweredCalls.entrySet().stream()
+        .filter(calls -> calls.getValue() >= CUT_OFF_AFTER)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Standbys have nothing to say to each other until the primary is gone. */
-  private void callOtherStandby() {
+  private void callOtherStandbys() {
     List<Member> standbys = self.roster().standbys();
     if (!standbys.contains(self.member()) || standbys.size() < 2) {
-      unansweredCalls = 0;
+      unansweredCalls.clear();
     } else if (calling.isDue()) {
-      List<Member> other = standbys.stream().filter(node -> !node.equals(self.member())).toList();
+      List<Member> others = standbys.stream().filter(node -> !node.equals(self.member())).toList();
       context
           .poller()
-          .ask(
-              other,
-              LONGEST_POLL,
-              nodeReports -> unansweredCalls = nodeReports.size() > 1 ? 0 : unansweredCalls + 1);
+          .ask(others, LONGEST_POLL, nodeReports -> called(others, nodeReports.keySet()));
+    }
+  }
+
+  private void called(List<Member> standbys, Set<Member> answered) {
+    unansweredCalls.keySet().retainAll(standbys.stream().map(Member::name).toList());
+    for (Member standby : standbys) {
+      boolean heard = answered.stream().anyMatch(standby::sharesAddressWith);
+      unansweredCalls.put(
+          standby.name(), heard ? 0 : unansweredCalls.getOrDefault(standby.name(), 0) + 1);
     }
   }
 

@@ -357,6 +357,7 @@ public sealed interface Message {
    * @param beforeOpening where its log ends, less any records that only open a forced epoch.
    * @param underQuota whether it has met a quota
    * @param unloggedAncestor the cluster that it has come from, unless its log names that
+   * @param unheard from a standby: the others that have not answered it lately
    */
   @JsonTypeName("Opinion")
   record NodeReport(
@@ -375,7 +376,8 @@ public sealed interface Message {
       Health health,
       LogId beforeOpening,
       @Nullable Boolean underQuota,
-      @Nullable Long unloggedAncestor)
+      @Nullable Long unloggedAncestor,
+      @Nullable List<String> unheard)
       implements Message {
     /** Those of the nodes that can be counted on to answer a fence. */
     public static List<Member> witnesses(Map<Member, NodeReport> nodeReports) {

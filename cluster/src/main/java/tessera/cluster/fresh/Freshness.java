@@ -100,7 +100,7 @@ public final class Freshness implements ReadPoint {
     return signOfLifeAt.isPresent() ? self.now() - signOfLifeAt.getAsLong() : Long.MAX_VALUE;
   }
 
-  /** Gives a candidate time to finish, or a primary with a new group time to vouch. */
+  /** Gives a candidate time to finish, or a new primary time to vouch. */
   public void restartSilence() {
     signOfLife(self.now());
   }

@@ -89,6 +89,11 @@ public final class Replica implements RoleState {
   }
 
   @Override
+  public List<String> unheardStandbys() {
+    return failureDetector.unheardStandbys();
+  }
+
+  @Override
   public boolean awaitsLargeRecord() {
     return context.assembler().isBusyWithALargeRecord() || search.relayAwaitsLargeRecord();
   }

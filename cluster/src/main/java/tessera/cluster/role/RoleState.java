@@ -1,5 +1,6 @@
 package tessera.cluster.role;
 
+import java.util.List;
 import java.util.Optional;
 import tessera.cluster.api.Role;
 import tessera.cluster.env.Message;
@@ -53,6 +54,11 @@ public interface RoleState extends LogSource, BlobFetcher.Listener {
   /** Whether it could hear the evidence for a takeover, as far as it knows. */
   default boolean hearsTheGroup() {
     return true;
+  }
+
+  /** On a standby: the names of the others that have not answered it lately. */
+  default List<String> unheardStandbys() {
+    return List.of();
   }
 
   @Override

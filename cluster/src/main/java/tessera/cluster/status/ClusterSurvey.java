@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.api.ClusterStatus.Entry;
 import tessera.cluster.api.ClusterStatus.Missing;
+import tessera.cluster.api.ClusterStatus.Tolerance;
 import tessera.cluster.api.Role;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.NodeReport;
@@ -175,12 +176,17 @@ public final class ClusterSurvey {
     boolean anyCouldClaim =
         survivors.stream()
             .anyMatch(node -> Objects.requireNonNull(nodeReports.get(node)).coordinated());
+    String obstacle =
+        primary.isEmpty()
+            ? "there is no " + leaderName()
+            : obstacle(primary.get(), quorum, serving, anyCouldClaim);
     return new ClusterStatus(
         self.epoch(),
         primary.map(Member::name).orElse(null),
-        primary.isEmpty()
-            ? "there is no " + leaderName()
-            : obstacle(primary.get(), quorum, serving, anyCouldClaim),
+        obstacle,
+        obstacle == null
+            ? new Survival(context, primary.orElseThrow(), nodeReports).tolerance()
+            : Tolerance.NONE,
         primary.isPresent() ? List.of() : quorum.waitingFor(),
         self.store().config().map(Config::formats).orElse(null),
         List.copyOf(nodes.values()),

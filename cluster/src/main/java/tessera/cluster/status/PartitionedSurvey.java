@@ -13,6 +13,7 @@ import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.api.ClusterStatus.Entry;
 import tessera.cluster.api.ClusterStatus.GroupSummary;
 import tessera.cluster.api.ClusterStatus.Missing;
+import tessera.cluster.api.ClusterStatus.Tolerance;
 import tessera.cluster.group.Coordinator.Sighting;
 import tessera.cluster.group.Leader;
 import tessera.cluster.role.NodeContext;
@@ -70,6 +71,7 @@ public record PartitionedSurvey(NodeContext context, ClusterSurvey own, GroupReq
         context.self().directory().leader(group).map(Leader::epoch).orElse(Epoch.NONE),
         null,
         nodes.isEmpty() ? "no node has joined" : "no node answers " + context.self().name(),
+        Tolerance.NONE,
         names,
         null,
         List.copyOf(nodes.values()),
@@ -96,6 +98,7 @@ public record PartitionedSurvey(NodeContext context, ClusterSurvey own, GroupReq
         first.epoch(),
         first.primary(),
         obstacle,
+        groups.stream().map(ClusterStatus::tolerance).reduce(Tolerance::weakest).orElseThrow(),
         concat(groups, ClusterStatus::waitingFor),
         ofOwnGroup.formats(),
         concat(groups, ClusterStatus::nodes),

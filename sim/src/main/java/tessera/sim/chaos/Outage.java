@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import tessera.cluster.api.ClusterStatus.Tolerance;
+import tessera.cluster.api.Service;
 import tessera.cluster.group.Group;
 import tessera.sim.client.Clients;
 import tessera.sim.cluster.Cluster;
@@ -47,7 +49,8 @@ final class Outage {
     String zone = zoneOf(dice.chance(0.5) ? cluster.primary() : dice.pick(cluster.machines()));
     List<Machine> inZone =
         cluster.machines().stream().filter(each -> zoneOf(each).equals(zone)).toList();
-    if (cluster.machines().size() - inZone.size() >= 2 && dice.chance(0.7)) {
+    awaitFullTolerance();
+    if (hasTwoOutside(zone) && dice.chance(0.7)) {
       cluster.await(
           "no commit set lies within " + zone, () -> cluster.isHealthy() && canSpare(zone));
       world.coverage().count("outages of a zone");
@@ -57,6 +60,31 @@ final class Outage {
       var pairs = Group.subsets(cluster.coordinator().roster().members(), 2).toList();
       lose(dice.pick(pairs).stream().map(cluster::machine).toList());
     }
+  }
+
+  /** The status must come to promise all that the nodes and their zones allow, and no more. */
+  private void awaitFullTolerance() {
+    long endNanos = world.nanos() + Cluster.PATIENCE.toNanos();
+    while (true) {
+      Tolerance said =
+          cluster.await(dice.pick(cluster.machines()).call(Service::cluster)).tolerance();
+      var allowed =
+          new Tolerance(
+              cluster.standbys().size() - 1,
+              cluster.machines().stream().map(Outage::zoneOf).allMatch(this::hasTwoOutside));
+      if (said.equals(allowed) && cluster.isHealthy()) {
+        return;
+      }
+      if (world.nanos() > endNanos) {
+        throw cluster.stuck(
+            "the status says %s, where the nodes allow %s".formatted(said, allowed));
+      }
+      world.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  private boolean hasTwoOutside(String zone) {
+    return cluster.machines().stream().filter(each -> !zoneOf(each).equals(zone)).count() >= 2;
   }
 
   private boolean canSpare(String zone) {

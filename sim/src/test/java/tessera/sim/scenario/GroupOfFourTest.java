@@ -14,9 +14,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.api.ClusterStatus.Tolerance;
+import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.Channel;
 import tessera.cluster.env.Message.Confirmed;
 import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedDisk.Backup;
@@ -76,6 +79,17 @@ class GroupOfFourTest extends Scenario {
     p.wipe();
     s1.wipe();
     assertRecoversWith(W);
+  }
+
+  @Test
+  void lateNewsOfTheLostPrimarysLastChangeDelaysNoTakeover() {
+    start(5);
+    s1.kill();
+    drop(sentBy(p).and(packet -> roster().lists(r.name())));
+    cluster.await(r + " is listed", () -> roster().lists(r.name()));
+    p.cutPower();
+
+    assertThat(timeToSave(s3, W)).as("the time of a write").isLessThan(LONGEST_GAP);
   }
 
   @Test
@@ -246,6 +260,50 @@ class GroupOfFourTest extends Scenario {
     assertNoWriteTakes(ofMillis(100), () -> cluster.standbys().size() == 3);
 
     cluster.machines().forEach(this::restartUnderWrites);
+  }
+
+  @Test
+  void theStatusCountsTheNodesThatCouldBeLost() {
+    start(4);
+    assertThat(tolerance()).isEqualTo(new Tolerance(2, false));
+
+    var link = drop(around(s1).and(around(s2)));
+    cluster.runFor(A_WHILE);
+    assertThat(tolerance().nodes()).as("with two that cannot hear each other").isEqualTo(1);
+    link.lift();
+    cluster.runFor(A_WHILE);
+    assertThat(tolerance().nodes()).isEqualTo(2);
+
+    s1.pause();
+    assertThat(tolerance().nodes()).isEqualTo(1);
+    s2.pause();
+    assertThat(tolerance().nodes()).isZero();
+  }
+
+  @Test
+  void withPartitionsTheWeakestGroupDecides() {
+    start(Layout.of(4).withPartitions(2));
+    assertThat(tolerance().nodes()).isEqualTo(2);
+
+    cluster.partition(1).standbys().getFirst().cutPower();
+    cluster.runFor(A_WHILE);
+    assertThat(tolerance().nodes()).isEqualTo(1);
+  }
+
+  @Test
+  void everyGroupLosesItsLeaderAndAStandbyAtOnce() {
+    start(Layout.of(4).withPartitions(2));
+    for (var group : cluster.groups()) {
+      group.standbys().getFirst().cutPower();
+      group.leader().cutPower();
+    }
+
+    assertThat(timeToSave(s2, W)).isLessThan(LONGEST_GAP);
+    recover();
+  }
+
+  private Tolerance tolerance() {
+    return cluster.await(p.call(Service::cluster)).tolerance();
   }
 
   private void restartUnderWrites(Machine machine) {

@@ -13,6 +13,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.cluster.api.ClusterStatus.Tolerance;
+import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Follow;
 import tessera.cluster.env.Network;
@@ -210,6 +212,7 @@ class ZonesTest extends Scenario {
   }
 
   private void assertWritesGoOnWithout(String zone) {
+    Tolerance promised = cluster.await(p.call(Service::cluster)).tolerance();
     cluster.save(W);
     cluster.running().stream().filter(each -> zoneOf(each).equals(zone)).forEach(Machine::cutPower);
     cluster.runFor(A_WHILE);
@@ -217,6 +220,7 @@ class ZonesTest extends Scenario {
     assertThat(cluster.await(cluster.put(cluster.running().getFirst(), "after")))
         .as("a write after the loss of a zone")
         .isInstanceOf(Saved.class);
+    assertThat(promised).isEqualTo(new Tolerance(2, true));
     assertRecoversWith(W);
   }
 
