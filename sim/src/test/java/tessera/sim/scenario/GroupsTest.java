@@ -123,6 +123,22 @@ class GroupsTest extends Scenario {
   }
 
   @Test
+  void aPartitionThatFailsOverBeforeThereIsAPrimaryServesOnceThereIsOne() {
+    cluster = new Cluster(world, TWO_PARTITIONS);
+    SimulatedGroup early = cluster.partition(0);
+    early.machines().forEach(Machine::start);
+    cluster.runFor(ofSeconds(3));
+    early.leader().restart();
+    cluster.runFor(ofSeconds(5));
+    assertThat(early.roster().epoch().value()).isGreaterThan(1);
+
+    cluster.machines().forEach(Machine::start);
+    cluster.runFor(ofSeconds(8));
+
+    assertThat(cluster.machines()).allMatch(Machine::isServing);
+  }
+
+  @Test
   void onlyLeadersAskAfterOtherGroups() {
     start(TWO_PARTITIONS);
     cluster.runFor(ofSeconds(3));
