@@ -25,7 +25,8 @@ final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--cluster-id",
       paramLabel = "N",
-      description = "Only after losing every coordinator's data: the id that the nodes log.")
+      description =
+          "Only after losing every coordinator's data: the id that the nodes log. Give the same --partitions too.")
   @Nullable Long clusterId;
 
   @Option(

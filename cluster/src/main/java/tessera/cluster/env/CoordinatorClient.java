@@ -319,6 +319,10 @@ public final class CoordinatorClient {
             done.accept(first);
             return;
           }
+          if (own == 0 && first.get().record().group().isPartitioned()) {
+            // The coordinators have answered, and the placer says what the node waits for.
+            complaints.postpone(OUT_OF_TOUCH);
+          }
           placer.place(
               first.get().record().group().partitions(),
               group ->

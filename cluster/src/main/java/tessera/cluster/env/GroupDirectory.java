@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,6 +34,9 @@ public final class GroupDirectory {
   /** A node that is not in the registry may only have lost touch with the coordinators. */
   private static final Duration FORGET_AFTER = Duration.ofMinutes(1);
 
+  /** For how long the registry keeps a run that has ended. */
+  private static final Duration SESSION = Duration.ofSeconds(15);
+
   private record Sighting(Member member, long at) {}
 
   private final LocalNode self;
@@ -41,7 +45,7 @@ public final class GroupDirectory {
   private final Map<GroupId, Leader> leaders = new HashMap<>();
   private final Map<GroupId, Watch> watches = new HashMap<>();
   private volatile Map<GroupId, List<Member>> members = Map.of();
-  private Map<String, Member> registered = Map.of();
+  private Set<Member> registered = Set.of();
   private int turn;
 
   GroupDirectory(LocalNode self) {
@@ -129,21 +133,30 @@ public final class GroupDirectory {
         : Optional.empty();
   }
 
+  boolean isRegistered(Member run) {
+    return registered.contains(run);
+  }
+
   void setRegistry(List<Member> ofAllGroups) {
-    if (!self.group().isPartitioned()) {
-      return;
+    if (self.group().isPartitioned()) {
+      sightRegistered(ofAllGroups);
     }
+    registered = Set.copyOf(ofAllGroups);
+  }
+
+  private void sightRegistered(List<Member> ofAllGroups) {
     for (Member run : ofAllGroups) {
       Sighting known = sightingsByName.get(run.name());
-      if (!run.equals(registered.get(run.name()))) {
-        self.heardFrom(run);
+      // A later run may have spoken that has not been able to register.
+      boolean isSuperseded =
+          known != null
+              && !known.member.equals(run)
+              && isRegistered(run)
+              && !self.passed(SESSION, known.at);
+      if (!isSuperseded && run.group().partitions() == self.group().partitions()) {
         sight(run);
-      } else {
-        // A later run may have spoken that has not been able to register.
-        sight(known == null ? run : known.member);
       }
     }
-    registered = ofAllGroups.stream().collect(Collectors.toMap(Member::name, run -> run));
     sightingsByName.values().removeIf(last -> self.passed(FORGET_AFTER, last.at));
     publish();
   }

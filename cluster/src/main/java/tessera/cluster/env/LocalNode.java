@@ -245,14 +245,12 @@ public final class LocalNode {
   }
 
   void setRegistry(List<Member> ofAllGroups) {
-    List<Member> members = ofAllGroups.stream().filter(run -> run.group().equals(group())).toList();
-    directory.setRegistry(ofAllGroups);
     // A run that has just registered has had no connection to break.
-    Set<Member> before = new HashSet<>(registry);
-    members.stream()
-        .filter(run -> !before.contains(run))
+    ofAllGroups.stream()
+        .filter(run -> !directory.isRegistered(run))
         .forEach(run -> unreachable.remove(run.peer()));
-    registry = members;
+    directory.setRegistry(ofAllGroups);
+    registry = ofAllGroups.stream().filter(run -> run.group().equals(group())).toList();
   }
 
   /** The zones that the primary has found to be far from its own, as last heard. */

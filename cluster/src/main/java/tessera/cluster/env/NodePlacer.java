@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.cluster.group.Coordinator;
 import tessera.cluster.group.Placements;
 import tessera.store.Store;
@@ -11,6 +13,8 @@ import tessera.store.id.GroupId;
 
 /** Finds a node its group: that of its disk, its operator's choice, or where it is needed most. */
 public final class NodePlacer {
+  private static final Logger LOG = LoggerFactory.getLogger(NodePlacer.class);
+
   /** Nodes that start together are placed together, once no other has come for this long. */
   private static final Duration QUIET = Duration.ofSeconds(3);
 
@@ -72,15 +76,18 @@ public final class NodePlacer {
   }
 
   private Optional<GroupId> groupIn(Placements placements, Optional<GroupId> wanted) {
+    Optional<GroupId> given = placements.groupOf(self.name());
+    if (seen.equals(Placements.NONE) && given.isEmpty()) {
+      LOG.info("Waiting a few seconds for other new nodes, to be placed together with them");
+      firstSeenAt = self.now();
+    }
     if (!placements.equals(seen)) {
       changedAt = self.now();
-      firstSeenAt = seen.equals(Placements.NONE) ? changedAt : firstSeenAt;
       seen = placements;
     }
-    Optional<GroupId> given = placements.groupOf(self.name());
     if (given.isPresent() && wanted.isPresent() && !given.equals(wanted)) {
       self.cannotRead(
-          "the name %s belongs to %s, but its %s is of %s; to move it, stop it and run 'tessera remove %s' first"
+          "the name %s belongs to %s, but its %s is of %s; to move it, stop it, run 'tessera remove %s', and start it again"
               .formatted(
                   self.name(),
                   given.get(),
