@@ -37,18 +37,23 @@ final class TwoSites implements AutoCloseable {
   static final int COORDINATOR = 0;
 
   private static final int PORTS_EACH = 3;
-  private static final int SERVERS = 7;
 
   private interface Request {
     Reply send(NodeClient client) throws IOException;
   }
 
   private final Path directory;
-  private final List<Integer> ports = FreePorts.inARow(PORTS_EACH * SERVERS);
+  private final List<Integer> ports;
   private final Map<Integer, LocalProcess> servers = new HashMap<>();
-  private Relay link = new Relay(ports);
+  private Relay link;
 
   TwoSites(Path directory) throws IOException {
+    this(directory, 6);
+  }
+
+  TwoSites(Path directory, int mostNodes) throws IOException {
+    ports = FreePorts.inARow(PORTS_EACH * (1 + mostNodes));
+    link = new Relay(ports);
     this.directory = directory;
     Files.writeString(hosts(Site.NEAR), "127.0.0.1 localhost NEAR\n" + Relay.HOST + " FAR\n");
     Files.writeString(hosts(Site.FAR), "127.0.0.1 localhost FAR\n" + Relay.HOST + " NEAR\n");
@@ -80,13 +85,10 @@ final class TwoSites implements AutoCloseable {
     }
   }
 
-  void start(Site site, int node, Release release, List<String> wrapper) throws IOException {
-    launch(
-        node,
-        site,
-        release,
-        wrapper,
-        List.of(
+  void start(Site site, int node, Release release, List<String> wrapper, String... options)
+      throws IOException {
+    Stream<String> words =
+        Stream.of(
             "node",
             "--name=" + name(node),
             "--coordinators=" + Site.NEAR + ":" + ports.getFirst(),
@@ -94,7 +96,8 @@ final class TwoSites implements AutoCloseable {
             "--peer=127.0.0.1:" + peerPort(node),
             "--advertise-peer=" + site + ":" + peerPort(node),
             "--index-memory=256MiB",
-            "--insecure"));
+            "--insecure");
+    launch(node, site, release, wrapper, Stream.concat(words, Stream.of(options)).toList());
   }
 
   private void launch(

@@ -1,6 +1,8 @@
 package tessera.cluster.api;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import tessera.index.search.gather.Gather;
 import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 
@@ -29,4 +31,11 @@ public interface Partitions {
 
   /** Pins the snapshot of such an ask, as {@link Service#read} does. */
   CompletableFuture<Snapshot> pin(Ask ask);
+
+  /** A gather's asks, as {@link #ask} takes them. */
+  static byte[][] bodiesOf(List<Gather.Ask> asks, int partitions) {
+    byte[][] bodies = new byte[partitions][];
+    asks.forEach(ask -> bodies[ask.partition()] = ask.bytes());
+    return bodies;
+  }
 }

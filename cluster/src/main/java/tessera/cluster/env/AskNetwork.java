@@ -11,8 +11,7 @@ import tessera.cluster.api.Ask;
 public interface AskNetwork {
   /**
    * Sends without blocking. The result fails with the peer's refusal, with {@code unavailable} if
-   * the connection does, or with {@code overloaded}. It may also never complete. Cancelling it
-   * tells the peer.
+   * the connection does, or with {@code overloaded}. Cancelling it tells the peer.
    */
   CompletableFuture<byte[]> ask(String peerAddress, Ask ask);
 

@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.index.search.request.Slice;
 
 /**
  * Merges the partitions' {@link ExportShare}s of one snapshot into the order of one index. A place
@@ -20,7 +21,7 @@ public final class ExportMerge<P extends Comparable<P>> {
 
   private record Placed<P>(P place, ExportShare.Entry entry) {}
 
-  private final byte[] request;
+  private final ExportShare.Wanted first;
   private final Function<byte[], P> placeOf;
   private final List<Lane> lanes;
   private final Queue<Lane> byNextPlace =
@@ -28,14 +29,17 @@ public final class ExportMerge<P extends Comparable<P>> {
   private boolean needsShares = true;
 
   /**
-   * @param request passed on to the partitions as it is
+   * @param first what every partition is asked first
    * @param placeOf reads the places of their entries
    */
   public ExportMerge(
-      int partitions, byte[] request, byte @Nullable [] after, Function<byte[], P> placeOf) {
-    this.request = request;
+      int partitions, Slice part, ExportShare.Wanted first, Function<byte[], P> placeOf) {
+    this.first = first;
     this.placeOf = placeOf;
-    this.lanes = Stream.generate(() -> new Lane(after)).limit(partitions).toList();
+    this.lanes = Stream.generate(() -> new Lane(first.after())).limit(partitions).toList();
+    for (int partition = 0; partition < partitions; partition++) {
+      lanes.get(partition).hasEnded = !part.meets(partition, partitions);
+    }
   }
 
   /** The next entry. Null at the end, and whenever {@link #asks} must be answered first. */
@@ -64,7 +68,8 @@ public final class ExportMerge<P extends Comparable<P>> {
     for (int partition = 0; partition < asks.length; partition++) {
       Lane lane = lanes.get(partition);
       if (!lane.hasEnded && lane.heldBytes <= lane.shareBytes / 2) {
-        asks[partition] = new ExportShare.Wanted(request, lane.after).encode();
+        asks[partition] =
+            new ExportShare.Wanted(first.request(), first.decisions(), lane.after).encode();
       }
     }
     return asks;

@@ -10,24 +10,31 @@ import org.jspecify.annotations.Nullable;
  * is the last. The partition keeps nothing between asks, so any of its nodes can give the next.
  *
  * <pre>
- *   ask    length:i32 request  length:i32 place       the place is empty at the start
+ *   ask    length:i32 request  length:i32 decisions  length:i32 place
  *   reply  (counts:i8  length:i32 place  length:i32 lines)*  last:i8
  * </pre>
  */
 public final class ExportShare {
-  /** The entries of a request that come after a place, or from the start. */
-  public record Wanted(byte[] request, byte @Nullable [] after) {
+  /**
+   * The entries of a request that come after a place, or from the start.
+   *
+   * @param decisions what the whole catalogue has made of its words
+   */
+  public record Wanted(byte[] request, byte[] decisions, byte @Nullable [] after) {
     public static Wanted decode(byte[] ask) {
       ByteBuffer in = ByteBuffer.wrap(ask);
       byte[] request = BytesRef.deepCopyOf(readBytes(in)).bytes;
+      byte[] decisions = BytesRef.deepCopyOf(readBytes(in)).bytes;
       byte[] after = BytesRef.deepCopyOf(readBytes(in)).bytes;
-      return new Wanted(request, after.length == 0 ? null : after);
+      return new Wanted(request, decisions, after.length == 0 ? null : after);
     }
 
     byte[] encode() {
-      byte[] place = after == null ? new byte[0] : after;
-      ByteBuffer out = ByteBuffer.allocate(2 * Integer.BYTES + request.length + place.length);
-      return out.putInt(request.length).put(request).putInt(place.length).put(place).array();
+      var out = new BytesRefBuilder();
+      append(new BytesRef(request), out);
+      append(new BytesRef(decisions), out);
+      append(after == null ? new BytesRef() : new BytesRef(after), out);
+      return out.toBytesRef().bytes;
     }
   }
 
@@ -46,8 +53,8 @@ public final class ExportShare {
 
   public void add(Entry entry) {
     out.append((byte) (entry.counts ? 1 : 0));
-    append(new BytesRef(entry.place));
-    append(entry.lines);
+    append(new BytesRef(entry.place), out);
+    append(entry.lines, out);
   }
 
   public int sizeBytes() {
@@ -68,7 +75,7 @@ public final class ExportShare {
     return reply[reply.length - 1] != 0;
   }
 
-  private void append(BytesRef bytes) {
+  private static void append(BytesRef bytes, BytesRefBuilder out) {
     for (int shift = Integer.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
       out.append((byte) (bytes.length >> shift));
     }

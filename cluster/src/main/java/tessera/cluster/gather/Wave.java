@@ -37,9 +37,6 @@ final class Wave {
   /** The same, if there is nobody else to ask. */
   private static final long LAST_HOPE_NANOS = SECONDS.toNanos(2);
 
-  /** Past any partition's own deadline, so that only a lost reply meets it. */
-  private static final long DEADLINE_NANOS = SECONDS.toNanos(12);
-
   private record Try(Peer peer, long askedNanos, CompletableFuture<byte[]> reply) {}
 
   private final Shared shared;
@@ -204,9 +201,7 @@ final class Wave {
     }
 
     void check(long nowNanos) {
-      if (nowNanos - startNanos > DEADLINE_NANOS) {
-        fail(unanswered());
-      } else if (hasOnlyDoubtsFor(DOUBT_NANOS, nowNanos)) {
+      if (hasOnlyDoubtsFor(DOUBT_NANOS, nowNanos)) {
         if (!tryAnother() && hasOnlyDoubtsFor(LAST_HOPE_NANOS, nowNanos)) {
           fail(unanswered());
         }

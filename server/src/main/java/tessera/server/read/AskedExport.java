@@ -36,7 +36,12 @@ final class AskedExport {
     ParsedExport export = ParsedExport.of(members, extras, read);
     parsing.stop();
     var share = new ExportShare();
-    var lines = new ExportLines(export, export.placeOf(wanted.after()), limiter, share);
+    var lines =
+        new ExportLines(
+            export,
+            export.placeOf(wanted.after()),
+            limiter,
+            new ExportLines.Asked(wanted.decisions(), share));
     long endNanos = System.nanoTime() + SHARE_NANOS;
     try (SearchMemory.Account account = memory.open()) {
       do {

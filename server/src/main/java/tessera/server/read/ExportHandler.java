@@ -1,6 +1,5 @@
 package tessera.server.read;
 
-import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.OVERLOADED;
 
 import java.util.concurrent.Semaphore;
@@ -96,12 +95,9 @@ public final class ExportHandler implements AutoCloseable {
     byte[] place = cursor == null ? null : own.cursors().placeOf(cursor);
     ParsedExport export = own.continuing(cursor, read);
     ParsedExport.Place after = export.placeOf(place);
-    if (read.isPartitioned() && !export.request().query.words().isEmpty()) {
-      throw INVALID_REQUEST.because("q: an export with words does not work with partitions yet");
-    }
     ExportText lines =
         read.isPartitioned()
-            ? new GatheredLines(export, place, share, read.partitionCount())
+            ? new GatheredLines(export, place, share)
             : new ExportLines(export, after, share, null);
     return new ExportStream(
         exchange, read, lines, pool, memory.open(), membersBytes + parsing.bytes());

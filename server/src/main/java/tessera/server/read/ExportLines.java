@@ -28,6 +28,10 @@ final class ExportLines implements ExportText {
   /** The tombstone is null until the listings have ended. */
   private record Progress(@Nullable SearchAfter place, @Nullable Tombstone tombstone, long count) {}
 
+  /** For a gatherer: the share gets the lines, and the gatherer counts them and ends them. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  record Asked(byte[] decisions, ExportShare share) {}
+
   private final ExportRequest request;
   private final ParsedExport.Extras extras;
 
@@ -37,7 +41,7 @@ final class ExportLines implements ExportText {
   private final BytesRefBuilder id = new BytesRefBuilder();
   private final ExportMarks marks;
   private final HeavyWorkLimiter limiter;
-  private final @Nullable ExportShare share;
+  private final @Nullable Asked asked;
   private final AnswerBuffer slice = new AnswerBuffer();
   private Progress sent;
   private Progress produced;
@@ -50,16 +54,13 @@ final class ExportLines implements ExportText {
   /** That of the slice in the making. */
   private SearchContext context = () -> {};
 
-  /**
-   * @param share if there is one, it gets the lines, and the gatherer counts them and ends them
-   */
   ExportLines(
       ParsedExport parsed,
       ParsedExport.Place after,
       HeavyWorkLimiter limiter,
-      @Nullable ExportShare share) {
+      @Nullable Asked asked) {
     this.limiter = limiter;
-    this.share = share;
+    this.asked = asked;
     this.request = parsed.request();
     this.marks = new ExportMarks(parsed, slice);
     this.extras = parsed.extras();
@@ -104,7 +105,11 @@ final class ExportLines implements ExportText {
   private AnswerBuffer produce(
       IndexView view, ExportVersions.Rows versionRows, HeavyWorkTurns turns) {
     if (export == null) {
-      export = new ExportScan(view, request, sent.place(), () -> context.check());
+      SearchContext ofSlice = () -> context.check();
+      export =
+          asked == null
+              ? new ExportScan(view, request, sent.place(), ofSlice)
+              : new ExportScan(view, request, sent.place(), asked.decisions, ofSlice);
     }
     slice.clear();
     count = sent.count();
@@ -237,8 +242,8 @@ final class ExportLines implements ExportText {
   }
 
   private void endEntry(boolean counts, Supplier<byte[]> place) {
-    if (share != null) {
-      share.add(new ExportShare.Entry(counts, place.get(), slice.json().get()));
+    if (asked != null) {
+      asked.share.add(new ExportShare.Entry(counts, place.get(), slice.json().get()));
       slice.clear();
     } else if (counts) {
       marks.cursorIfDue(++count, place);
@@ -246,11 +251,11 @@ final class ExportLines implements ExportText {
   }
 
   private int producedBytes() {
-    return share == null ? slice.length() : share.sizeBytes();
+    return asked == null ? slice.length() : asked.share.sizeBytes();
   }
 
   private void appendDone() {
-    if (share == null) {
+    if (asked == null) {
       marks.done(count);
     }
     done = true;

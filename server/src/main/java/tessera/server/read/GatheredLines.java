@@ -1,26 +1,30 @@
 package tessera.server.read;
 
+import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Ask;
+import tessera.cluster.api.Partitions;
 import tessera.cluster.gather.ExportMerge;
 import tessera.cluster.gather.ExportShare;
+import tessera.index.search.gather.Gather;
 
 /** The text of an export of all the partitions. Its thread waits for them, but for no client. */
 final class GatheredLines implements ExportText {
   private final HeavyWorkLimiter limiter;
   private final AnswerBuffer slice = new AnswerBuffer();
   private final ExportMarks marks;
-  private final ExportMerge<ParsedExport.Place> merge;
+  private final ParsedExport export;
+  private final byte @Nullable [] after;
+  private @Nullable ExportMerge<ParsedExport.Place> merge;
   private long count;
   private boolean isSent = true;
   private boolean done;
 
-  GatheredLines(
-      ParsedExport export, byte @Nullable [] after, HeavyWorkLimiter limiter, int partitions) {
+  GatheredLines(ParsedExport export, byte @Nullable [] after, HeavyWorkLimiter limiter) {
     this.limiter = limiter;
     this.marks = new ExportMarks(export, slice);
-    this.merge =
-        new ExportMerge<>(partitions, AskedExport.requestFor(export), after, export::placeOf);
+    this.export = export;
+    this.after = after;
   }
 
   @Override
@@ -30,25 +34,44 @@ final class GatheredLines implements ExportText {
 
   @Override
   public long heldBytes() {
-    return slice.json().bytes().length + merge.heldBytes();
+    return slice.json().bytes().length + (merge == null ? 0 : merge.heldBytes());
   }
 
   @Override
   public AnswerBuffer nextSlice(PinnedRead read, Runnable coverMemory) {
+    if (merge == null) {
+      var first = new ExportShare.Wanted(AskedExport.requestFor(export), decide(read), after);
+      merge =
+          new ExportMerge<>(
+              read.partitionCount(), export.request().query.part(), first, export::placeOf);
+    }
     if (isSent) {
       slice.clear();
       isSent = false;
     }
-    fill(read);
+    fill(merge, read);
     if (slice.length() == 0) {
       merge.take(read.askAndWait(Ask.Kind.EXPORT, merge.asks()));
       coverMemory.run();
-      fill(read);
+      fill(merge, read);
     }
     return slice;
   }
 
-  private void fill(PinnedRead read) {
+  /** What the words match depends on the whole catalogue. */
+  private byte[] decide(PinnedRead read) {
+    Gather<byte[]> gather = Gather.decisions(export.members(), read.partitionCount());
+    for (var asks = gather.nextAsks(read::check);
+        !asks.isEmpty();
+        asks = gather.nextAsks(read::check)) {
+      byte[][] replies =
+          read.askAndWait(Ask.Kind.HEAVY_SEARCH, Partitions.bodiesOf(asks, read.partitionCount()));
+      asks.forEach(ask -> gather.accept(ask.partition(), replies[ask.partition()]));
+    }
+    return gather.write(new BytesRefBuilder());
+  }
+
+  private void fill(ExportMerge<?> merge, PinnedRead read) {
     try (var turns = new HeavyWorkTurns(limiter, read::check, System.nanoTime())) {
       turns.giveWay(System.nanoTime());
       for (ExportShare.Entry entry;

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Ask;
+import tessera.cluster.api.Partitions;
 import tessera.index.SearchContext;
 import tessera.index.memory.AllocationMeter;
 import tessera.index.search.gather.Gather;
@@ -142,8 +143,7 @@ final class GatheredRead implements SearchContext {
   private void ask(Gather<?> gather) {
     List<Gather.Ask> asks = gather.nextAsks(this);
     if (!asks.isEmpty()) {
-      byte[][] bodies = new byte[read.partitionCount()][];
-      asks.forEach(ask -> bodies[ask.partition()] = ask.bytes());
+      byte[][] bodies = Partitions.bodiesOf(asks, read.partitionCount());
       waves.add(
           new Wave(
               gather, read.ask(work.isHeavy() ? Ask.Kind.HEAVY_SEARCH : Ask.Kind.SEARCH, bodies)));

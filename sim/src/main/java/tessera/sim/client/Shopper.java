@@ -1,14 +1,15 @@
 package tessera.sim.client;
 
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import tessera.cluster.api.ReadConsistency;
 import tessera.index.Refusal;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
+import tessera.sim.probe.CatalogueReader;
 import tessera.sim.probe.Reader;
 import tessera.store.read.Snapshot;
 import tessera.verify.history.Answer;
@@ -39,7 +40,8 @@ final class Shopper {
     read(
         visit,
         market.drawTerms(request),
-        snapshot -> Answers.ofGet(snapshot.token(), reader.get(snapshot.index(), id)),
+        (snapshot, catalogue) ->
+            catalogue.get(id).thenApply(found -> Answers.ofGet(snapshot.token(), found)),
         (call, answer) -> new Read.Get(call, id, request.toString(), answer));
   }
 
@@ -49,12 +51,12 @@ final class Shopper {
     read(
         visit,
         market.drawTerms(request),
-        snapshot -> {
+        (snapshot, catalogue) -> {
           Schema schema = snapshot.index().schema();
           ObjectNode asked = withNote(Market.suit(query, schema), schema);
-          ObjectNode page = reader.search(snapshot.index(), asked);
+          CompletableFuture<ObjectNode> page = catalogue.search(asked);
           request.setAll(asked);
-          return Answers.ofSearch(snapshot.token(), page);
+          return page.thenApply(found -> Answers.ofSearch(snapshot.token(), found));
         },
         (call, answer) -> new Read.Search(call, request.toString(), answer));
   }
@@ -74,7 +76,7 @@ final class Shopper {
   private void read(
       Visit visit,
       ReadConsistency terms,
-      Function<Snapshot, Answer> work,
+      BiFunction<Snapshot, CatalogueReader, CompletableFuture<Answer>> work,
       BiFunction<Call, Answer, Read> entry) {
     Consumer<Answer> record =
         answer -> {
@@ -83,11 +85,16 @@ final class Shopper {
         };
     Consumer<Refusal> refused = refusal -> record.accept(Answers.of(refusal));
     Consumer<Snapshot> answer =
-        snapshot -> {
-          record.accept(work.apply(snapshot));
-          market.snapshotsRead.add(snapshot.token());
-          snapshot.close();
-        };
+        snapshot ->
+            visit.after(
+                work.apply(snapshot, visit.catalogue(reader, snapshot, terms)),
+                snapshot,
+                served -> {
+                  record.accept(served);
+                  market.snapshotsRead.add(snapshot.token());
+                  snapshot.close();
+                },
+                refused);
     visit.ask(
         service -> service.read(terms),
         pinned -> visit.use(pinned, terms, answer, refused),

@@ -6,8 +6,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.ReadConsistency;
 import tessera.index.Refusal;
-import tessera.index.search.ExportScan;
 import tessera.index.search.request.SearchAfter;
+import tessera.sim.probe.CatalogueReader;
 import tessera.sim.probe.Reader;
 import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
@@ -32,7 +32,7 @@ final class SlowExport {
   private final Duration pause;
   private ExportTrace trace = new ExportTrace();
   private @Nullable Snapshot pin;
-  private @Nullable ExportScan export;
+  private CatalogueReader.@Nullable Export export;
   private @Nullable Cursor cursor;
   private @Nullable Call opened;
   private boolean over;
@@ -118,10 +118,17 @@ final class SlowExport {
 
   private void advance(Snapshot snapshot) {
     if (export == null || !snapshot.equals(pin)) {
-      export = Reader.export(snapshot.index(), query, cursor == null ? null : cursor.place());
+      export =
+          visit
+              .catalogue(new Reader(), snapshot, Market.within(snapshot.token()))
+              .export(query, cursor == null ? null : cursor.place());
       pin = snapshot;
     }
-    List<JsonNode> listings = Reader.take(export, LISTINGS_PER_STEP);
+    visit.after(export.take(LISTINGS_PER_STEP), snapshot, step -> send(step, snapshot), this::cut);
+  }
+
+  private void send(CatalogueReader.Step step, Snapshot snapshot) {
+    List<JsonNode> listings = step.listings();
     listings.forEach(listing -> trace.add(Json.object().set("listing", listing).toString()));
     if (listings.size() < LISTINGS_PER_STEP) {
       trace.add(Json.object().put("done", true).put("count", trace.listingCount()).toString());
@@ -129,7 +136,7 @@ final class SlowExport {
       resumable = false;
     } else {
       String text = "%s-%d".formatted(visit.call(), trace.listingCount());
-      cursor = new Cursor(text, snapshot.token(), export.place().orElseThrow());
+      cursor = new Cursor(text, snapshot.token(), step.place().orElseThrow());
       trace.add(Json.object().put("cursor", text).toString());
     }
     if (isDone() || (market.open && market.dice.chance(0.05))) {

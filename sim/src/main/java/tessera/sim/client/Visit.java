@@ -3,6 +3,7 @@ package tessera.sim.client;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import tessera.cluster.api.ReadConsistency;
@@ -10,6 +11,8 @@ import tessera.cluster.api.Service;
 import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
 import tessera.sim.cluster.Machine;
+import tessera.sim.probe.CatalogueReader;
+import tessera.sim.probe.Reader;
 import tessera.sim.world.SimulatedLoop;
 import tessera.sim.world.Violation;
 import tessera.sim.world.World;
@@ -74,14 +77,22 @@ final class Visit {
     try {
       work.accept(snapshot);
     } catch (CorruptDataException damage) {
-      if (!machine.wasEverDamaged()) {
-        throw new Violation(
-            damage, "a reader found damage on " + machine + ", whose disk is sound");
-      }
-      world.coverage().count("damage found by readers");
       snapshot.close();
-      service.reportDamage(damage);
-      refused.accept(Refusal.Code.LAGGING.because("found damage"));
+      refused.accept(machine.readerFound(damage, service));
+    }
+  }
+
+  CatalogueReader catalogue(Reader reader, Snapshot snapshot, ReadConsistency terms) {
+    return new CatalogueReader(reader, service, snapshot, terms.at().isPresent());
+  }
+
+  /** Goes on once a read of a snapshot has ended. A refusal closes the snapshot. */
+  <T> void after(
+      CompletableFuture<T> read, Snapshot snapshot, Consumer<T> done, Consumer<Refusal> refused) {
+    if (read.state() == Future.State.SUCCESS) {
+      done.accept(read.resultNow());
+    } else {
+      ask(_ -> read, done, refused.andThen(_ -> snapshot.close()));
     }
   }
 

@@ -18,10 +18,13 @@ import tessera.cluster.env.Environment;
 import tessera.cluster.env.NodeSettings;
 import tessera.cluster.group.Coordinator;
 import tessera.cluster.group.Member;
+import tessera.index.Refusal;
+import tessera.index.io.CorruptDataException;
 import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.SimulatedLoop;
 import tessera.sim.world.Tear;
+import tessera.sim.world.Violation;
 import tessera.sim.world.World;
 import tessera.store.Store;
 import tessera.store.config.Formats;
@@ -323,10 +326,25 @@ public final class Machine {
     return everDamaged || everRotted;
   }
 
+  /** Reports damage to the process whose reader met it, and gives what the client is told. */
+  public Refusal readerFound(CorruptDataException damage, Service process) {
+    if (!wasEverDamaged()) {
+      throw new Violation(damage, "a reader found damage on " + this + ", whose disk is sound");
+    }
+    world.coverage().count("damage found by readers");
+    process.reportDamage(damage);
+    return Refusal.Code.LAGGING.because("found damage");
+  }
+
   private void startNode(Environment environment) {
     try {
       Node started = Node.start(settings, environment);
       node = started;
+      Service served = started.service();
+      served
+          .partitions()
+          .orElseThrow()
+          .answerWith(new PartitionServer(this, served, environment.loop()));
       hasStore = true;
       cluster.network().listen(name(), environment.loop(), started);
     } catch (DiskFullException full) {

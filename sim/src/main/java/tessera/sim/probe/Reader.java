@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Projection;
@@ -26,10 +28,14 @@ public final class Reader {
    * The answer's {@code hits}, {@code total} and {@code facets}, and a {@code next} if it has one.
    */
   public ObjectNode search(IndexView view, JsonNode request) {
+    SearchRequest parsed = SearchRequest.parse(request, view.schema());
+    return pageOf(json -> searcher.search(view, parsed, null, () -> {}, json));
+  }
+
+  static ObjectNode pageOf(Function<BytesRefBuilder, Optional<SearchAfter>> search) {
     BytesRefBuilder json = new BytesRefBuilder();
     json.append((byte) '{');
-    Optional<SearchAfter> next =
-        searcher.search(view, SearchRequest.parse(request, view.schema()), null, () -> {}, json);
+    Optional<SearchAfter> next = search.apply(json);
     json.append((byte) '}');
     ObjectNode answer = (ObjectNode) parse(json);
     next.ifPresent(place -> answer.put("next", place.encode()));
@@ -37,10 +43,13 @@ public final class Reader {
   }
 
   public Optional<JsonNode> get(IndexView view, String id) {
+    return listingOf(
+        json -> searcher.get(view, id.getBytes(UTF_8), Projection.all(view.schema()), json));
+  }
+
+  static Optional<JsonNode> listingOf(Predicate<BytesRefBuilder> get) {
     BytesRefBuilder json = new BytesRefBuilder();
-    return searcher.get(view, id.getBytes(UTF_8), Projection.all(view.schema()), json)
-        ? Optional.of(parse(json))
-        : Optional.empty();
+    return get.test(json) ? Optional.of(parse(json)) : Optional.empty();
   }
 
   public static ExportScan export(IndexView view, JsonNode request, @Nullable SearchAfter after) {

@@ -13,6 +13,9 @@ import tessera.store.env.Loop;
  * Asks between addresses. They and their replies meet the faults of the {@link SimulatedNetwork}.
  */
 public final class SimulatedAsks {
+  /** A connection that loses anything breaks in the end, and its asks fail with it. */
+  private static final Duration UNTIL_BROKEN = Duration.ofSeconds(5);
+
   private final SimulatedNetwork network;
   private final Map<String, Ask.Answerer> answerers = new HashMap<>();
 
@@ -27,6 +30,9 @@ public final class SimulatedAsks {
       public CompletableFuture<byte[]> ask(String to, Ask ask) {
         var call = new Call(address, process, to);
         network.carry(address, to, ask.kind().isHeavy(), () -> call.arrive(ask), call::refused);
+        if (ask.kind() != Ask.Kind.WATCH) {
+          process.schedule(UNTIL_BROKEN, call::refused);
+        }
         return call.result;
       }
 

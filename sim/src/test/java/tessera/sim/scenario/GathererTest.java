@@ -1,0 +1,334 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.cluster.api.ReadConsistency.NEWEST;
+import static tessera.sim.cluster.Cluster.around;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentBy;
+import static tessera.sim.cluster.Cluster.sentTo;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.api.Ask;
+import tessera.cluster.api.Partitions;
+import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.env.Message;
+import tessera.index.Refusal;
+import tessera.index.Refusal.Code;
+import tessera.index.listing.Partitioner;
+import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
+import tessera.sim.cluster.SimulatedGroup;
+import tessera.sim.probe.CatalogueReader;
+import tessera.sim.probe.Reader;
+import tessera.store.config.Limits;
+import tessera.store.id.Token;
+import tessera.store.read.Snapshot;
+
+/** Any node reads all the partitions at one snapshot that meets the read's terms, or refuses. */
+class GathererTest extends Scenario {
+  private static final int PARTITIONS = 3;
+  private static final Limits LIMITS = new Limits(ofSeconds(3), ofSeconds(4), ofMinutes(60), 0, 1);
+  private static final Duration THREE_LEASES = LIMITS.pinLease().multipliedBy(3);
+  private static final ReadConsistency FRESH =
+      new ReadConsistency(List.of(), OptionalLong.empty(), true, ofMillis(250));
+  private static final String FOUND = "found";
+  private static final String ABSENT = "absent";
+
+  /** A standby of partition 0. */
+  private Machine gatherer;
+
+  @Test
+  void everyNodeSeesAWriteToAnyPartitionByItsTokenOrAsFresh() {
+    start();
+    for (Machine node : cluster.machines()) {
+      for (int partition = 0; partition < PARTITIONS; partition++) {
+        String id = idIn(partition, node + "-token");
+        assertThat(get(node, id, after(cluster.save(id).token()))).isEqualTo(FOUND);
+        id = idIn(partition, node + "-fresh");
+        cluster.save(id);
+        assertThat(get(node, id, FRESH)).isEqualTo(FOUND);
+      }
+    }
+  }
+
+  @Test
+  void aPartitionThatTrailsHoldsBackEveryRead() {
+    start();
+    Token token = saveWithout(cluster.partition(2));
+    assertThat(cluster.holds(gatherer, idIn(0, W))).isTrue();
+    assertThat(get(gatherer, idIn(0, W), NEWEST)).as("a get of its own listing").isEqualTo(ABSENT);
+    assertThat(refusalOf(gatherer, after(token))).as("a read by token").contains(Code.TOO_STALE);
+    assertOnlyStale(gatherer);
+    recover();
+    assertThat(get(gatherer, idIn(0, W), NEWEST)).isEqualTo(FOUND);
+  }
+
+  @Test
+  void aBuilderThatLacksARoundVouchesForNoRead() {
+    start();
+    saveWithout(cluster.partition(2));
+    assertOnlyStale(cluster.partition(2).standbys().getFirst());
+  }
+
+  @Test
+  void aSilentPrimaryDisturbsNoPartitionsGroup() {
+    start();
+    var before = cluster.partition(1).roster();
+    cluster.primaryGroup().machines().forEach(Machine::pause);
+    cluster.runFor(A_WHILE);
+    assertThat(refusalOf(gatherer, NEWEST)).contains(Code.LAGGING);
+    assertThat(cluster.partition(1).roster()).isEqualTo(before);
+  }
+
+  @Test
+  void readsDoNotGoBackToANodeThatTrails() {
+    start();
+    Machine trailing = cluster.partition(1).standbys().getFirst();
+    hold(logTo(trailing));
+    String id = idIn(1, W);
+    assertThat(get(gatherer, id, patiently(cluster.save(id).token()))).isEqualTo(FOUND);
+    drop(sentBy(gatherer).and(sentTo(all(cluster.partition(1)))).and(sentTo(trailing).negate()));
+    cluster.runFor(ofMillis(1500));
+    assertThat(get(gatherer, id, NEWEST))
+        .as("a listing once shown")
+        .isIn("unavailable", "too_stale");
+  }
+
+  @Test
+  void aNodeThatLacksTheSnapshotLeavesItToAnother() {
+    start();
+    try (Snapshot old = cluster.read(gatherer, NEWEST)) {
+      cluster.save(idIn(1, W));
+      Machine copied = cluster.partition(1).standbys().getFirst();
+      copied.wipe();
+      recover();
+      for (Machine node : cluster.machines()) {
+        assertThat(get(node, idIn(1, W), at(old.token())))
+            .as("a later listing in an old snapshot")
+            .isIn(node.equals(copied) ? List.of(ABSENT, "too_stale") : List.of(ABSENT));
+      }
+    }
+  }
+
+  @Test
+  void aPinOnOneNodeKeepsItsSnapshotInEveryPartitionAndNoLonger() {
+    start();
+    for (Machine holder : List.of(gatherer, s1)) {
+      Token pinned;
+      try (Snapshot snapshot = cluster.read(holder, NEWEST)) {
+        pinned = snapshot.token();
+        writeFor(THREE_LEASES);
+        assertKeptEverywhere(pinned);
+        assertThat(get(s2, "first", at(pinned))).isEqualTo(FOUND);
+      }
+      writeFor(THREE_LEASES);
+      assertThat(cluster.machines())
+          .allSatisfy(
+              node -> assertThat(refusalOf(node, at(pinned))).contains(Code.SNAPSHOT_EXPIRED));
+    }
+  }
+
+  @Test
+  void aSilentPartitionKeepsItsSnapshotInTheOthersUnderANewPrimary() {
+    start();
+    Token common = gatherer.store().snapshots().newestToken().orElseThrow();
+    drop(around(all(cluster.partition(2))));
+    cluster.save(idIn(0, W));
+    takeOver(s1);
+    cluster.runFor(THREE_LEASES);
+    assertKeptEverywhere(common);
+  }
+
+  @Test
+  void aLowerLagLimitIsInForceOnlyOnceItBindsAGathererThatIsCutOff() {
+    start();
+    cluster.await(cluster.setLimits(p, LIMITS.withMaxLag(ofSeconds(20))));
+    cluster.runFor(ofSeconds(1));
+    drop(around(all(cluster.partition(0))).and(packet -> packet.errand() == null));
+    var _ = cluster.setLimits(p, LIMITS);
+    for (int second = 0; second < 40; second++) {
+      cluster.runFor(ofSeconds(1));
+      boolean isInForce = p.store().config().orElseThrow().limits().equals(LIMITS);
+      assertThat(isInForce && gatherer.isServing()).as("serving under the old limit").isFalse();
+    }
+    cluster.heal();
+    cluster.await(
+        "it is in force", () -> gatherer.store().config().orElseThrow().limits().equals(LIMITS));
+  }
+
+  @Test
+  void aFreshReadOfTheConfigurationHasLimitsThatTookNoSeq() {
+    start();
+    var lag = hold(logTo(gatherer));
+    Limits longer = LIMITS.withMaxLag(ofSeconds(20));
+    cluster.await(cluster.setLimits(p, longer));
+    assertThat(refusalOf(gatherer, FRESH.withChanges())).as("old limits").contains(Code.TOO_STALE);
+    lag.lift();
+    try (Snapshot snapshot = cluster.read(gatherer, FRESH.withChanges())) {
+      assertThat(snapshot.config().limits()).isEqualTo(longer);
+    }
+  }
+
+  @Test
+  void noReadFailsOrWaitsLongWhenANodeIsKilledPausedOrCutOff() {
+    start();
+    for (int fault = 0; fault < 3; fault++) {
+      Machine victim = cluster.partition(1).standbys().getFirst();
+      switch (fault) {
+        case 0 -> victim.kill();
+        case 1 -> victim.pause();
+        default -> drop(around(victim));
+      }
+      for (int step = 0; step < 20; step++) {
+        for (Machine node : cluster.machines()) {
+          long startNanos = world.nanos();
+          if (!node.equals(victim)) {
+            assertThat(get(node, idIn(1, W), NEWEST))
+                .as("a read past a failed node")
+                .isEqualTo(ABSENT);
+          }
+          assertThat(Duration.ofNanos(world.nanos() - startNanos))
+              .as("its wait")
+              .isLessThan(ofMillis(100));
+        }
+        cluster.save("during-" + fault + "-" + step);
+        cluster.runFor(ofMillis(100));
+      }
+      recover();
+    }
+  }
+
+  @Test
+  void rowsAreSteadyAndEvenlyLoaded() {
+    start();
+    List<Machine> asked = answerInPartitionOne(_ -> completedFuture(new byte[0]));
+    for (int i = 0; i < 10; i++) {
+      cluster.machines().forEach(node -> askAll(node, Ask.Kind.HEAVY_SEARCH));
+    }
+    assertThat(cluster.partition(1).machines())
+        .allSatisfy(node -> assertThat(asked).filteredOn(node::equals).hasSizeBetween(40, 44));
+  }
+
+  @Test
+  void secondAsksCannotFeedAnOverload() {
+    assertFewSecondAsks(_ -> failedFuture(Code.OVERLOADED.because("it sheds")));
+  }
+
+  @Test
+  void norAPartitionThatIsSlowOnEveryNode() {
+    assertFewSecondAsks(
+        node -> {
+          var reply = new CompletableFuture<byte[]>();
+          node.loop().schedule(ofMillis(250), () -> reply.complete(new byte[0]));
+          return reply;
+        });
+  }
+
+  private void assertFewSecondAsks(Function<Machine, CompletableFuture<byte[]>> answer) {
+    start();
+    List<Machine> asked = answerInPartitionOne(answer);
+    for (int i = 0; i < 400; i++) {
+      askAll(gatherer, Ask.Kind.SEARCH);
+    }
+    // A hundred were saved, and every twenty asks earn one.
+    assertThat(asked.size())
+        .as("asks of the partition")
+        .isBetween(500, 500 + 400 * PARTITIONS / 20);
+  }
+
+  private void start() {
+    start(Layout.of(3).withPartitions(PARTITIONS).with(LIMITS));
+    cluster.runFor(ofSeconds(3));
+    gatherer = cluster.partition(0).standbys().getFirst();
+  }
+
+  /** Writes to partition 0, while another hears the primary's vouches but not its rounds. */
+  private Token saveWithout(SimulatedGroup partition) {
+    drop(
+        sentBy(p)
+            .and(sentTo(all(partition)))
+            .and(carrying(Message.Vouch.class).or(carrying(Message.Latest.class)).negate()));
+    Token token = cluster.save(idIn(0, W)).token();
+    cluster.runFor(ofMillis(200));
+    return token;
+  }
+
+  private void assertOnlyStale(Machine node) {
+    assertThat(refusalOf(node, FRESH)).as("a fresh read").contains(Code.TOO_STALE);
+    cluster.runFor(LIMITS.maxLag());
+    assertThat(refusalOf(node, NEWEST)).as("a read past the lag limit").contains(Code.LAGGING);
+  }
+
+  private void assertKeptEverywhere(Token snapshot) {
+    assertThat(cluster.machines())
+        .as("nodes that keep the snapshot")
+        .allMatch(node -> node.store().stats().oldestSnapshot() <= snapshot.seq());
+  }
+
+  /** The other partitions reply at once. Gives the nodes of this one as they are asked. */
+  private List<Machine> answerInPartitionOne(Function<Machine, CompletableFuture<byte[]>> answer) {
+    List<Machine> asked = new ArrayList<>();
+    cluster
+        .machines()
+        .forEach(node -> partitionsOf(node).answerWith(_ -> completedFuture(new byte[0])));
+    for (Machine node : cluster.partition(1).machines()) {
+      partitionsOf(node)
+          .answerWith(
+              _ -> {
+                asked.add(node);
+                return answer.apply(node);
+              });
+    }
+    return asked;
+  }
+
+  private void askAll(Machine node, Ask.Kind kind) {
+    Token newest = node.store().snapshots().newestToken().orElseThrow();
+    var replies =
+        node.call(_ -> partitionsOf(node).ask(kind, newest, false, new byte[PARTITIONS][0]));
+    cluster.await("the wave ends", replies::isDone);
+  }
+
+  /** Whether it is found, or else the refusal's code. */
+  private String get(Machine node, String id, ReadConsistency terms) {
+    try (Snapshot snapshot = cluster.read(node, terms)) {
+      var reader =
+          new CatalogueReader(new Reader(), node.service(), snapshot, terms.at().isPresent());
+      return cluster.await(node.call(_ -> reader.get(id))).isPresent() ? FOUND : ABSENT;
+    } catch (Refusal refusal) {
+      return refusal.code().wireName();
+    }
+  }
+
+  private static ReadConsistency patiently(Token token) {
+    return new ReadConsistency(List.of(token), OptionalLong.empty(), false, ofSeconds(1));
+  }
+
+  private static Partitions partitionsOf(Machine node) {
+    return node.service().partitions().orElseThrow();
+  }
+
+  private static Machine[] all(SimulatedGroup group) {
+    return group.machines().toArray(Machine[]::new);
+  }
+
+  private static String idIn(int partition, String prefix) {
+    return Stream.iterate(0, i -> i + 1)
+        .map(i -> prefix + "-" + i)
+        .filter(id -> Partitioner.partitionOf(id, PARTITIONS) == partition)
+        .findFirst()
+        .orElseThrow();
+  }
+}
