@@ -123,14 +123,15 @@ class GroupsTest extends Scenario {
   }
 
   @Test
-  void aPartitionThatFailsOverBeforeThereIsAPrimaryServesOnceThereIsOne() {
+  void aPartitionWhoseFirstEpochIsLaterThanThePrimarysServesAtOnce() {
     cluster = new Cluster(world, TWO_PARTITIONS);
     SimulatedGroup early = cluster.partition(0);
+    var unanswered = drop(carrying(Message.Fenced.class));
     early.machines().forEach(Machine::start);
-    cluster.runFor(ofSeconds(3));
-    early.leader().restart();
-    cluster.runFor(ofSeconds(5));
-    assertThat(early.roster().epoch().value()).isGreaterThan(1);
+    cluster.await("the first claim has failed", () -> early.roster().epoch().value() > 1);
+    unanswered.lift();
+    cluster.await("it has a builder", () -> early.roster().primary().isPresent());
+    cluster.runFor(ofSeconds(1));
 
     cluster.machines().forEach(Machine::start);
     cluster.runFor(ofSeconds(8));
