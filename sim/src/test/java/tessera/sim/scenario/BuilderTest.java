@@ -12,9 +12,6 @@ import static tessera.sim.cluster.Cluster.sentTo;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.Append;
@@ -25,10 +22,7 @@ import tessera.cluster.env.Message.Propose;
 import tessera.cluster.env.Message.Voted;
 import tessera.index.Json;
 import tessera.index.Refusal.Code;
-import tessera.index.listing.Partitioner;
-import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
-import tessera.sim.cluster.SimulatedGroup;
 import tessera.sim.probe.Reader;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.config.ConfigChange;
@@ -37,21 +31,10 @@ import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
 import tessera.store.log.Edit;
 import tessera.store.read.Snapshot;
-import tessera.store.round.Round;
-import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** What a builder must do so that the primary's decision holds in its partition. */
-class BuilderTest extends Scenario {
-  private static final List<String> OF_THE_FIRST = idsOf(0);
-  private static final String A = OF_THE_FIRST.getFirst();
-  private static final String A2 = OF_THE_FIRST.getLast();
-  private static final String B = idsOf(1).getFirst();
-  private static final Duration A_MOMENT = ofMillis(150);
-
-  /** The first builder of the partition that has {@link #A}. */
-  private Machine builder;
-
+class BuilderTest extends PartitionScenario {
   @Test
   void aBuilderThatLacksARoundDoesNotSellTheLastItemAgain() {
     start();
@@ -303,67 +286,5 @@ class BuilderTest extends Scenario {
             .contains('"' + id + '"');
       }
     }
-  }
-
-  private void start() {
-    start(Layout.of(3).withPartitions(2));
-    builder = cluster.partition(0).leader();
-  }
-
-  private void replaceBuilder() {
-    builder.cutPower();
-    cluster.await(
-        "another builder serves",
-        () ->
-            !cluster.partition(0).leader().equals(builder)
-                && cluster.partition(0).leader().isServing());
-    cluster.runFor(A_MOMENT);
-  }
-
-  private CompletableFuture<WriteOutcome> write(String... lines) {
-    byte[] body = String.join("\n", lines).replace('\'', '"').getBytes(UTF_8);
-    return cluster.primary().call(service -> service.write(body, null));
-  }
-
-  private Token save(String... lines) {
-    WriteOutcome outcome = cluster.await(write(lines));
-    assertThat(outcome).isInstanceOf(Saved.class);
-    cluster.runFor(ofMillis(20));
-    return ((Saved) outcome).token();
-  }
-
-  private SimulatedGroup groupOf(String id) {
-    return cluster.partition(Partitioner.partitionOf(id, 2));
-  }
-
-  private Optional<Long> stock(String id) {
-    try (Snapshot newest = groupOf(id).leader().store().snapshots().newest()) {
-      return new Reader().get(newest.index(), id).map(listing -> listing.path("stock").longValue());
-    }
-  }
-
-  private static Predicate<Packet> roundsTo(Machine machine) {
-    return sentTo(machine).and(carrying(Deliver.class));
-  }
-
-  private static Predicate<Packet> delivering(Predicate<Round> chosen) {
-    return packet ->
-        packet.message() instanceof Deliver(List<Round> rounds) && rounds.stream().anyMatch(chosen);
-  }
-
-  private static List<String> idsOf(int partition) {
-    return IntStream.range(0, 100)
-        .mapToObj(n -> "k" + n)
-        .filter(id -> Partitioner.partitionOf(id, 2) == partition)
-        .limit(12)
-        .toList();
-  }
-
-  private static String put(String id, int stock) {
-    return "{'put':{'id':'%s','stock':%d}}".formatted(id, stock);
-  }
-
-  private static String sell(String id) {
-    return "{'patch':{'id':'%s'},'add':{'stock':-1},'if':{'stock':{'gte':1}}}".formatted(id);
   }
 }

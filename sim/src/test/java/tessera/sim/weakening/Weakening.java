@@ -44,10 +44,14 @@ record Weakening(String name, List<Replacement> edits, String scenario, String s
     }
   }
 
+  /** Or with {@code -Dweakenings=REGEX}, those of such a name. */
   static List<Weakening> all() throws IOException {
     try (InputStream in = Weakening.class.getResourceAsStream("weakenings.txt")) {
       String text = new String(in.readAllBytes(), UTF_8).replaceAll("(?m)^#.*\\R", "");
-      return Stream.of(text.strip().split("\\R{2,}")).map(Weakening::parse).toList();
+      return Stream.of(text.strip().split("\\R{2,}"))
+          .map(Weakening::parse)
+          .filter(each -> each.name.matches(System.getProperty("weakenings", ".*")))
+          .toList();
     }
   }
 

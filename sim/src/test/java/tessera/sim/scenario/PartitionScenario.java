@@ -1,0 +1,105 @@
+package tessera.sim.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentTo;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.Message.Deliver;
+import tessera.index.listing.Partitioner;
+import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
+import tessera.sim.cluster.SimulatedGroup;
+import tessera.sim.probe.Reader;
+import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.id.Token;
+import tessera.store.read.Snapshot;
+import tessera.store.round.Round;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.WriteOutcome.Saved;
+
+/** A scripted run with two partitions. {@link #A} is in the first, and {@link #B} in the second. */
+abstract class PartitionScenario extends Scenario {
+  static final List<String> OF_THE_FIRST = idsOf(0);
+  static final String A = OF_THE_FIRST.getFirst();
+  static final String A2 = OF_THE_FIRST.getLast();
+  static final String B = idsOf(1).getFirst();
+  static final Duration A_MOMENT = ofMillis(150);
+
+  /** The first builder of the partition that has {@link #A}. */
+  Machine builder;
+
+  void start() {
+    start(Layout.of(3).withPartitions(2));
+    builder = cluster.partition(0).leader();
+  }
+
+  void replaceBuilder() {
+    builder.cutPower();
+    cluster.await(
+        "another builder serves",
+        () ->
+            !cluster.partition(0).leader().equals(builder)
+                && cluster.partition(0).leader().isServing());
+    cluster.runFor(A_MOMENT);
+  }
+
+  CompletableFuture<WriteOutcome> write(String... lines) {
+    return writeUnder(null, lines);
+  }
+
+  CompletableFuture<WriteOutcome> writeUnder(@Nullable String key, String... lines) {
+    byte[] body = String.join("\n", lines).replace('\'', '"').getBytes(UTF_8);
+    return cluster.primary().call(service -> service.write(body, key));
+  }
+
+  Token save(String... lines) {
+    WriteOutcome outcome = cluster.await(write(lines));
+    assertThat(outcome).isInstanceOf(Saved.class);
+    cluster.runFor(ofMillis(20));
+    return ((Saved) outcome).token();
+  }
+
+  SimulatedGroup groupOf(String id) {
+    return cluster.partition(Partitioner.partitionOf(id, 2));
+  }
+
+  Optional<Long> stock(String id) {
+    try (Snapshot newest = groupOf(id).leader().store().snapshots().newest()) {
+      return new Reader().get(newest.index(), id).map(listing -> listing.path("stock").longValue());
+    }
+  }
+
+  static Predicate<Packet> roundsTo(Machine machine) {
+    return sentTo(machine).and(carrying(Deliver.class));
+  }
+
+  static Predicate<Packet> delivering(Predicate<Round> chosen) {
+    return packet ->
+        packet.message() instanceof Deliver(List<Round> rounds) && rounds.stream().anyMatch(chosen);
+  }
+
+  static List<String> idsOf(int partition) {
+    return IntStream.range(0, 100)
+        .mapToObj(n -> "k" + n)
+        .filter(id -> Partitioner.partitionOf(id, 2) == partition)
+        .limit(12)
+        .toList();
+  }
+
+  static String put(String id, int stock) {
+    return "{'put':{'id':'%s','stock':%d}}".formatted(id, stock);
+  }
+
+  static String sell(String id) {
+    return "{'patch':{'id':'%s'},'add':{'stock':-1},'if':{'stock':{'gte':1}}}".formatted(id);
+  }
+}
