@@ -21,7 +21,7 @@ public interface Partitions {
    * Fails with a refusal unless all have answered. Cancelling the result withdraws the asks.
    *
    * @param snapshot which must stay pinned meanwhile
-   * @param isNamedByClient if not, its expiry in a partition is told as {@code too_stale}
+   * @param isNamedByClient if not, its expiry in a partition is told as {@code lagging}
    */
   CompletableFuture<byte[][]> ask(
       Ask.Kind kind, Token snapshot, boolean isNamedByClient, byte[][] bodies);

@@ -191,12 +191,15 @@ final class Wave {
 
     private void onRefusal(Refusal refusal) {
       if (refusal.code() == Code.SNAPSHOT_EXPIRED && !isNamedByClient) {
-        fail(Code.TOO_STALE.because(refusal.detail()).at(place()));
+        fail(Code.LAGGING.because(refusal.detail()).at(place()));
       } else if (!refusal.code().retryable()) {
         fail(refusal);
-      } else if (open.isEmpty()
-          && !(refusal.code() == Code.OVERLOADED ? tryWithinBudget() : tryAnother())) {
-        fail(refusal.at(place()));
+      } else if (refusal.code() == Code.OVERLOADED) {
+        if (open.isEmpty() && !tryWithinBudget()) {
+          fail(refusal.at(place()));
+        }
+      } else if (open.isEmpty() && !tryAnother()) {
+        fail(Code.LAGGING.because(refusal.detail()).at(place()));
       }
     }
 
@@ -222,7 +225,7 @@ final class Wave {
     }
 
     Refusal unanswered() {
-      return Code.UNAVAILABLE.because("none of its nodes answers").at(place());
+      return Code.LAGGING.because("none of its nodes answers").at(place());
     }
 
     private String place() {

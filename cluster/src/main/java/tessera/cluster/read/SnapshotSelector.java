@@ -185,9 +185,9 @@ public final class SnapshotSelector {
       }
       // That was a use, which opens it again if it is still kept.
       common.close();
-      throw Code.TOO_STALE.because("the lease of snapshot " + seq + " is ending");
+      throw Code.LAGGING.because("the lease of snapshot " + seq + " is ending");
     } catch (Refusal gone) {
-      throw Code.TOO_STALE.because("the partitions have no snapshot in common: " + gone.detail());
+      throw Code.LAGGING.because("the partitions have no snapshot in common: " + gone.detail());
     }
   }
 

@@ -1,9 +1,8 @@
 package tessera.server.read;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import tessera.cluster.api.Ask;
 import tessera.index.SearchContext;
+import tessera.index.search.gather.Responder;
 import tessera.index.segment.IndexView;
 
 /** This partition's share of one step of a search or a get. */
@@ -32,10 +31,8 @@ record AskedSearch(Ask ask) implements ReadWork {
     return reply;
   }
 
-  /** The request's JSON is in the ask, among other bytes. */
   @Override
   public String toString() {
-    return "a partition's share of "
-        + new String(ask.body(), UTF_8).replaceAll("[\\p{Cntrl}\\uFFFD]+", " ").strip();
+    return "a partition's share of " + Responder.describe(ask.body());
   }
 }

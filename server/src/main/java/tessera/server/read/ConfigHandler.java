@@ -3,13 +3,12 @@ package tessera.server.read;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Service;
 import tessera.index.Json;
 import tessera.index.Refusal;
-import tessera.index.segment.LiveSegment;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.server.http.Response;
@@ -31,17 +30,26 @@ public final class ConfigHandler {
   }
 
   public void get(Exchange exchange) {
-    answer(exchange, ReadConsistency::withChanges, ConfigHandler::describe);
+    pin(
+        exchange,
+        ReadConsistency::withChanges,
+        read ->
+            Census.ofAll(
+                read, census -> answer(read, json -> describe(read.config(), census, json))));
   }
 
   public void synonyms(Exchange exchange) {
-    answer(
+    pin(
         exchange,
         UnaryOperator.identity(),
-        (read, json) -> {
-          SynonymRules rules = read.config().synonyms();
-          json.put("since", rules.since()).putRawValue("synonyms", new RawValue(rules.json()));
-        });
+        read ->
+            answer(
+                read,
+                json -> {
+                  SynonymRules rules = read.config().synonyms();
+                  json.put("since", rules.since())
+                      .putRawValue("synonyms", new RawValue(rules.json()));
+                }));
   }
 
   /**
@@ -71,32 +79,27 @@ public final class ConfigHandler {
         });
   }
 
-  private void answer(
-      Exchange exchange,
-      UnaryOperator<ReadConsistency> widen,
-      BiConsumer<PinnedRead, ObjectNode> members) {
+  private void pin(
+      Exchange exchange, UnaryOperator<ReadConsistency> widen, Consumer<PinnedRead> work) {
     Arguments arguments = Arguments.of(exchange);
     ReadConsistency terms =
         widen.apply(ConsistencyParser.take(arguments, null, /* newest= */ false));
     arguments.refuseRest();
-    PinnedRead.start(
-        service,
-        exchange,
-        terms,
-        read -> {
-          Token snapshot = read.token();
-          ObjectNode json =
-              Json.MAPPER
-                  .createObjectNode()
-                  .put("snapshot", snapshot.seq())
-                  .put("token", snapshot.encode());
-          members.accept(read, json);
-          read.answer(Response.json(json));
-        });
+    PinnedRead.start(service, exchange, terms, work);
   }
 
-  private static void describe(PinnedRead read, ObjectNode json) {
-    Config config = read.config();
+  private static void answer(PinnedRead read, Consumer<ObjectNode> members) {
+    Token snapshot = read.token();
+    ObjectNode json =
+        Json.MAPPER
+            .createObjectNode()
+            .put("snapshot", snapshot.seq())
+            .put("token", snapshot.encode());
+    members.accept(json);
+    read.answer(Response.json(json));
+  }
+
+  private static void describe(Config config, Census census, ObjectNode json) {
     Limits limits = config.limits();
     json.putObject("limits")
         .put("max_lag_ms", limits.maxLag().toMillis())
@@ -114,26 +117,23 @@ public final class ConfigHandler {
     }
     json.set("schema", Json.MAPPER.readTree(config.schema()));
     json.put("schema_since", config.schemaSince());
-    json.put(
-        "has_versions",
-        limits.floor().value() > 0
-            || read.versions().stream().anyMatch(rows -> rows.liveCount() > 0));
+    json.put("has_versions", limits.floor().value() > 0 || census.versionRows() > 0);
     json.putNull("adding").putNull("reindex");
     if (config.nextSchema() != null) {
-      describeNextSchema(Json.MAPPER.readTree(config.nextSchema()), read, json);
+      describeNextSchema(Json.MAPPER.readTree(config.nextSchema()), census, json);
     }
   }
 
-  private static void describeNextSchema(JsonNode next, PinnedRead read, ObjectNode json) {
-    long listings = read.index().segments().stream().mapToLong(LiveSegment::liveCount).sum();
+  private static void describeNextSchema(JsonNode next, Census census, ObjectNode json) {
+
     json.putObject("reindex")
-        .put("listings", listings)
-        .put("listings_left", read.listingsToIndex())
+        .put("listings", census.listings())
+        .put("listings_left", census.listingsToIndex())
         .set("schema", next);
     ObjectNode added = next.withObjectProperty("fields").deepCopy();
     added.remove(json.path("schema").path("fields").propertyNames());
     if (!added.isEmpty()) {
-      json.putObject("adding").put("listings_left", read.listingsToIndex()).set("fields", added);
+      json.putObject("adding").put("listings_left", census.listingsToIndex()).set("fields", added);
     }
   }
 }

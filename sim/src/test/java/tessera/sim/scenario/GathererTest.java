@@ -101,9 +101,7 @@ class GathererTest extends Scenario {
     assertThat(get(gatherer, id, patiently(cluster.save(id).token()))).isEqualTo(FOUND);
     drop(sentBy(gatherer).and(sentTo(all(cluster.partition(1)))).and(sentTo(trailing).negate()));
     cluster.runFor(ofMillis(1500));
-    assertThat(get(gatherer, id, NEWEST))
-        .as("a listing once shown")
-        .isIn("unavailable", "too_stale");
+    assertThat(get(gatherer, id, NEWEST)).as("a listing once shown").isEqualTo("lagging");
   }
 
   @Test

@@ -30,6 +30,10 @@ public final class Responder {
 
     private static final List<Kind> ALL = List.of(values());
 
+    static Kind read(MessageReader ask) {
+      return ALL.get(ask.smallCount(ALL.size() - 1));
+    }
+
     MessageWriter start() {
       return new MessageWriter().count(ALL.indexOf(this));
     }
@@ -45,11 +49,17 @@ public final class Responder {
       BytesRefBuilder reply) {
     MessageReader in = new MessageReader(ask);
     MessageWriter out = new MessageWriter(reply);
-    switch (Kind.ALL.get(in.smallCount(Kind.ALL.size() - 1))) {
+    switch (Kind.read(in)) {
       case LISTINGS -> ListingGather.reply(view, buffers.hitWriter, in, out);
       case SEARCH -> new PartitionSearch(view, in, buffers, context).reply(out);
       case DECISIONS -> DecisionGather.reply(view, buffers.batch, in, context, out);
     }
+  }
+
+  /** The request that an ask is part of, for a log. */
+  public static String describe(byte[] ask) {
+    MessageReader in = new MessageReader(ask);
+    return Kind.read(in) == Kind.LISTINGS ? "a get" : in.text();
   }
 
   /** A request as its asks carry it. Each partition parses it again. */
