@@ -25,6 +25,7 @@ import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
+import tessera.store.id.LogPosition;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** How the groups of a partitioned cluster form, find each other and are operated. */
@@ -126,11 +127,11 @@ class GroupsTest extends Scenario {
   void aPartitionWhoseFirstEpochIsLaterThanThePrimarysServesAtOnce() {
     cluster = new Cluster(world, TWO_PARTITIONS);
     SimulatedGroup early = cluster.partition(0);
-    var unanswered = drop(carrying(Message.Fenced.class));
     early.machines().forEach(Machine::start);
-    cluster.await("the first claim has failed", () -> early.roster().epoch().value() > 1);
-    unanswered.lift();
+    cluster.await("a node claims the first epoch", () -> early.roster().candidate() != null);
+    cluster.machine(early.roster().candidate()).restart();
     cluster.await("it has a builder", () -> early.roster().primary().isPresent());
+    assertThat(early.leader().store().epochAt(LogPosition.START.next()).value()).isGreaterThan(1);
     cluster.runFor(ofSeconds(1));
 
     cluster.machines().forEach(Machine::start);
