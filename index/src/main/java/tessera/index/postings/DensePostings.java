@@ -1,12 +1,14 @@
 package tessera.index.postings;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.io.SegmentOutput;
 
@@ -108,6 +110,29 @@ public final class DensePostings extends ListedPostings {
       case NONE, KEYWORD -> Arrays.fill(words, 0, count, 0);
       case SOME -> and(headlineOffset, firstWord, words, count, 0);
       case ALL -> and(offset, firstWord, words, count, 0);
+    }
+  }
+
+  @Override
+  void orMembers(int firstWord, int count, long[] words, long @Nullable [] inHeadline) {
+    Objects.checkFromIndexSize(firstWord, count, wordCount(segmentSize));
+    decodeBits(offset + (long) firstWord * Long.BYTES, words, count);
+    if (inHeadline != null) {
+      decodeBits(headlineOffset + (long) firstWord * Long.BYTES, inHeadline, count);
+    }
+  }
+
+  private void decodeBits(long start, long[] words, int count) {
+    MemorySegment memory = bytes.memory();
+    int i = 0;
+    for (; i < WORDS.loopBound(count); i += WORDS.length()) {
+      long at = start + (long) i * Long.BYTES;
+      LongVector.fromMemorySegment(WORDS, memory, at, ByteOrder.LITTLE_ENDIAN)
+          .or(LongVector.fromArray(WORDS, words, i))
+          .intoArray(words, i);
+    }
+    for (; i < count; i++) {
+      words[i] |= bytes.longAt(start + (long) i * Long.BYTES);
     }
   }
 

@@ -1,6 +1,7 @@
 package tessera.index.postings;
 
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 import tessera.index.io.Varints;
 
 /**
@@ -69,6 +70,13 @@ public final class InlinePostings extends Postings {
       }
     }
     return count;
+  }
+
+  @Override
+  public void orWords(int firstWord, int count, long[] words, long @Nullable [] inHeadline) {
+    for (int i = 0; i < size; i++) {
+      PostingList.setBits(postings[i], firstWord, count, words, inHeadline);
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package tessera.index.postings;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.index.io.BlockBatch;
 import tessera.index.io.CheckedBytes;
 
@@ -118,6 +119,17 @@ public abstract sealed class ListedPostings extends Postings permits DensePostin
       case ALL -> decode(from, to, batch, limit);
     };
   }
+
+  @Override
+  public final void orWords(int firstWord, int count, long[] words, long @Nullable [] inHeadline) {
+    orMembers(firstWord, count, words, headline == Headline.SOME ? inHeadline : null);
+    if (inHeadline != null && headline == Headline.ALL) {
+      orMembers(firstWord, count, inHeadline, null);
+    }
+  }
+
+  /** As {@link #orWords}, going by the headline bits. */
+  abstract void orMembers(int firstWord, int count, long[] words, long @Nullable [] inHeadline);
 
   abstract int decodeByHeadlineBits(int from, int to, int[] batch, int limit);
 

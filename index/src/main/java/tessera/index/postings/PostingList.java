@@ -1,6 +1,7 @@
 package tessera.index.postings;
 
 import java.lang.foreign.Arena;
+import org.jspecify.annotations.Nullable;
 import tessera.index.io.OffHeapInts;
 
 /**
@@ -25,6 +26,19 @@ public final class PostingList {
 
   public static int headlineBitOf(int posting) {
     return posting & 1;
+  }
+
+  /** As {@link Postings#orWords}, for one posting, which may lie outside the words. */
+  public static void setBits(
+      int posting, int firstWord, int count, long[] words, long @Nullable [] inHeadline) {
+    int doc = docOf(posting);
+    int word = (doc >>> 6) - firstWord;
+    if (word >= 0 && word < count) {
+      words[word] |= 1L << doc;
+      if (inHeadline != null) {
+        inHeadline[word] |= (long) headlineBitOf(posting) << doc;
+      }
+    }
   }
 
   public int size() {

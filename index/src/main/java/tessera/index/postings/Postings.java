@@ -1,5 +1,6 @@
 package tessera.index.postings;
 
+import org.jspecify.annotations.Nullable;
 import tessera.index.io.CheckedBytes;
 
 /** The docs in one segment that have a term, deleted or not. Never empty. Immutable. */
@@ -66,6 +67,14 @@ public abstract sealed class Postings permits InlinePostings, ListedPostings {
   public void andHeadlineWords(int firstWord, long[] words, int count) {
     throw new IllegalStateException("the list is not dense");
   }
+
+  /**
+   * Sets the bits of members, in words laid out as for {@link #andWords}. Any list can.
+   *
+   * @param inHeadline gets those of the members that have the word in a headline field
+   */
+  public abstract void orWords(
+      int firstWord, int count, long[] words, long @Nullable [] inHeadline);
 
   /**
    * Loads the cache lines that its first use will read, and returns a sum to {@link

@@ -2,6 +2,7 @@ package tessera.index.postings;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.io.SegmentOutput;
@@ -22,6 +23,9 @@ public final class SparsePostings extends ListedPostings {
 
   /** With fewer members than this to a window, directory entries cost more than wide members. */
   private static final int MIN_MEMBERS_PER_WINDOW = 4;
+
+  /** A long that is read from any bit on has at least so many. */
+  private static final int BITS_PER_READ = Long.SIZE - Byte.SIZE;
 
   private static final int DOUBT = Integer.MIN_VALUE;
 
@@ -125,6 +129,50 @@ public final class SparsePostings extends ListedPostings {
       }
     }
     return count;
+  }
+
+  @Override
+  void orMembers(int firstWord, int count, long[] words, long @Nullable [] inHeadline) {
+    int from = firstWord << 6;
+    int end = countBelow((int) Math.min(segmentSize, (long) (firstWord + count) << 6));
+    for (int index = countBelow(from), window = from >>> WINDOW_SHIFT; index < end; window++) {
+      int windowEnd = wide ? end : Math.min(end, countBelowWindow(window + 1));
+      int base = (wide ? 0 : window << WINDOW_SHIFT) - from;
+      decodeBits(index, windowEnd, base, words);
+      if (inHeadline != null) {
+        decodeHeadlineBits(index, windowEnd, base, inHeadline);
+      }
+      index = windowEnd;
+    }
+  }
+
+  /** For each member between two indexes, sets the bit at the base plus that member. */
+  private void decodeBits(int first, int end, int base, long[] words) {
+    int index = first;
+    for (; !wide && index + 4 <= end; index += 4) {
+      long four = bytes.longAt(membersOffset + (long) index * Short.BYTES);
+      setBit(base + (char) four, words);
+      setBit(base + (char) (four >>> 16), words);
+      setBit(base + (char) (four >>> 32), words);
+      setBit(base + (char) (four >>> 48), words);
+    }
+    for (; index < end; index++) {
+      setBit(base + member(index), words);
+    }
+  }
+
+  private void decodeHeadlineBits(int first, int end, int base, long[] words) {
+    for (int index = first; index < end; index += BITS_PER_READ) {
+      long bits = bytes.longAt(headlineOffset + (index >>> 3)) >>> (index & 7);
+      bits &= (1L << Math.min(BITS_PER_READ, end - index)) - 1;
+      for (; bits != 0; bits &= bits - 1) {
+        setBit(base + member(index + Long.numberOfTrailingZeros(bits)), words);
+      }
+    }
+  }
+
+  private static void setBit(int bit, long[] words) {
+    words[bit >>> 6] |= 1L << bit;
   }
 
   @Override
@@ -335,7 +383,7 @@ public final class SparsePostings extends ListedPostings {
       return doc <= 0 ? 0 : size;
     }
     int low = bucketStart(doc >>> shift);
-    int high = bucketStart((doc >>> shift) + 1);
+    int high = doc >>> shift << shift == doc ? low : bucketStart((doc >>> shift) + 1);
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (member(middle) < asMember(doc)) {

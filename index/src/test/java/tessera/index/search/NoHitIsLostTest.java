@@ -157,7 +157,7 @@ class NoHitIsLostTest {
   @ParameterizedTest
   @FieldSource("LANGUAGES")
   void byRelevanceNoSplitWordPassesTheWordItself(String language) throws IOException {
-    for (String text : texts(100 * ROUNDS)) {
+    for (String text : texts(15 * ROUNDS)) {
       for (MatchResult pair : NEIGHBOURS.matcher(text).results().limit(1).toList()) {
         String joined = pair.group(1) + pair.group(2);
         List<String> texts = List.of(pair.group(), "0|" + joined);

@@ -8,17 +8,18 @@ import tessera.index.search.plan.Plan;
 import tessera.index.search.request.SearchAfter;
 
 /**
- * A page of near matches, in order of {@linkplain tessera.index.search.fuzzy.SegmentTerms grade}
- * and then in rank order. Each part is read until its least grade, at the doc reached, could no
- * longer get onto the page.
+ * A page of near matches, in order of {@linkplain tessera.index.search.fuzzy.Grade grade} and then
+ * in rank order. Each part is read until its least grade could no longer get onto the page.
  */
 public final class GradedPage {
-  private final TopHits best;
+  private final TopGrades best;
   private final DocBatch batch;
+  private final int firstWant;
 
   public GradedPage(int limit, DocBatch batch) {
-    best = new TopHits(limit);
+    best = new TopGrades(limit);
     this.batch = batch;
+    firstWant = Math.clamp(limit, DocBatch.FIRST_WANT, DocBatch.CAPACITY);
   }
 
   /**
@@ -33,7 +34,7 @@ public final class GradedPage {
     for (MatchTiers.Near part : parts) {
       scan(part, after);
     }
-    return best.drain();
+    return best.inOrder();
   }
 
   private void scan(MatchTiers.Near part, @Nullable SearchAfter after) {
@@ -41,18 +42,15 @@ public final class GradedPage {
     Hit start = after == null ? new Hit(0, false, plan.live(), -1) : Hit.markOf(after, plan.live());
     long leastKey = Math.max(part.leastGrade(), start.key());
     int[] grades = batch.aside().scores;
-    int want = DocBatch.FIRST_WANT;
-    int next = plan.start();
-    while (next < plan.end() && !best.isClosedFrom(new Hit(leastKey, false, plan.live(), next))) {
-      next = part.matches().read(next, plan.end(), want, batch);
+    best.startRun(plan.live());
+    int want = firstWant;
+    for (int next = plan.start(); next < plan.end() && leastKey <= best.worst(); ) {
+      next = part.wording().readGraded(part.matches(), part.missing(), next, want, best.worst());
       want = DocBatch.nextWant(want);
-      part.wording().grade(part.missing(), best.worstKey());
       for (int i = 0; i < batch.count; i++) {
-        if (grades[i] <= best.worstKey() && grades[i] >= start.key()) {
-          Hit hit = new Hit(grades[i], false, plan.live(), batch.docs[i]);
-          if (hit.compareTo(start) > 0) {
-            best.offer(hit);
-          }
+        int grade = grades[i];
+        if (grade <= best.worst() && grade >= start.key() + (batch.docs[i] > start.doc() ? 0 : 1)) {
+          best.add(batch.docs[i], grade);
         }
       }
     }

@@ -144,8 +144,10 @@ final class QueryExpansion {
   List<SegmentTerms> segments() {
     if (byPlace.isEmpty() && segments.isEmpty()) {
       makeTerms();
+      int wanted = Math.max(MatchTiers.ENOUGH, matchOptions.candidates());
+      LevelSurvey survey = new LevelSurvey(view, distinct.size(), wanted, batch);
       for (LiveSegment live : view.segments()) {
-        segments.add(new SegmentTerms(live, segments.size(), distinct, batch, context));
+        segments.add(new SegmentTerms(live, segments.size(), distinct, survey, batch, context));
       }
     }
     return segments;

@@ -83,22 +83,19 @@ final class QueryTerm {
     return exact.holdersIn(index, batch);
   }
 
-  /** Adds those that have it with a typo. If there are none, returns {@code exactly} itself. */
-  UnionPostings looselyIn(int index, UnionPostings exactly, DocBatch batch) {
-    UnionPostings holders = exactly;
+  /** Adds those that have it with a typo, or in any way that counts as one. */
+  void addInexact(UnionPostings holders, int index, DocBatch batch) {
     if (standIn != null) {
-      holders = exactly.copy();
       standIn.exact.addTo(holders, index, batch);
-      holders = standIn.looselyIn(index, holders, batch);
+      standIn.addInexact(holders, index, batch);
     }
-    if (nearStarts != null || guessed.mayBeIn(index)) {
-      holders = holders.copy();
-      guessed.addTo(holders, index, batch);
-      if (nearStarts != null) {
-        nearStarts.addLater(holders, index);
-      }
+    guessed.addTo(holders, index, batch);
+    if (nearStarts != null) {
+      nearStarts.addLater(holders, index);
     }
-    return mayHaveTypos ? slips(batch).with(holders, index) : holders;
+    if (mayHaveTypos) {
+      slips(batch).addTo(holders, index);
+    }
   }
 
   /**

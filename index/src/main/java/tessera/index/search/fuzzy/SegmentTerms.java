@@ -1,16 +1,22 @@
 package tessera.index.search.fuzzy;
 
+import static tessera.index.search.fuzzy.Grade.MISSING_WORD;
+import static tessera.index.search.fuzzy.Grade.OUTSIDE_HEADLINE;
+import static tessera.index.search.fuzzy.Grade.TYPO;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
-import org.apache.lucene.util.IntsRef;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
-import tessera.index.postings.PostingList;
+import tessera.index.search.plan.Clause;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.DocFilter;
+import tessera.index.search.plan.Matches;
+import tessera.index.search.plan.Plan;
 import tessera.index.search.plan.Requirement;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.search.plan.UnionScratch;
@@ -19,35 +25,18 @@ import tessera.index.segment.LiveSegment;
 /**
  * The sought words in one segment: who has each, and how near a listing comes to having them all.
  * Each word is looked up when first needed.
- *
- * <p>A listing's <i>grade</i> puts near matches in order, least first: by words missing, then by
- * whether a word needs a typo, then by words outside the headline, then by letters missing. Long
- * words tend to be rare ones, and their length depends on no other listing.
  */
 public final class SegmentTerms {
 
   /**
    * The words that the segment may have, rarest first: their places in the query, and who has them.
    */
-  private record Present(List<Integer> numbers, List<UnionPostings> holders) {}
-
-  // Rough costs, in members read.
-  private static final int COST_PER_PLAN = 4_000;
-  private static final int COST_PER_PROBE = 8;
+  private record Present(int[] numbers, List<UnionPostings> holders) {}
 
   private static final int WORDS_PER_YIELD_POINT = 16;
 
   /** Seeing whether so few have all the parts of a guess costs less than finding other words. */
   private static final int FEW_HOLDERS = 32;
-
-  // A grade's parts. Each is more than all that a query can add up to in the parts before it.
-  static final int OUTSIDE_HEADLINE = 1 << 13;
-  static final int TYPO = 1 << 20;
-  static final int MISSING_WORD = 1 << 21;
-
-  // A score counts letters, words in the headline and exact words.
-  private static final int HEADLINE_SHIFT = 16;
-  private static final int EXACT_SHIFT = 24;
 
   final LiveSegment live;
 
@@ -55,27 +44,32 @@ public final class SegmentTerms {
   private final int index;
 
   private final List<QueryTerm> words;
+  private final LevelSurvey survey;
   private final DocBatch batch;
   private final SearchContext context;
   private final @Nullable UnionPostings[] exact;
+  private final @Nullable UnionPostings[] inexact;
   private final @Nullable UnionPostings[] loose;
   private final @Nullable UnionPostings[] guessed;
   private final int allLetters;
   private @Nullable Present present;
-  private boolean isGauged;
-  private @Nullable WordCounts counts;
-
-  /** About what the plans for listings that lack words have cost so far, in members read. */
-  private long spent;
+  private @Nullable PartialMatches partial;
 
   SegmentTerms(
-      LiveSegment live, int index, List<QueryTerm> words, DocBatch batch, SearchContext context) {
+      LiveSegment live,
+      int index,
+      List<QueryTerm> words,
+      LevelSurvey survey,
+      DocBatch batch,
+      SearchContext context) {
     this.index = index;
     this.context = context;
     this.live = live;
     this.words = words;
     this.batch = batch;
     exact = new UnionPostings[words.size()];
+    this.survey = survey;
+    inexact = new UnionPostings[words.size()];
     loose = new UnionPostings[words.size()];
     guessed = new UnionPostings[words.size()];
     int letters = 0;
@@ -140,49 +134,150 @@ public final class SegmentTerms {
    */
   void near(int missing, BiConsumer<Requirement, Integer> requirements) {
     if (missing > 0) {
-      lacking(missing, requirements);
+      Clause level = partial().level(missing);
+      if (level.size() > 0) {
+        requirements.accept(
+            new Requirement(List.of(), List.of(), List.of(level)), missing * MISSING_WORD);
+      }
     } else if (hasOnlyGuesses()) {
       byFirstGuess(requirements);
-    } else if (mayHaveAll() && !Arrays.equals(exact, loose) && hasLead(present().holders)) {
+    } else if (mayHaveAll() && !Arrays.equals(exact, loose) && hasLead(present())) {
       Requirement exactly = allExactly();
-      List<DocFilter> inexact = exactly == null ? List.of() : List.of(notAll(exactly.words()));
-      requirements.accept(
-          new Requirement(present().holders, inexact), TYPO | leastGrade(0, words.size()));
+      List<DocFilter> needsTypo = exactly == null ? List.of() : List.of(notAll(exactly.words()));
+      requirements.accept(new Requirement(present(), needsTypo), leastGradeWithAll());
     }
   }
 
   /**
-   * Leaves in the aside's scores the grades of the batch, which all lack this many words. It may
-   * drop docs whose grade is past the worst that is wanted.
+   * As {@link Matches#read} to their end, for those of one of {@link #near}'s demands. The aside's
+   * scores get their {@linkplain Grade grades}, and any past the worst that is wanted are dropped.
    */
-  public void grade(int missing, long worst) {
-    UnionScratch aside = batch.aside();
-    int held = words.size() - missing;
-    // Without a word lacking, every near match has a typo.
-    long mayBeOutside = (worst - (missing > 0 ? missing * MISSING_WORD : TYPO)) / OUTSIDE_HEADLINE;
-    Arrays.fill(aside.scores, 0, batch.count, 0);
-    for (int word = 0; word < words.size() && batch.count > 0; word++) {
-      aside.score(loose(word)::keepHeadline, batch.docs, batch.count, 1 << HEADLINE_SHIFT);
-      long needed = Math.min(held + 1, held - mayBeOutside - (words.size() - 1 - word));
-      batch.count = needed > 0 ? keepScoring((int) needed << HEADLINE_SHIFT) : batch.count;
+  public int readGraded(Matches matches, int missing, int from, int want, int worst) {
+    Plan plan = matches.plan;
+    if (missing > 0 && plan.isLedBy(partial().level(missing))) {
+      int next = partial().level(missing).readGraded(from, plan.end(), want, worst);
+      batch.keepScored((docs, count) -> DocFilter.keepAll(plan.filters(), docs, count));
+      return next;
     }
-    for (int word = 0; missing > 0 && word < words.size() && batch.count > 0; word++) {
-      boolean alike = exact(word).equals(loose(word));
-      int points = words.get(word).letters() + (alike ? 1 << EXACT_SHIFT : 0);
-      aside.score(loose(word), batch.docs, batch.count, points);
-      if (!alike) {
-        aside.score(exact(word), batch.docs, batch.count, 1 << EXACT_SHIFT);
+    int next = matches.read(from, plan.end(), want, batch);
+    if (missing > 0) {
+      gradeByProbing(missing);
+      return next;
+    }
+    // Without a word lacking, every near match has a typo.
+    Arrays.fill(batch.aside().scores, 0, batch.count, TYPO + words.size() * OUTSIDE_HEADLINE);
+    for (int word = 0; word < words.size() && batch.count > 0; word++) {
+      batch.aside().score(loose(word)::keepHeadline, batch.docs, batch.count, -OUTSIDE_HEADLINE);
+      batch.keepScoring(
+          0, Math.min(worst, MISSING_WORD) + (words.size() - 1 - word) * OUTSIDE_HEADLINE);
+    }
+    return next;
+  }
+
+  /** Keeps those of the batch that lack no more than so many words, and grades them. */
+  void gradeByProbing(int mostMissing) {
+    UnionScratch aside = batch.aside();
+    int[] numbers = bySize().numbers;
+    Arrays.fill(aside.scores, 0, batch.count, gradeOfNone());
+    for (int i = 0; i < numbers.length; i++) {
+      aside.score(loose(numbers[i]), batch.docs, batch.count, Grade.ofHaving(letters(numbers[i])));
+      batch.keepScoring(0, Grade.worstLacking(mostMissing + numbers.length - 1 - i));
+    }
+    for (int word : numbers) {
+      aside.score(loose(word)::keepHeadline, batch.docs, batch.count, -OUTSIDE_HEADLINE);
+      if (!inexact(word).isEmpty()) {
+        DocFilter needsTypo =
+            (docs, count) -> batch.keepRejected(exact(word), docs, inexact(word).keep(docs, count));
+        aside.flag(needsTypo, batch.docs, batch.count, TYPO);
       }
     }
-    int letters = missing > 0 ? allLetters : 0;
-    for (int i = 0; i < batch.count; i++) {
-      int score = aside.scores[i];
-      aside.scores[i] =
-          missing * MISSING_WORD
-              + (score >>> EXACT_SHIFT < held ? TYPO : 0)
-              + (held - ((score >>> HEADLINE_SHIFT) & 0xFF)) * OUTSIDE_HEADLINE
-              + (letters - (score & 0xFFFF));
+  }
+
+  int wordCount() {
+    return words.size();
+  }
+
+  int letters(int word) {
+    return words.get(word).letters();
+  }
+
+  /** That of a listing with none of the words. */
+  int gradeOfNone() {
+    return words.size() * MISSING_WORD + allLetters;
+  }
+
+  /** Who has each of the words that the segment may have, rarest first. */
+  List<UnionPostings> present() {
+    return bySize().holders;
+  }
+
+  /**
+   * Some short lists that hold every listing that has a grade, or a better one and as many words.
+   * For the worst grade of a level, they hold those with more words too.
+   */
+  UnionPostings cover(int worst) {
+    int held = words.size() - Grade.wordsMissing(worst);
+    UnionPostings ofExact = rarest(this::exact, held);
+    UnionPostings any = Grade.hasTypo(worst) ? rarest(this::loose, held) : ofExact;
+    int[] needed = Grade.wordsOutside(worst) == 0 ? wordsThatAddLetters(worst) : null;
+    if (needed == null) {
+      return any;
     }
+    UnionPostings longer = emptyUnion();
+    for (int word : needed) {
+      longer.addAll(Grade.hasTypo(worst) ? loose(word) : exact(word));
+    }
+    if (Grade.hasTypo(worst)) {
+      longer.addAll(ofExact);
+    }
+    return longer.size() < any.size() ? longer : any;
+  }
+
+  /**
+   * A listing that lacks as many words as a grade says, and no more letters, has one of these. Null
+   * if it is enough to have the commonest words.
+   */
+  int @Nullable [] wordsThatAddLetters(int grade) {
+    int[] numbers = bySize().numbers;
+    int firstCommon = Math.max(0, numbers.length - words.size() + Grade.wordsMissing(grade));
+    int lacked = allLetters;
+    int shortest = Integer.MAX_VALUE;
+    for (int i = firstCommon; i < numbers.length; i++) {
+      lacked -= letters(numbers[i]);
+      shortest = Math.min(shortest, letters(numbers[i]));
+    }
+    if (lacked <= Grade.lettersMissing(grade)) {
+      return null;
+    }
+    int[] longer = new int[firstCommon];
+    int count = 0;
+    for (int i = 0; i < firstCommon; i++) {
+      if (letters(numbers[i]) > shortest) {
+        longer[count++] = numbers[i];
+      }
+    }
+    return Arrays.copyOf(longer, count);
+  }
+
+  /** The fewest words of which any listing with so many has one. */
+  private UnionPostings rarest(IntFunction<UnionPostings> holders, int held) {
+    int[] numbers = inOrderOfSize(holders);
+    UnionPostings all = emptyUnion();
+    for (int i = 0; i <= numbers.length - held; i++) {
+      all.addAll(holders.apply(numbers[i]));
+    }
+    return all;
+  }
+
+  private PartialMatches partial() {
+    if (partial == null) {
+      for (int word = 0; word < words.size(); word++) {
+        loose(word).gauge();
+      }
+      present = null;
+      partial = new PartialMatches(this, survey, batch, context);
+    }
+    return partial;
   }
 
   private boolean hasOnlyGuesses() {
@@ -215,9 +310,9 @@ public final class SegmentTerms {
         }
       }
       if (!all.getLast().isEmpty()) {
-        DocFilter inexact = notAll(List.of(exact(first)));
-        if (mayBeMet(all, inexact)) {
-          requirements.accept(new Requirement(all, List.of(inexact)), TYPO);
+        DocFilter needsGuess = notAll(List.of(exact(first)));
+        if (mayBeMet(all, needsGuess)) {
+          requirements.accept(new Requirement(all, List.of(needsGuess)), TYPO);
         }
       }
     }
@@ -229,75 +324,6 @@ public final class SegmentTerms {
     List<DocFilter> tests = new ArrayList<>(all.subList(1, all.size()));
     tests.add(filter);
     return all.getFirst().mayHaveMemberThatPasses(tests, batch);
-  }
-
-  private int keepScoring(int least) {
-    int[] scores = batch.aside().scores;
-    int kept = 0;
-    for (int i = 0; i < batch.count; i++) {
-      batch.docs[kept] = batch.docs[i];
-      scores[kept] = scores[i];
-      kept += scores[i] >= least ? 1 : 0;
-    }
-    return kept;
-  }
-
-  /**
-   * Plans are quick while few words are given up, and cost more with each. Once they would have
-   * cost as much, every listing's words are counted.
-   */
-  private void lacking(int missing, BiConsumer<Requirement, Integer> requirements) {
-    List<UnionPostings> all = gauged().holders;
-    int held = words.size() - missing;
-    if (held > all.size()) {
-      return;
-    }
-    if (counts == null) {
-      spent += costOfPlans(all.size() - held + 1);
-      if (spent > WordCounts.cost(all, live.segment().size())) {
-        counts = new WordCounts(live, all, batch.aside(), context);
-      }
-    }
-    int[] docs = counts == null ? null : counts.docsWith(held);
-    if (docs == null) {
-      byRarestWord(missing, requirements);
-    } else if (docs.length > 0) {
-      Arrays.setAll(docs, i -> PostingList.posting(docs[i], 0));
-      UnionPostings counted = new UnionPostings(live.segment().size(), batch);
-      counted.addPool(new IntsRef(docs, 0, docs.length));
-      requirements.accept(new Requirement(List.of(counted), List.of()), missing * MISSING_WORD);
-    }
-  }
-
-  /** A candidate is dropped once it lacks too many words, which is sooner with each lead. */
-  private long costOfPlans(int leadCount) {
-    long cost = 0;
-    for (int lead = 0; lead < leadCount; lead++) {
-      long candidates = present().holders.get(lead).size();
-      cost += COST_PER_PLAN + candidates * (1 + COST_PER_PROBE * (leadCount - lead));
-    }
-    return cost;
-  }
-
-  /** One demand for each word that may be a listing's rarest, so that each is led by one word. */
-  private void byRarestWord(int missing, BiConsumer<Requirement, Integer> requirements) {
-    List<UnionPostings> all = present().holders;
-    int held = words.size() - missing;
-    for (int lead = 0; lead + held <= all.size(); lead++) {
-      boolean needsAll = lead + held == all.size();
-      int endOfRequired = needsAll ? all.size() : lead + 1;
-      List<DocFilter> filters = new ArrayList<>(2);
-      if (!needsAll) {
-        filters.add(new MinimumMatch(all.subList(lead + 1, all.size()), held - 1, batch.aside()));
-      }
-      if (lead > 0) {
-        filters.add(new MinimumMatch(all.subList(0, lead), 0, batch.aside()));
-      }
-      int lettersMissing = allLetters - mostLetters(lead, held);
-      requirements.accept(
-          new Requirement(all.subList(lead, endOfRequired), filters),
-          missing * MISSING_WORD + leastGrade(lead, endOfRequired) + lettersMissing);
-    }
   }
 
   /** Finds the lists of the word that a plan would read first, which often saves making one. */
@@ -319,35 +345,34 @@ public final class SegmentTerms {
     return true;
   }
 
-  /** The present words by their true sizes, since any of them may have to lead. */
-  private Present gauged() {
-    if (!isGauged) {
-      for (int word = 0; word < words.size(); word++) {
-        loose(word).gauge();
-      }
-      isGauged = true;
-      present = null;
-    }
-    return present();
-  }
-
-  private Present present() {
+  private Present bySize() {
     if (present == null) {
-      long[] bySize = new long[words.size()];
-      int count = 0;
-      for (int word = 0; word < words.size(); word++) {
-        if (!loose(word).isEmpty()) {
-          bySize[count++] = ((long) loose(word).size() << Integer.SIZE) | word;
-        }
-      }
-      Arrays.sort(bySize, 0, count);
-      present = new Present(new ArrayList<>(count), new ArrayList<>(count));
-      for (int i = 0; i < count; i++) {
-        present.numbers.add((int) bySize[i]);
-        present.holders.add(loose((int) bySize[i]));
+      present = new Present(inOrderOfSize(this::loose), new ArrayList<>(words.size()));
+      for (int word : present.numbers) {
+        present.holders.add(loose(word));
       }
     }
     return present;
+  }
+
+  /** The places of the words that have any holders, rarest first. */
+  private int[] inOrderOfSize(IntFunction<UnionPostings> holders) {
+    int[] numbers = new int[words.size()];
+    int[] sizes = new int[words.size()];
+    int count = 0;
+    for (int word = 0; word < words.size(); word++) {
+      int size = holders.apply(word).size();
+      if (size > 0) {
+        int at = count++;
+        for (; at > 0 && sizes[at - 1] > size; at--) {
+          sizes[at] = sizes[at - 1];
+          numbers[at] = numbers[at - 1];
+        }
+        sizes[at] = size;
+        numbers[at] = word;
+      }
+    }
+    return count == numbers.length ? numbers : Arrays.copyOf(numbers, count);
   }
 
   private DocFilter notAll(List<UnionPostings> all) {
@@ -355,28 +380,16 @@ public final class SegmentTerms {
     return (docs, count) -> batch.keepRejected(hasAll, docs, count);
   }
 
-  /** What having a range of the present words is sure to add to a grade. */
-  private int leastGrade(int from, int to) {
-    int typo = 0;
-    int outside = 0;
-    for (int i = from; i < to; i++) {
-      int word = present().numbers.get(i);
-      typo |= exact(word).isEmpty() ? TYPO : 0;
-      outside += loose(word).mayHaveHeadline() ? 0 : OUTSIDE_HEADLINE;
+  private int leastGradeWithAll() {
+    int grade = TYPO;
+    for (UnionPostings word : present()) {
+      grade += word.mayHaveHeadline() ? 0 : OUTSIDE_HEADLINE;
     }
-    return typo + outside;
+    return grade;
   }
 
-  /** In so many of the present words: one, and others that follow it. */
-  private int mostLetters(int first, int count) {
-    int[] letters = new int[present().numbers.size() - first];
-    Arrays.setAll(letters, i -> words.get(present().numbers.get(first + i)).letters());
-    Arrays.sort(letters, 1, letters.length);
-    int sum = letters[0];
-    for (int i = 1; i < count; i++) {
-      sum += letters[letters.length - i];
-    }
-    return sum;
+  private UnionPostings emptyUnion() {
+    return new UnionPostings(live.segment().size(), batch);
   }
 
   /** What the largest segment holds is the guide to the others, which may never have to look. */
@@ -387,7 +400,7 @@ public final class SegmentTerms {
     return holders;
   }
 
-  private UnionPostings exact(int word) {
+  UnionPostings exact(int word) {
     UnionPostings holders = exact[word];
     if (holders == null) {
       if ((word + 1) % WORDS_PER_YIELD_POINT == 0) {
@@ -409,11 +422,27 @@ public final class SegmentTerms {
     return holders;
   }
 
+  /** Those that have a word in some way that counts as a typo, and perhaps exactly too. */
+  UnionPostings inexact(int word) {
+    UnionPostings holders = inexact[word];
+    if (holders == null) {
+      context.check();
+      holders = emptyUnion();
+      words.get(word).addInexact(holders, index, batch);
+      inexact[word] = measured(holders);
+    }
+    return holders;
+  }
+
   private UnionPostings loose(int word) {
     UnionPostings holders = loose[word];
     if (holders == null) {
-      context.check();
-      holders = measured(words.get(word).looselyIn(index, exact(word), batch));
+      holders = exact(word);
+      if (!inexact(word).isEmpty()) {
+        holders = emptyUnion();
+        holders.addAll(exact(word));
+        holders.addAll(inexact(word));
+      }
       loose[word] = holders;
     }
     return holders;

@@ -29,22 +29,18 @@ final class TypoCandidates extends WordExpansion {
     return terms.contains(Term.word(new BytesRef(word)));
   }
 
-  /** Those who have the word exactly or with a typo: {@code exact} itself if that is the same. */
-  UnionPostings with(UnionPostings exact, int index) {
+  /** Adds the listings of the segment at an index that have any of them. */
+  void addTo(UnionPostings holders, int index) {
     if (count > FEW) {
-      UnionPostings holders = exact.copy();
       addLater(holders, index);
-      return holders;
+      return;
     }
-    UnionPostings holders = null;
     for (int term = 0; term < count; term++) {
       Postings list = finder.postings(index, term);
       if (list != null) {
-        holders = holders == null ? exact.copy() : holders;
         holders.add(list);
       }
     }
-    return holders == null ? exact : holders;
   }
 
   @Override

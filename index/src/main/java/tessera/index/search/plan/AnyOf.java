@@ -49,7 +49,8 @@ final class AnyOf implements Clause {
   /** As {@link Postings#andWords}. */
   void andWords(int firstWord, long[] words, int count) {
     long[] members = batch.spareBits;
-    union().readBits(firstWord, members, count);
+    Arrays.fill(members, 0, count, 0);
+    union().orWords(firstWord, count, members, null);
     for (int i = 0; i < count; i++) {
       words[i] &= members[i];
     }

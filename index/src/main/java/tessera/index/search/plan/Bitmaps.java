@@ -2,9 +2,6 @@ package tessera.index.search.plan;
 
 import java.util.Arrays;
 import java.util.List;
-import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 import tessera.index.SearchContext;
 import tessera.index.postings.Postings;
 
@@ -17,7 +14,7 @@ import tessera.index.postings.Postings;
  */
 record Bitmaps(List<Postings> lists, List<Postings> inHeadline, List<Mask> masks, int segmentSize)
     implements Clause {
-  private static final VectorSpecies<Long> WORDS = LongVector.SPECIES_PREFERRED;
+
   private static final int MAX_STEPS = 8;
 
   @Override
@@ -35,7 +32,7 @@ record Bitmaps(List<Postings> lists, List<Postings> inHeadline, List<Mask> masks
       int firstWord = next >>> 6;
       int end = (int) Math.min(to, (long) (firstWord + wanted) << 6);
       int wordCount = intersect(next, end, batch.bits);
-      int listed = list(firstWord, wordCount, batch);
+      int listed = batch.addBits(batch.bits, firstWord, wordCount);
       if (listed < wordCount) {
         return (firstWord + listed) << 6;
       }
@@ -118,36 +115,5 @@ record Bitmaps(List<Postings> lists, List<Postings> inHeadline, List<Mask> masks
       count += Long.bitCount(bits[i]);
     }
     return count;
-  }
-
-  /** Adds the docs of as many words as surely fit, and returns how many words those are. */
-  private static int list(int firstWord, int wordCount, DocBatch batch) {
-    int count = batch.count;
-    for (int group = 0; group < wordCount; group += Long.SIZE) {
-      long occupied =
-          occupied(batch.bits, group) & (-1L >>> Math.max(0, group + Long.SIZE - wordCount));
-      for (; occupied != 0; occupied &= occupied - 1) {
-        int i = group + Long.numberOfTrailingZeros(occupied);
-        if (count > DocBatch.CAPACITY - Long.SIZE) {
-          batch.count = count;
-          return i;
-        }
-        for (long word = batch.bits[i]; word != 0; word &= word - 1) {
-          batch.docs[count++] = ((firstWord + i) << 6) + Long.numberOfTrailingZeros(word);
-        }
-      }
-    }
-    batch.count = count;
-    return wordCount;
-  }
-
-  /** A bit for each of 64 words that is not 0. Where common words have few matches, most are. */
-  private static long occupied(long[] bits, int first) {
-    long occupied = 0;
-    for (int i = 0; i < Long.SIZE; i += WORDS.length()) {
-      LongVector words = LongVector.fromArray(WORDS, bits, first + i);
-      occupied |= words.compare(VectorOperators.NE, 0).toLong() << i;
-    }
-    return occupied;
   }
 }

@@ -2,6 +2,9 @@ package tessera.index.search.plan;
 
 import java.util.ArrayList;
 import java.util.List;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +15,8 @@ public final class DocBatch {
 
   /** How many candidates a scan asks for at first. It doubles that while it needs more. */
   public static final int FIRST_WANT = 32;
+
+  private static final VectorSpecies<Long> WORDS = LongVector.SPECIES_PREFERRED;
 
   public final int[] docs = new int[CAPACITY];
   public int count;
@@ -96,8 +101,68 @@ public final class DocBatch {
     return first;
   }
 
+  /**
+   * Adds the docs of as many words as surely fit, and returns how many words those are. The array's
+   * length is a multiple of 64.
+   */
+  public int addBits(long[] words, int firstWord, int wordCount) {
+    int next = count;
+    for (int group = 0; group < wordCount; group += Long.SIZE) {
+      long occupied = occupied(words, group) & (-1L >>> Math.max(0, group + Long.SIZE - wordCount));
+      for (; occupied != 0; occupied &= occupied - 1) {
+        int i = group + Long.numberOfTrailingZeros(occupied);
+        if (next > CAPACITY - Long.SIZE) {
+          count = next;
+          return i;
+        }
+        for (long word = words[i]; word != 0; word &= word - 1) {
+          docs[next++] = ((firstWord + i) << 6) + Long.numberOfTrailingZeros(word);
+        }
+      }
+    }
+    count = next;
+    return wordCount;
+  }
+
+  /** A bit for each of 64 words that is not 0. Where common words have few matches, most are. */
+  private static long occupied(long[] bits, int first) {
+    long occupied = 0;
+    for (int i = 0; i < Long.SIZE; i += WORDS.length()) {
+      LongVector words = LongVector.fromArray(WORDS, bits, first + i);
+      occupied |= words.compare(VectorOperators.NE, 0).toLong() << i;
+    }
+    return occupied;
+  }
+
+  /** Keeps, with their scores in the aside, the docs whose score is in a range. */
+  public void keepScoring(int least, int most) {
+    int[] scores = aside().scores;
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int score = scores[i];
+      docs[kept] = docs[i];
+      scores[kept] = score;
+      kept += ~((score - least) | (most - score)) >>> (Integer.SIZE - 1);
+    }
+    count = kept;
+  }
+
+  /** Keeps, with their scores in the aside, the docs that pass a filter. */
+  public void keepScored(DocFilter filter) {
+    int[] scores = aside().scores;
+    int[] passed = aside().passing(filter, docs, count);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int doc = docs[i];
+      docs[kept] = doc;
+      scores[kept] = scores[i];
+      kept += doc == passed[kept] ? 1 : 0;
+    }
+    count = kept;
+  }
+
   /** As {@link Clause#read}, from some ascending docs. */
-  int copy(int[] source, int sourceCount, int from, int to, int want) {
+  public int copy(int[] source, int sourceCount, int from, int to, int want) {
     int first = from == 0 ? 0 : lowerBound(source, 0, sourceCount, from);
     int available = lowerBound(source, first, sourceCount, to) - first;
     count = Math.min(want, available);

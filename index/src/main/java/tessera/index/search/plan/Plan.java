@@ -195,6 +195,11 @@ public record Plan(
             : 0);
   }
 
+  /** Whether the matches are the members of this clause that pass the filters. */
+  public boolean isLedBy(Clause clause) {
+    return clause.equals(lead instanceof AdaptiveLead adaptive ? adaptive.lead : lead);
+  }
+
   /** Keeps, of any docs, the matches that pass a filter. */
   public int keepMatches(int[] docs, int count, DocFilter also) {
     return DocFilter.keepAll(filters, docs, also.keep(docs, lead.keep(docs, count)));

@@ -122,6 +122,7 @@ public final class Planner {
       lists.add(list);
     }
     RequiredLists opened = RequiredLists.of(live, lists.toArray(new Postings[0]), wordCount, null);
+    requirement.clauses().forEach(planner::addClause);
     return planner.plan(query, opened, unions, requirement.filters());
   }
 

@@ -6,5 +6,11 @@ import java.util.List;
  * What a listing must have, besides what the request's filters ask.
  *
  * @param filters further tests
+ * @param clauses further tests that may lead a plan
  */
-public record Requirement(List<UnionPostings> words, List<DocFilter> filters) {}
+public record Requirement(
+    List<UnionPostings> words, List<DocFilter> filters, List<Clause> clauses) {
+  public Requirement(List<UnionPostings> words, List<DocFilter> filters) {
+    this(words, filters, List.of());
+  }
+}

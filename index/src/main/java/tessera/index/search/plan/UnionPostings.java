@@ -72,7 +72,7 @@ public final class UnionPostings implements Clause {
   /** The {@linkplain PostingList postings} of many short lists, in no order. */
   private IntsRef pool = NO_POOL;
 
-  /** The same in order, once a union within another has needed them. */
+  /** The same in order, once that has been needed. */
   private int @Nullable [] sortedPool;
 
   private @Nullable Consumer<UnionPostings> pending;
@@ -150,15 +150,13 @@ public final class UnionPostings implements Clause {
     pendingSize += sizeGuess;
   }
 
-  /** A union that starts with this one's members. */
-  public UnionPostings copy() {
-    UnionPostings copy = new UnionPostings(segmentSize, scratch);
-    if (pending == null) {
-      addTo(copy);
+  /** Adds another's members, and puts that off if the other has put off any. */
+  public void addAll(UnionPostings other) {
+    if (other.pending == null) {
+      other.addTo(this);
     } else {
-      copy.addLater(this::addTo, size());
+      addLater(other::addTo, other.size());
     }
-    return copy;
   }
 
   /** Adds any lists that were put off, which makes {@link #size} a fair guide for a plan. */
@@ -274,28 +272,26 @@ public final class UnionPostings implements Clause {
     return next;
   }
 
-  /**
-   * Writes the members as a bitmap, in which bit b of {@code bits[i]} stands for doc {@code 64 *
-   * (firstLong + i) + b}.
-   *
-   * @param longCount at most {@link UnionScratch#BITMAP_LONGS}, and all must start in the segment
-   */
-  public void readBits(int firstLong, long[] bits, int longCount) {
+  /** As {@link Postings#orWords}. */
+  public void orWords(int firstWord, int count, long[] words, long @Nullable [] inHeadline) {
     gauge();
-    int first = firstLong << 6;
-    int end = Math.min(segmentSize, (firstLong + longCount) << 6);
-    Arrays.fill(bits, 0, longCount, 0);
-    for (int i = 0; i < pool.length; i++) {
-      int offset = PostingList.docOf(pool.ints[i]) - first;
-      if (Integer.compareUnsigned(offset, end - first) < 0) {
-        bits[offset >>> 6] |= 1L << offset;
+    int first = firstWord << 6;
+    int end = (int) Math.min(segmentSize, (long) (firstWord + count) << 6);
+    if (pool.length > 0) {
+      boolean isAll = end - first == segmentSize;
+      int[] postings = isAll ? pool.ints : sortedPool();
+      int from =
+          isAll ? 0 : DocBatch.lowerBound(postings, 0, pool.length, PostingList.posting(first, 0));
+      for (int i = from; i < pool.length && PostingList.docOf(postings[i]) < end; i++) {
+        PostingList.setBits(postings[i], firstWord, count, words, inHeadline);
       }
     }
-    for (Source source : sources) {
-      if (source.list().isDense() && source.isList()) {
-        addDense(source.list(), firstLong, bits, longCount);
+    for (int i = 0; i < sources.size(); i++) {
+      Source source = sources.get(i);
+      if (source.isList()) {
+        source.list().orWords(firstWord, count, words, inHeadline);
       } else {
-        addSparse(source, first, end, bits);
+        orIntersection(source, first, end, words, inHeadline);
       }
     }
   }
@@ -328,7 +324,7 @@ public final class UnionPostings implements Clause {
     return count;
   }
 
-  /** About what {@link #readBits} of the whole segment takes, in members read. */
+  /** About what {@link #orWords} of the whole segment takes, in members read. */
   public long bitsCost() {
     gauge();
     long cost = pool.length;
@@ -434,11 +430,15 @@ public final class UnionPostings implements Clause {
   }
 
   private boolean isPooled(int doc, int headlineBit) {
+    return Arrays.binarySearch(sortedPool(), PostingList.posting(doc, headlineBit)) >= 0;
+  }
+
+  private int[] sortedPool() {
     if (sortedPool == null) {
       sortedPool = Arrays.copyOf(pool.ints, pool.length);
       Arrays.sort(sortedPool);
     }
-    return Arrays.binarySearch(sortedPool, PostingList.posting(doc, headlineBit)) >= 0;
+    return sortedPool;
   }
 
   private void findInPool(boolean inHeadline) {
@@ -472,24 +472,23 @@ public final class UnionPostings implements Clause {
     }
   }
 
-  private void addDense(Postings list, int firstLong, long[] bits, int longCount) {
-    long[] own = scratch.denseBits;
-    Arrays.fill(own, 0, longCount, -1L);
-    list.andWords(firstLong, own, longCount);
-    for (int i = 0; i < longCount; i++) {
-      bits[i] |= own[i];
-    }
-  }
-
-  private void addSparse(Source source, int first, int end, long[] bits) {
+  private void orIntersection(
+      Source source, int first, int end, long[] words, long @Nullable [] inHeadline) {
     int[] members = scratch.docs;
     for (int from = first; from < end; ) {
       int count = source.list().decode(from, end, members, members.length);
       from = count < members.length ? end : members[count - 1] + 1;
       count = source.keepOthers(members, count, false);
-      for (int i = 0; i < count; i++) {
-        bits[(members[i] - first) >>> 6] |= 1L << members[i];
+      setBits(members, count, first, words);
+      if (inHeadline != null) {
+        setBits(members, source.keep(members, count, true), first, inHeadline);
       }
+    }
+  }
+
+  private static void setBits(int[] docs, int count, int first, long[] words) {
+    for (int i = 0; i < count; i++) {
+      words[(docs[i] - first) >>> 6] |= 1L << docs[i];
     }
   }
 }

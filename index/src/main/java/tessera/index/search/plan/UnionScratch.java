@@ -1,6 +1,5 @@
 package tessera.index.search.plan;
 
-import java.util.Arrays;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.Postings;
@@ -13,11 +12,13 @@ public final class UnionScratch {
   /** The longs in each of {@link #bitmaps}. */
   public static final int BITMAP_LONGS = 1 << 10;
 
+  private static final int MAX_KEPT_BITMAPS = 36;
+
   // For one step of a UnionPostings, which runs no filter and finds no list while it uses them.
   final int[] docs = new int[CAPACITY];
   final DocBloomFilter candidates = new DocBloomFilter();
   final DocSet found = new DocSet();
-  final long[] denseBits = new long[BITMAP_LONGS];
+
   private @Nullable DocWindow window;
 
   /** A number for each doc of a batch. */
@@ -31,13 +32,29 @@ public final class UnionScratch {
 
   /** Adds to the score of each doc that passes. */
   public void score(DocFilter filter, int[] batch, int count, int points) {
-    System.arraycopy(batch, 0, passed, 0, count);
-    passed[filter.keep(passed, count)] = -1;
+    var _ = passing(filter, batch, count);
     for (int i = 0, next = 0; i < count; i++) {
       int passes = batch[i] == passed[next] ? 1 : 0;
       scores[i] += passes * points;
       next += passes;
     }
+  }
+
+  /** Sets a bit in the score of each doc that passes. */
+  public void flag(DocFilter filter, int[] batch, int count, int bit) {
+    var _ = passing(filter, batch, count);
+    for (int i = 0, next = 0; passed[next] >= 0; i++) {
+      int passes = batch[i] == passed[next] ? 1 : 0;
+      scores[i] |= passes * bit;
+      next += passes;
+    }
+  }
+
+  /** The docs that pass, and then -1, until the next call. */
+  int[] passing(DocFilter filter, int[] batch, int count) {
+    System.arraycopy(batch, 0, passed, 0, count);
+    passed[count == 0 ? 0 : filter.keep(passed, count)] = -1;
+    return passed;
   }
 
   /** A buffer that the next call empties again. */
@@ -56,11 +73,12 @@ public final class UnionScratch {
 
   /** At least so many bitmaps, with whatever their last user left in them. */
   public long[][] bitmaps(int count) {
-    if (bitmaps.length < count) {
-      bitmaps = new long[count][];
-      Arrays.setAll(bitmaps, _ -> new long[BITMAP_LONGS]);
+    if (bitmaps.length >= count) {
+      return bitmaps;
     }
-    return bitmaps;
+    long[][] more = new long[count][BITMAP_LONGS];
+    bitmaps = count <= MAX_KEPT_BITMAPS ? more : bitmaps;
+    return more;
   }
 
   /** The next of a sequence that is spread evenly from 0 to 1, and repeats in a simulation. */

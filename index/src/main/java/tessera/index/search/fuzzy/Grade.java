@@ -1,0 +1,44 @@
+package tessera.index.search.fuzzy;
+
+/**
+ * A listing's <i>grade</i> puts near matches in order, least first: by words missing, then by
+ * whether a word needs a typo, then by words outside the headline, then by letters missing. Long
+ * words tend to be rare ones, and their length depends on no other listing.
+ */
+public final class Grade {
+  /** Worse than any. */
+  public static final int ANY = Integer.MAX_VALUE;
+
+  // A grade's parts. Each is more than all that a query can add up to in the parts before it.
+  static final int OUTSIDE_HEADLINE = 1 << 13;
+  static final int TYPO = 1 << 20;
+  static final int MISSING_WORD = 1 << 21;
+
+  private Grade() {}
+
+  /** What having a word of so many letters, outside the headline, adds. */
+  static int ofHaving(int letters) {
+    return OUTSIDE_HEADLINE - MISSING_WORD - letters;
+  }
+
+  /** The worst of a listing that lacks so many words. */
+  static int worstLacking(int missing) {
+    return (missing + 1) * MISSING_WORD - 1;
+  }
+
+  static int wordsMissing(int grade) {
+    return grade / MISSING_WORD;
+  }
+
+  static boolean hasTypo(int grade) {
+    return (grade & TYPO) != 0;
+  }
+
+  static int wordsOutside(int grade) {
+    return grade % TYPO / OUTSIDE_HEADLINE;
+  }
+
+  static int lettersMissing(int grade) {
+    return grade % OUTSIDE_HEADLINE;
+  }
+}

@@ -1,0 +1,85 @@
+package tessera.index.search.fuzzy;
+
+import org.jspecify.annotations.Nullable;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+
+/**
+ * What the {@link PartialMatches} of one search's segments share. From the docs read so far it
+ * guesses how many words will be given up. A wrong guess costs time, and changes no answer.
+ */
+final class LevelSurvey {
+  /** Fewer matches are a poor guide to how many there are. */
+  private static final int MIN_SAMPLE = 16;
+
+  /** Allows for chance, and for deleted listings. */
+  private static final int MARGIN = 2;
+
+  /** Keeping more matches of one level costs more than reading the lists again. */
+  private static final int MAX_KEPT = 12_000;
+
+  /** Of a larger level, about so many of the first are kept: enough for a count and its facets. */
+  private static final int KEPT_OF_LARGE = 1_400;
+
+  private final int wanted;
+  private final long docCount;
+  private final DocBatch batch;
+
+  // By the number of words missing.
+  private final long[] found;
+  private final long[] read;
+
+  private @Nullable WordBitmaps bitmaps;
+
+  /**
+   * @param wanted words are given up until so many listings match
+   */
+  LevelSurvey(IndexView view, int wordCount, int wanted, DocBatch batch) {
+    this.wanted = wanted;
+    this.batch = batch;
+    long docs = 0;
+    for (LiveSegment live : view.segments()) {
+      docs += live.segment().size();
+    }
+    docCount = docs;
+    found = new long[wordCount];
+    read = new long[wordCount];
+  }
+
+  WordBitmaps bitmaps() {
+    if (bitmaps == null) {
+      bitmaps = new WordBitmaps(found.length, batch);
+    }
+    return bitmaps;
+  }
+
+  /** Hears how many of some more docs lack just so many words. */
+  void add(int missing, int matches, int docs) {
+    found[missing] += matches;
+    read[missing] += docs;
+  }
+
+  /** Whether a segment that has kept so many matches of a level should look for more. */
+  boolean isWorthReading(int missing, int kept, int segmentSize) {
+    long better = 0;
+    for (int fewer = 1; fewer < missing; fewer++) {
+      better += expected(fewer);
+    }
+    return better < (long) MARGIN * wanted
+        && (expected(missing) <= MAX_KEPT || kept * docCount < (long) KEPT_OF_LARGE * segmentSize);
+  }
+
+  /** About how many docs hold the matches that a segment should keep of a level. */
+  long docsToRead(int missing, int segmentSize) {
+    return read[missing] == 0
+        ? 0
+        : expected(missing) <= MAX_KEPT
+            ? read[missing]
+            : (long) KEPT_OF_LARGE * segmentSize / expected(missing);
+  }
+
+  private long expected(int missing) {
+    return found[missing] < MIN_SAMPLE ? found[missing] : found[missing] * docCount / read[missing];
+  }
+}

@@ -1,0 +1,167 @@
+package tessera.index.search.fuzzy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tessera.index.Json;
+import tessera.index.SearchContext;
+import tessera.index.search.Searcher;
+import tessera.index.search.request.SearchRequest;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tools.jackson.databind.JsonNode;
+
+/** Segments that are large enough for several ranges of bitmaps, and for every way to read one. */
+class PartialMatchesTest {
+  private static final int SIZE = 150_000;
+  private static final List<String> WORDS =
+      List.of("table", "ottomanbench", "walnut", "cabinet", "floorlamp", "velvet", "zebrawood");
+
+  private enum Held {
+    NOT,
+    IN_TITLE,
+    IN_TEXT,
+    MISSPELT_IN_TITLE,
+    MISSPELT_IN_TEXT
+  }
+
+  private static final SplittableRandom RANDOM = new SplittableRandom(1);
+
+  /** By doc and word. */
+  private static final Held[][] HELD =
+      IntStream.range(0, SIZE).mapToObj(PartialMatchesTest::draw).toArray(Held[][]::new);
+
+  private static final IndexView VIEW = view();
+
+  static IntStream wordSets() {
+    return IntStream.range(0, 1 << WORDS.size()).filter(set -> set % 3 == 1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("wordSets")
+  void countsAndOrdersThemAsAScanDoes(int set) {
+    int[] words = BitSet.valueOf(new long[] {set}).stream().toArray();
+    long[] graded =
+        IntStream.range(0, SIZE)
+            .filter(doc -> doc % 5 > 0)
+            .mapToLong(doc -> (long) grade(HELD[doc], words) << Integer.SIZE | doc)
+            .sorted()
+            .toArray();
+    int missing = Grade.wordsMissing((int) (graded[MatchTiers.ENOUGH - 1] >> Integer.SIZE));
+    int worst = Grade.worstLacking(Math.min(missing, words.length - 1));
+    List<Integer> matches =
+        LongStream.of(graded)
+            .filter(entry -> entry >> Integer.SIZE <= worst)
+            .mapToObj(entry -> (int) entry)
+            .toList();
+
+    String q = IntStream.of(words).mapToObj(WORDS::get).collect(joining(" ", "qq ", ""));
+    for (int limit : List.of(5, 300)) {
+      String members = "'typos':true,'count_up_to':'all','limit':" + limit;
+      JsonNode answer = search(VIEW, q, members, SearchContext.UNLIMITED);
+
+      assertThat(answer.at("/total/value").asInt()).isEqualTo(matches.size());
+      assertThat(
+              answer
+                  .path("hits")
+                  .valueStream()
+                  .map(hit -> Integer.valueOf(hit.path("id").asString())))
+          .containsExactlyElementsOf(matches.stream().limit(limit).toList());
+    }
+  }
+
+  /** A plan for each word at each level would read about 1,500 times in this segment. */
+  @Test
+  void aLongQueryReadsEachListAFewTimes() {
+    Supplier<String> text = () -> numbered(n -> RANDOM.nextInt(n + 2) == 0);
+    LiveSegment live = Titles.loaded(Stream.generate(text).limit(20_000).toList());
+    AtomicInteger checks = new AtomicInteger();
+
+    JsonNode answer =
+        search(
+            new IndexView(Titles.SCHEMA, List.of(live)),
+            numbered(_ -> true),
+            "'limit':20",
+            checks::incrementAndGet);
+
+    assertThat(answer.path("fallback").asBoolean()).isTrue();
+    assertThat(checks.get()).isBetween(60, 400);
+  }
+
+  private static String numbered(IntPredicate isIn) {
+    return IntStream.range(0, 64).filter(isIn).mapToObj(n -> " w" + n).collect(joining());
+  }
+
+  private static JsonNode search(IndexView view, String q, String members, SearchContext context) {
+    byte[] body =
+        "{'q':'%s','match':'most',%s}".formatted(q, members).replace('\'', '"').getBytes(UTF_8);
+    BytesRefBuilder answer = new BytesRefBuilder();
+    var _ =
+        new Searcher()
+            .search(
+                view, SearchRequest.parse(Json.read(body), Titles.SCHEMA), null, context, answer);
+    return Json.MAPPER.readTree("{" + answer.get().utf8ToString() + "}");
+  }
+
+  private static int grade(Held[] held, int[] words) {
+    int grade = 0;
+    for (int word : words) {
+      grade =
+          switch (held[word]) {
+            case NOT -> grade + Grade.MISSING_WORD + WORDS.get(word).length();
+            case IN_TITLE -> grade;
+            case IN_TEXT -> grade + Grade.OUTSIDE_HEADLINE;
+            case MISSPELT_IN_TITLE -> grade | Grade.TYPO;
+            case MISSPELT_IN_TEXT -> (grade + Grade.OUTSIDE_HEADLINE) | Grade.TYPO;
+          };
+    }
+    return grade;
+  }
+
+  /** One word is nearly always misspelt, one is common only at first, and one only at the end. */
+  private static Held[] draw(int doc) {
+    int[] odds = {3, 5, 35, doc < 3_000 ? 4 : 2_000, doc < 140_000 ? 5_000 : 3, 300, 9_000};
+    Held[] held = new Held[odds.length];
+    for (int word = 0; word < odds.length; word++) {
+      boolean isMisspelt = (RANDOM.nextInt(word == 1 ? 1_000 : 50) == 0) != (word == 1);
+      int kind = (isMisspelt ? 3 : 1) + (RANDOM.nextInt(1 + 4 * word) < 2 ? 0 : 1);
+      held[word] = Held.values()[RANDOM.nextInt(odds[word]) == 0 ? kind : 0];
+    }
+    return held;
+  }
+
+  private static IndexView view() {
+    LiveSegment live = Titles.loaded(Stream.of(HELD).map(PartialMatchesTest::text).toList());
+    IntStream.range(0, SIZE / 5).forEach(n -> live.deletes().add(5 * n));
+    return new IndexView(Titles.SCHEMA, List.of(live.newest()));
+  }
+
+  private static String text(Held[] held) {
+    String text = "item|item";
+    for (int word = 0; word < held.length; word++) {
+      text =
+          switch (held[word]) {
+            case NOT -> text;
+            case IN_TITLE -> WORDS.get(word) + " " + text;
+            case IN_TEXT -> text + " " + WORDS.get(word);
+            case MISSPELT_IN_TITLE -> WORDS.get(word) + "k " + text;
+            case MISSPELT_IN_TEXT -> text + " " + WORDS.get(word) + "j";
+          };
+    }
+    return text;
+  }
+}
