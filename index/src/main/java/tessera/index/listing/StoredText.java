@@ -15,15 +15,21 @@ public final class StoredText {
 
   /** None if the listing lacks the field, or its value does not fit. No overlay changes these. */
   public List<String> of(BytesRef stored, Field field) {
+    return jsonOf(stored, field).length == 0 ? List.of() : strings();
+  }
+
+  /** The same as one JSON value, or else empty, until the next call. */
+  public BytesRef jsonOf(BytesRef stored, Field field) {
+    json.clear();
     MemberCursor member = new MemberCursor(stored);
     while (member.next() && member.tag <= field.ordinal()) {
       if (member.tag == field.ordinal()) {
-        json.clear();
         ValueCompression.appendJson(member.bytes, member.valueOffset, member.valueLength, json);
-        return StoredMember.isMisfit(json.bytes(), 0) ? List.of() : strings();
+        json.setLength(StoredMember.isMisfit(json.bytes(), 0) ? 0 : json.length());
+        break;
       }
     }
-    return List.of();
+    return json.get();
   }
 
   private List<String> strings() {

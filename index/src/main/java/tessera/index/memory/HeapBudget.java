@@ -100,6 +100,11 @@ public record HeapBudget(long heapBytes) {
     return Math.min(32 << 20, heapBytes / 32);
   }
 
+  /** The tokens of the headlines that were scored lately. They too lie off the heap. */
+  public long headlineCacheBytes() {
+    return Math.min(512 << 20, cacheBytes());
+  }
+
   /** What common words have in common. */
   public long matchCacheBytes() {
     return Math.min(256 << 20, cacheBytes());

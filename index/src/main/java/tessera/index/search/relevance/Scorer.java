@@ -3,11 +3,10 @@ package tessera.index.search.relevance;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRefBuilder;
 import tessera.index.SearchContext;
 import tessera.index.listing.StoredText;
 import tessera.index.schema.Field;
-import tessera.index.schema.FieldType;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.Ranked;
 import tessera.index.search.fuzzy.MatchQuality;
@@ -33,9 +32,8 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
     if (sought.count() > 0) {
       addNearness(window, sought, scores);
     }
-    HeadlineMatcher matcher =
-        new HeadlineMatcher(query.text(), query.matchOptions().prefix(), view.schema().analysis());
-    if (matcher.wordCount() > 0) {
+    HeadlineMatcher matcher = new HeadlineMatcher(query.text(), query.matchOptions().prefix());
+    if (matcher.hasWords()) {
       addHeadlines(window, matcher, scores);
     }
     for (Relevance.Boost boost : relevance.boosts) {
@@ -80,19 +78,36 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
   }
 
   private void addHeadlines(List<Hit> window, HeadlineMatcher matcher, List<Score> scores) {
+    HeadlineCache cache = HeadlineCache.of(view);
+    PackedTokens tokens = new PackedTokens();
+    IntsRefBuilder unread = new IntsRefBuilder();
+    if (cache != null) {
+      cache.prefetch(window);
+    }
+    for (int i = 0; i < window.size(); i++) {
+      if (cache != null && cache.get(window.get(i), tokens)) {
+        matcher.score(tokens, scores.get(i));
+      } else {
+        unread.append(i);
+      }
+    }
+    if (unread.length() == 0) {
+      return;
+    }
     List<Field> headline = view.schema().fields().stream().filter(Field::headline).toList();
     StoredText text = new StoredText();
     ListingReader listings = new ListingReader();
-    window.forEach(hit -> listings.add(hit.live(), hit.doc()));
+    for (int i = 0; i < unread.length(); i++) {
+      Hit hit = window.get(unread.intAt(i));
+      listings.add(hit.live(), hit.doc());
+    }
     for (int i = 0; listings.next(); i++) {
       context.check();
-      BytesRef stored = listings.written();
-      for (Field field : headline) {
-        for (String value : text.of(stored, field)) {
-          matcher.add(value, field.type() == FieldType.TEXT);
-        }
+      tokens.read(listings.written(), headline, view.schema().analysis(), text);
+      matcher.score(tokens, scores.get(unread.intAt(i)));
+      if (cache != null) {
+        cache.put(window.get(unread.intAt(i)), tokens);
       }
-      matcher.finish(scores.get(i));
     }
   }
 
