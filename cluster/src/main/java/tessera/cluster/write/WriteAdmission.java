@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Bounced;
+import tessera.cluster.env.Message.ClockReading;
 import tessera.cluster.env.Message.Forward;
 import tessera.cluster.env.Message.Forwarded;
 import tessera.cluster.env.Message.Reconfigure;
@@ -103,7 +104,7 @@ public final class WriteAdmission {
             submitBulk(sender, write, batch, finish, reply);
           } else {
             backlog.restore(entry);
-            submit(write.id(), batch, finish);
+            submit(sender, write, batch, finish, reply);
           }
         };
     Schema schema;
@@ -172,11 +173,35 @@ public final class WriteAdmission {
             () -> reply.accept(new Bounced(request.id())));
   }
 
-  private void submit(long id, Batch batch, Consumer<Message> finish) {
+  private void submit(
+      String sender,
+      Forward write,
+      Batch batch,
+      Consumer<Message> finish,
+      Consumer<Message> reply) {
+    long id = write.id();
+    ClockReading wantedAt = write.wantedAt();
+    ClockReading queuedAt = lateRequests.now();
+    Requester requester =
+        new Requester() {
+          @Override
+          public void accept(WriteOutcome outcome) {
+            finish.accept(answer(id, outcome));
+          }
+
+          @Override
+          public String sender() {
+            return sender;
+          }
+
+          @Override
+          public void confirm(Runnable waiting, Runnable gone) {
+            lateRequests.readmit(sender, id, wantedAt, queuedAt, reply, waiting, gone);
+          }
+        };
     writer()
         .ifPresentOrElse(
-            open -> open.submit(batch, outcome -> finish.accept(answer(id, outcome))),
-            () -> finish.accept(new Bounced(id)));
+            open -> open.submit(batch, requester), () -> finish.accept(new Bounced(id)));
   }
 
   /** It may take longer than a sender waits in silence. */
@@ -193,7 +218,6 @@ public final class WriteAdmission {
       return;
     }
     reply.accept(new Working(id));
-    Message.ClockReading queuedAt = lateRequests.now();
     CompletableFuture<Message> answer = new CompletableFuture<>();
     Consumer<Message> end =
         message -> {
@@ -201,25 +225,7 @@ public final class WriteAdmission {
           share.giveBack();
           finish.accept(wasGivenUp(message) ? new Bounced(id) : message);
         };
-    Requester requester =
-        new Requester() {
-          @Override
-          public void accept(WriteOutcome outcome) {
-            end.accept(answer(id, outcome));
-          }
-
-          @Override
-          public String sender() {
-            return sender;
-          }
-
-          @Override
-          public void confirm(Runnable waiting, Runnable gone) {
-            lateRequests.readmit(sender, id, write.wantedAt(), queuedAt, reply, waiting, gone);
-          }
-        };
-    writer()
-        .ifPresentOrElse(open -> open.submit(batch, requester), () -> end.accept(new Bounced(id)));
+    submit(sender, write, batch, end, reply);
     remind(new Working(id), answer, reply, self.now());
   }
 

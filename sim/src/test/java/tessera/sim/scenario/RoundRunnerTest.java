@@ -1,5 +1,6 @@
 package tessera.sim.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,10 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.cluster.api.Caller;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.AskProgress;
 import tessera.cluster.env.Message.Deliver;
@@ -113,6 +116,30 @@ class RoundRunnerTest extends PartitionScenario {
 
     assertThat(seqOf(newer)).as("the newer write's seq").isGreaterThan(seqOf(older));
     assertStock(1, 2);
+  }
+
+  @Test
+  void aBatchThatWasPassedIsDroppedIfItsClientHasLeft() {
+    start();
+    builder.pause();
+    var hasLeft = new AtomicBoolean();
+    Caller client =
+        (waiting, gone) -> {
+          if (hasLeft.get()) {
+            gone.accept(Code.UNAVAILABLE.because("the client has left"));
+          } else {
+            waiting.run();
+          }
+        };
+    byte[] body = put(A, 1).replace('\'', '"').getBytes(UTF_8);
+    var _ = queued(s1.call(service -> service.write(body, null, client)));
+    cluster.runFor(ofMillis(400));
+    hasLeft.set(true);
+    save(put(B, 1));
+    builder.resume();
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(stock(A)).as("a write that was given up before a saved one").isEmpty();
   }
 
   @Test

@@ -26,6 +26,9 @@ interface BatchLogger {
   /** Refuses the batches of the turn that is under way, if one is. */
   void refuseRunning(String why);
 
+  /** Refuses the queued batches that others may have passed. */
+  default void refusePassed(String why) {}
+
   /** The record that would set this configuration next. */
   default Edit configure(Config config, Optional<Part> keys) {
     return new Edit.Configure(config, keys);

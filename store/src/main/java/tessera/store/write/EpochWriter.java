@@ -200,6 +200,8 @@ public final class EpochWriter extends LogWriter {
     }
     settlements.logQueued(servedMillis);
     if (isReady && reconfigurer.logNextSchema()) {
+      // Once they were parsed again, nothing would show that they had lost their places.
+      flusher.refusePassed("the schema changed while the batch was held up; it was not applied");
       queue.outdate();
     }
     if (!tail.isSound()) {

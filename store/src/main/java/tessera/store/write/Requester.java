@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 /**
  * Takes a batch's outcome, and can be asked whether anyone still waits for it. A batch with a
  * filter waits and is prepared outside the {@link WriteQueue}, so that is asked before it gets a
- * place.
+ * place. So it is for one that others have passed.
  */
 public interface Requester extends Consumer<WriteOutcome> {
   /** Who is asked. While one is slow to answer, the batches of others pass its own. */

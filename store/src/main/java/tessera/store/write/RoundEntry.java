@@ -22,6 +22,7 @@ final class RoundEntry {
 
   final long id;
   final WriteRequest request;
+  final QueuePlace place;
 
   /** The builders that fell silent while they had it, each time that one did. */
   private final List<Silence> silences = new ArrayList<>();
@@ -32,6 +33,7 @@ final class RoundEntry {
   RoundEntry(long id, WriteRequest request) {
     this.id = id;
     this.request = request;
+    this.place = new QueuePlace(request);
   }
 
   Batch batch() {

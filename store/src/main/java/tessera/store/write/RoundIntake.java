@@ -11,11 +11,12 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.listing.BatchShare;
+import tessera.store.file.Jobs;
 import tessera.store.round.Builders;
 
 /**
  * Chooses a round's batches from the head of the queue. Those for a partition that has no builder
- * keep their places for as long as a takeover needs, and others pass them.
+ * wait there for as long as a takeover needs, and others pass them.
  */
 final class RoundIntake {
   /** Longer than a takeover, and shorter than a node waits for the primary's answer. */
@@ -26,6 +27,7 @@ final class RoundIntake {
    */
   private static final long FULL_BYTES = 8 << 20;
 
+  private final Jobs jobs;
   private final WriteQueue queue;
   private final PendingAnswers answers;
   private final Builders builders;
@@ -35,7 +37,8 @@ final class RoundIntake {
 
   private long lastId;
 
-  RoundIntake(WriteQueue queue, PendingAnswers answers, Builders builders) {
+  RoundIntake(Jobs jobs, WriteQueue queue, PendingAnswers answers, Builders builders) {
+    this.jobs = jobs;
     this.queue = queue;
     this.answers = answers;
     this.builders = builders;
@@ -45,23 +48,28 @@ final class RoundIntake {
     return new RoundEntry(++lastId, request);
   }
 
-  List<RoundEntry> take() {
+  /** The batches for the round that follows this seq. */
+  List<RoundEntry> take(long seq) {
     List<RoundEntry> taken = new ArrayList<>();
     List<RoundEntry> waiting = new ArrayList<>();
     HeldBatches held = new HeldBatches();
+    HeldBatches unconfirmed = new HeldBatches();
     Load load = new Load(builders.all().size());
-    boolean isTroubled =
-        builders.all().stream()
-            .anyMatch(each -> !each.isAvailable() || each.report().mergesBehind());
+    boolean isTroubled = isTroubled();
     while (!load.isFull && queue.first() instanceof WriteQueue.Plain(WriteRequest request)) {
       queue.removeFirst();
       RoundEntry known = returned.remove(request);
       RoundEntry entry = known != null ? known : newEntry(request);
       Refusal refusal = isTroubled || known != null ? refusalOf(entry) : null;
+      boolean hasPlace = entry.place.claimAfter(seq);
       if (refusal != null) {
         answers.refuse(request, refusal.code(), refusal.detail());
       } else if (isTroubled && (lacksBuilder(entry) || held.block(entry.batch()))) {
         held.add(entry.batch());
+        waiting.add(entry);
+      } else if (!hasPlace || unconfirmed.block(entry.batch())) {
+        entry.place.askClient(jobs.nanos());
+        unconfirmed.add(entry.batch());
         waiting.add(entry);
       } else {
         taken.add(entry);
@@ -78,10 +86,32 @@ final class RoundIntake {
 
   /** Gives entries their places back. They pass only batches that they share nothing with. */
   void putBack(List<RoundEntry> entries) {
+    if (!entries.isEmpty() && !isTroubled()) {
+      // The answers come while the round commits, so a deferred batch need not miss the next.
+      entries.forEach(entry -> entry.place.askClient(jobs.nanos()));
+    }
     for (RoundEntry entry : entries.reversed()) {
       returned.put(entry.request, entry);
       queue.putBack(new WriteQueue.Plain(entry.request));
     }
+  }
+
+  /** Refuses the batches that have gone back into the queue. */
+  void refuseReturned(String why) {
+    queue.drain(
+        entry -> {
+          if (entry instanceof WriteQueue.Plain(WriteRequest request)
+              && returned.remove(request) != null) {
+            answers.refuse(request, UNAVAILABLE, why);
+          } else {
+            queue.add(entry);
+          }
+        });
+  }
+
+  private boolean isTroubled() {
+    return builders.all().stream()
+        .anyMatch(each -> !each.isAvailable() || each.report().mergesBehind());
   }
 
   boolean lacksBuilder(RoundEntry entry) {
@@ -96,6 +126,10 @@ final class RoundIntake {
 
   /** Why it should wait no longer, if so. */
   @Nullable Refusal refusalOf(RoundEntry entry) {
+    if (entry.place.isAbandoned(jobs.nanos())) {
+      return UNAVAILABLE.because(
+          "the batch was held up, and its client was not seen waiting; it was not applied");
+    }
     for (BatchShare share : entry.shares()) {
       Builders.Builder builder = builderOf(share);
       if (isDown(builder)) {

@@ -87,7 +87,7 @@ final class RoundRunner implements BatchLogger {
     this.builders = builders;
     this.onGap = onGap;
     log = new RoundLog(tail, builders, servedMillis);
-    intake = new RoundIntake(queue, answers, builders);
+    intake = new RoundIntake(context.jobs(), queue, answers, builders);
     timer = new FlushTimer(context, onGap);
     windowOpenNanos = context.jobs().nanos();
     builders.listen(this::onNews);
@@ -131,7 +131,7 @@ final class RoundRunner implements BatchLogger {
     if (tail.isFull() || !timer.tryStart(isUrgent && !lastWasEmpty)) {
       return;
     }
-    List<RoundEntry> entries = intake.take();
+    List<RoundEntry> entries = intake.take(tail.staged().seq());
     lastWasAlone = entries.size() == 1;
     lastWasEmpty = entries.isEmpty();
     if (!entries.isEmpty()) {
@@ -156,6 +156,11 @@ final class RoundRunner implements BatchLogger {
       running.refuse(_ -> true, UNAVAILABLE, why);
       running.end();
     }
+  }
+
+  @Override
+  public void refusePassed(String why) {
+    intake.refuseReturned(why);
   }
 
   private void onNews() {
