@@ -50,6 +50,7 @@ class GatherIT {
   private static final int NODES = NEAR_NODES.length + FAR_ROW.length;
   private static final int LISTINGS = 6000;
   private static final int SEARCHES_EACH_PHASE = 1000;
+  private static final int EXPORTS_EACH_PHASE = 3;
   private static final ClusterLimits LIMITS = Testbed.limits(15, 300, 0);
   private static final Duration PAST_THE_LAG_LIMIT = LIMITS.maxLag().plusSeconds(1);
 
@@ -115,7 +116,8 @@ class GatherIT {
       each.get();
     }
     System.out.printf(
-        "%d of %s searches failed; %s exports%n", failures.size(), searches, exportsResumed);
+        "%d of %s searches failed; %s exports%n%s%n",
+        failures.size(), searches, exportsResumed, failures);
     assertThat(1000L * failures.size()).as("failures: %s", failures).isLessThan(searches.get());
     assertThat(exportsResumed).hasValueGreaterThan(10);
     Audit.readEverything(driver);
@@ -207,8 +209,10 @@ class GatherIT {
 
   private void runFor(Duration least) throws InterruptedException {
     long enough = searches.get() + SEARCHES_EACH_PHASE;
+    long enoughExports = exportsResumed.get() + EXPORTS_EACH_PHASE;
     Thread.sleep(least);
     Await.until("enough searches", Testbed.PATIENCE, () -> searches.get() >= enough);
+    Await.until("enough exports", Testbed.PATIENCE, () -> exportsResumed.get() >= enoughExports);
   }
 
   private void keep(int pauseMillis, Callable<?> request) {

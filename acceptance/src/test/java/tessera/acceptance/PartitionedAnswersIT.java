@@ -11,6 +11,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -44,22 +45,16 @@ class PartitionedAnswersIT {
           new Testbed(
               directory.resolve("p" + partitions), partitions, 1, Testbed.limits(15, 300, 0));
       beds.add(bed);
+      commit(bed, lines(1, PartitionedAnswersIT::put));
+      // In one batch, since remembered deletes are in the order of each cluster's own clock.
       commit(
           bed,
-          0,
-          1,
-          n ->
-              """
-      {"put": {"id": "k%1$d", "title": "%2$s", "brand": "b%3$d", "price": %4$d.50, \
-      "popularity": %4$d, "weight": %5$s}, "version": 5}"""
-                  .formatted(n, titleOf(n), n % 40, n % 97, n % 2999 == 1 ? "\"heavy\"" : n));
-      commit(bed, 0, 6, "{\"delete\": {\"id\": \"k%d\"}, \"version\": 6}"::formatted);
-      commit(bed, 3, 6, "{\"delete\": {\"id\": \"k%d\"}, \"version\": 7}"::formatted);
-      commit(
-          bed,
-          0,
-          900,
-          "{\"patch\": {\"id\": \"early%d\", \"stock\": 1}, \"version\": 9}"::formatted);
+          lines(3, "{\"delete\": {\"id\": \"k%d\"}, \"version\": 6}"::formatted)
+              + lines(
+                  900,
+                  "{\"patch\": {\"id\": \"early%d\", \"stock\": 1}, \"version\": 9}"::formatted));
+      Thread.sleep(Duration.ofSeconds(1));
+      commit(bed, lines(100, "{\"delete\": {\"id\": \"later%d\"}, \"version\": 7}"::formatted));
       String node = bed.driver.nodes().getFirst();
       send(bed, node, "/v1/config/schema", "{\"fields\": {\"weight\": {\"type\": \"integer\"}}}");
       Eventually.holds(
@@ -151,12 +146,20 @@ class PartitionedAnswersIT {
         : (n % 2 == 0 ? "red " : "blue ") + (n % 1000 == 1 ? "toaster" : "kettle");
   }
 
-  private static void commit(Testbed bed, int first, int step, IntFunction<String> line)
-      throws InterruptedException {
-    String batch =
-        IntStream.iterate(first, n -> n < LISTINGS, n -> n + step)
-            .mapToObj(line)
-            .collect(joining("\n"));
+  private static String put(int n) {
+    return """
+        {"put": {"id": "k%1$d", "title": "%2$s", "brand": "b%3$d", "price": %4$d.50, \
+        "popularity": %4$d, "weight": %5$s}, "version": 5}"""
+        .formatted(n, titleOf(n), n % 40, n % 97, n % 2999 == 1 ? "\"heavy\"" : n);
+  }
+
+  private static String lines(int step, IntFunction<String> line) {
+    return IntStream.iterate(0, n -> n < LISTINGS, n -> n + step)
+        .mapToObj(line)
+        .collect(joining("\n", "", "\n"));
+  }
+
+  private static void commit(Testbed bed, String batch) throws InterruptedException {
     assertThat(bed.commit(batch).isOk()).isTrue();
   }
 
