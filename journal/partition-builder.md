@@ -34,6 +34,11 @@ So ready merges are logged in the same task as each `PUBLISH`. `PartitionWriterT
 A group's own epochs number its records, and the primaries' epochs number its seqs, so `EpochHistory` has both lists. A partition that has no round yet must not judge a token by its
 own epoch: after two failovers of its builder it would call the first write lost.
 
+## The version floor
+
+Only builders see versions, so each reports the floor that it wants, and the primary raises it by a round. At first it took the highest. Any one builder's wrong clock, or a report from before
+`--keep-deletes` was raised, then made every partition forget its deletes early. Now the primary's clock and limits must agree.
+
 ## Changing the schema without a vote
 
 Every partition must switch at one seq, and one that cannot has no way to refuse a committed round. The first plan pinned each partition with an empty `PREPARE`, which needs every builder up at once and another kind of proposal.
@@ -63,5 +68,5 @@ at 60,000 updates a second a round has some 75 lines for each of 16 partitions, 
 
 ## What checks it
 
-`BuilderTest` scripts 14 situations in the simulator, and 18 weakenings fail in them. Of the model's weakenings for these rules, `UNEQUAL_BUILDERS`, `ROWS_UNTIL_MERGED`, `VOTE_BEFORE_BUILD` and `SKIP_VOTE`
+`BuilderTest` scripts 16 situations in the simulator, and 18 weakenings fail in them. Of the model's weakenings for these rules, `UNEQUAL_BUILDERS`, `ROWS_UNTIL_MERGED`, `VOTE_BEFORE_BUILD` and `SKIP_VOTE`
 have no entry of their own. The first two are about redo, and the others come to `VOTE_BEFORE_COMMIT` here. `SENDERS_EPOCH` cannot be written, as a round's epoch is that of its attempt, so the publisher's epoch stands in for it.

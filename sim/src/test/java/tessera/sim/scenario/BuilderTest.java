@@ -10,8 +10,12 @@ import static tessera.sim.cluster.Cluster.sentBy;
 import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.Append;
@@ -22,10 +26,12 @@ import tessera.cluster.env.Message.Propose;
 import tessera.cluster.env.Message.Voted;
 import tessera.index.Json;
 import tessera.index.Refusal.Code;
+import tessera.index.listing.Partitioner;
 import tessera.sim.cluster.Machine;
 import tessera.sim.probe.Reader;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.config.ConfigChange;
+import tessera.store.config.VersionFloor;
 import tessera.store.env.Loop.Lane;
 import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
@@ -247,6 +253,72 @@ class BuilderTest extends PartitionScenario {
     assertThat(cluster.await(p.call(Service::cluster)).toString())
         .contains("lacks the writes of round");
     assertThat(refusalOf(cluster.await(write(put(B, 2))))).isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
+  void aFullPartitionPublishesTheOthersRoundsAndTakesTheDeletesThatFreeIt() {
+    start();
+    cluster.partition(0).machines().forEach(each -> each.disk().fill(2 << 20));
+    List<String> ids =
+        IntStream.range(0, 10_000)
+            .mapToObj(n -> "f" + n)
+            .filter(id -> Partitioner.partitionOf(id, 2) == 0)
+            .toList();
+    int held = 0;
+    for (int refusals = 0; refusals < 50; ) {
+      var outcome =
+          write(
+              ids.subList(held, held + 20).stream()
+                  .map(BuilderTest::largePut)
+                  .toArray(String[]::new));
+      refusals = cluster.await(outcome) instanceof Saved ? 0 : refusals + 1;
+      held += refusals == 0 ? 20 : 0;
+      cluster.runFor(A_MOMENT);
+    }
+    assertThat(refusalOf(cluster.await(write(put(A, 1), put(B, 1))))).isEqualTo(Code.UNAVAILABLE);
+    assertThat(stock(B)).isEmpty();
+    assertThat(cluster.await(cluster.addFields(p, "{\"size\":{\"type\":\"integer\"}}")).toString())
+        .contains("free disk space");
+    IntStream.range(0, 500).forEach(n -> save(put(B, n)));
+
+    save(
+        IntStream.range(0, held / 4)
+            .mapToObj(n -> "{'delete':{'id':'%s'}}".formatted(ids.get(4 * n)))
+            .toArray(String[]::new));
+    cluster.runFor(A_WHILE);
+    save(put(A, 1), put(B, 1));
+    assertThat(stock(A)).contains(1L);
+  }
+
+  private static String largePut(String id) {
+    byte[] picture = new byte[500];
+    new Random(id.hashCode()).nextBytes(picture);
+    return "{'put':{'id':'%s','picture':'%s'}}".formatted(id, HexFormat.of().formatHex(picture));
+  }
+
+  @Test
+  void theFloorRisesEverywhereOnceThePrimarysClockAgreesWithABuilders() {
+    start();
+    var change =
+        new ConfigChange.SetLimits(
+            null, null, null, null, ofSeconds(60), null, VersionFloor.Unit.MS);
+    cluster.await(p.call(service -> service.reconfigure(change)));
+    long version = p.loop().wallMillis();
+    save("{'delete':{'id':'%s'},'version':%d}".formatted(A, version));
+    cluster
+        .partition(0)
+        .machines()
+        .forEach(each -> each.loop().jumpWallClock(Duration.ofDays(3650)));
+    cluster.runFor(A_WHILE);
+    assertThat(floors()).as("the floors, under one wrong clock").containsOnly(0L);
+
+    cluster.runFor(ofSeconds(60));
+    assertThat(floors()).containsOnly(version + 1);
+  }
+
+  private Stream<Long> floors() {
+    return cluster.machines().stream()
+        .map(each -> each.store().config().orElseThrow().limits().floor().value());
   }
 
   @Test

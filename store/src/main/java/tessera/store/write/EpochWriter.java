@@ -273,7 +273,9 @@ public final class EpochWriter extends LogWriter {
         .mapToLong(builder -> builder.report().wantedFloor())
         .filter(
             floor ->
-                phase == Phase.SERVING && floor > tail.staged().config().limits().floor().value())
+                phase == Phase.SERVING
+                    && VersionFloorKeeper.isDue(
+                        floor, tail.staged().config().limits(), context.jobs().wallMillis()))
         .max()
         .ifPresent(this::onFloorDue);
   }

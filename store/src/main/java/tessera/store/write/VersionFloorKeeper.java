@@ -47,6 +47,13 @@ final class VersionFloorKeeper {
     }
   }
 
+  /** Whether a floor that a builder wants is due by the primary's clock and limits too. */
+  static boolean isDue(long wanted, Limits limits, long wallMillis) {
+    VersionFloor floor = limits.floor();
+    return floor.value() < wanted
+        && wanted <= floor.unit().versionAt(wallMillis - limits.keepDeletes().toMillis());
+  }
+
   /** Gives the floor that is due, if a higher one is. */
   OptionalLong review(Manifest staged) {
     long sizeBytes = staged.versionBytes();
