@@ -286,6 +286,7 @@ public final class Node implements Network.Listener, AutoCloseable {
           writes.onReply(from, envelope.message());
       case Message.Deliver _,
           Message.Propose _,
+          Message.SendAhead _,
           Message.AskProgress _,
           Message.Voted _,
           Message.Progress _ -> {

@@ -23,6 +23,7 @@ import tessera.store.id.Token;
 import tessera.store.part.Blob;
 import tessera.store.round.Attempt;
 import tessera.store.round.KeptBatch;
+import tessera.store.round.LinesAhead;
 import tessera.store.round.PartitionReport;
 import tessera.store.round.Proposal;
 import tessera.store.round.Round;
@@ -46,7 +47,7 @@ public sealed interface Message {
     return switch (this) {
       case Append _ -> Channel.LOG;
       case Forward _, Reconfigure _, Settle _, Relay _ -> Channel.WRITES;
-      case Deliver _, Propose _ -> Channel.WRITES;
+      case Deliver _, Propose _, SendAhead _ -> Channel.WRITES;
       case AskProgress ask when ask.inOrder -> Channel.WRITES;
       case Chunk _, BackupBytes _ -> Channel.BULK;
       default -> Channel.CONTROL;
@@ -60,7 +61,7 @@ public sealed interface Message {
       case AskSurvey _, AskHandOver _, AskRemoval _, GroupAnswer _ -> true;
       case Forward _, Settle _, Reconfigure _, Relay _ -> true;
       case Wanted _, AskWanted _, Forwarded _, Bounced _, Working _ -> true;
-      case Deliver _, Propose _, AskProgress _, Voted _, Progress _ -> true;
+      case Deliver _, Propose _, SendAhead _, AskProgress _, Voted _, Progress _ -> true;
       case AskVouch _, Vouch _, AskLatest _, Latest _ -> true;
       default -> false;
     };
@@ -469,6 +470,8 @@ public sealed interface Message {
 
   /** Rounds that the primary has committed, in order. */
   record Deliver(List<Round> rounds) implements Message {}
+
+  record SendAhead(LinesAhead lines) implements Message {}
 
   record Propose(Proposal proposal) implements Message {}
 

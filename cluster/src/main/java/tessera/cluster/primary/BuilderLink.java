@@ -2,8 +2,11 @@ package tessera.cluster.primary;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,6 +21,7 @@ import tessera.store.id.GroupId;
 import tessera.store.round.Attempt;
 import tessera.store.round.Builders;
 import tessera.store.round.KeptBatch;
+import tessera.store.round.LinesAhead;
 import tessera.store.round.PartitionReport;
 import tessera.store.round.Proposal;
 import tessera.store.round.Round;
@@ -42,6 +46,10 @@ final class BuilderLink implements Builders.Builder {
   private final IntervalTimer polling;
   private final IntervalTimer complaints;
   private final Deque<Question> questions = new ArrayDeque<>();
+
+  /** By batch, the last round for which the builder should have its lines. */
+  private final Map<Long, Long> knownUntilRound = new HashMap<>();
+
   private @Nullable Leader builder;
   private PartitionReport report = PartitionReport.NONE;
 
@@ -91,12 +99,31 @@ final class BuilderLink implements Builders.Builder {
   }
 
   @Override
+  public void sendAhead(LinesAhead lines) {
+    if (isAvailable()) {
+      knownUntilRound.put(lines.batchId(), lines.lastRound());
+      send(new Message.SendAhead(lines));
+    }
+  }
+
+  @Override
   public void propose(Proposal next) {
     proposal = next;
     proposedIn = epoch();
     vote = null;
     deliver();
-    send(new Message.Propose(next));
+    send(new Message.Propose(withoutKnownLines(next)));
+  }
+
+  private Proposal withoutKnownLines(Proposal whole) {
+    knownUntilRound.values().removeIf(last -> last < whole.round());
+    List<Proposal.Entry> entries = new ArrayList<>();
+    for (Proposal.Entry entry : whole.entries()) {
+      boolean isKnown = knownUntilRound.put(entry.batchId(), whole.round()) != null;
+      entries.add(
+          isKnown ? new Proposal.Entry(entry.batchId(), null, entry.supposedRefused()) : entry);
+    }
+    return new Proposal(whole.attempt(), whole.round(), whole.prepares(), entries);
   }
 
   @Override
@@ -126,6 +153,7 @@ final class BuilderLink implements Builders.Builder {
       isAble = false;
       proposal = null;
       questions.clear();
+      knownUntilRound.clear();
     }
     if (polling.isDue() || isNew) {
       ask(kept);

@@ -263,7 +263,8 @@ public final class Primary implements RoleState {
     switch (message) {
       case Ack _ when isListed() -> commit();
       case Ack _ -> regroup();
-      case Message.Deliver _, Message.Propose _, Message.AskProgress _ when voter != null ->
+      case Message.Deliver _, Message.Propose _, Message.SendAhead _, Message.AskProgress _
+          when voter != null ->
           voter.onMessage(from, message);
       case Message.Voted _, Message.Progress _ -> builders.onMessage(from, message);
       case Confirmed answer -> onConfirmed(from, answer.id());

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
 import tessera.cluster.group.Member;
+import tessera.store.round.LinesAhead;
 import tessera.store.round.Proposal;
 import tessera.store.round.Round;
 import tessera.store.round.Vote;
@@ -34,6 +35,7 @@ final class RoundVoter {
         writer.setOutrunningAStandby(leader.isOutrunningAStandby());
         writer.propose(proposal, cast);
       }
+      case Message.SendAhead(LinesAhead lines) -> writer.parseAhead(lines);
       case Message.AskProgress ask -> {
         Optional.ofNullable(ask.awaited()).flatMap(writer::voteOn).ifPresent(cast);
         Optional.ofNullable(ask.kept()).ifPresent(writer::keepOnly);

@@ -226,6 +226,28 @@ class RoundRunnerTest extends PartitionScenario {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLargeBatchTravelsWhileTheRoundBeforeItIsOpen(boolean isLost) {
+    start();
+    var votes = holdARoundOpen();
+    List<Packet> ahead = watch(carrying(Message.SendAhead.class));
+    drop(carrying(Message.SendAhead.class).and(_ -> isLost));
+    String padding = " ".repeat(10_000);
+    var outcome = queued(write(put(A, 1) + padding, put(B, 1) + padding));
+    assertThat(ahead).hasSize(2);
+    List<Packet> withLines =
+        watch(
+            packet ->
+                packet.message() instanceof Propose(var proposal)
+                    && proposal.entries().getFirst().lines() != null);
+    votes.lift();
+
+    assertThat(cluster.await(outcome)).isInstanceOf(Saved.class);
+    assertThat(withLines).hasSize(isLost ? 2 : 0);
+    assertStock(1, 1);
+  }
+
   /** Until the rule is lifted, later batches gather in the queue. */
   private SimulatedNetwork.Rule holdARoundOpen() {
     var votes = hold(carrying(Voted.class));

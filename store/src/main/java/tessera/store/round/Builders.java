@@ -23,6 +23,9 @@ public interface Builders {
     /** The last round whose {@code PUBLISH} its partition is known to have committed. */
     long publishedRound();
 
+    /** Sends them once, if the builder is available. */
+    void sendAhead(LinesAhead lines);
+
     /** Sends a proposal, again if need be, until it has a vote. The builder must be available. */
     void propose(Proposal proposal);
 

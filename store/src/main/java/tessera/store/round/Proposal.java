@@ -1,6 +1,7 @@
 package tessera.store.round;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.index.listing.BatchShare;
 
 /**
@@ -13,8 +14,10 @@ public record Proposal(Attempt attempt, long round, boolean prepares, List<Entry
    * One batch's lines for the partition.
    *
    * @param batchId names the same lines in every attempt of one epoch
+   * @param lines null if the builder has been sent them before. If it lacks them, it drops the
+   *     proposal.
    * @param supposedRefused if so it is judged, but later batches do not see it and it is not
    *     applied
    */
-  public record Entry(long batchId, BatchShare lines, boolean supposedRefused) {}
+  public record Entry(long batchId, @Nullable BatchShare lines, boolean supposedRefused) {}
 }

@@ -10,6 +10,9 @@ interface BatchLogger {
   /** Whether a turn is under way. Nothing else may then take a seq or log a key. */
   boolean isFlushing();
 
+  /** Hears of a plain batch that has joined the queue. */
+  default void onQueued(WriteRequest request) {}
+
   /** Logs what must come first, and says whether a turn or a configuration may follow now. */
   default boolean getReady() {
     return true;

@@ -108,6 +108,7 @@ public final class EpochWriter extends LogWriter {
         bulk.add(request);
       } else {
         queue.add(new WriteQueue.Plain(request));
+        flusher.onQueued(request);
       }
     }
   }

@@ -16,6 +16,7 @@ import tessera.index.schema.Schema;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.Jobs;
 import tessera.store.id.Epoch;
+import tessera.store.round.LinesAhead;
 import tessera.store.round.Proposal;
 import tessera.store.round.Round;
 
@@ -58,6 +59,24 @@ final class ParsedShares {
     this.jobs = jobs;
   }
 
+  void readAhead(LinesAhead ahead, Schema schema) {
+    Key key = new Key(ahead.primary(), ahead.batchId());
+    if (!shares.containsKey(key)) {
+      Share share = new Share(ahead.lines(), schema);
+      share.lastRound = ahead.lastRound();
+      shares.put(key, share);
+      startJobs(List.of(share));
+    }
+  }
+
+  /** Whether it has those that the proposal leaves out. */
+  boolean hasLinesOf(Proposal proposal, Schema schema) {
+    return proposal.entries().stream()
+        .filter(entry -> entry.lines() == null)
+        .map(entry -> shares.get(new Key(proposal.attempt().epoch(), entry.batchId())))
+        .allMatch(share -> share != null && share.schema.fingerprint() == schema.fingerprint());
+  }
+
   /**
    * Gives {@code done} a batch for each entry, perhaps at once, unless any other call comes first.
    */
@@ -72,7 +91,7 @@ final class ParsedShares {
       Key key = new Key(primary, entry.batchId());
       Share share = shares.get(key);
       if (share == null) {
-        share = new Share(entry.lines(), schema);
+        share = new Share(Objects.requireNonNull(entry.lines()), schema);
         shares.put(key, share);
         unread.add(share);
       }
@@ -95,7 +114,9 @@ final class ParsedShares {
         (key, share) ->
             settled.contains(key.batchId)
                 || share.lastRound < round.number()
-                || (share.batch != null && share.batch.refusal != null));
+                || (share.lastRound == round.number()
+                    && share.batch != null
+                    && share.batch.refusal != null));
   }
 
   void clear() {

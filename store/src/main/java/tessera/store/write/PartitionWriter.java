@@ -26,6 +26,7 @@ import tessera.store.manifest.Prepared;
 import tessera.store.read.SnapshotRegistry;
 import tessera.store.round.Attempt;
 import tessera.store.round.KeptBatch;
+import tessera.store.round.LinesAhead;
 import tessera.store.round.PartitionReport;
 import tessera.store.round.Proposal;
 import tessera.store.round.Round;
@@ -81,6 +82,9 @@ public final class PartitionWriter extends LogWriter {
     if (!isNext(proposal.round()) || isOvertaken(proposal.attempt())) {
       return;
     }
+    if (!shares.hasLinesOf(proposal, tail.staged().schema())) {
+      return;
+    }
     endBallot();
     bulk.onProposal(proposal);
     noteRequest();
@@ -94,6 +98,13 @@ public final class PartitionWriter extends LogWriter {
           batches.stream().filter(batch -> !batch.isBulk()).forEach(bulkFlusher::note);
           next.start(batches.stream().map(this::admit).toList());
         });
+  }
+
+  public void parseAhead(LinesAhead lines) {
+    if (phase == Phase.SERVING) {
+      proposedNanos = context.jobs().nanos();
+      shares.readAhead(lines, tail.staged().schema());
+    }
   }
 
   /** Gives up the work on batches with filters that the primary no longer wants. */

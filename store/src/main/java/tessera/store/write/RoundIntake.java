@@ -1,5 +1,6 @@
 package tessera.store.write;
 
+import static java.util.Objects.requireNonNullElseGet;
 import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
@@ -11,7 +12,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.listing.BatchShare;
+import tessera.index.listing.SplitBatch;
 import tessera.store.file.Jobs;
+import tessera.store.manifest.Manifest;
 import tessera.store.round.Builders;
 
 /**
@@ -31,6 +34,7 @@ final class RoundIntake {
   private final WriteQueue queue;
   private final PendingAnswers answers;
   private final Builders builders;
+  private final AheadSender ahead;
 
   /** The entries that have gone back into the queue, which keep their ids and their counts. */
   private final Map<WriteRequest, RoundEntry> returned = new HashMap<>();
@@ -42,10 +46,19 @@ final class RoundIntake {
     this.queue = queue;
     this.answers = answers;
     this.builders = builders;
+    this.ahead = new AheadSender(builders);
   }
 
   RoundEntry newEntry(WriteRequest request) {
     return new RoundEntry(++lastId, request);
+  }
+
+  /** Takes the request that is last in the queue. */
+  void sendAhead(WriteRequest request, Manifest staged) {
+    SplitBatch split = request.batch().split;
+    if (split != null && queue.isAllPlain() && ahead.takes(split)) {
+      ahead.send(newEntry(request), staged);
+    }
   }
 
   /** The batches for the round that follows this seq. */
@@ -59,7 +72,10 @@ final class RoundIntake {
     while (!load.isFull && queue.first() instanceof WriteQueue.Plain(WriteRequest request)) {
       queue.removeFirst();
       RoundEntry known = returned.remove(request);
-      RoundEntry entry = known != null ? known : newEntry(request);
+      RoundEntry entry =
+          known != null
+              ? known
+              : requireNonNullElseGet(ahead.remove(request), () -> newEntry(request));
       Refusal refusal = isTroubled || known != null ? refusalOf(entry) : null;
       boolean hasPlace = entry.place.claimAfter(seq);
       if (refusal != null) {
@@ -79,6 +95,7 @@ final class RoundIntake {
     if (!load.isFull) {
       // Any that are left were refused in the queue, or read again for another schema.
       returned.clear();
+      ahead.clear();
     }
     putBack(waiting);
     return taken;

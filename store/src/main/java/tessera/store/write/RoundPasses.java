@@ -1,10 +1,11 @@
 package tessera.store.write;
 
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -24,8 +25,9 @@ import tessera.store.round.Vote;
 final class RoundPasses {
   private static final int MOST_PASSES = 8;
 
+  private final List<RoundEntry> taken;
   private final List<RoundEntry> entries;
-  private final List<RoundEntry> heldBack = new ArrayList<>();
+  private final Set<RoundEntry> heldBack = new HashSet<>();
 
   /** By partition, the entries of the last proposal. */
   private final SortedMap<Integer, List<RoundEntry>> proposed = new TreeMap<>();
@@ -35,6 +37,7 @@ final class RoundPasses {
   private boolean ranOutOfPasses;
 
   RoundPasses(List<RoundEntry> entries) {
+    this.taken = entries;
     this.entries = new ArrayList<>(entries);
     entries.forEach(RoundEntry::beginRound);
     expectsToSettle = entries.stream().noneMatch(RoundEntry::mayNeedPasses);
@@ -52,7 +55,7 @@ final class RoundPasses {
 
   /** Those that wait for a later round, in order. */
   List<RoundEntry> heldBack() {
-    return heldBack.stream().sorted(Comparator.comparingLong(entry -> entry.id)).toList();
+    return heldBack.isEmpty() ? List.of() : taken.stream().filter(heldBack::contains).toList();
   }
 
   /** Takes out the chosen, which the caller answers. */

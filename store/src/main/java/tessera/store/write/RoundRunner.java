@@ -99,6 +99,11 @@ final class RoundRunner implements BatchLogger {
   }
 
   @Override
+  public void onQueued(WriteRequest request) {
+    intake.sendAhead(request, tail.staged());
+  }
+
+  @Override
   public boolean getReady() {
     if (!log.isWindowOpen()) {
       return false;
