@@ -303,7 +303,7 @@ public final class Candidate implements RoleState {
 
   private List<Member> unheard() {
     return Stream.concat(self.everyone(), present.stream())
-        .filter(node -> askAll || claim.lists(node.name()))
+        .filter(node -> claim.seal().isPresent() || askAll || claim.lists(node.name()))
         .filter(node -> !hasAnswered(node))
         .distinct()
         .toList();

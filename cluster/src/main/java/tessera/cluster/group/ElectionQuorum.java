@@ -18,7 +18,8 @@ import tessera.store.id.LogId;
  * copy. So one with its listed disk counts only together with a second, or if the whole set
  * answers.
  *
- * <p>A sealed group has committed nothing past its seal, so any log that reaches that will do.
+ * <p>A sealed group has committed nothing past its seal, so any log that reaches that will do, once
+ * one of the {@linkplain Roster#witnesses witnesses} answers with its disk.
  */
 public final class ElectionQuorum {
   private enum Witness {
@@ -29,15 +30,21 @@ public final class ElectionQuorum {
   }
 
   private final Set<String> waitingFor = new TreeSet<>();
+
+  /** The record that some log must reach, if that alone is wanting. */
   private final Optional<LogId> seal;
+
   private boolean restsOnRestarted;
 
   public ElectionQuorum(Roster roster, Collection<Member> answered) {
-    seal = roster.seal();
+    boolean hasWitness =
+        roster.witnesses().stream()
+            .anyMatch(listed -> witness(listed, answered).compareTo(Witness.RESTARTED) >= 0);
+    seal = roster.seal().filter(_ -> hasWitness).map(Group.Seal::last);
     Group group = roster.group();
     if (group != null) {
       group.commitSets().forEach(set -> weigh(set, answered));
-      seal.ifPresent(_ -> waitingFor.add(group.primary().name()));
+      roster.seal().ifPresent(_ -> waitingFor.add(group.primary().name()));
     }
   }
 
@@ -54,18 +61,15 @@ public final class ElectionQuorum {
    * their record. The primary knows of every change of standbys, and every takeover, even a forced
    * one, fences a member. So all members must answer with their listed disks, and know of no later
    * claim. An emptied disk says nothing here, since it has forgotten its promise. Empty if no
-   * answers could show it, as for a sealed group, which can be replaced with no member fenced.
+   * answers could show it.
    */
   public static Optional<ElectionQuorum> ofBeingNewest(Roster roster, Collection<Member> answered) {
     List<String> missing =
-        roster.members().stream()
+        roster.witnesses().stream()
             .filter(listed -> answered.stream().noneMatch(run -> run.continues(listed)))
             .map(Member::name)
             .toList();
-    return roster
-        .primary()
-        .filter(primary -> primary.hasAddress() && roster.seal().isEmpty())
-        .map(_ -> lacking(missing));
+    return roster.primary().filter(Member::hasAddress).map(_ -> lacking(missing));
   }
 
   /** Evidence that suffices only if no node is named. */

@@ -10,17 +10,15 @@ public record FencedNodes(Roster roster, Collection<Member> fenced) {
   }
 
   public boolean hasAnyMember() {
-    return roster.members().stream().anyMatch(this::has);
+    return roster.witnesses().stream().anyMatch(this::has);
   }
 
   /**
    * Whether the primary must stop within one lease. One of 0.3.0 holds none, and works on with any
-   * one standby. A sealed one does nothing without reading the record.
+   * one standby.
    */
   public boolean stopsPrimary() {
-    if (roster.seal().isPresent()) {
-      return true;
-    }
+
     boolean primaryNeedsLease = Boolean.TRUE.equals(roster.leased());
     return hasAnyMember()
         && (primaryNeedsLease || hasPrimary() || roster.standbys().stream().allMatch(this::has));

@@ -14,13 +14,20 @@ import tessera.store.id.LogId;
  * A primary and its standbys. Every committed record is on a whole <em>commit set</em>: the primary
  * and any two of three standbys, or any one of fewer.
  *
- * @param seal only of a primary that is listed alone, to serve reads: the one record that it has
- *     committed with no standby. It commits no later one until it has listed another group.
+ * @param seal only of a primary that is listed alone, to serve reads
  */
 public record Group(
     Member primary,
     List<Member> standbys,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LogId seal) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Seal seal) {
+  /**
+   * What a lone primary has taken over.
+   *
+   * @param last the last record that it commits until it has listed a standby
+   * @param former the other members of the group before
+   */
+  public record Seal(LogId last, List<Member> former) {}
+
   public Group {
     if (standbys.isEmpty() != (seal != null)) {
       throw new IllegalArgumentException("a group needs either a standby or a seal");

@@ -5,9 +5,9 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.store.id.Epoch;
-import tessera.store.id.LogId;
 import tessera.store.log.SeqJump;
 
 /**
@@ -108,7 +108,7 @@ public record Roster(
   }
 
   /** See {@link Group#seal}. */
-  public Optional<LogId> seal() {
+  public Optional<Group.Seal> seal() {
     return Optional.ofNullable(group).map(Group::seal);
   }
 
@@ -118,6 +118,15 @@ public record Roster(
 
   public List<Member> members() {
     return group == null || isLost() ? List.of() : group.members();
+  }
+
+  /**
+   * The members, and those before a seal. Every takeover, even a forced one, fences one of them.
+   */
+  public List<Member> witnesses() {
+    return Stream.concat(
+            members().stream(), seal().stream().flatMap(seal -> seal.former().stream()))
+        .toList();
   }
 
   public boolean lists(String name) {

@@ -162,7 +162,11 @@ final class Standbys {
         && standbys.isEmpty()
         && self.passed(ALONE, openedAt)
         && GroupSize.mayBeOne(self)) {
-      proposed = new Group(self.member(), List.of(), new LogId(roster.epoch(), opening));
+      List<Member> former =
+          roster.witnesses().stream().filter(node -> !node.name().equals(self.name())).toList();
+      proposed =
+          new Group(
+              self.member(), List.of(), new Group.Seal(new LogId(roster.epoch(), opening), former));
     } else if (standbys.isEmpty() || Set.copyOf(standbys).equals(Set.copyOf(listed()))) {
       proposed = listed;
     } else if (!standbys.equals(proposed())) {

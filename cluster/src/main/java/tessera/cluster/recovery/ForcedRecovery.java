@@ -218,7 +218,7 @@ public final class ForcedRecovery {
             ? "the primary may run 0.3.0, and then takes writes with any one standby. Of %s, start the first or all the others"
             : "no member of the group answers with its data, so it may still take writes behind a cut. Start one of %s";
     String group =
-        self.roster().members().stream()
+        self.roster().witnesses().stream()
             .map(Member::name)
             .distinct()
             .collect(Collectors.joining(", "));

@@ -48,7 +48,13 @@ record FaultModel(Cluster cluster) {
     Roster roster = group.roster();
     return roster
         .seal()
-        .map(seal -> isReached(group, seal))
+        .map(
+            seal ->
+                isReached(group, seal.last())
+                    && roster.witnesses().stream()
+                        .anyMatch(
+                            listed ->
+                                cluster.machine(listed).takesPart() && runsWithItsDisk(listed)))
         .orElseGet(() -> commitSets(roster).allMatch(this::isEvidence));
   }
 

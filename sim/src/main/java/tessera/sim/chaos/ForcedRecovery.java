@@ -142,7 +142,7 @@ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
     var model = new FaultModel(cluster);
     Roster roster = cluster.coordinator().roster();
     List<Member> present =
-        roster.members().stream()
+        roster.witnesses().stream()
             .filter(listed -> !cutOff.contains(cluster.machine(listed)))
             .filter(model::runsWithItsDisk)
             .toList();

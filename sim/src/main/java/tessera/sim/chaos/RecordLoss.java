@@ -87,7 +87,7 @@ final class RecordLoss {
     FaultModel model = new FaultModel(cluster);
     if (newest.primary().isPresent()
         && model.hasLeases(cluster.running())
-        && newest.members().stream().allMatch(model::runsWithItsDisk)) {
+        && newest.witnesses().stream().allMatch(model::runsWithItsDisk)) {
       throw cluster.stuck("the whole group runs with its disks, and the record is still lost");
     }
     return false;

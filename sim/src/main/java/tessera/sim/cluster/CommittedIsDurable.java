@@ -2,7 +2,6 @@ package tessera.sim.cluster;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import tessera.cluster.group.Group;
 import tessera.cluster.group.Member;
@@ -80,7 +79,7 @@ final class CommittedIsDurable implements Invariant {
     long holders = group.standbys().stream().filter(this::hasSynced).count();
     if (group.standbys().isEmpty()) {
       return hasSynced(group.primary())
-          && checked.compareTo(Objects.requireNonNullElse(group.seal(), LogId.START)) <= 0;
+          && checked.compareTo(group.seal() == null ? LogId.START : group.seal().last()) <= 0;
     }
     return hasSynced(group.primary()) && holders >= (group.standbys().size() == 3 ? 2 : 1);
   }

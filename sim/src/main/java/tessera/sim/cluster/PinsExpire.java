@@ -43,7 +43,7 @@ final class PinsExpire implements Invariant {
         || nowNanos - seenNanos > STALL_NANOS
         || !maxAgeOf(store).equals(maxAge)
         || machine.disk().isFilled()
-        || !machine.takesPart()
+        || machine.lagNanosAsPrimary().isEmpty()
         || !store.committed().epoch().equals(store.promised())) {
       watch(primary, store);
     } else if (due == null && nowNanos - sinceNanos > maxAge.plus(SLACK).toNanos()) {

@@ -65,7 +65,7 @@ class LonePrimaryTest extends Scenario {
   }
 
   @Test
-  void soASealedPrimaryCannotKnowThatItsLostRecordWasTheNewest() {
+  void soASealedPrimaryAloneCannotKnowThatItsLostRecordWasTheNewest() {
     replaceTheSealedPrimary();
     boot(cluster.machine("n3"));
     cluster.awaitHealthy();
@@ -77,6 +77,29 @@ class LonePrimaryTest extends Scenario {
     cluster.runFor(A_WHILE);
 
     assertThat(roster().isLost()).as("the record is lost, without evidence").isTrue();
+  }
+
+  @Test
+  void withTheFormerGroupItCan() {
+    sealWithAWriteThatThePrimaryLost();
+    cluster.await("its log names the group", () -> hasSynced(s1, s1.store().last().position()));
+    s1.cutPower();
+    cluster.coordinator().loseAll();
+
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void forNobodyTakesOverBehindTheBacksOfThemAll() {
+    sealWithAWriteThatThePrimaryLost();
+    Machine newcomer = cluster.machine("n3");
+    imposeOnListing(Fate.REFUSED, s1);
+    newcomer.start();
+    cluster.await(newcomer + " serves", newcomer::isServing);
+    s1.cutPower();
+
+    assertWaits(newcomer, s1);
+    assertRecoversWith(W);
   }
 
   @Test
