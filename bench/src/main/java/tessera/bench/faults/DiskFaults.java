@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import tessera.bench.cluster.LocalProcess;
 import tessera.bench.traffic.Driver;
 import tessera.verify.oracle.Json;
@@ -56,18 +57,23 @@ final class DiskFaults {
   /** Copies a server's disk and waits some seconds. Gives how many batches the copy then lacks. */
   static long takeImageAndAge(Scene scene, LocalProcess victim, Path image)
       throws IOException, InterruptedException {
+    Target part =
+        Stream.of(Target.values())
+            .filter(each -> scene.playing(each).contains(victim))
+            .findAny()
+            .orElse(scene.aim.target());
     victim.pause();
     DataFiles.copy(victim.data(), image);
     victim.resume();
     long imageSnapshot = newestSnapshot(scene);
-    if (scene.isAimedAt(Target.COORDINATOR)) {
+    if (scene.stage.cluster.coordinators().contains(victim)) {
       // Coordinators write nothing while all is well.
       scene.lookAgain();
       scene.stage.health.handOver(null);
     }
     scene.hold(Duration.ofSeconds(1), Duration.ofSeconds(4));
     scene.lookAgain();
-    if (!scene.playing(scene.aim.target()).contains(victim)) {
+    if (!scene.playing(part).contains(victim)) {
       DataFiles.delete(image);
       throw new Scene.Missed(victim.name() + " lost its part while its disk was copied");
     }

@@ -61,7 +61,8 @@ enum Kind {
     List<Target> nodes = List.of(Target.PRIMARY, Target.STANDBY, Target.RELAY, Target.REPLICA);
     return switch (this) {
       case NONE, HANDOVER, ALL_KILLED, COORDINATORS_DOWN -> List.of(Target.CLUSTER);
-      case TWO_NODES, ZONE -> List.of(Target.PRIMARY, Target.STANDBY);
+      case TWO_NODES -> List.of(Target.PRIMARY, Target.STANDBY);
+      case ZONE -> List.of(Target.PRIMARY, Target.STANDBY, Target.COORDINATOR);
       // A coordinator holds no exports, and reads its files only as it starts.
       case FLIP, DURING_EXPORT, LONG_PAUSE -> nodes;
       default ->

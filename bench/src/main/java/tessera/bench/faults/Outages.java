@@ -29,9 +29,21 @@ final class Outages {
         });
   }
 
-  /** The target's zone, with its coordinator. */
+  /** The target's zone, with its coordinator. Their leader's zone is first given the primary. */
   static String zone(Scene scene) throws IOException, InterruptedException {
     awaitPromise(scene, "can_lose_zone", "true");
+    if (scene.isAimedAt(Target.COORDINATOR)) {
+      List<LocalProcess> zone = scene.stage.inZoneOf(scene.victim());
+      if (!zone.contains(scene.any(Target.PRIMARY))) {
+        LocalProcess successor =
+            scene.playing(Target.STANDBY).stream()
+                .filter(zone::contains)
+                .findAny()
+                .orElseThrow(() -> new Scene.Missed("that zone had no standby yet"));
+        scene.stage.health.handOver(successor.name());
+        awaitPromise(scene, "can_lose_zone", "true");
+      }
+    }
     return lose(scene, scene.stage::inZoneOf);
   }
 
@@ -47,7 +59,8 @@ final class Outages {
 
   private static String lose(Scene scene, Function<LocalProcess, List<LocalProcess>> lostWith)
       throws IOException, InterruptedException {
-    LocalProcess victim = scene.victim();
+    LocalProcess victim =
+        scene.any(scene.isAimedAt(Target.STANDBY) ? Target.STANDBY : Target.PRIMARY);
     Path image = victim.data().resolveSibling(victim.name() + ".image");
     long lostBatches = DiskFaults.takeImageAndAge(scene, victim, image);
     List<LocalProcess> lost = lostWith.apply(victim);

@@ -16,6 +16,9 @@ import tessera.store.id.Epoch;
  * primary, nobody had taken over when the read was sent.
  */
 final class RecordConfirmations {
+  /** Each read opens a session on every coordinator. A child leaves a vouch that is 600 ms old. */
+  private static final Duration BETWEEN_READS = Duration.ofMillis(200);
+
   private final NodeContext context;
   private final Epoch epoch;
   private final LongConsumer confirmed;
@@ -28,7 +31,7 @@ final class RecordConfirmations {
     this.context = context;
     this.epoch = epoch;
     this.confirmed = confirmed;
-    this.reads = new IntervalTimer(context.self(), Duration.ofMillis(100));
+    this.reads = new IntervalTimer(context.self(), BETWEEN_READS);
   }
 
   /** A question that comes while a read is out waits for the next. */
