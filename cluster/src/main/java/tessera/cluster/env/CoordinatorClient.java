@@ -2,6 +2,7 @@ package tessera.cluster.env;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -132,8 +133,12 @@ public final class CoordinatorClient {
   /** {@link Coordinator#sightings}, of this node's own group. */
   public void sightings(Set<String> except, Consumer<Optional<List<Sighting>>> done) {
     Predicate<Sighting> isOwn = sighting -> sighting.member().group().equals(self.group());
+    Set<String> unread = new HashSet<>(except);
+    self.directory().allMembers().stream()
+        .filter(node -> !node.group().equals(self.group()))
+        .forEach(node -> unread.add(node.name()));
     coordinator.sightings(
-        except, found -> done.accept(found.map(all -> all.stream().filter(isOwn).toList())));
+        unread, found -> done.accept(found.map(all -> all.stream().filter(isOwn).toList())));
   }
 
   /** Whether the record was last found to stand in for one that was lost. */
@@ -290,7 +295,7 @@ public final class CoordinatorClient {
   }
 
   private Duration eagerInterval() {
-    long shareNanos = EAGER_POLL_PER_NODE.toNanos() * self.registry().size();
+    long shareNanos = EAGER_POLL_PER_NODE.toNanos() * self.directory().registeredNodes();
     return Duration.ofNanos(Math.clamp(shareNanos, EAGER_POLL.toNanos(), POLL.toNanos()));
   }
 

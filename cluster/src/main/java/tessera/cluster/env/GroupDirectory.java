@@ -133,6 +133,10 @@ public final class GroupDirectory {
         : Optional.empty();
   }
 
+  int registeredNodes() {
+    return registered.size();
+  }
+
   boolean isRegistered(Member run) {
     return registered.contains(run);
   }
