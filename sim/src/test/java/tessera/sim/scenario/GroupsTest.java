@@ -1,5 +1,6 @@
 package tessera.sim.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -138,6 +139,20 @@ class GroupsTest extends Scenario {
     cluster.runFor(ofSeconds(8));
 
     assertThat(cluster.machines()).allMatch(Machine::isServing);
+  }
+
+  @Test
+  void writesAreBackInThreeSecondsWhenEveryLeaderLosesPower() {
+    start(TWO_PARTITIONS);
+    cluster.runFor(ofSeconds(3));
+    Machine node = cluster.partition(1).standbys().getLast();
+
+    cluster.groups().forEach(group -> group.leader().cutPower());
+    cluster.runFor(ofMillis(2800));
+    var writes = IntStream.range(0, 8).mapToObj(i -> cluster.put(node, "listing-" + i)).toList();
+    cluster.runFor(ofMillis(200));
+
+    assertThat(writes).allMatch(write -> write.getNow(null) instanceof Saved);
   }
 
   @Test
