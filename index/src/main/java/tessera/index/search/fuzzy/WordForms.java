@@ -1,5 +1,6 @@
 package tessera.index.search.fuzzy;
 
+import tessera.index.segment.Segment;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -234,7 +235,8 @@ final class WordForms {
       if (lists.size() == 1 && !needsHeadline) {
         holders.add(lists.getFirst());
       } else if (!lists.isEmpty()) {
-        holders.addIntersection(lists, needsHeadline);
+        Segment segment = view.segments().get(index).segment();
+ PhraseCache.add(segment, phrase, lists, needsHeadline, holders, batch.aside());
       }
       term += phrase.size();
     }

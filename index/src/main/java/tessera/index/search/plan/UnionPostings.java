@@ -43,13 +43,18 @@ public final class UnionPostings implements Clause {
     }
 
     int keep(int[] docs, int count, boolean inHeadline) {
-      int kept = inHeadline ? list.keepHeadline(docs, count) : list.keep(docs, count);
+      int kept = inHeadline || needsHeadline ? list.keepHeadline(docs, count) : list.keep(docs, count);
       return keepOthers(docs, kept, inHeadline);
     }
 
-    /** Takes members of the list. */
+    /** As {@link Postings#decode}, for the candidates that the list gives. */
+    int decode(int from, int to, int[] docs, int limit) {
+      return needsHeadline ? list.decodeHeadline(from, to, docs, limit) : list.decode(from, to, docs, limit);
+    }
+
+    /** Takes such candidates. */
     int keepOthers(int[] docs, int count, boolean inHeadline) {
-      int kept = needsHeadline && !inHeadline ? list.keepHeadline(docs, count) : count;
+      int kept = count;
       for (int i = 0; i < others.size(); i++) {
         Postings other = others.get(i);
         kept =
@@ -94,12 +99,12 @@ public final class UnionPostings implements Clause {
   }
 
   /**
-   * Adds the docs that are in all of some lists, which it sorts.
+   * Adds the docs that are in all of some lists, of which the first is the shortest.
    *
    * @param inHeadline whether they must have each word in a headline field
    */
   public void addIntersection(List<Postings> lists, boolean inHeadline) {
-    lists.sort(Comparator.comparingInt(Postings::size));
+    
     add(new Source(lists.getFirst(), lists.subList(1, lists.size()), inHeadline, List.of()));
   }
 
@@ -263,7 +268,7 @@ public final class UnionPostings implements Clause {
     int horizon = end;
     int[] docs = window.members;
     for (Source source : sources) {
-      int count = source.list().decode(from, horizon, docs, docs.length);
+      int count = source.decode(from, horizon, docs, docs.length);
       horizon = count == docs.length ? docs[count - 1] + 1 : horizon;
       window.addMembers(source.keepOthers(docs, count, false));
     }
@@ -302,7 +307,7 @@ public final class UnionPostings implements Clause {
       return true;
     }
     for (Source source : sources) {
-      int count = source.list().decode(0, segmentSize, batch.docs, DocBatch.CAPACITY);
+      int count = source.decode(0, segmentSize, batch.docs, DocBatch.CAPACITY);
       if (DocFilter.keepAll(filters, batch.docs, source.keepOthers(batch.docs, count, false)) > 0) {
         return true;
       }
@@ -459,7 +464,7 @@ public final class UnionPostings implements Clause {
   private void findByReading(Source source, int first, int end, boolean inHeadline) {
     int[] members = scratch.docs;
     for (int from = first; from < end; ) {
-      int count = source.list().decode(from, end, members, members.length);
+      int count = source.decode(from, end, members, members.length);
       from = count < members.length ? end : members[count - 1] + 1;
       count = scratch.candidates.keepLikely(members, count);
       if (count > 0) {
@@ -476,7 +481,7 @@ public final class UnionPostings implements Clause {
       Source source, int first, int end, long[] words, long @Nullable [] inHeadline) {
     int[] members = scratch.docs;
     for (int from = first; from < end; ) {
-      int count = source.list().decode(from, end, members, members.length);
+      int count = source.decode(from, end, members, members.length);
       from = count < members.length ? end : members[count - 1] + 1;
       count = source.keepOthers(members, count, false);
       setBits(members, count, first, words);
