@@ -21,6 +21,11 @@ public final class Grade {
     return OUTSIDE_HEADLINE - MISSING_WORD - letters;
   }
 
+  /** The best of a near match that lacks so many words. */
+  static int bestLacking(int missing) {
+    return missing == 0 ? TYPO : missing * MISSING_WORD;
+  }
+
   /** The worst of a listing that lacks so many words. */
   static int worstLacking(int missing) {
     return (missing + 1) * MISSING_WORD - 1;

@@ -1,12 +1,13 @@
 package tessera.index.search.fuzzy;
 
+import tessera.index.search.request.MatchOptions;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 
 /**
- * What the {@link PartialMatches} of one search's segments share. From the docs read so far it
+ * What the {@link NearMatches} of one search's segments share. From the docs read so far it
  * guesses how many words will be given up. A wrong guess costs time, and changes no answer.
  */
 final class LevelSurvey {
@@ -22,7 +23,16 @@ final class LevelSurvey {
   /** Of a larger level, about so many of the first are kept: enough for a count and its facets. */
   private static final int KEPT_OF_LARGE = 1_400;
 
+  /** A search box seldom shows many hits, or counts them. */
+  private static final int LESS_FOR_A_KEYSTROKE = 16;
+
+  private final boolean most;
+
+  /** Once a word is given up, more are until so many listings match. */
   private final int wanted;
+
+  private final int maxKept;
+  private final int keptOfLarge;
   private final long docCount;
   private final DocBatch batch;
 
@@ -32,11 +42,12 @@ final class LevelSurvey {
 
   private @Nullable WordBitmaps bitmaps;
 
-  /**
-   * @param wanted words are given up until so many listings match
-   */
-  LevelSurvey(IndexView view, int wordCount, int wanted, DocBatch batch) {
-    this.wanted = wanted;
+  LevelSurvey(IndexView view, int wordCount, MatchOptions options, DocBatch batch) {
+    most = options.most();
+    wanted = Math.max(MatchTiers.ENOUGH, options.candidates());
+    int divisor = options.prefix() && options.candidates() == 0 ? LESS_FOR_A_KEYSTROKE : 1;
+    maxKept = MAX_KEPT / divisor;
+    keptOfLarge = KEPT_OF_LARGE / divisor;
     this.batch = batch;
     long docs = 0;
     for (LiveSegment live : view.segments()) {
@@ -60,23 +71,27 @@ final class LevelSurvey {
     read[missing] += docs;
   }
 
+  /** False once it seems that enough listings have every word. */
+  boolean mayGiveUpWords() {
+    return most && found[0] < MIN_SAMPLE;
+  }
+
   /** Whether a segment that has kept so many matches of a level should look for more. */
   boolean isWorthReading(int missing, int kept, int segmentSize) {
     long better = 0;
     for (int fewer = 1; fewer < missing; fewer++) {
       better += expected(fewer);
     }
-    return better < (long) MARGIN * wanted
-        && (expected(missing) <= MAX_KEPT || kept * docCount < (long) KEPT_OF_LARGE * segmentSize);
+    return (missing == 0 || mayGiveUpWords()) && better < (long) MARGIN * wanted
+        && (expected(missing) <= maxKept || kept * docCount < (long) keptOfLarge * segmentSize);
   }
 
   /** About how many docs hold the matches that a segment should keep of a level. */
   long docsToRead(int missing, int segmentSize) {
     return read[missing] == 0
         ? 0
-        : expected(missing) <= MAX_KEPT
-            ? read[missing]
-            : (long) KEPT_OF_LARGE * segmentSize / expected(missing);
+        : expected(missing) <= maxKept ? read[missing]
+            : (long) keptOfLarge * segmentSize / expected(missing);
   }
 
   private long expected(int missing) {

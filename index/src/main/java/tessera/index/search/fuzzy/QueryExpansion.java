@@ -144,8 +144,8 @@ final class QueryExpansion {
   List<SegmentTerms> segments() {
     if (byPlace.isEmpty() && segments.isEmpty()) {
       makeTerms();
-      int wanted = Math.max(MatchTiers.ENOUGH, matchOptions.candidates());
-      LevelSurvey survey = new LevelSurvey(view, distinct.size(), wanted, batch);
+      
+      LevelSurvey survey = new LevelSurvey(view, distinct.size(), matchOptions, batch);
       for (LiveSegment live : view.segments()) {
         segments.add(new SegmentTerms(live, segments.size(), distinct, survey, batch, context));
       }

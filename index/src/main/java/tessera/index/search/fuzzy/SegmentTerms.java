@@ -53,7 +53,7 @@ public final class SegmentTerms {
   private final @Nullable UnionPostings[] guessed;
   private final int allLetters;
   private @Nullable Present present;
-  private @Nullable PartialMatches partial;
+  private @Nullable NearMatches levels;
 
   SegmentTerms(
       LiveSegment live,
@@ -133,18 +133,15 @@ public final class SegmentTerms {
    * just so many words. With none lacking, those that {@link #allExactly} finds are left out.
    */
   void near(int missing, BiConsumer<Requirement, Integer> requirements) {
-    if (missing > 0) {
-      Clause level = partial().level(missing);
+    if (missing == 0 && hasOnlyGuesses()) {
+      byFirstGuess(requirements);
+    } else if (missing > 0 || (mayHaveAll() && !Arrays.equals(exact, loose))) {
+      Clause level = levels().get(missing);
       if (level.size() > 0) {
         requirements.accept(
-            new Requirement(List.of(), List.of(), List.of(level)), missing * MISSING_WORD);
+            new Requirement(List.of(), List.of(), List.of(level)),
+            missing > 0 ? missing * MISSING_WORD : leastGradeWithAll());
       }
-    } else if (hasOnlyGuesses()) {
-      byFirstGuess(requirements);
-    } else if (mayHaveAll() && !Arrays.equals(exact, loose) && hasLead(present())) {
-      Requirement exactly = allExactly();
-      List<DocFilter> needsTypo = exactly == null ? List.of() : List.of(notAll(exactly.words()));
-      requirements.accept(new Requirement(present(), needsTypo), leastGradeWithAll());
     }
   }
 
@@ -154,8 +151,7 @@ public final class SegmentTerms {
    */
   public int readGraded(Matches matches, int missing, int from, int want, int worst) {
     Plan plan = matches.plan;
-    if (missing > 0 && plan.isLedBy(partial().level(missing))) {
-      int next = partial().level(missing).readGraded(from, plan.end(), want, worst);
+    if (plan.plainLead() instanceof NearMatches.Level level) { int next = level.readGraded(from, plan.end(), want, worst);
       batch.keepScored((docs, count) -> DocFilter.keepAll(plan.filters(), docs, count));
       return next;
     }
@@ -179,18 +175,36 @@ public final class SegmentTerms {
     UnionScratch aside = batch.aside();
     int[] numbers = bySize().numbers;
     Arrays.fill(aside.scores, 0, batch.count, gradeOfNone());
-    for (int i = 0; i < numbers.length; i++) {
-      aside.score(loose(numbers[i]), batch.docs, batch.count, Grade.ofHaving(letters(numbers[i])));
+    for (int i = 0; i < numbers.length && batch.count > 0; i++) { aside.score(loose(numbers[i]), batch.docs, batch.count, Grade.ofHaving(letters(numbers[i])));
       batch.keepScoring(0, Grade.worstLacking(mostMissing + numbers.length - 1 - i));
     }
-    for (int word : numbers) {
-      aside.score(loose(word)::keepHeadline, batch.docs, batch.count, -OUTSIDE_HEADLINE);
+    for (int i = 0; i < numbers.length && batch.count > 0; i++) { int word = numbers[i]; aside.score(loose(word)::keepHeadline, batch.docs, batch.count, -OUTSIDE_HEADLINE);
       if (!inexact(word).isEmpty()) {
         DocFilter needsTypo =
             (docs, count) -> batch.keepRejected(exact(word), docs, inexact(word).keep(docs, count));
         aside.flag(needsTypo, batch.docs, batch.count, TYPO);
       }
     }
+  }
+
+  /** Keeps the listings that lack just so many words, and are no exact matches. */
+  int keepLacking(int missing, int[] docs, int count) {
+    if (missing > 0) {
+      return new MinimumMatch(present(), words.size() - missing, batch.aside()).keep(docs, count);
+    }
+    int kept = DocFilter.keepAll(present(), docs, count);
+    Requirement exactly = kept == 0 ? null : allExactly();
+    return exactly == null ? kept : notAll(exactly.words()).keep(docs, kept);
+  }
+
+  /** Whether some word's lists have been put off, which a doc may never need. */
+  boolean hasListsToFind() {
+    for (UnionPostings word : present()) {
+      if (!word.isGauged()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   int wordCount() {
@@ -262,6 +276,7 @@ public final class SegmentTerms {
   /** The fewest words of which any listing with so many has one. */
   private UnionPostings rarest(IntFunction<UnionPostings> holders, int held) {
     int[] numbers = inOrderOfSize(holders);
+ if (numbers.length == held) { return holders.apply(numbers[0]); }
     UnionPostings all = emptyUnion();
     for (int i = 0; i <= numbers.length - held; i++) {
       all.addAll(holders.apply(numbers[i]));
@@ -269,15 +284,11 @@ public final class SegmentTerms {
     return all;
   }
 
-  private PartialMatches partial() {
-    if (partial == null) {
-      for (int word = 0; word < words.size(); word++) {
-        loose(word).gauge();
-      }
-      present = null;
-      partial = new PartialMatches(this, survey, batch, context);
+  private NearMatches levels() {
+    if (levels == null) {
+      levels = new NearMatches(this, survey, batch, context);
     }
-    return partial;
+    return levels;
   }
 
   private boolean hasOnlyGuesses() {

@@ -48,13 +48,13 @@ final class WordBitmaps {
   }
 
   /**
-   * Fills the batch with the docs of a range that lack just so many words. Returns the first doc
+   * Fills the batch with the near matches of a range that lack just so many words. Returns the first doc
    * that it does not speak for.
    */
   int list(SegmentTerms terms, int from, int to, int missing) {
     read(terms, from, to, false);
     markAtLeast(exact.length - missing, loose, found);
-    markAtLeast(exact.length - missing + 1, loose, spare);
+    if (missing == 0) { markAtLeast(exact.length, exact, spare); } else { markAtLeast(exact.length - missing + 1, loose, spare); }
     for (int i = 0; i < longCount; i++) {
       found[i] &= ~spare[i];
     }
@@ -161,8 +161,9 @@ final class WordBitmaps {
   private void markAtLeast(int least, long[][] bitmaps, long[] into) {
     if (least <= 0) {
       Arrays.fill(into, 0, longCount, -1L);
-    } else {
-      markOverflows(-least, bitmaps, into, longCount);
+    } else if (least <= 4) {
+      markOverflowsOfTwoBits(-least, bitmaps, into, longCount);
+    } else { markOverflows(-least, bitmaps, into, longCount);
     }
   }
 
@@ -193,6 +194,23 @@ final class WordBitmaps {
         eights = eights.lanewise(XOR, toEights);
         sixteens = sixteens.lanewise(XOR, toSixteens);
         top = top.lanewise(XOR, toTop);
+      }
+      over.intoArray(into, i);
+    }
+  }
+
+  /** The same in a third of the instructions, for the usual few words. */
+  private static void markOverflowsOfTwoBits(int start, long[][] bitmaps, long[] into, int count) {
+    for (int i = 0; i < count; i += LANES.length()) {
+      LongVector ones = LongVector.broadcast(LANES, -(start & 1L));
+      LongVector twos = LongVector.broadcast(LANES, -((start >> 1) & 1L));
+      LongVector over = LongVector.zero(LANES);
+      for (long[] bitmap : bitmaps) {
+        LongVector bits = LongVector.fromArray(LANES, bitmap, i);
+        LongVector toTwos = ones.and(bits);
+        over = over.or(twos.and(toTwos));
+        ones = ones.lanewise(XOR, bits);
+        twos = twos.lanewise(XOR, toTwos);
       }
       over.intoArray(into, i);
     }

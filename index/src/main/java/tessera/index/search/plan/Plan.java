@@ -97,7 +97,7 @@ public record Plan(
   @Nullable RangeFilter soleRange() {
     return filters.size() == 1
             && filters.getFirst() instanceof RangeFilter range
-            && listsAllLive(lead instanceof AdaptiveLead adaptive ? adaptive.lead : lead)
+            && listsAllLive(plainLead())
         ? range
         : null;
   }
@@ -195,9 +195,9 @@ public record Plan(
             : 0);
   }
 
-  /** Whether the matches are the members of this clause that pass the filters. */
-  public boolean isLedBy(Clause clause) {
-    return clause.equals(lead instanceof AdaptiveLead adaptive ? adaptive.lead : lead);
+  /** The lead without its shortcuts. */
+  public Clause plainLead() {
+    return lead instanceof AdaptiveLead adaptive ? adaptive.lead : lead;
   }
 
   /** Keeps, of any docs, the matches that pass a filter. */

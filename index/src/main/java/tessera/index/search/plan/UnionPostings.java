@@ -188,7 +188,7 @@ public final class UnionPostings implements Clause {
     return list.isDense() == denseAsWord ? list : null;
   }
 
-  boolean isGauged() {
+  public boolean isGauged() {
     return pending == null;
   }
 
@@ -331,8 +331,7 @@ public final class UnionPostings implements Clause {
 
   /** About what {@link #orWords} of the whole segment takes, in members read. */
   public long bitsCost() {
-    gauge();
-    long cost = pool.length;
+    long cost = pool.length + pendingSize;
     for (Source source : sources) {
       cost += source.list().isDense() ? segmentSize / (2 * Long.SIZE) : source.list().size();
     }

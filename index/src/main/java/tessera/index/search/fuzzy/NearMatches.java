@@ -9,20 +9,22 @@ import tessera.index.search.plan.DocFilter;
 import tessera.index.search.plan.UnionPostings;
 
 /**
- * The docs of one segment that lack some of a query's words, whatever the filters. Those that lack
- * just so many are a {@link Level}.
+ * The near matches of one segment, whatever the filters. Those that lack just so many words are a {@link Level}.
  *
  * <p>One pass finds and grades the docs of every level that is small and likely to be needed, and
  * the first of the others. Counts, facets and the page all use those. A range is read as {@link
  * WordBitmaps}, unless a few short lists must hold all that is sought. See journal/near-matches.md.
  */
-final class PartialMatches {
+final class NearMatches {
   // Rough costs, in members read.
   private static final int COST_PER_PROBE = 5;
   private static final int COST_PER_BATCH = 400;
   private static final int DOCS_PER_COST_OF_A_WORD = 300;
 
-  private static final int MIN_STEP_DOCS = 1 << 10;
+  /** The first level gets a pass of its own if that costs so many times less than one for all. */
+ private static final int GAIN_OF_OWN_PASS = 4;
+
+ private static final int MIN_STEP_DOCS = 1 << 10;
 
   private final SegmentTerms terms;
   private final LevelSurvey survey;
@@ -33,7 +35,7 @@ final class PartialMatches {
   /** Of reading all the segment as bitmaps. */
   private final long costOfBitmaps;
 
-  /** By the number of words missing. The first stands for none, and stays empty. */
+  /** By the number of words missing.  */
   private final Level[] levels;
 
   /** Holds every doc of {@link #coveredGrade} or better that lacks as many words. */
@@ -41,7 +43,10 @@ final class PartialMatches {
 
   private int coveredGrade;
 
-  PartialMatches(SegmentTerms terms, LevelSurvey survey, DocBatch batch, SearchContext context) {
+/** How many of the levels a pass has been made for. */
+ private int surveyed;
+
+  NearMatches(SegmentTerms terms, LevelSurvey survey, DocBatch batch, SearchContext context) {
     this.terms = terms;
     this.survey = survey;
     this.batch = batch;
@@ -54,17 +59,22 @@ final class PartialMatches {
     costOfBitmaps = cost;
     levels = new Level[terms.wordCount()];
     Arrays.setAll(levels, Level::new);
-    readLikelyLevels();
-  }
+    }
 
-  Level level(int missing) {
+  /** The first is asked for before the others, if at all. */
+  Level get(int missing) {
+    if (missing >= surveyed) {
+      boolean isAlone =
+          missing == 0
+              && (!survey.mayGiveUpWords() || costOfProbing(Grade.worstLacking(0)) * GAIN_OF_OWN_PASS < costOfBitmaps);
+      surveyed = isAlone ? 1 : levels.length;
+      readLikelyLevels(Math.max(missing, levels.length - terms.present().size()), surveyed - 1);
+    }
     return levels[missing];
   }
 
-  private void readLikelyLevels() {
-    int fewest = Math.max(1, levels.length - terms.present().size());
-    int from = 0;
-    for (int most = levels.length - 1; most >= fewest && from < segmentSize; ) {
+  private void readLikelyLevels(int fewest, int deepest) {
+    int from = 0; for (int most = deepest; most >= fewest && from < segmentSize; ) {
       if (!survey.isWorthReading(most, levels[most].count, segmentSize)) {
         most--;
         continue;
@@ -73,7 +83,7 @@ final class PartialMatches {
       int next = grade(from, segmentSize, step, Grade.worstLacking(most));
       int[] grades = batch.aside().scores;
       for (int i = 0; i < batch.count; i++) {
-        if (grades[i] >= Grade.MISSING_WORD) {
+        if (grades[i] >= Grade.bestLacking(fewest)) {
           levels[Grade.wordsMissing(grades[i])].add(batch.docs[i], grades[i]);
         }
       }
@@ -98,15 +108,19 @@ final class PartialMatches {
 
   /** Null if bitmaps cost less than probing the other lists for each member. */
   private @Nullable UnionPostings cheapCover(int worst) {
-    if (costOfBitmaps < (long) COST_PER_BATCH * levels.length) {
-      return null;
+    return costOfProbing(worst) < costOfBitmaps ? cover : null;
+  }
+
+  private long costOfProbing(int worst) {
+    if (costOfBitmaps < (long) COST_PER_BATCH * levels.length && !terms.hasListsToFind()) {
+      return costOfBitmaps;
     }
     if (cover == null || coveredGrade != worst) {
       cover = terms.cover(worst);
+      cover.gauge();
       coveredGrade = worst;
     }
-    long probes = (long) cover.size() * (Grade.wordsMissing(worst) + 2);
-    return probes * COST_PER_PROBE < costOfBitmaps ? cover : null;
+    return (long) COST_PER_PROBE * cover.size() * (Grade.wordsMissing(worst) + 2);
   }
 
   private int wantOf(UnionPostings candidates, long step) {
@@ -169,11 +183,8 @@ final class PartialMatches {
 
     @Override
     public int keep(int[] some, int someCount) {
-      DocFilter test =
-          frontier == segmentSize
-              ? DocFilter.where(doc -> Arrays.binarySearch(docs, 0, count, doc) >= 0)
-              : new MinimumMatch(terms.present(), levels.length - missing, batch.aside());
-      return test.keep(some, someCount);
+      return frontier == segmentSize
+ ? DocFilter.where(doc -> Arrays.binarySearch(docs, 0, count, doc) >= 0).keep(some, someCount) : terms.keepLacking(missing, some, someCount);
     }
 
     /** As {@link #read}, for those of a grade or better. The aside's scores get their grades. */
@@ -188,7 +199,7 @@ final class PartialMatches {
         // Once a page is full, few docs pass however many are read.
         next = grade(from, to, bound == worst ? from : stepFor(want), bound);
       }
-      batch.keepScoring(missing * Grade.MISSING_WORD, bound);
+      batch.keepScoring(Grade.bestLacking(missing), bound);
       return next;
     }
 

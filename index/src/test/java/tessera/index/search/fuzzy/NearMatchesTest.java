@@ -26,7 +26,7 @@ import tessera.index.segment.LiveSegment;
 import tools.jackson.databind.JsonNode;
 
 /** Segments that are large enough for several ranges of bitmaps, and for every way to read one. */
-class PartialMatchesTest {
+class NearMatchesTest {
   private static final int SIZE = 150_000;
   private static final List<String> WORDS =
       List.of("table", "ottomanbench", "walnut", "cabinet", "floorlamp", "velvet", "zebrawood");
@@ -43,12 +43,12 @@ class PartialMatchesTest {
 
   /** By doc and word. */
   private static final Held[][] HELD =
-      IntStream.range(0, SIZE).mapToObj(PartialMatchesTest::draw).toArray(Held[][]::new);
+      IntStream.range(0, SIZE).mapToObj(NearMatchesTest::draw).toArray(Held[][]::new);
 
   private static final IndexView VIEW = view();
 
   static IntStream wordSets() {
-    return IntStream.range(0, 1 << WORDS.size()).filter(set -> set % 3 == 1);
+    return IntStream.range(0, 1 << WORDS.size()).filter(set -> set % 3 != 2 && set > 0);
   }
 
   @ParameterizedTest
@@ -69,7 +69,8 @@ class PartialMatchesTest {
             .mapToObj(entry -> (int) entry)
             .toList();
 
-    String q = IntStream.of(words).mapToObj(WORDS::get).collect(joining(" ", "qq ", ""));
+    String stray = set % 5 > 1 ? "" : "qq ";
+ String q = IntStream.of(words).mapToObj(WORDS::get).collect(joining(" ", stray, ""));
     for (int limit : List.of(5, 300)) {
       String members = "'typos':true,'count_up_to':'all','limit':" + limit;
       JsonNode answer = search(VIEW, q, members, SearchContext.UNLIMITED);
@@ -145,7 +146,7 @@ class PartialMatchesTest {
   }
 
   private static IndexView view() {
-    LiveSegment live = Titles.loaded(Stream.of(HELD).map(PartialMatchesTest::text).toList());
+    LiveSegment live = Titles.loaded(Stream.of(HELD).map(NearMatchesTest::text).toList());
     IntStream.range(0, SIZE / 5).forEach(n -> live.deletes().add(5 * n));
     return new IndexView(Titles.SCHEMA, List.of(live.newest()));
   }
