@@ -1,14 +1,14 @@
 package tessera.index.search.fuzzy;
 
-import tessera.index.search.request.MatchOptions;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.plan.DocBatch;
+import tessera.index.search.request.MatchOptions;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 
 /**
- * What the {@link NearMatches} of one search's segments share. From the docs read so far it
- * guesses how many words will be given up. A wrong guess costs time, and changes no answer.
+ * What the {@link NearMatches} of one search's segments share. From the docs read so far it guesses
+ * how many words will be given up. A wrong guess costs time, and changes no answer.
  */
 final class LevelSurvey {
   /** Fewer matches are a poor guide to how many there are. */
@@ -82,7 +82,8 @@ final class LevelSurvey {
     for (int fewer = 1; fewer < missing; fewer++) {
       better += expected(fewer);
     }
-    return (missing == 0 || mayGiveUpWords()) && better < (long) MARGIN * wanted
+    return (missing == 0 || mayGiveUpWords())
+        && better < (long) MARGIN * wanted
         && (expected(missing) <= maxKept || kept * docCount < (long) keptOfLarge * segmentSize);
   }
 
@@ -90,7 +91,8 @@ final class LevelSurvey {
   long docsToRead(int missing, int segmentSize) {
     return read[missing] == 0
         ? 0
-        : expected(missing) <= maxKept ? read[missing]
+        : expected(missing) <= maxKept
+            ? read[missing]
             : (long) keptOfLarge * segmentSize / expected(missing);
   }
 

@@ -9,7 +9,8 @@ import tessera.index.search.plan.DocFilter;
 import tessera.index.search.plan.UnionPostings;
 
 /**
- * The near matches of one segment, whatever the filters. Those that lack just so many words are a {@link Level}.
+ * The near matches of one segment, whatever the filters. Those that lack just so many words are a
+ * {@link Level}.
  *
  * <p>One pass finds and grades the docs of every level that is small and likely to be needed, and
  * the first of the others. Counts, facets and the page all use those. A range is read as {@link
@@ -22,9 +23,9 @@ final class NearMatches {
   private static final int DOCS_PER_COST_OF_A_WORD = 300;
 
   /** The first level gets a pass of its own if that costs so many times less than one for all. */
- private static final int GAIN_OF_OWN_PASS = 4;
+  private static final int GAIN_OF_OWN_PASS = 4;
 
- private static final int MIN_STEP_DOCS = 1 << 10;
+  private static final int MIN_STEP_DOCS = 1 << 10;
 
   private final SegmentTerms terms;
   private final LevelSurvey survey;
@@ -35,7 +36,7 @@ final class NearMatches {
   /** Of reading all the segment as bitmaps. */
   private final long costOfBitmaps;
 
-  /** By the number of words missing.  */
+  /** By the number of words missing. */
   private final Level[] levels;
 
   /** Holds every doc of {@link #coveredGrade} or better that lacks as many words. */
@@ -43,8 +44,8 @@ final class NearMatches {
 
   private int coveredGrade;
 
-/** How many of the levels a pass has been made for. */
- private int surveyed;
+  /** How many of the levels a pass has been made for. */
+  private int surveyed;
 
   NearMatches(SegmentTerms terms, LevelSurvey survey, DocBatch batch, SearchContext context) {
     this.terms = terms;
@@ -59,14 +60,15 @@ final class NearMatches {
     costOfBitmaps = cost;
     levels = new Level[terms.wordCount()];
     Arrays.setAll(levels, Level::new);
-    }
+  }
 
   /** The first is asked for before the others, if at all. */
   Level get(int missing) {
     if (missing >= surveyed) {
       boolean isAlone =
           missing == 0
-              && (!survey.mayGiveUpWords() || costOfProbing(Grade.worstLacking(0)) * GAIN_OF_OWN_PASS < costOfBitmaps);
+              && (!survey.mayGiveUpWords()
+                  || costOfProbing(Grade.worstLacking(0)) * GAIN_OF_OWN_PASS < costOfBitmaps);
       surveyed = isAlone ? 1 : levels.length;
       readLikelyLevels(Math.max(missing, levels.length - terms.present().size()), surveyed - 1);
     }
@@ -74,7 +76,8 @@ final class NearMatches {
   }
 
   private void readLikelyLevels(int fewest, int deepest) {
-    int from = 0; for (int most = deepest; most >= fewest && from < segmentSize; ) {
+    int from = 0;
+    for (int most = deepest; most >= fewest && from < segmentSize; ) {
       if (!survey.isWorthReading(most, levels[most].count, segmentSize)) {
         most--;
         continue;
@@ -184,7 +187,9 @@ final class NearMatches {
     @Override
     public int keep(int[] some, int someCount) {
       return frontier == segmentSize
- ? DocFilter.where(doc -> Arrays.binarySearch(docs, 0, count, doc) >= 0).keep(some, someCount) : terms.keepLacking(missing, some, someCount);
+          ? DocFilter.where(doc -> Arrays.binarySearch(docs, 0, count, doc) >= 0)
+              .keep(some, someCount)
+          : terms.keepLacking(missing, some, someCount);
     }
 
     /** As {@link #read}, for those of a grade or better. The aside's scores get their grades. */

@@ -1,20 +1,21 @@
 package tessera.index.search.fuzzy;
 
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import tessera.index.postings.MergedPostings;
+import tessera.index.postings.PostingList;
+import tessera.index.postings.Postings;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.UnionPostings;
 import tessera.index.search.plan.UnionScratch;
 import tessera.index.segment.SearchCaches;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Optional;
-import java.util.List;
-import java.util.Comparator;
-import tessera.index.search.plan.DocBatch;
-import java.util.Map;
-import java.util.concurrent.locks.ReentrantLock;
-import tessera.index.search.plan.UnionPostings;
-import tessera.index.postings.PostingList;
 import tessera.index.segment.Segment;
-import tessera.index.postings.MergedPostings;
 import tessera.index.segment.SegmentCache;
-import tessera.index.postings.Postings;
+
 /**
  * One segment's lists of the listings that have all the words of a phrase, such as the "bed" and
  * "room" of "bedroom". Those words are often common, and seldom together. Any thread may use it.
@@ -31,7 +32,8 @@ final class PhraseCache {
   /** This bounds the heap that the entries take. */
   private static final int MAX_ENTRIES = 1 << 13;
 
-  // Of the rarest word's list. A shorter one is as quick without, and a longer would hold up a search.
+  // Of the rarest word's list. A shorter one is as quick without, and a longer would hold up a
+  // search.
   private static final int MIN_LEAD_SIZE = 256;
   private static final int MAX_LEAD_SIZE = 1 << 21;
 

@@ -144,7 +144,7 @@ final class QueryExpansion {
   List<SegmentTerms> segments() {
     if (byPlace.isEmpty() && segments.isEmpty()) {
       makeTerms();
-      
+
       LevelSurvey survey = new LevelSurvey(view, distinct.size(), matchOptions, batch);
       for (LiveSegment live : view.segments()) {
         segments.add(new SegmentTerms(live, segments.size(), distinct, survey, batch, context));

@@ -151,7 +151,8 @@ public final class SegmentTerms {
    */
   public int readGraded(Matches matches, int missing, int from, int want, int worst) {
     Plan plan = matches.plan;
-    if (plan.plainLead() instanceof NearMatches.Level level) { int next = level.readGraded(from, plan.end(), want, worst);
+    if (plan.plainLead() instanceof NearMatches.Level level) {
+      int next = level.readGraded(from, plan.end(), want, worst);
       batch.keepScored((docs, count) -> DocFilter.keepAll(plan.filters(), docs, count));
       return next;
     }
@@ -175,10 +176,13 @@ public final class SegmentTerms {
     UnionScratch aside = batch.aside();
     int[] numbers = bySize().numbers;
     Arrays.fill(aside.scores, 0, batch.count, gradeOfNone());
-    for (int i = 0; i < numbers.length && batch.count > 0; i++) { aside.score(loose(numbers[i]), batch.docs, batch.count, Grade.ofHaving(letters(numbers[i])));
+    for (int i = 0; i < numbers.length && batch.count > 0; i++) {
+      aside.score(loose(numbers[i]), batch.docs, batch.count, Grade.ofHaving(letters(numbers[i])));
       batch.keepScoring(0, Grade.worstLacking(mostMissing + numbers.length - 1 - i));
     }
-    for (int i = 0; i < numbers.length && batch.count > 0; i++) { int word = numbers[i]; aside.score(loose(word)::keepHeadline, batch.docs, batch.count, -OUTSIDE_HEADLINE);
+    for (int i = 0; i < numbers.length && batch.count > 0; i++) {
+      int word = numbers[i];
+      aside.score(loose(word)::keepHeadline, batch.docs, batch.count, -OUTSIDE_HEADLINE);
       if (!inexact(word).isEmpty()) {
         DocFilter needsTypo =
             (docs, count) -> batch.keepRejected(exact(word), docs, inexact(word).keep(docs, count));
@@ -276,7 +280,9 @@ public final class SegmentTerms {
   /** The fewest words of which any listing with so many has one. */
   private UnionPostings rarest(IntFunction<UnionPostings> holders, int held) {
     int[] numbers = inOrderOfSize(holders);
- if (numbers.length == held) { return holders.apply(numbers[0]); }
+    if (numbers.length == held) {
+      return holders.apply(numbers[0]);
+    }
     UnionPostings all = emptyUnion();
     for (int i = 0; i <= numbers.length - held; i++) {
       all.addAll(holders.apply(numbers[i]));

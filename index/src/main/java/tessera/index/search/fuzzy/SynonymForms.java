@@ -1,7 +1,5 @@
 package tessera.index.search.fuzzy;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -114,9 +112,7 @@ final class SynonymForms {
               new Census.Question(Census.Kind.HOLDERS_OF_SYNONYM, word.word(), enough),
               wanted -> justWord(word.word()).countHolders(wanted, batch, context))) {
         for (Term typo : typoFinder.typosOf(word)) {
-          byte[] key = typo.key();
-          String text = new String(key, Term.KIND_BYTES, key.length - Term.KIND_BYTES, UTF_8);
-          others.add(new Alternative(place, place + 1, List.of(text)));
+          others.add(new Alternative(place, place + 1, List.of(TypoCandidates.textOf(typo))));
         }
       }
     }

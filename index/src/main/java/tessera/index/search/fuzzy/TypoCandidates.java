@@ -1,7 +1,11 @@
 package tessera.index.search.fuzzy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
+
 import java.util.List;
-import org.apache.lucene.util.BytesRef;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.search.plan.UnionScratch;
@@ -18,6 +22,9 @@ final class TypoCandidates extends WordExpansion {
   private final int count;
   private final TermFinder finder;
 
+  /** Made for the first highlight. */
+  private @Nullable Set<String> words;
+
   TypoCandidates(IndexView view, List<Term> terms, UnionScratch scratch) {
     super(view, scratch);
     this.terms = terms;
@@ -26,7 +33,15 @@ final class TypoCandidates extends WordExpansion {
   }
 
   boolean includes(String word) {
-    return terms.contains(Term.word(new BytesRef(word)));
+    if (words == null) {
+      words = terms.stream().map(TypoCandidates::textOf).collect(toSet());
+    }
+    return words.contains(word);
+  }
+
+  static String textOf(Term word) {
+    byte[] key = word.key();
+    return new String(key, Term.KIND_BYTES, key.length - Term.KIND_BYTES, UTF_8);
   }
 
   /** Adds the listings of the segment at an index that have any of them. */

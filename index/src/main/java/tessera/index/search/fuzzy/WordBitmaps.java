@@ -48,13 +48,17 @@ final class WordBitmaps {
   }
 
   /**
-   * Fills the batch with the near matches of a range that lack just so many words. Returns the first doc
-   * that it does not speak for.
+   * Fills the batch with the near matches of a range that lack just so many words. Returns the
+   * first doc that it does not speak for.
    */
   int list(SegmentTerms terms, int from, int to, int missing) {
     read(terms, from, to, false);
     markAtLeast(exact.length - missing, loose, found);
-    if (missing == 0) { markAtLeast(exact.length, exact, spare); } else { markAtLeast(exact.length - missing + 1, loose, spare); }
+    if (missing == 0) {
+      markAtLeast(exact.length, exact, spare);
+    } else {
+      markAtLeast(exact.length - missing + 1, loose, spare);
+    }
     for (int i = 0; i < longCount; i++) {
       found[i] &= ~spare[i];
     }
@@ -163,7 +167,8 @@ final class WordBitmaps {
       Arrays.fill(into, 0, longCount, -1L);
     } else if (least <= 4) {
       markOverflowsOfTwoBits(-least, bitmaps, into, longCount);
-    } else { markOverflows(-least, bitmaps, into, longCount);
+    } else {
+      markOverflows(-least, bitmaps, into, longCount);
     }
   }
 

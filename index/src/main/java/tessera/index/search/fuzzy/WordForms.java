@@ -1,6 +1,5 @@
 package tessera.index.search.fuzzy;
 
-import tessera.index.segment.Segment;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -17,6 +16,7 @@ import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Segment;
 import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
 import tessera.index.text.Alternative;
@@ -236,7 +236,7 @@ final class WordForms {
         holders.add(lists.getFirst());
       } else if (!lists.isEmpty()) {
         Segment segment = view.segments().get(index).segment();
- PhraseCache.add(segment, phrase, lists, needsHeadline, holders, batch.aside());
+        PhraseCache.add(segment, phrase, lists, needsHeadline, holders, batch.aside());
       }
       term += phrase.size();
     }

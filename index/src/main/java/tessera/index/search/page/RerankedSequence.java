@@ -1,8 +1,8 @@
 package tessera.index.search.page;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.collect.Ranked;
@@ -20,7 +20,10 @@ import tessera.index.search.request.SortKey;
 final class RerankedSequence<H extends Ranked> implements HitSequence<H> {
   private final HitSource<H> source;
   private final Relevance relevance;
-  private final IdentityHashMap<H, Score> scores = new IdentityHashMap<>();
+  // Of the window, in the source's order.
+  private final List<H> hits = new ArrayList<>();
+  private List<Score> scores = List.of();
+
   private @Nullable List<SortedHit<H>> window;
 
   /** Where the source goes on; null if the window holds all of it. */
@@ -47,23 +50,42 @@ final class RerankedSequence<H extends Ranked> implements HitSequence<H> {
   }
 
   /** Null if a score is not what placed the hit. */
+  @SuppressWarnings("ReferenceEquality") // A pinned hit may equal one of the window.
   @Nullable Score scoreOf(H hit) {
-    return scores.get(hit);
+    for (int i = 0; i < hits.size(); i++) {
+      if (hits.get(i) == hit) {
+        return scores.get(i);
+      }
+    }
+    return null;
   }
 
   private List<SortedHit<H>> rerank() {
     int size = relevance.window(source.fellBack());
     List<SortedHit<H>> best = source.first(size, SkippedValues.NONE, null);
     edge = best.size() < size ? null : best.getLast().place();
-    List<H> hits = best.stream().map(SortedHit::hit).toList();
-    List<Score> scored = source.scores(hits);
-    long[] keys = Scorer.sortKeys(hits, scored, relevance);
-    List<SortedHit<H>> sorted = new ArrayList<>(best.size());
     for (int i = 0; i < best.size(); i++) {
-      sorted.add(best.get(i).under(new SortKey(keys[i], false)));
-      scores.put(hits.get(i), scored.get(i));
+      hits.add(best.get(i).hit());
     }
-    sorted.sort(Comparator.comparing(entry -> entry.keys().getFirst()));
-    return sorted;
+    scores = source.scores(hits);
+    // Each key gets its place in the window as its lowest bits, which also breaks ties.
+    long[] keys = Scorer.sortKeys(hits, scores, relevance);
+    for (int i = 0; i < keys.length; i++) {
+      keys[i] = (keys[i] << Character.SIZE) | i;
+    }
+    Arrays.sort(keys);
+    // A page needs few of them.
+    return new AbstractList<>() {
+      @Override
+      public SortedHit<H> get(int index) {
+        return best.get((char) keys[index])
+            .under(new SortKey(keys[index] >> Character.SIZE, false));
+      }
+
+      @Override
+      public int size() {
+        return keys.length;
+      }
+    };
   }
 }

@@ -43,13 +43,16 @@ public final class UnionPostings implements Clause {
     }
 
     int keep(int[] docs, int count, boolean inHeadline) {
-      int kept = inHeadline || needsHeadline ? list.keepHeadline(docs, count) : list.keep(docs, count);
+      int kept =
+          inHeadline || needsHeadline ? list.keepHeadline(docs, count) : list.keep(docs, count);
       return keepOthers(docs, kept, inHeadline);
     }
 
     /** As {@link Postings#decode}, for the candidates that the list gives. */
     int decode(int from, int to, int[] docs, int limit) {
-      return needsHeadline ? list.decodeHeadline(from, to, docs, limit) : list.decode(from, to, docs, limit);
+      return needsHeadline
+          ? list.decodeHeadline(from, to, docs, limit)
+          : list.decode(from, to, docs, limit);
     }
 
     /** Takes such candidates. */
@@ -104,7 +107,7 @@ public final class UnionPostings implements Clause {
    * @param inHeadline whether they must have each word in a headline field
    */
   public void addIntersection(List<Postings> lists, boolean inHeadline) {
-    
+
     add(new Source(lists.getFirst(), lists.subList(1, lists.size()), inHeadline, List.of()));
   }
 

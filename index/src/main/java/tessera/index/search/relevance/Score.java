@@ -64,25 +64,34 @@ public final class Score {
    * The least comes first. No guess may pass an exact match, so in a window that has one, the exact
    * matches come before all others.
    */
-  long sortKey(Relevance relevance, boolean windowHasGuess) {
-    return (windowHasGuess && !isExact ? AFTER_ANY_SCORE : 0) - total(relevance);
+  long sortKey(int[] weights, boolean windowHasGuess) {
+    return (windowHasGuess && !isExact ? AFTER_ANY_SCORE : 0) - total(weights);
   }
 
   void boost(int points) {
     boostPoints += points;
   }
 
-  public long total(Relevance relevance) {
-    long total = (long) ONE * boostPoints;
+  /** By the ordinal of each signal. */
+  static int[] weightsOf(Relevance relevance) {
+    int[] weights = new int[SIGNALS.length];
     for (Signal signal : SIGNALS) {
-      total += (long) relevance.weight(signal) * shares[signal.ordinal()];
+      weights[signal.ordinal()] = relevance.weight(signal);
+    }
+    return weights;
+  }
+
+  private long total(int[] weights) {
+    long total = (long) ONE * boostPoints;
+    for (int i = 0; i < shares.length; i++) {
+      total += (long) weights[i] * shares[i];
     }
     return total;
   }
 
   /** Appends a JSON object. */
   public void write(Relevance relevance, JsonOutput out) {
-    out.raw("{\"score\":").raw(decimal(total(relevance)));
+    out.raw("{\"score\":").raw(decimal(total(weightsOf(relevance))));
     for (Signal signal : SIGNALS) {
       out.raw(",\"").raw(signal.jsonName).raw("\":").raw(decimal(shares[signal.ordinal()]));
     }

@@ -51,9 +51,15 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
   public static long[] sortKeys(
       List<? extends Ranked> window, List<Score> scores, Relevance relevance) {
     addRanks(window, scores);
-    boolean hasGuess = scores.stream().anyMatch(Score::isGuessed);
+    boolean hasGuess = false;
+    for (int i = 0; i < scores.size(); i++) {
+      hasGuess |= scores.get(i).isGuessed();
+    }
+    int[] weights = Score.weightsOf(relevance);
     long[] keys = new long[scores.size()];
-    Arrays.setAll(keys, i -> scores.get(i).sortKey(relevance, hasGuess));
+    for (int i = 0; i < keys.length; i++) {
+      keys[i] = scores.get(i).sortKey(weights, hasGuess);
+    }
     return keys;
   }
 
@@ -114,12 +120,15 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
   /** Only the order of the ranks counts, so the field may have any scale. */
   private static void addRanks(List<? extends Ranked> window, List<Score> scores) {
     long[] ranks = new long[window.size()];
-    Arrays.setAll(ranks, i -> window.get(i).rank());
+    for (int i = 0; i < ranks.length; i++) {
+      ranks[i] = window.get(i).rank();
+    }
     long[] sorted = ranks.clone();
     Arrays.sort(sorted);
-    for (int i = 0; i < ranks.length; i++) {
-      int lesser = Arrays.binarySearch(sorted, ranks[i]);
-      while (lesser > 0 && sorted[lesser - 1] == ranks[i]) {
+    // Ranks fall within each tier and grade, so each search goes on from the last.
+    for (int i = 0, lesser = 0; i < ranks.length; i++) {
+      lesser = i == 0 || ranks[i] > ranks[i - 1] ? Arrays.binarySearch(sorted, ranks[i]) : lesser;
+      while (lesser > 0 && sorted[lesser - 1] >= ranks[i]) {
         lesser--;
       }
       scores.get(i).set(Signal.RANK, lesser, ranks.length - 1L);

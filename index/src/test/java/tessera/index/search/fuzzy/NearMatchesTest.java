@@ -70,7 +70,7 @@ class NearMatchesTest {
             .toList();
 
     String stray = set % 5 > 1 ? "" : "qq ";
- String q = IntStream.of(words).mapToObj(WORDS::get).collect(joining(" ", stray, ""));
+    String q = IntStream.of(words).mapToObj(WORDS::get).collect(joining(" ", stray, ""));
     for (int limit : List.of(5, 300)) {
       String members = "'typos':true,'count_up_to':'all','limit':" + limit;
       JsonNode answer = search(VIEW, q, members, SearchContext.UNLIMITED);
