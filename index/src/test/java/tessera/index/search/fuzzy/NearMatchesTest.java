@@ -69,7 +69,8 @@ class NearMatchesTest {
             .mapToObj(entry -> (int) entry)
             .toList();
 
-    String stray = set % 5 > 1 ? "" : "qq ";
+    // Exact matches have an order of their own, so a stray word rules them out.
+    String stray = set % 5 > 0 && graded[0] >> Integer.SIZE >= Grade.TYPO ? "" : "qq ";
     String q = IntStream.of(words).mapToObj(WORDS::get).collect(joining(" ", stray, ""));
     for (int limit : List.of(5, 300)) {
       String members = "'typos':true,'count_up_to':'all','limit':" + limit;
