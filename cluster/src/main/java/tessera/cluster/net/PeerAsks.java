@@ -28,14 +28,15 @@ import tessera.index.memory.HeapPool;
 final class PeerAsks implements AskNetwork {
   private static final byte LIGHT = 'a';
   private static final byte HEAVY = 'A';
+  private static final int CORES_PER_THREAD = 8;
 
   private record Route(String peer, byte firstByte) {}
 
   private final Encryption connecting;
   private final HeapPool heap;
   private final EventLoopGroup lightThreads =
-      PeerNetwork.threads(
-          "asks-io", Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
+      PacedLoop.group(
+          "asks-io", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_THREAD));
   private final EventLoopGroup heavyThreads = PeerNetwork.threads("heavy-asks-io", 1);
   private final Map<Route, AskingEnd> connections = new ConcurrentHashMap<>();
   private volatile Ask.Answerer answerer =
