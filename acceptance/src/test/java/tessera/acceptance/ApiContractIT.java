@@ -285,7 +285,7 @@ class ApiContractIT {
               List.of(
                   ("cluster_id name role epoch serving snapshot oldest_snapshot lag_ms listings segments"
                           + " merges disk_bytes pinned_bytes free_disk_bytes short_of_disk"
-                          + " version_bytes version_floor")
+                          + " version_bytes version_floor partition partitions")
                       .split(" ", -1)));
       Eventually.holds(
           () -> {
