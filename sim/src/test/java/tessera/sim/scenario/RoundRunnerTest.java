@@ -28,6 +28,7 @@ import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.env.Loop.Lane;
 import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
 import tessera.store.write.WriteOutcome;
@@ -123,16 +124,7 @@ class RoundRunnerTest extends PartitionScenario {
     start();
     builder.pause();
     var hasLeft = new AtomicBoolean();
-    Caller client =
-        (waiting, gone) -> {
-          if (hasLeft.get()) {
-            gone.accept(Code.UNAVAILABLE.because("the client has left"));
-          } else {
-            waiting.run();
-          }
-        };
-    byte[] body = put(A, 1).replace('\'', '"').getBytes(UTF_8);
-    var _ = queued(s1.call(service -> service.write(body, null, client)));
+    var _ = putAUntil(hasLeft);
     cluster.runFor(ofMillis(400));
     hasLeft.set(true);
     save(put(B, 1));
@@ -140,6 +132,31 @@ class RoundRunnerTest extends PartitionScenario {
     cluster.runFor(ofSeconds(1));
 
     assertThat(stock(A)).as("a write that was given up before a saved one").isEmpty();
+  }
+
+  @Test
+  void batchesThatAreHeldForDifferentPartitionsKeepTheirOrder() {
+    start();
+    builder.pause();
+    var hasLeft = new AtomicBoolean();
+    var older = putAUntil(hasLeft);
+    cluster.runFor(ofMillis(400));
+    hasLeft.set(true);
+    Machine other = cluster.partition(1).leader();
+    other.pause();
+    var newer = queued(write(put(B, 1)));
+    cluster.runFor(ofMillis(400));
+    // A round that takes no seq stays open until both builders are back.
+    p.loop().stall(Lane.FLUSH);
+    var _ = queued(writeUnder("invalid", "{'put':{'id':'x','stock':'many'}}"));
+    cluster.runFor(ofMillis(50));
+    builder.resume();
+    other.resume();
+    cluster.runFor(ofMillis(400));
+    p.loop().unstall(Lane.FLUSH);
+
+    long olderSeq = cluster.await(older) instanceof Saved saved ? saved.token().seq() : 0;
+    assertThat(olderSeq).as("the seq of a write that was given up").isLessThan(seqOf(newer));
   }
 
   @Test
@@ -271,5 +288,18 @@ class RoundRunnerTest extends PartitionScenario {
     assertThat(List.of(stock(A), stock(B)))
         .as("the stock")
         .containsExactly(Optional.of(ofA), Optional.of(ofB));
+  }
+
+  private CompletableFuture<WriteOutcome> putAUntil(AtomicBoolean hasLeft) {
+    Caller client =
+        (waiting, gone) -> {
+          if (hasLeft.get()) {
+            gone.accept(Code.UNAVAILABLE.because("the client has left"));
+          } else {
+            waiting.run();
+          }
+        };
+    byte[] body = put(A, 1).replace('\'', '"').getBytes(UTF_8);
+    return queued(s1.call(service -> service.write(body, null, client)));
   }
 }

@@ -6,6 +6,7 @@ import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -107,7 +108,15 @@ final class RoundIntake {
       // The answers come while the round commits, so a deferred batch need not miss the next.
       entries.forEach(entry -> entry.place.askClient(jobs.nanos()));
     }
-    for (RoundEntry entry : entries.reversed()) {
+    // Those of a round go back behind any older ones that were left out of it.
+    List<RoundEntry> all = new ArrayList<>(entries);
+    while (queue.first() instanceof WriteQueue.Plain(WriteRequest first)
+        && returned.containsKey(first)) {
+      queue.removeFirst();
+      all.add(returned.get(first));
+    }
+    all.sort(Comparator.comparingLong(entry -> entry.id));
+    for (RoundEntry entry : all.reversed()) {
       returned.put(entry.request, entry);
       queue.putBack(new WriteQueue.Plain(entry.request));
     }
