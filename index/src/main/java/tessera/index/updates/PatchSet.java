@@ -144,7 +144,7 @@ public record PatchSet(byte[] bytes) {
     }
   }
 
-  void forEachDoc(IntConsumer visitor) {
+  public void forEachDoc(IntConsumer visitor) {
     for (ByteArrayDataInput in = entries(); !in.eof(); in.skipBytes(overlayLength(in))) {
       visitor.accept(in.readVInt());
     }

@@ -3,6 +3,7 @@ package tessera.store.manifest;
 import java.util.List;
 import java.util.stream.Stream;
 import tessera.index.io.CorruptDataException;
+import tessera.index.updates.PatchSet;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
 import tessera.store.config.SizeLimits;
@@ -33,6 +34,7 @@ public final class LogTail {
   private final Runnable onAppend;
   private long partsMade;
   private long flushedBytes;
+  private long changedListings;
   private boolean announcing;
   private boolean closed;
 
@@ -143,6 +145,15 @@ public final class LogTail {
 
   private void countFlushed(Edit.Commit commit) {
     flushedBytes += commit.segments().stream().mapToLong(Part::lengthBytes).sum();
+    changedListings +=
+        commit.removals().stream()
+            .filter(removal -> removal.segment().kind() == PartId.Kind.SEGMENT)
+            .mapToLong(removal -> removal.positions().length)
+            .sum();
+    commit.patchings().stream()
+        .map(Edit.Patching::patches)
+        .filter(PatchSet::hasOverlays)
+        .forEach(patches -> patches.forEachDoc(_ -> changedListings++));
   }
 
   /** The same, whatever room is left. The caller bounds what it takes. */
@@ -160,6 +171,11 @@ public final class LogTail {
   /** The size of all the segments that this epoch's commits have brought. */
   public long flushedBytes() {
     return flushedBytes;
+  }
+
+  /** How many listings those commits have replaced, patched or deleted. */
+  public long changedListings() {
+    return changedListings;
   }
 
   /** False once a record could not be read back. Nothing may then be built on the staged state. */

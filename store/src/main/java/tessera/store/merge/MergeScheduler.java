@@ -95,7 +95,9 @@ public final class MergeScheduler {
     long allowedBytes = pinnedLimitBytes / 4;
     MergePolicy ofSegments =
         policy(floorBytes, allowedBytes, MAX_SEGMENT_INPUT_BYTES, committed.allSegments());
-    boolean bulk = bulkLoadDetector.isBulk(tail.staged().listings(), context.jobs().nanos());
+    boolean bulk =
+        bulkLoadDetector.isBulk(
+            tail.staged().listings(), tail.changedListings(), context.jobs().nanos());
     MergePolicy inForce = bulk ? ofSegments.forBulkLoad() : ofSegments;
     double heaviness = flushLoad.of(tail.flushedBytes(), bulk, context.jobs().nanos());
     MergePolicy ofListings = bulk ? inForce : ofSegments.forSearches(heaviness);

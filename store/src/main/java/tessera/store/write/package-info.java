@@ -9,7 +9,8 @@
  * <p>A <i>bulk</i> batch selects listings by a filter. {@code BulkWriter} gives it a flush of its
  * own.
  *
- * <p>With several partitions a <i>round</i> takes the place of a flush. The primary's {@code RoundRunner} proposes it, and each builder's {@code PartitionWriter} flushes its share.
+ * <p>With several partitions a <i>round</i> takes the place of a flush. The primary's {@code
+ * RoundRunner} proposes it, and each builder's {@code PartitionWriter} flushes its share.
  */
 @NullMarked
 package tessera.store.write;
