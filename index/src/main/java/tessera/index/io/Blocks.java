@@ -125,6 +125,7 @@ record Blocks(
       } catch (InternalError lateFault) {
         throw MappedReads.damage(name, lateFault);
       }
+      BackgroundWork.giveWay();
     }
   }
 

@@ -109,7 +109,7 @@ public final class Paging {
   void fetch(long offset, long length) {
     try {
       if (file.isMapped()) {
-        file.asSlice(offset, length).load();
+        Unmapper.inSteps(file.asSlice(offset, length), MemorySegment::load);
       }
     } catch (InternalError fault) {
       throw MappedReads.damage(name, fault);

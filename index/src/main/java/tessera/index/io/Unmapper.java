@@ -26,6 +26,7 @@ public final class Unmapper {
   static void inSteps(MemorySegment memory, Consumer<MemorySegment> release) {
     for (long at = 0; at < memory.byteSize(); at += STEP_BYTES) {
       release.accept(memory.asSlice(at, Math.min(STEP_BYTES, memory.byteSize() - at)));
+      BackgroundWork.giveWay();
     }
   }
 }

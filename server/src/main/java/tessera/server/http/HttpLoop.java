@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.BackgroundWork;
 
 /**
  * An event loop that works in rounds: it reads every ready socket, answers queued reads for a
@@ -108,6 +109,15 @@ final class HttpLoop extends SingleThreadIoEventLoop {
     return ranTasks;
   }
 
+  @Override
+  protected void run() {
+    try {
+      super.run();
+    } finally {
+      setBehind(false);
+    }
+  }
+
   private void callForHelpIfBehind() {
     int queued = reads.size();
     setBehind(queued > 1);
@@ -144,6 +154,7 @@ final class HttpLoop extends SingleThreadIoEventLoop {
     if (behind != now) {
       behind = now;
       group.setBehind(this, now);
+      BackgroundWork.setBacklog(now);
     }
   }
 

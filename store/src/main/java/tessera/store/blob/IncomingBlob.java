@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.zip.CRC32C;
+import tessera.index.io.BackgroundWork;
 import tessera.store.context.StoreContext;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
@@ -24,6 +26,11 @@ final class IncomingBlob {
   }
 
   private record Chunk(long offset, byte[] bytes, Runnable done) {}
+
+  /**
+   * A smaller file is soon done, and searches gain more by its merge than they lose to its copy.
+   */
+  private static final long LARGE_BYTES = 128 << 20;
 
   private final StoreContext context;
   private final Blob blob;
@@ -71,7 +78,11 @@ final class IncomingBlob {
 
   private void writeNext() {
     Chunk chunk = chunks.element();
-    context.jobs().run(Lane.COPY, List.of(file), () -> write(chunk), this::written, this::failed);
+    Callable<Optional<SealedFile>> job =
+        blob.lengthBytes() < LARGE_BYTES
+            ? () -> write(chunk)
+            : () -> BackgroundWork.call(() -> write(chunk));
+    context.jobs().run(Lane.COPY, List.of(file), job, this::written, this::failed);
   }
 
   /** Off the loop. Gives the file if this chunk was its last. */
@@ -79,6 +90,7 @@ final class IncomingBlob {
     long end = chunk.offset + chunk.bytes.length;
     file.write(chunk.offset, chunk.bytes);
     crc.update(chunk.bytes);
+    BackgroundWork.giveWay();
     if (end >= blob.lengthBytes()) {
       Extent whole = new Extent(file, 0, end, (int) crc.getValue());
       return Optional.of(SealedFile.seal(whole, context.directory()).expect(blob));

@@ -16,6 +16,7 @@ import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.OutputStreamDataOutput;
 import tessera.index.LengthPrefixed;
+import tessera.index.io.BackgroundWork;
 import tessera.index.io.CorruptDataException;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.schema.Schema;
@@ -355,6 +356,7 @@ public final class CheckpointCodec {
     int size = live.patched() > 0 ? live.segment().size() : 0;
     for (int doc = 0; doc < size; doc++) {
       if (doc % DOCS_FETCHED_AT_ONCE == 0) {
+        BackgroundWork.giveWay();
         for (int next = doc; next < Math.min(size, doc + DOCS_FETCHED_AT_ONCE); next++) {
           live.patches().addOverlay(next, prefetch);
         }

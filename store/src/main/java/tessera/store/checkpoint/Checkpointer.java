@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import tessera.index.io.BackgroundWork;
 import tessera.store.config.Limits;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
@@ -131,7 +132,7 @@ public final class Checkpointer {
         .run(
             Lane.MAINTENANCE,
             manifest.filesAnd(file),
-            () -> writeDurably(manifest, file),
+            () -> BackgroundWork.call(() -> writeDurably(manifest, file)),
             written -> finished(new Checkpoint(manifest, Optional.of(written))),
             failure -> failed(manifest, firstTry, failure));
   }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import tessera.index.io.BackgroundWork;
 import tessera.index.io.CorruptDataException;
 import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
@@ -162,7 +163,10 @@ public final class DataDirectory {
     closingScratch = arenas;
     if (isClosing()) {
       jobs.runOrDie(
-          Lane.MAINTENANCE, List.of(), () -> release(dead, large, arenas), () -> released(large));
+          Lane.MAINTENANCE,
+          List.of(),
+          () -> BackgroundWork.run(() -> release(dead, large, arenas)),
+          () -> released(large));
     }
   }
 
