@@ -20,11 +20,10 @@ public final class HugePages {
   /** Below this, two system calls cost more than they save. */
   private static final long MIN_BYTES = 1 << 20;
 
-  /** Finding a huge page can stall a thread, so the small segments of a commit do without. */
+  /** Smaller allocations share their pages. */
   private static final long MIN_HUGE_BYTES = 8 << 20;
 
-  private static final long HUGE_PAGE_BYTES = 2 << 20;
-  private static final long MIN_HOT_BYTES = 256 << 10;
+  static final long HUGE_PAGE_BYTES = 2 << 20;
 
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
@@ -32,19 +31,19 @@ public final class HugePages {
 
   /** Whether the part of such an allocation that is never written takes no room. */
   static boolean isLazy(long sizeBytes) {
-    return IS_LINUX && sizeBytes >= MIN_BYTES;
+    return IS_LINUX && sizeBytes >= MIN_HUGE_BYTES;
   }
 
   /** Zeroed memory, aligned for a long, that lasts as long as the arena. */
   public static MemorySegment allocate(long sizeBytes, Arena arena) {
-    if (!isLazy(sizeBytes)) {
+    if (!IS_LINUX || sizeBytes < MIN_BYTES) {
       return arena.allocate(sizeBytes, Long.BYTES);
     }
     if (arena instanceof CountedArena counted) {
       counted.taken().accept(sizeBytes);
     }
-    if (sizeBytes < MIN_HUGE_BYTES && sizeBytes % HUGE_PAGE_BYTES != 0) {
-      return Linux.map(sizeBytes, arena);
+    if (sizeBytes < MIN_HUGE_BYTES) {
+      return Linux.POOL.allocate(sizeBytes, arena);
     }
     MemorySegment mapped = Linux.map(sizeBytes + HUGE_PAGE_BYTES, arena);
     MemorySegment aligned = mapped.asSlice(-mapped.address() & (HUGE_PAGE_BYTES - 1), sizeBytes);
@@ -52,29 +51,17 @@ public final class HugePages {
     return aligned;
   }
 
-  /**
-   * The size to allocate for one of the few tables of a segment that most searches read at random.
-   * Unless it is small, that is whole huge pages.
-   */
-  public static long sizeForHotTable(long sizeBytes) {
-    return IS_LINUX && sizeBytes >= MIN_HOT_BYTES
-        ? Math.ceilDiv(sizeBytes, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES
-        : sizeBytes;
-  }
-
-  /** As {@link #allocate}, for such a table. */
-  public static MemorySegment allocateHotTable(long sizeBytes, Arena arena) {
-    return allocate(sizeForHotTable(sizeBytes), arena).asSlice(0, sizeBytes);
-  }
-
-  /** Zeroed memory that, where Linux allows, comes straight from the system however small it is. */
-  static MemorySegment allocateSmallPages(long sizeBytes, Arena arena) {
-    return IS_LINUX ? Linux.map(sizeBytes, arena) : arena.allocate(sizeBytes, Long.BYTES);
+  /** Zeroed memory that, where Linux allows, never comes from the C library's heap. */
+  static MemorySegment allocateSlab(long sizeBytes, Arena arena) {
+    if (!IS_LINUX) {
+      return arena.allocate(sizeBytes, Long.BYTES);
+    }
+    return isLazy(sizeBytes) ? Linux.map(sizeBytes, arena) : Linux.POOL.allocate(sizeBytes, arena);
   }
 
   /** Whether such memory can be filled and {@linkplain #discard emptied} in pieces of this size. */
   static boolean canBeSparse(long sizeBytes, long pieceBytes) {
-    return isLazy(sizeBytes) && pieceBytes % Linux.PAGE_BYTES == 0;
+    return IS_LINUX && sizeBytes >= MIN_BYTES && pieceBytes % Linux.PAGE_BYTES == 0;
   }
 
   /** As {@link #allocate}, but in small pages, so that it takes just the room that is written. */
@@ -94,6 +81,11 @@ public final class HugePages {
     Linux.advise(piece, Linux.NOT_NEEDED);
   }
 
+  /** The same, and says whether it now reads as zero. Locked memory stays as it is. */
+  static boolean tryDiscard(MemorySegment piece) {
+    return (int) Linux.call(Linux.MADVISE, piece, piece.byteSize(), Linux.NOT_NEEDED) == 0;
+  }
+
   /** Linked on first use. */
   private static final class Linux {
     private static final int READ_AND_WRITE = 0x1 | 0x2;
@@ -110,6 +102,8 @@ public final class HugePages {
         link("madvise", JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT);
     private static final MethodHandle MUNMAP = link("munmap", JAVA_INT, ADDRESS, JAVA_LONG);
     private static final int PAGE_BYTES = (int) call(link("getpagesize", JAVA_INT));
+
+    static final PagePool POOL = new PagePool(Arena.global());
 
     static MemorySegment map(long sizeBytes, Arena arena) {
       var start =

@@ -15,7 +15,7 @@ public record OffHeapInts(MemorySegment memory) {
 
   /** For an array that searches read at random. */
   public static OffHeapInts allocateHuge(long length, Arena arena) {
-    return new OffHeapInts(HugePages.allocateHotTable(length * Integer.BYTES, arena));
+    return new OffHeapInts(HugePages.allocate(length * Integer.BYTES, arena));
   }
 
   public int get(long index) {

@@ -11,11 +11,11 @@ import java.lang.foreign.MemorySegment;
  * search that allocates waits for its lock.
  */
 public final class SlabArena implements Arena {
-  private static final long FIRST_SLAB_BYTES = 64 << 10;
-  private static final long LARGEST_SLAB_BYTES = 4 << 20;
+  private static final long FIRST_SLAB_BYTES = PagePool.UNIT_BYTES;
+  private static final long LARGEST_SLAB_BYTES = 256 << 10;
 
   /** A larger allocation gets a slab to itself, so that little of a shared one is left over. */
-  private static final long LARGEST_SHARED_BYTES = LARGEST_SLAB_BYTES / 16;
+  private static final long LARGEST_SHARED_BYTES = LARGEST_SLAB_BYTES / 4;
 
   private final Arena slabs = Arena.ofShared();
   private MemorySegment free = MemorySegment.NULL;
@@ -28,12 +28,12 @@ public final class SlabArena implements Arena {
       throw new IllegalArgumentException(sizeBytes + " bytes, aligned to " + alignment);
     }
     if (sizeBytes > LARGEST_SHARED_BYTES) {
-      return HugePages.allocateSmallPages(sizeBytes, slabs);
+      return HugePages.allocateSlab(sizeBytes, slabs);
     }
     long takenBytes = Math.max(1, Math.ceilDiv(sizeBytes, Long.BYTES)) * Long.BYTES;
     if (free.byteSize() < takenBytes) {
       slabBytes = Math.clamp(2 * slabBytes, takenBytes, LARGEST_SLAB_BYTES);
-      free = HugePages.allocateSmallPages(slabBytes, slabs);
+      free = HugePages.allocateSlab(slabBytes, slabs);
     }
     MemorySegment taken = free.asSlice(0, sizeBytes);
     free = free.asSlice(takenBytes);

@@ -54,7 +54,7 @@ public final class StampedBits {
   }
 
   StampedBits(int size, Arena arena) {
-    this(HugePages.allocateHotTable(sizeBytes(size), arena));
+    this(HugePages.allocate(sizeBytes(size), arena));
   }
 
   public static long sizeBytes(int size) {

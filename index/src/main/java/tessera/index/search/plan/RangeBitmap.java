@@ -4,7 +4,6 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
-import tessera.index.io.HugePages;
 import tessera.index.search.plan.FrequentRanges.Range;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.SegmentCache;
@@ -48,7 +47,7 @@ final class RangeBitmap {
     synchronized @Nullable RangeBitmap add(Range range, LiveSegment live) {
       RangeBitmap bitmap = find(range);
       if (bitmap == null && bitmaps.length < MAX_PER_SEGMENT) {
-        long sizeBytes = HugePages.sizeForHotTable(StampedBits.sizeBytes(live.segment().size()));
+        long sizeBytes = StampedBits.sizeBytes(live.segment().size());
         MemorySegment memory = live.segment().bytes().takeMemory(sizeBytes);
         if (memory != null) {
           bitmap = new RangeBitmap(range, new StampedBits(memory), live);
