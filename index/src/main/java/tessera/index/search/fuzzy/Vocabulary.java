@@ -1,7 +1,9 @@
 package tessera.index.search.fuzzy;
 
 import java.lang.foreign.Arena;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -23,8 +25,8 @@ import tessera.index.terms.TermDictionary;
  * not in each segment. Any superset of a segment's words gives the same answers, so all snapshots
  * share it.
  *
- * <p>Each search that needs it learns a little. No thread waits for another: two that learn the
- * same words at once just do the same work.
+ * <p>Each search that needs it learns a little. Threads share out a segment's words in steps. None
+ * waits for another: one that finds every step taken does the unfinished ones again.
  */
 final class Vocabulary {
   private static final SegmentCache.Key<Vocabulary> OF_INDEX = new SegmentCache.Key<>();
@@ -54,12 +56,31 @@ final class Vocabulary {
    * How far a segment has been learnt.
    *
    * @param covering has all its words
-   * @param learning has those before the next block
+   * @param course the learning that is under way
    */
-  private record Progress(
-      @Nullable KnownWords covering, @Nullable KnownWords learning, int nextBlock) {
-    int nextBlockFor(KnownWords words) {
-      return learning == words ? nextBlock : 0;
+  private record Progress(@Nullable KnownWords covering, @Nullable Course course) {}
+
+  /** The steps in which one set learns one segment. */
+  private static final class Course {
+    static final int FINISHED = -1;
+
+    final KnownWords words;
+    private final int stepCount;
+    private final BitSet done = new BitSet();
+    private int taken;
+
+    Course(KnownWords words, TermDictionary dictionary) {
+      this.words = words;
+      stepCount = dictionary.blockByOrder(new byte[] {Term.WORD + 1}) / BLOCKS_PER_STEP + 1;
+    }
+
+    synchronized int takeStep() {
+      int step = taken < stepCount ? taken++ : done.nextClearBit(0);
+      return step < stepCount ? step : FINISHED;
+    }
+
+    synchronized void finish(int step) {
+      done.set(step);
     }
   }
 
@@ -174,7 +195,7 @@ final class Vocabulary {
     final AtomicReference<Progress> progress;
 
     Learnt(@Nullable KnownWords covering) {
-      progress = new AtomicReference<>(new Progress(covering, null, 0));
+      progress = new AtomicReference<>(new Progress(covering, null));
     }
 
     @Override
@@ -204,23 +225,34 @@ final class Vocabulary {
 
     /** Returns the work that is left to do elsewhere. */
     int learn() {
-      for (Progress at = progress.get(); work > 0 && at.covering != words; at = progress.get()) {
-        int block = at.nextBlockFor(words);
-        int count = read(block);
+      Course course = join();
+      while (work > 0) {
+        int step = course.takeStep();
+        if (step == Course.FINISHED) {
+          progress.updateAndGet(at -> at.course == course ? new Progress(words, null) : at);
+          break;
+        }
+        read(step * BLOCKS_PER_STEP);
         if (!addNew()) {
           return 0;
         }
-        progress.compareAndSet(
-            at,
-            count < WORDS_PER_STEP
-                ? new Progress(words, null, 0)
-                : new Progress(at.covering, words, block + BLOCKS_PER_STEP));
+        course.finish(step);
       }
       return work;
     }
 
-    /** Puts in the batch those of a step's words that matter, and returns how many it read. */
-    private int read(int block) {
+    private Course join() {
+      Progress joined =
+          progress.updateAndGet(
+              at ->
+                  at.course != null && at.course.words == words
+                      ? at
+                      : new Progress(at.covering, new Course(words, dictionary)));
+      return Objects.requireNonNull(joined.course);
+    }
+
+    /** Puts in the batch those of a step's words that matter. */
+    private void read(int block) {
       TermDictionary.Cursor cursor = dictionary.cursor();
       cursor.moveBefore(block);
       batch.count = 0;
@@ -236,7 +268,6 @@ final class Vocabulary {
         }
       }
       work -= count;
-      return count;
     }
 
     /** Returns false if the set is full. */
