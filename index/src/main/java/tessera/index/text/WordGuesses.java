@@ -3,6 +3,7 @@ package tessera.index.text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
@@ -60,6 +61,12 @@ public final class WordGuesses {
       return true;
     }
 
+    /**
+     * Hears ahead of the quick tests, so that it can prepare for all at once. They are put to any
+     * sieve that it chooses, which must pass the ends of words and nothing else.
+     */
+    default void expect(Consumer<Sieve> tests) {}
+
     /** Whether a word with no digit may start so. It takes four letters or more. */
     default boolean mayBeStart(String start) {
       return true;
@@ -75,6 +82,11 @@ public final class WordGuesses {
 
   /** Those of a query under analysis 2 or later, less some that can find nothing. */
   public static List<Alternative> of(ParsedQuery query, Analysis analysis, Sieve sieve) {
+    sieve.expect(
+        listener -> {
+          var _ = joinsAndSplits(query.typed(), listener);
+          var _ = withOtherEndings(query, listener);
+        });
     // What is no word may still have the stem of one.
     List<Alternative> all =
         joinsAndSplits(query.typed(), analysis.languages().isEmpty() ? sieve : Sieve.NONE);
@@ -82,6 +94,12 @@ public final class WordGuesses {
     if (!analysis.languages().isEmpty()) {
       addStems(all, analysis.languages(), sieve);
     }
+    all.addAll(withOtherEndings(query, sieve));
+    return all.isEmpty() ? all : sifted(all, sieve);
+  }
+
+  private static List<Alternative> withOtherEndings(ParsedQuery query, Sieve sieve) {
+    List<Alternative> all = new ArrayList<>();
     for (int place = 0; place < query.words().size(); place++) {
       QueryWord word = query.words().get(place);
       if (mayBeSplit(word)) {
@@ -90,7 +108,7 @@ public final class WordGuesses {
         }
       }
     }
-    return all.isEmpty() ? all : sifted(all, sieve);
+    return all;
   }
 
   /** The same for those that an unfinished query is on the way to. */

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
@@ -19,6 +21,8 @@ import tessera.index.text.WordGuesses;
  * only about what that does not cover.
  */
 final class GuessFilter implements WordGuesses.Sieve {
+  private static final long NOT_LEARNT = 0;
+
   private final IndexView view;
   private final List<KnownWords> known = new ArrayList<>(1);
   private final List<LiveSegment> unlearnt = new ArrayList<>(0);
@@ -36,16 +40,44 @@ final class GuessFilter implements WordGuesses.Sieve {
   }
 
   @Override
-  public boolean mayBeHeld(String text, int from, int to, String rest) {
+  public void expect(Consumer<WordGuesses.Sieve> tests) {
+    Rehearsal rehearsal = new Rehearsal();
+    tests.accept(rehearsal);
+    for (KnownWords words : known) {
+      words.prefetch(rehearsal.hashes, rehearsal.count);
+    }
+  }
+
+  /** Notes what will be asked, since each question alone would wait for its own cache miss. */
+  private static final class Rehearsal implements WordGuesses.Sieve {
+    long[] hashes = new long[64];
+    int count;
+
+    @Override
+    public boolean mayBeHeld(String text, int from, int to, String rest) {
+      hashes = ArrayUtil.grow(hashes, count + 1);
+      hashes[count++] = hashOf(text, from, to, rest);
+      return from > 0;
+    }
+  }
+
+  /** The hash of a range of one text followed by another, or {@link #NOT_LEARNT}. */
+  private static long hashOf(String text, int from, int to, String rest) {
     // A short word of another alphabet may be among those that are not learnt.
-    boolean isLearnt = unlearnt.isEmpty() && (text.charAt(from) < 0x80 || to - from > 2);
+    boolean isLearnt = text.charAt(from) < 0x80 || to - from > 2;
     long hash = WordFilter.EMPTY_HASH;
     for (int at = from; at < to + rest.length(); at++) {
       char letter = at < to ? text.charAt(at) : rest.charAt(at - to);
       isLearnt &= Vocabulary.learnsWordsWith(letter);
       hash = WordFilter.extend(hash, letter);
     }
-    boolean mayBe = !isLearnt;
+    return isLearnt ? hash : NOT_LEARNT;
+  }
+
+  @Override
+  public boolean mayBeHeld(String text, int from, int to, String rest) {
+    long hash = hashOf(text, from, to, rest);
+    boolean mayBe = hash == NOT_LEARNT || !unlearnt.isEmpty();
     for (int i = 0; i < known.size(); i++) {
       mayBe |= known.get(i).mayHaveSpelling(hash);
     }
