@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import org.apache.lucene.util.IntsRefBuilder;
+import org.apache.lucene.util.LSBRadixSorter;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.SegmentOutput;
 
@@ -14,16 +16,27 @@ import tessera.index.io.SegmentOutput;
  */
 public final class MergedPostings {
   private static final int MIN_DENSE_SHARE = 10;
+
+  // Sorting fewer postings than these is quicker than passing over a bitmap of the segment.
+  private static final int MIN_BITMAP_SHARE = 16;
+  private static final int MAX_SORTED = 1 << 17;
+
   private static final long EVEN_BITS = 0x5555_5555_5555_5555L;
 
   private final ListContext context;
 
-  /** A bit for each possible {@linkplain PostingList posting}. */
+  /** A bit for each possible {@linkplain PostingList posting}, unless they are few. */
   private final long[] postings;
 
-  public MergedPostings(ListContext context) {
+  /** Those few, as they were added. */
+  private final IntsRefBuilder few = new IntsRefBuilder();
+
+  /** Takes about how many postings will be added. */
+  public MergedPostings(ListContext context, long count) {
     this.context = context;
-    postings = new long[2 * Math.ceilDiv(context.segmentSize(), Long.SIZE)];
+    boolean areFew = count <= MAX_SORTED && count * MIN_BITMAP_SHARE < context.segmentSize();
+    postings = new long[areFew ? 0 : 2 * Math.ceilDiv(context.segmentSize(), Long.SIZE)];
+    few.grow(areFew ? (int) count : 0);
   }
 
   /** Whether a list of so many members is smaller as a bitmap, headline bits included. */
@@ -37,6 +50,12 @@ public final class MergedPostings {
   }
 
   public void add(int[] more, int count) {
+    if (postings.length == 0) {
+      few.grow(few.length() + count);
+      System.arraycopy(more, 0, few.ints(), few.length(), count);
+      few.setLength(few.length() + count);
+      return;
+    }
     for (int i = 0; i < count; i++) {
       postings[more[i] >>> 6] |= 1L << more[i];
     }
@@ -44,11 +63,11 @@ public final class MergedPostings {
 
   /** Returns null if the node has no memory to spare. At least one posting has been added. */
   public @Nullable Postings finish() {
-    int size = 0;
+    int size = sortFew();
     for (long pairs : postings) {
       size += Long.bitCount((pairs | (pairs >>> 1)) & EVEN_BITS);
     }
-    boolean dense = isDense(size, context.segmentSize());
+    boolean dense = postings.length > 0 && isDense(size, context.segmentSize());
     byte[] encoded = encode(size, dense);
     MemorySegment memory = context.bytes().takeMemory(encoded.length);
     if (memory == null) {
@@ -59,6 +78,21 @@ public final class MergedPostings {
     var address =
         new ListedPostings.Address(size, ListedPostings.Headline.SOME, SegmentOutput.HEADER_BYTES);
     return dense ? new DensePostings(own, address) : new SparsePostings(own, address);
+  }
+
+  /** Leaves one posting for each doc, which is that in a headline if it has both. */
+  private int sortFew() {
+    int[] all = few.ints();
+    int bits = Integer.SIZE + 1 - Integer.numberOfLeadingZeros(context.segmentSize());
+    new LSBRadixSorter().sort(bits, all, few.length());
+    int size = 0;
+    for (int i = 0, last = -1; i < few.length(); i++) {
+      size += PostingList.docOf(all[i]) == last ? 0 : 1;
+      last = PostingList.docOf(all[i]);
+      all[size - 1] = all[i];
+    }
+    few.setLength(size);
+    return size;
   }
 
   private byte[] encode(int size, boolean dense) {
@@ -88,6 +122,9 @@ public final class MergedPostings {
 
   private PostingList listed(int size, Arena scratch) {
     PostingList list = new PostingList(size, scratch);
+    for (int i = 0; i < few.length(); i++) {
+      list.add(few.intAt(i));
+    }
     for (int i = 0; i < postings.length; i++) {
       // A doc that has one word in its headline and another outside counts as in the headline.
       long pairs = postings[i] & ~((postings[i] >>> 1) & EVEN_BITS);

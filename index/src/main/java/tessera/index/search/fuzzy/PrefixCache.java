@@ -49,8 +49,9 @@ final class PrefixCache {
   private static final int LOSS_PER_WORD = 100;
   private static final int LOSS_PER_LIST = 1_000;
   private static final int COST_PER_MERGE = 15_000;
-  private static final int COST_PER_POSTING = 8;
-  private static final int DOCS_PER_COST = 8;
+
+  /** Less what each later use saves, which also goes by the postings. */
+  private static final int COST_PER_POSTING = 2;
 
   /** One search merges no more than about half a millisecond's worth. */
   private static final int POSTINGS_PER_STEP = 1 << 17;
@@ -118,8 +119,7 @@ final class PrefixCache {
 
   private double chanceFor(WordLists found) {
     double loss = LOSS_PER_WORD * (double) found.wordCount() + LOSS_PER_LIST * found.lists().size();
-    long cost =
-        COST_PER_MERGE + COST_PER_POSTING * found.postingCount() + segment.size() / DOCS_PER_COST;
+    long cost = COST_PER_MERGE + COST_PER_POSTING * found.postingCount();
     return loss / (loss + (double) cost);
   }
 
@@ -129,7 +129,7 @@ final class PrefixCache {
     private final int wordCount;
     private final List<Postings> longLists = new ArrayList<>();
     private final Deque<Postings> unmerged = new ArrayDeque<>();
-    private final MergedPostings rest = new MergedPostings(segment.dictionary().listContext());
+    private final MergedPostings rest;
     private final int[] batch = new int[Math.min(DocBatch.CAPACITY, segment.size() + 1)];
     private long restSize;
 
@@ -153,6 +153,7 @@ final class PrefixCache {
         longLists.clear();
         restSize = total;
       }
+      rest = new MergedPostings(segment.dictionary().listContext(), restSize);
       rest.add(found.pool().ints, found.pool().length);
     }
 
