@@ -30,7 +30,11 @@ final class FlushLoad {
   double of(long flushedBytesNow, boolean bulk, long nowNanos) {
     recentBytes.add(bulk ? 0 : flushedBytesNow - flushedBytes, nowNanos);
     flushedBytes = flushedBytesNow;
-    double perSecond = recentBytes.at(nowNanos) / (double) MEMORY.toSeconds();
-    return Math.max(1, partitions * perSecond / USUAL_BYTES_PER_SECOND);
+    return Math.max(1, partitions * own(nowNanos));
+  }
+
+  /** The same for just what this store's replicas take, however little that is. */
+  double own(long nowNanos) {
+    return recentBytes.at(nowNanos) / (double) MEMORY.toSeconds() / USUAL_BYTES_PER_SECOND;
   }
 }

@@ -59,6 +59,12 @@ record MergePolicy(
    */
   private static final int SPAN = 12;
 
+  /** A merge of parts up to this many times {@link #floorBytes} ends within a moment. */
+  private static final int QUICK_FLOORS = 256;
+
+  private static final double LIGHT_STREAM = 0.25;
+  private static final int LIGHT_WIDTH = 4;
+
   private static final int MAX_TIDIED_AT_ONCE = 64;
 
   /** Even the smallest part is allowed a journal of this many times {@link #floorBytes}. */
@@ -127,6 +133,18 @@ record MergePolicy(
   }
 
   /**
+   * Merges small parts sooner if the stream is light, as a partition's is. It has as many flushes
+   * as a full one, and they cost little to write again.
+   *
+   * @param share of the usual stream
+   */
+  MergePolicy forStream(double share) {
+    return share < LIGHT_STREAM && width > LIGHT_WIDTH
+        ? reshaped(LIGHT_WIDTH, Math.min(leastWidth, LIGHT_WIDTH), maxDeadShare)
+        : this;
+  }
+
+  /**
    * Makes far wider merges: a listing is written fewer times, and searches meet more parts. They
    * still narrow, since the inputs of a large one are searched for long after the load has ended.
    */
@@ -145,7 +163,8 @@ record MergePolicy(
     }
     free.removeIf(part -> part.liveBytes == 0);
     // Smallest first, so that a large merge cannot take the room of the others.
-    for (List<Candidate> inputs : due(free, this::fitting).reversed()) {
+    for (List<Candidate> group : due(free, this::fitting).reversed()) {
+      List<Candidate> inputs = withStragglers(group, free);
       merges.add(inputs);
       free.removeAll(inputs);
     }
@@ -259,6 +278,20 @@ record MergePolicy(
         mergeable(free).stream().filter(other -> other.liveBytes < part.liveBytes);
     List<Candidate> inputs = fitting(nearFirst(Stream.concat(Stream.of(part), smaller).toList()));
     return inputs.isEmpty() ? List.of(part) : inputs;
+  }
+
+  /**
+   * A quick merge takes along all smaller parts. The odd tiny flush in a stream of large ones would
+   * otherwise stay until it had a whole width of its like.
+   */
+  private List<Candidate> withStragglers(List<Candidate> group, List<Candidate> free) {
+    long largestBytes = weight(group.getFirst());
+    if (largestBytes > QUICK_FLOORS * floorBytes) {
+      return group;
+    }
+    Stream<Candidate> stragglers =
+        mergeable(free).stream().filter(part -> weight(part) < largestBytes / SPAN);
+    return fitting(Stream.concat(group.stream(), stragglers).toList());
   }
 
   private List<Candidate> fitting(List<Candidate> wanted) {

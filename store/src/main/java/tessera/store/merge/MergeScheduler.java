@@ -100,7 +100,10 @@ public final class MergeScheduler {
             tail.staged().listings(), tail.changedListings(), context.jobs().nanos());
     MergePolicy inForce = bulk ? ofSegments.forBulkLoad() : ofSegments;
     double heaviness = flushLoad.of(tail.flushedBytes(), bulk, context.jobs().nanos());
-    MergePolicy ofListings = bulk ? inForce : ofSegments.forSearches(heaviness);
+    MergePolicy ofListings =
+        bulk
+            ? inForce
+            : ofSegments.forSearches(heaviness).forStream(flushLoad.own(context.jobs().nanos()));
     MergePolicy ofKeys =
         policy(KEYS_FLOOR_BYTES, allowedBytes, MAX_KEYS_INPUT_BYTES, committed.keyRuns());
     long youngMillis = tail.staged().servedMillis() - MAX_MERGED_KEY_AGE.toMillis();

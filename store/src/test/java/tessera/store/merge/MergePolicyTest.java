@@ -75,6 +75,27 @@ class MergePolicyTest {
   }
 
   @Test
+  void aTinyFlushAmongLargeOnesGoesWithTheNextQuickMerge() {
+    List<Candidate> parts = new ArrayList<>(parts(8, 300 << 10));
+    parts.addAll(parts(2, 20 << 10));
+
+    assertThat(new MergePolicy(8, 16 << 10, 6L << 30).choose(parts)).containsExactly(parts);
+  }
+
+  @Test
+  void aPartitionsShareOfTheStreamIsMergedNarrower() {
+    MergePolicy base = new MergePolicy(8, 16 << 10, 6L << 30).forSearches(1);
+    FlushLoad flushLoad = new FlushLoad(16);
+    for (long second = 1; second <= 60; second++) {
+      flushLoad.of(second << 20, false, second * 1_000_000_000);
+    }
+    double share = flushLoad.own(60_000_000_000L);
+
+    assertThat(base.forStream(share).choose(parts(4, 20 << 10))).hasSize(1);
+    assertThat(base.forStream(16 * share).choose(parts(7, 20 << 10))).isEmpty();
+  }
+
+  @Test
   void partsThatNoMergeIsDueForAreNoDebt() {
     SplittableRandom random = new SplittableRandom(3);
     List<Candidate> parts = new ArrayList<>();
