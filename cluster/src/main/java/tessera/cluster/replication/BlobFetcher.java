@@ -286,6 +286,8 @@ public final class BlobFetcher {
       askedUpTo = Math.max(askedUpTo, received);
       long chunks =
           self.isFarFrom(peer) ? FAR_CHUNKS : givesWay ? window.chunks() : ChunkWindow.MOST_CHUNKS;
+      // One that has arrived takes no room on the link, so the next can travel while it is written.
+      chunks += early.containsKey(received) ? 1 : 0;
       long limit = Math.min(blob.lengthBytes(), received + chunks * Blobs.CHUNK_BYTES);
       nextAskAt = Math.max(nextAskAt, self.now() - MOST_CREDIT_NANOS);
       while (askedUpTo < limit && !(givesWay && nextAskAt > self.now())) {
