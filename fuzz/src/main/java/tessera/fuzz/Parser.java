@@ -8,6 +8,7 @@ enum Parser {
   HTTP,
   WRITES,
   SEARCHES,
+  GATHERS,
   SCHEMAS,
   TOKENS,
   FRAMES,
@@ -23,6 +24,7 @@ enum Parser {
       case HTTP -> new HttpRequests();
       case WRITES -> new Batches();
       case SEARCHES -> new Searches();
+      case GATHERS -> new Gathers();
       case SCHEMAS -> new Schemas();
       case TOKENS -> new Tokens();
       case FRAMES -> new Frames();

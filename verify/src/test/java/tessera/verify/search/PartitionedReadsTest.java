@@ -132,7 +132,7 @@ class PartitionedReadsTest extends CatalogueFixture {
 
   @Test
   void highlightsThatAreTooMuchWorkAreRefusedAsByOneIndex() {
-    String text = "lamp " + "é1ß2 ".repeat(2_100);
+    String text = "lamp " + "b ".repeat(5_000);
     for (int first = 0; first < 1_000; first += 100) {
       catalogue.apply(
           IntStream.range(first, first + 100)
