@@ -32,7 +32,7 @@ import tessera.index.search.result.SearchResult;
  */
 final class SearchGather implements Gather<Optional<SearchAfter>> {
   /** Listings come with the opening unless the page lies deeper than so many times its size. */
-  private static final int MAX_SHOWN_PAGES = 3;
+  private static final int MAX_SHOWN_PAGES = 4;
 
   private final BytesRef members;
   private final SearchRequest request;
@@ -122,18 +122,23 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
 
   private SearchAsk.Hits firstHits() {
     Pager.Reach reach = pager.firstReach();
-    // A later page that is read from the start may lie anywhere.
-    boolean isAtHand =
-        after == null
-            ? request.offset < MAX_SHOWN_PAGES * request.limit
-            : request.distinct.isEmpty() && request.relevance.isEmpty();
-    int depth = Math.min(reach.count(), (MAX_SHOWN_PAGES + 1) * request.limit);
     return new SearchAsk.Hits(
         (int) share.atMost(reach.count()),
         reach.after(),
         SkippedValues.NONE,
         request.relevance.isPresent(),
-        isAtHand ? (int) share.atMost(depth) : 0);
+        (int) share.atMost(likelyDepth()));
+  }
+
+  /** Among so many hits the page is likely to lie; 0 if it is better fetched once it is known. */
+  private int likelyDepth() {
+    boolean isReordered = request.distinct.isPresent() || request.relevance.isPresent();
+    if (after != null) {
+      // A page that is read from the start may lie anywhere, but is usually an early one.
+      return (isReordered ? MAX_SHOWN_PAGES : 1) * request.limit;
+    }
+    int depth = request.offset + (isReordered ? 2 : 1) * request.limit;
+    return depth <= MAX_SHOWN_PAGES * request.limit ? depth : 0;
   }
 
   /** Asks for whatever the answer still lacks. */
