@@ -18,7 +18,7 @@ public final class FacetCollector {
   private static final int MAX_SAMPLE = 1 << 20;
 
   /** Sampling so many costs less than finding a second cut among them. */
-  private static final int SAMPLED_WHOLE = Integer.getInteger("sampledWhole", 256);
+  private static final int SAMPLED_WHOLE = 256;
 
   private final IndexView view;
   private final RankOrder order;

@@ -23,7 +23,6 @@ final class CensusMerge {
   /** By partition, those of its last reply. */
   private final List<List<PartitionCensus.Tally>> tallies;
 
-  final java.util.BitSet stopped = new java.util.BitSet();
   private boolean isFirstRound = true;
 
   CensusMerge(int partitions) {
@@ -57,8 +56,7 @@ final class CensusMerge {
     List<Integer> again = new ArrayList<>();
     boolean allHold = true;
     for (int partition = 0; partition < tallies.size(); partition++) {
-      boolean mustRepeat = stopped.get(partition);
-      stopped.clear(partition);
+      boolean mustRepeat = false;
       for (PartitionCensus.Tally tally : tallies.get(partition)) {
         mustRepeat |= settled.get(tally.question()) == null ? mayCountOn(tally) : !holds(tally);
         allHold &= holds(tally);

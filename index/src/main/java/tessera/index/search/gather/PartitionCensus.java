@@ -10,9 +10,6 @@ import tessera.index.search.fuzzy.Census;
  * counted and assumed, for the {@link CensusMerge} to judge.
  */
 final class PartitionCensus implements Census {
-  /** Other designs, to be measured: count, fetch or hopeful. */
-  static final String DESIGN = System.getProperty("design", "");
-
   /** Counting to fewer would save nothing. */
   private static final int FEW = 10;
 
@@ -52,11 +49,8 @@ final class PartitionCensus implements Census {
     int enough = countsFully || wanted <= FEW ? wanted : (int) share.atMost(wanted);
     int count = (int) Math.min(enough, own.count(enough));
     // A lone listing is more often the only one than one of many.
-    boolean assumed = count == enough || (count - (DESIGN.equals("hopeful") ? 0L : 1L)) * share.partitions() >= wanted;
+    boolean assumed = count == enough || (count - 1L) * share.partitions() >= wanted;
     tallies.add(new Tally(question, count, count < enough, assumed));
-    if (DESIGN.equals("count") && !countsFully && count < enough) {
-      throw new MergedHits.NeedsMore();
-    }
     known.put(question, assumed);
     return assumed;
   }

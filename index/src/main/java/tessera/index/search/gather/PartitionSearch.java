@@ -54,15 +54,6 @@ final class PartitionSearch {
   }
 
   void reply(MessageWriter out) {
-    if (PartitionCensus.DESIGN.equals("count")) {
-      try {
-        search.matches.decide();
-        out.flag(false);
-      } catch (MergedHits.NeedsMore _) {
-        census.writeReply(out.flag(true));
-        return;
-      }
-    }
     ask.counts()
         .forEach((group, own) -> FacetCodec.write(search.part(groups.get(group), own), out));
     search.matches.decide();

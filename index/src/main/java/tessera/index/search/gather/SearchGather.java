@@ -127,7 +127,7 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
         reach.after(),
         SkippedValues.NONE,
         request.relevance.isPresent(),
-        PartitionCensus.DESIGN.equals("fetch") ? 0 : (int) share.atMost(likelyDepth()));
+        (int) share.atMost(likelyDepth()));
   }
 
   /** Among so many hits the page is likely to lie; 0 if it is better fetched once it is known. */
@@ -204,11 +204,6 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
 
   /** Reads what {@link PartitionSearch#reply} wrote. */
   private void read(int partition, SearchAsk ask, MessageReader reply) {
-    if (PartitionCensus.DESIGN.equals("count") && reply.flag()) {
-      census.readReply(partition, reply);
-      census.stopped.set(partition);
-      return;
-    }
     ask.counts().keySet().forEach(group -> groups.get(group).readReply(partition, reply));
     if (ask.hits().count() > 0) {
       hits.readHits(partition, ask.hits(), reply);
