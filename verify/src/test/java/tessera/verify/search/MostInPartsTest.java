@@ -21,6 +21,8 @@ class MostInPartsTest {
   @ValueSource(
       strings = {
         "'distinct':'brand','count_distinct':true",
+        "'facets':[{'field':'price','ranges':[{'lt':30}],'ignore_own_filter':true},"
+            + "{'field':'stock','ranges':[1,2],'ignore_own_filter':true}]",
         "'distinct':'brand','sort':'price:desc'",
         "'sort':['stock:desc','price:asc']",
         "'sort':['price:asc','best_match']",
@@ -30,7 +32,7 @@ class MostInPartsTest {
   void pagesAsTheOracleDoes(String members, @TempDir Path directory) {
     try (Catalogue catalogue = Catalogue.ofFirstRelease(directory)) {
       catalogue.apply(IntStream.range(0, 600).mapToObj(MostInPartsTest::put));
-      Comparison comparison = new Comparison(catalogue.oracle);
+      Comparison comparison = new Comparison(catalogue.oracle).alsoInPartitions(3);
       for (String filter : FILTERS) {
         for (int limit : List.of(3, 20)) {
           String body =

@@ -27,6 +27,7 @@ import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
+import tessera.index.segment.SegmentCache;
 import tessera.index.updates.Deletes;
 import tessera.index.write.SegmentMerger;
 import tools.jackson.databind.JsonNode;
@@ -63,7 +64,13 @@ final class Partitions {
         own.forEach(live -> live.segment().load(Arena.ofAuto()));
       }
       own.sort(Comparator.comparingInt(live -> -live.segment().size()));
-      views.add(new IndexView(whole.schema(), own, whole.synonyms()));
+      views.add(
+          new IndexView(
+              whole.schema(),
+              own,
+              whole.synonyms(),
+              new SegmentCache(),
+              whole.countsWithinFilters()));
     }
   }
 

@@ -17,9 +17,6 @@ public final class FacetCollector {
   /** Only ids that were chosen to crowd one partition need a sample of more. */
   private static final int MAX_SAMPLE = 1 << 20;
 
-  /** Sampling so many costs less than finding a second cut among them. */
-  private static final int SAMPLED_WHOLE = 256;
-
   private final IndexView view;
   private final RankOrder order;
   private final FacetCounter counter;
@@ -61,7 +58,7 @@ public final class FacetCollector {
     }
     long total = total(group, matches, ask.most());
     long end = Math.min(total, ask.most());
-    long sure = total <= ask.sure() ? total : end <= SAMPLED_WHOLE ? 0 : ask.sure();
+    long sure = Math.min(total, ask.sure());
     if (end - sure > MAX_SAMPLE) {
       throw TOO_LARGE.because(
           "count_up_to: the matches lie too unevenly among the partitions; lower it, or use \"all\"");

@@ -14,6 +14,7 @@ import tessera.index.search.plan.Requirement;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.search.request.CursorSynonyms;
 import tessera.index.search.request.MatchOptions;
+import tessera.index.search.request.Order;
 import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
 
@@ -208,7 +209,8 @@ public final class MatchTiers {
   /** Whether so many of the listings that decide have every word exactly, with no synonym. */
   boolean areMatchedAsTyped(int atLeast) {
     return hasAtLeast(
-        new Census.Question(Census.Kind.EXACT_MATCHES, "", atLeast), MatchTiers::countExact);
+        new Census.Question(Census.Kind.EXACT_MATCHES, subject(0), atLeast),
+        MatchTiers::countExact);
   }
 
   private List<Near> findNear() {
@@ -256,7 +258,7 @@ public final class MatchTiers {
   /** Whether so many of the listings that decide lack no more words than this. */
   private boolean areMatchedLacking(int missing, int atLeast) {
     return hasAtLeast(
-        new Census.Question(Census.Kind.NEAR_MATCHES, Integer.toString(missing), atLeast),
+        new Census.Question(Census.Kind.NEAR_MATCHES, subject(missing), atLeast),
         (matches, enough) -> matches.countLacking(missing, enough));
   }
 
@@ -274,6 +276,13 @@ public final class MatchTiers {
               : counter.applyAsLong(requested.deciding(), enough);
         };
     return queryExpansion.census().hasAtLeast(question, own);
+  }
+
+  /** Where filters count, a facet that drops one has questions of its own. */
+  private String subject(int missing) {
+    return view.countsWithinFilters()
+        ? missing + " within " + requested.query.fingerprint(new Order.ByRank())
+        : Integer.toString(missing);
   }
 
   private MatchTiers deciding() {

@@ -1,5 +1,7 @@
 package tessera.index.search.gather;
 
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,6 +14,7 @@ import tessera.index.Json;
 import tessera.index.SearchContext;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.facet.FacetGroup;
+import tessera.index.search.facet.FacetPart;
 import tessera.index.search.page.IndexHits;
 import tessera.index.search.page.SortedHit;
 import tessera.index.search.plan.FrequentRanges;
@@ -36,6 +39,9 @@ final class PartitionSearch {
   private final IndexHits source;
   private final List<Hit> shown = new ArrayList<>();
 
+  /** The gatherer holds the counts of all partitions at once. */
+  private final long maxCountsBytes;
+
   PartitionSearch(IndexView view, MessageReader in, SearchBuffers buffers, SearchContext context) {
     this.view = view;
     request = SearchRequest.parse(Json.read(in.array()), view.schema());
@@ -46,6 +52,7 @@ final class PartitionSearch {
     census = new PartitionCensus(in);
     ask = SearchAsk.read(in, request, groups.size());
     in.end();
+    maxCountsBytes = buffers.budget.facetBytes() / census.share().partitions();
     if (ask.isOpening()) {
       FrequentRanges.of(view).note(request.query);
     }
@@ -54,9 +61,7 @@ final class PartitionSearch {
   }
 
   void reply(MessageWriter out) {
-    ask.counts()
-        .forEach((group, own) -> FacetCodec.write(search.part(groups.get(group), own), out));
-    search.matches.decide();
+    ask.counts().forEach((group, own) -> writeCounts(groups.get(group), own, out));
     findFetched();
     if (ask.hits().count() > 0) {
       writeHits(ask.hits(), out);
@@ -72,6 +77,15 @@ final class PartitionSearch {
     census.writeReply(out);
     if (!shown.isEmpty()) {
       ShownListings.write(shown, search, request.highlight.isPresent(), out);
+    }
+  }
+
+  private void writeCounts(FacetGroup group, FacetPart.Ask wanted, MessageWriter out) {
+    FacetCodec.write(search.part(group, wanted), out);
+    if (out.out().length() > maxCountsBytes) {
+      throw TOO_LARGE.because(
+          "facets: a partition would have to send over %d KiB of counts; lower count_up_to or facet_limit"
+              .formatted(maxCountsBytes >> 10));
     }
   }
 

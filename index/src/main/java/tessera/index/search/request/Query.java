@@ -172,7 +172,7 @@ public final class Query {
   }
 
   /** Identifies what it asks for, in this order, as nodes of earlier releases do. */
-  long fingerprint(Order order) {
+  public long fingerprint(Order order) {
     Fingerprint fingerprint = new Fingerprint();
     fingerprint.add(words);
     fingerprint.add(wordless ? 1 : 0);

@@ -73,8 +73,12 @@ public final class IndexSearch implements Fetcher<Hit> {
     return new SearchResult<>(page, counts, matches.fellBack(), reasons(), matches::usedSynonyms);
   }
 
+  /** It leaves no question that the group's matches may put to the {@link Census} unasked. */
   public FacetPart part(FacetGroup group, FacetPart.Ask ask) {
-    return facets.part(group, matchesOf(group), ask);
+    MatchTiers own = matchesOf(group);
+    FacetPart part = facets.part(group, own, ask);
+    own.decide();
+    return part;
   }
 
   /**

@@ -11,7 +11,7 @@ public final class SearchBuffers {
   final long[] values = new long[DocBatch.CAPACITY];
   public final HitWriter hitWriter = new HitWriter();
   final FacetCounter facets;
-  final HeapBudget budget;
+  public final HeapBudget budget;
 
   public SearchBuffers(HeapBudget budget) {
     this.budget = budget;
