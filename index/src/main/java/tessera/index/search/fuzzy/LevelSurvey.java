@@ -1,5 +1,9 @@
 package tessera.index.search.fuzzy;
 
+import java.util.function.Supplier;
+import tessera.index.segment.Segment;
+import tessera.index.search.plan.MatchCache;
+import tessera.index.segment.SearchCaches;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.request.MatchOptions;
@@ -23,10 +27,15 @@ final class LevelSurvey {
   /** Of a larger level, about so many of the first are kept: enough for a count and its facets. */
   private static final int KEPT_OF_LARGE = 1_400;
 
-  /** A search box seldom shows many hits, or counts them. */
+  /** A smaller one is quickly read, and soon merged away. */
+ private static final int MIN_CACHED_SEGMENT = 4_096;
+
+ /** A search box seldom shows many hits, or counts them. */
   private static final int LESS_FOR_A_KEYSTROKE = 16;
 
-  private final boolean most;
+  private final IndexView view;
+ private final Supplier<long[]> wording;
+ private final boolean most;
 
   /** Once a word is given up, more are until so many listings match. */
   private final int wanted;
@@ -41,8 +50,10 @@ final class LevelSurvey {
   private final long[] read;
 
   private @Nullable WordBitmaps bitmaps;
+ private long @Nullable [] words;
 
-  LevelSurvey(IndexView view, int wordCount, MatchOptions options, DocBatch batch) {
+  LevelSurvey(IndexView view, int wordCount, MatchOptions options, Supplier<long[]> wording, DocBatch batch) {
+ this.view = view; this.wording = wording;
     most = options.most();
     wanted = Math.max(MatchTiers.ENOUGH, options.candidates());
     int divisor = options.prefix() && options.candidates() == 0 ? LESS_FOR_A_KEYSTROKE : 1;
@@ -63,6 +74,24 @@ final class LevelSurvey {
       bitmaps = new WordBitmaps(found.length, batch);
     }
     return bitmaps;
+  }
+
+  MatchCache cache() {
+    return MatchCache.of(view);
+  }
+
+  /** That of a segment's levels in the cache. Null if they are not to be kept. */
+  long @Nullable [] keyOf(Segment segment) {
+    if (!SearchCaches.ARE_ON || segment.size() < MIN_CACHED_SEGMENT || !segment.bytes().isLasting()) {
+      return null;
+    }
+    words = words == null ? wording.get() : words;
+    long[] key = new long[2 + words.length];
+    key[0] = segment.serial();
+    // Negative, as no list's address is.
+    key[1] = most ? -wanted : -1;
+    System.arraycopy(words, 0, key, 2, words.length);
+    return words.length == 0 ? null : key;
   }
 
   /** Hears how many of some more docs lack just so many words. */

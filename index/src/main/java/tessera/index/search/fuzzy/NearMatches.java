@@ -1,5 +1,6 @@
 package tessera.index.search.fuzzy;
 
+import java.nio.IntBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
@@ -13,7 +14,7 @@ import tessera.index.search.plan.UnionPostings;
  * {@link Level}.
  *
  * <p>One pass finds and grades the docs of every level that is small and likely to be needed, and
- * the first of the others. Counts, facets and the page all use those. A range is read as {@link
+ * the first of the others. Counts, facets and the page all use those, and so do later searches for the same words. A range is read as {@link
  * WordBitmaps}, unless a few short lists must hold all that is sought. See journal/near-matches.md.
  */
 final class NearMatches {
@@ -39,7 +40,10 @@ final class NearMatches {
   /** By the number of words missing. */
   private final Level[] levels;
 
-  /** Holds every doc of {@link #coveredGrade} or better that lacks as many words. */
+  /** Null unless later searches are to have what is found. */
+ private final long @Nullable [] keyToKeep;
+
+ /** Holds every doc of {@link #coveredGrade} or better that lacks as many words. */
   private @Nullable UnionPostings cover;
 
   private int coveredGrade;
@@ -60,6 +64,16 @@ final class NearMatches {
     costOfBitmaps = cost;
     levels = new Level[terms.wordCount()];
     Arrays.setAll(levels, Level::new);
+    long[] key = survey.keyOf(terms.live.segment());
+    int[] kept = key == null ? null : survey.cache().numbersOf(key);
+    keyToKeep = kept == null ? null : key;
+    if (kept != null && kept.length > 0) {
+      IntBuffer in = IntBuffer.wrap(kept);
+      surveyed = in.get();
+      for (Level level : levels) {
+        level.readFrom(in);
+      }
+    }
   }
 
   /** The first is asked for before the others, if at all. */
@@ -70,9 +84,21 @@ final class NearMatches {
               && (!survey.mayGiveUpWords()
                   || costOfProbing(Grade.worstLacking(0)) * GAIN_OF_OWN_PASS < costOfBitmaps);
       surveyed = isAlone ? 1 : levels.length;
-      readLikelyLevels(Math.max(missing, levels.length - terms.present().size()), surveyed - 1);
-    }
+      readLikelyLevels(Math.max(missing, levels.length - terms.present().size()), surveyed - 1); 
+ if (keyToKeep != null) { survey.cache().put(keyToKeep, encode()); } }
     return levels[missing];
+  }
+
+  private int[] encode() {
+    int length = 1;
+    for (Level level : levels) {
+      length += 2 + 2 * level.count;
+    }
+    IntBuffer out = IntBuffer.allocate(length).put(surveyed);
+    for (Level level : levels) {
+      out.put(level.count).put(level.docs, 0, level.count).put(level.grades, 0, level.count).put(level.frontier);
+    }
+    return out.array();
   }
 
   private void readLikelyLevels(int fewest, int deepest) {
@@ -219,6 +245,13 @@ final class NearMatches {
       }
       docs[count] = doc;
       grades[count++] = grade;
+    }
+
+    private void readFrom(IntBuffer in) {
+      count = in.get();
+      docs = new int[count];
+      grades = new int[count];
+      advanceTo(in.get(docs).get(grades).get());
     }
 
     private void advanceTo(int next) {

@@ -38,7 +38,10 @@ final class QueryExpansion {
 
   private static final int ALTERNATIVES_PER_YIELD_POINT = 256;
 
-  private final IndexView view;
+  private static final int MAX_WORDING_CHARS = 256;
+ private static final int CHARS_PER_LONG = Long.SIZE / Character.SIZE;
+
+ private final IndexView view;
   private final Query request;
   private final ParsedQuery query;
   private final MatchOptions matchOptions;
@@ -145,7 +148,7 @@ final class QueryExpansion {
     if (byPlace.isEmpty() && segments.isEmpty()) {
       makeTerms();
 
-      LevelSurvey survey = new LevelSurvey(view, distinct.size(), matchOptions, batch);
+      LevelSurvey survey = new LevelSurvey(view, distinct.size(), matchOptions, this::wording, batch);
       for (LiveSegment live : view.segments()) {
         segments.add(new SegmentTerms(live, segments.size(), distinct, survey, batch, context));
       }
@@ -248,8 +251,26 @@ final class QueryExpansion {
         && query.words().size() <= MatchOptions.MAX_NEAR_WORDS;
   }
 
-  /** Says whether there are any. */
-  private boolean addGuesses() {
+  /**
+   * Once this has been widened, two searches with the same of these have the same near matches in
+   * any segment. Empty if more than a short text decides those: rules, or which ids are live.
+   */
+  private long[] wording() {
+    String text = request.text();
+    if (hasSynonyms() || !named.isEmpty() || text.length() > MAX_WORDING_CHARS) {
+      return new long[0];
+    }
+    StringBuilder all = new StringBuilder().append((char) text.length()).append(text);
+    all.append(matchOptions.prefix() ? '*' : ' ');
+    distinct.forEach(term -> all.append(term.decisions()));
+    long[] packed = new long[Math.ceilDiv(all.length(), CHARS_PER_LONG)];
+    for (int at = 0; at < all.length(); at++) {
+      packed[at / CHARS_PER_LONG] |= (long) all.charAt(at) << (Character.SIZE * (at % CHARS_PER_LONG));
+    }
+    return packed;
+  }
+
+  /** Says whether there are any. */ private boolean addGuesses() {
     GuessFilter sieve = new GuessFilter(view);
     List<Alternative> guesses = WordGuesses.of(query, view.schema().analysis(), sieve);
     List<HalfTypedGuess> halfTyped = WordGuesses.halfTyped(query, sieve);

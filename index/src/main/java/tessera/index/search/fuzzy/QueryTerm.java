@@ -64,6 +64,11 @@ final class QueryTerm {
     return !mayHaveTypos && nearStarts == null && standIn == null;
   }
 
+  /** A bit for each decision about it that other listings had a say in. */
+  int decisions() {
+    return (mayHaveTypos ? 1 : 0) | (nearStarts == null ? 0 : 2) | (standIn == null ? 0 : 4);
+  }
+
   /** Allows the typos that are tried only for a word that no listing has. */
   void allowTyposOfUnknown(DocBatch batch) {
     mayHaveTypos = word.mayHaveTypoIfUnknown();

@@ -115,9 +115,22 @@ public final class DocBatch {
           count = next;
           return i;
         }
-        for (long word = words[i]; word != 0; word &= word - 1) {
-          docs[next++] = ((firstWord + i) << 6) + Long.numberOfTrailingZeros(word);
-        }
+        // Most words have a doc or two, and a branch on which would often be mispredicted.
+        long word = words[i];
+        int base = (firstWord + i) << 6;
+        int end = next + Long.bitCount(word);
+        do {
+          docs[next] = base + Long.numberOfTrailingZeros(word);
+          word &= word - 1;
+          docs[next + 1] = base + Long.numberOfTrailingZeros(word);
+          word &= word - 1;
+          docs[next + 2] = base + Long.numberOfTrailingZeros(word);
+          word &= word - 1;
+          docs[next + 3] = base + Long.numberOfTrailingZeros(word);
+          word &= word - 1;
+          next += 4;
+        } while (word != 0);
+        next = end;
       }
     }
     count = next;
