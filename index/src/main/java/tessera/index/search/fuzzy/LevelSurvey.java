@@ -1,14 +1,14 @@
 package tessera.index.search.fuzzy;
 
 import java.util.function.Supplier;
-import tessera.index.segment.Segment;
-import tessera.index.search.plan.MatchCache;
-import tessera.index.segment.SearchCaches;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.MatchCache;
 import tessera.index.search.request.MatchOptions;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.SearchCaches;
+import tessera.index.segment.Segment;
 
 /**
  * What the {@link NearMatches} of one search's segments share. From the docs read so far it guesses
@@ -28,14 +28,14 @@ final class LevelSurvey {
   private static final int KEPT_OF_LARGE = 1_400;
 
   /** A smaller one is quickly read, and soon merged away. */
- private static final int MIN_CACHED_SEGMENT = 4_096;
+  private static final int MIN_CACHED_SEGMENT = 4_096;
 
- /** A search box seldom shows many hits, or counts them. */
+  /** A search box seldom shows many hits, or counts them. */
   private static final int LESS_FOR_A_KEYSTROKE = 16;
 
   private final IndexView view;
- private final Supplier<long[]> wording;
- private final boolean most;
+  private final Supplier<long[]> wording;
+  private final boolean most;
 
   /** Once a word is given up, more are until so many listings match. */
   private final int wanted;
@@ -50,10 +50,16 @@ final class LevelSurvey {
   private final long[] read;
 
   private @Nullable WordBitmaps bitmaps;
- private long @Nullable [] words;
+  private long @Nullable [] words;
 
-  LevelSurvey(IndexView view, int wordCount, MatchOptions options, Supplier<long[]> wording, DocBatch batch) {
- this.view = view; this.wording = wording;
+  LevelSurvey(
+      IndexView view,
+      int wordCount,
+      MatchOptions options,
+      Supplier<long[]> wording,
+      DocBatch batch) {
+    this.view = view;
+    this.wording = wording;
     most = options.most();
     wanted = Math.max(MatchTiers.ENOUGH, options.candidates());
     int divisor = options.prefix() && options.candidates() == 0 ? LESS_FOR_A_KEYSTROKE : 1;
@@ -82,7 +88,9 @@ final class LevelSurvey {
 
   /** That of a segment's levels in the cache. Null if they are not to be kept. */
   long @Nullable [] keyOf(Segment segment) {
-    if (!SearchCaches.ARE_ON || segment.size() < MIN_CACHED_SEGMENT || !segment.bytes().isLasting()) {
+    if (!SearchCaches.ARE_ON
+        || segment.size() < MIN_CACHED_SEGMENT
+        || !segment.bytes().isLasting()) {
       return null;
     }
     words = words == null ? wording.get() : words;

@@ -14,14 +14,16 @@ import tessera.index.search.plan.UnionPostings;
  * {@link Level}.
  *
  * <p>One pass finds and grades the docs of every level that is small and likely to be needed, and
- * the first of the others. Counts, facets and the page all use those, and so do later searches for the same words. A range is read as {@link
- * WordBitmaps}, unless a few short lists must hold all that is sought. See journal/near-matches.md.
+ * the first of the others. Counts, facets and the page all use those, and so do later searches for
+ * the same words. A range is read as {@link WordBitmaps}, unless a few short lists must hold all
+ * that is sought. See journal/near-matches.md.
  */
 final class NearMatches {
   // Rough costs, in members read.
   private static final int COST_PER_PROBE = 5;
   private static final int COST_PER_BATCH = 400;
   private static final int DOCS_PER_COST_OF_A_WORD = 300;
+  private static final int MAX_COST_FOR_GUESSES = 10_000;
 
   /** The first level gets a pass of its own if that costs so many times less than one for all. */
   private static final int GAIN_OF_OWN_PASS = 4;
@@ -41,9 +43,9 @@ final class NearMatches {
   private final Level[] levels;
 
   /** Null unless later searches are to have what is found. */
- private final long @Nullable [] keyToKeep;
+  private final long @Nullable [] keyToKeep;
 
- /** Holds every doc of {@link #coveredGrade} or better that lacks as many words. */
+  /** Holds every doc of {@link #coveredGrade} or better that lacks as many words. */
   private @Nullable UnionPostings cover;
 
   private int coveredGrade;
@@ -78,15 +80,26 @@ final class NearMatches {
 
   /** The first is asked for before the others, if at all. */
   Level get(int missing) {
-    if (missing >= surveyed) {
+    if (missing >= surveyed && (missing > 0 || isWorthAPass())) {
       boolean isAlone =
           missing == 0
-              && (!survey.mayGiveUpWords()
+              && (terms.hasOnlyGuesses()
+                  || !survey.mayGiveUpWords()
                   || costOfProbing(Grade.worstLacking(0)) * GAIN_OF_OWN_PASS < costOfBitmaps);
       surveyed = isAlone ? 1 : levels.length;
-      readLikelyLevels(Math.max(missing, levels.length - terms.present().size()), surveyed - 1); 
- if (keyToKeep != null) { survey.cache().put(keyToKeep, encode()); } }
+      readLikelyLevels(Math.max(missing, levels.length - terms.present().size()), surveyed - 1);
+      if (keyToKeep != null) {
+        survey.cache().put(keyToKeep, encode());
+      }
+    }
     return levels[missing];
+  }
+
+  /** Beside many exact matches, a search needs only the first few of those by a common guess. */
+  private boolean isWorthAPass() {
+    return keyToKeep != null
+        || !terms.hasOnlyGuesses()
+        || Math.min(costOfBitmaps, costOfProbing(Grade.worstLacking(0))) < MAX_COST_FOR_GUESSES;
   }
 
   private int[] encode() {
@@ -96,7 +109,10 @@ final class NearMatches {
     }
     IntBuffer out = IntBuffer.allocate(length).put(surveyed);
     for (Level level : levels) {
-      out.put(level.count).put(level.docs, 0, level.count).put(level.grades, 0, level.count).put(level.frontier);
+      out.put(level.count)
+          .put(level.docs, 0, level.count)
+          .put(level.grades, 0, level.count)
+          .put(level.frontier);
     }
     return out.array();
   }

@@ -39,9 +39,9 @@ final class QueryExpansion {
   private static final int ALTERNATIVES_PER_YIELD_POINT = 256;
 
   private static final int MAX_WORDING_CHARS = 256;
- private static final int CHARS_PER_LONG = Long.SIZE / Character.SIZE;
+  private static final int CHARS_PER_LONG = Long.SIZE / Character.SIZE;
 
- private final IndexView view;
+  private final IndexView view;
   private final Query request;
   private final ParsedQuery query;
   private final MatchOptions matchOptions;
@@ -148,7 +148,8 @@ final class QueryExpansion {
     if (byPlace.isEmpty() && segments.isEmpty()) {
       makeTerms();
 
-      LevelSurvey survey = new LevelSurvey(view, distinct.size(), matchOptions, this::wording, batch);
+      LevelSurvey survey =
+          new LevelSurvey(view, distinct.size(), matchOptions, this::wording, batch);
       for (LiveSegment live : view.segments()) {
         segments.add(new SegmentTerms(live, segments.size(), distinct, survey, batch, context));
       }
@@ -265,12 +266,14 @@ final class QueryExpansion {
     distinct.forEach(term -> all.append(term.decisions()));
     long[] packed = new long[Math.ceilDiv(all.length(), CHARS_PER_LONG)];
     for (int at = 0; at < all.length(); at++) {
-      packed[at / CHARS_PER_LONG] |= (long) all.charAt(at) << (Character.SIZE * (at % CHARS_PER_LONG));
+      packed[at / CHARS_PER_LONG] |=
+          (long) all.charAt(at) << (Character.SIZE * (at % CHARS_PER_LONG));
     }
     return packed;
   }
 
-  /** Says whether there are any. */ private boolean addGuesses() {
+  /** Says whether there are any. */
+  private boolean addGuesses() {
     GuessFilter sieve = new GuessFilter(view);
     List<Alternative> guesses = WordGuesses.of(query, view.schema().analysis(), sieve);
     List<HalfTypedGuess> halfTyped = WordGuesses.halfTyped(query, sieve);

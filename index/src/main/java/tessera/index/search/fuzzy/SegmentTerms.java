@@ -6,7 +6,6 @@ import static tessera.index.search.fuzzy.Grade.TYPO;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
@@ -34,9 +33,6 @@ public final class SegmentTerms {
   private record Present(int[] numbers, List<UnionPostings> holders) {}
 
   private static final int WORDS_PER_YIELD_POINT = 16;
-
-  /** Seeing whether so few have all the parts of a guess costs less than finding other words. */
-  private static final int FEW_HOLDERS = 32;
 
   final LiveSegment live;
 
@@ -129,13 +125,11 @@ public final class SegmentTerms {
   }
 
   /**
-   * Gives disjoint demands, each with the least grade that meets it, for the listings that lack
-   * just so many words. With none lacking, those that {@link #allExactly} finds are left out.
+   * Gives a demand, with the least grade that meets it, for any listings that lack just so many
+   * words. With none lacking, those that {@link #allExactly} finds are left out.
    */
   void near(int missing, BiConsumer<Requirement, Integer> requirements) {
-    if (missing == 0 && hasOnlyGuesses()) {
-      byFirstGuess(requirements);
-    } else if (missing > 0 || (mayHaveAll() && !Arrays.equals(exact, loose))) {
+    if (missing > 0 || (mayHaveInexact() && mayHaveAll())) {
       Clause level = levels().get(missing);
       if (level.size() > 0) {
         requirements.accept(
@@ -230,11 +224,19 @@ public final class SegmentTerms {
   }
 
   /**
-   * Some short lists that hold every listing that has a grade, or a better one and as many words.
-   * For the worst grade of a level, they hold those with more words too.
+   * Some short lists that hold every near match that has a grade, or a better one and as many
+   * words. For the worst grade of a level, they hold those with more words too.
    */
   UnionPostings cover(int worst) {
     int held = words.size() - Grade.wordsMissing(worst);
+    if (held == words.size()) {
+      UnionPostings anyInexact = emptyUnion();
+      for (int word = 0; word < words.size(); word++) {
+        anyInexact.addAll(inexact(word));
+      }
+      UnionPostings rarest = rarest(this::loose, held);
+      return anyInexact.size() < rarest.size() ? anyInexact : rarest;
+    }
     UnionPostings ofExact = rarest(this::exact, held);
     UnionPostings any = Grade.hasTypo(worst) ? rarest(this::loose, held) : ofExact;
     int[] needed = Grade.wordsOutside(worst) == 0 ? wordsThatAddLetters(worst) : null;
@@ -297,7 +299,7 @@ public final class SegmentTerms {
     return levels;
   }
 
-  private boolean hasOnlyGuesses() {
+  boolean hasOnlyGuesses() {
     for (QueryTerm word : words) {
       if (!word.hasOnlyGuesses()) {
         return false;
@@ -306,41 +308,14 @@ public final class SegmentTerms {
     return true;
   }
 
-  /**
-   * One demand for each word that may be the first that a listing has only by a guess. Few listings
-   * have a guess, so it leads, and the exact matches are not read again.
-   */
-  private void byFirstGuess(BiConsumer<Requirement, Integer> requirements) {
-    for (int first = 0; first < words.size(); first++) {
-      if (!words.get(first).guessed.mayBeIn(index)) {
-        continue;
-      }
-      List<UnionPostings> all = new ArrayList<>(words.size());
-      all.add(guessed(first));
-      if (all.getFirst().size() <= FEW_HOLDERS
-          && !all.getFirst().mayHaveMemberThatPasses(List.of(), batch)) {
-        continue;
-      }
-      for (int word = 0; word < words.size() && !all.getLast().isEmpty(); word++) {
-        if (word != first) {
-          all.add(word < first ? exact(word) : loose(word));
-        }
-      }
-      if (!all.getLast().isEmpty()) {
-        DocFilter needsGuess = notAll(List.of(exact(first)));
-        if (mayBeMet(all, needsGuess)) {
-          requirements.accept(new Requirement(all, List.of(needsGuess)), TYPO);
-        }
+  /** Most guesses have no holder, and the words themselves need then not be looked up. */
+  private boolean mayHaveInexact() {
+    for (int word = 0; word < words.size(); word++) {
+      if (inexact(word).mayHaveMember(batch)) {
+        return true;
       }
     }
-  }
-
-  /** Tries the members of the smallest union if they are few, which usually saves a plan. */
-  private boolean mayBeMet(List<UnionPostings> all, DocFilter filter) {
-    all.sort(Comparator.comparingInt(UnionPostings::size));
-    List<DocFilter> tests = new ArrayList<>(all.subList(1, all.size()));
-    tests.add(filter);
-    return all.getFirst().mayHaveMemberThatPasses(tests, batch);
+    return false;
   }
 
   /** Finds the lists of the word that a plan would read first, which often saves making one. */

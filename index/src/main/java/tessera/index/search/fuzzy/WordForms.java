@@ -208,25 +208,6 @@ final class WordForms {
     return false;
   }
 
-  /** False if no listing of the segment at an index has any of them. It finds no completions. */
-  boolean mayBeIn(int index) {
-    int term = 0;
-    for (List<String> phrase : phrases) {
-      if (!listsOf(index, term, phrase.size()).isEmpty()) {
-        return true;
-      }
-      term += phrase.size();
-    }
-    for (Conjunction conjunction : conjunctions) {
-      if (conjunction.all.stream().allMatch(word -> word.mayBeIn(index))) {
-        return true;
-      }
-    }
-    return !starts.isEmpty()
-        || !guessedStarts.isEmpty()
-        || (inHeadline != null && inHeadline.mayBeIn(index));
-  }
-
   /** Adds the listings of the segment at an index that have any of them. */
   void addTo(UnionPostings holders, int index, DocBatch batch) {
     int term = 0;

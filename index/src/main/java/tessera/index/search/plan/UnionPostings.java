@@ -29,6 +29,8 @@ public final class UnionPostings implements Clause {
 
   private static final int MAX_LINES_AHEAD = 32;
 
+  private static final int FEW_CANDIDATES = 32;
+
   private static final IntsRef NO_POOL = new IntsRef();
 
   /**
@@ -304,14 +306,14 @@ public final class UnionPostings implements Clause {
     }
   }
 
-  /** False only if none passes them all. It tries the members only if they fit in one batch. */
-  public boolean mayHaveMemberThatPasses(List<DocFilter> filters, DocBatch batch) {
-    if (pending != null || pool.length > 0 || listed >= DocBatch.CAPACITY) {
+  /** False only if it has none. It tries intersections only if they have few candidates. */
+  public boolean mayHaveMember(DocBatch batch) {
+    if (pending != null || pool.length > 0 || listed > FEW_CANDIDATES) {
       return true;
     }
     for (Source source : sources) {
       int count = source.decode(0, segmentSize, batch.docs, DocBatch.CAPACITY);
-      if (DocFilter.keepAll(filters, batch.docs, source.keepOthers(batch.docs, count, false)) > 0) {
+      if (source.keepOthers(batch.docs, count, false) > 0) {
         return true;
       }
     }

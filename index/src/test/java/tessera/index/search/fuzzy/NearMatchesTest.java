@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -47,6 +50,8 @@ class NearMatchesTest {
 
   private static final IndexView VIEW = view();
 
+  private static final Searcher SEARCHER = new Searcher();
+
   static IntStream wordSets() {
     return IntStream.range(0, 1 << WORDS.size()).filter(set -> set % 3 != 2 && set > 0);
   }
@@ -72,7 +77,8 @@ class NearMatchesTest {
     // Exact matches have an order of their own, so a stray word rules them out.
     String stray = set % 5 > 0 && graded[0] >> Integer.SIZE >= Grade.TYPO ? "" : "qq ";
     String q = IntStream.of(words).mapToObj(WORDS::get).collect(joining(" ", stray, ""));
-    for (int limit : List.of(5, 300)) {
+    // The third search finds what the second has kept.
+    for (int limit : List.of(5, 300, 40)) {
       String members = "'typos':true,'count_up_to':'all','limit':" + limit;
       JsonNode answer = search(VIEW, q, members, SearchContext.UNLIMITED);
 
@@ -83,6 +89,28 @@ class NearMatchesTest {
                   .valueStream()
                   .map(hit -> Integer.valueOf(hit.path("id").asString())))
           .containsExactlyElementsOf(matches.stream().limit(limit).toList());
+    }
+  }
+
+  @Test
+  void whatIsKeptOfASearchServesOnlyThoseThatDecideAlike() {
+    List<String> texts = new ArrayList<>(Collections.nCopies(10, "oak tablet"));
+    texts.addAll(List.of("oak tab|let", "oak tab letter", "oak tablek", "oak|tablek"));
+    IntStream.range(0, 5_000).forEach(n -> texts.add(n % 2 == 0 ? "oak tab" : "let"));
+    LiveSegment live = Titles.loaded(texts);
+    IndexView before = new IndexView(Titles.SCHEMA, List.of(live));
+    live.deletes().add(0);
+    IndexView after = before.with(List.of(live.newest()));
+
+    ToIntBiFunction<IndexView, String> total =
+        (view, members) ->
+            search(view, "oak tablet", members, SearchContext.UNLIMITED).at("/total/value").asInt();
+
+    for (int round = 0; round < 4; round++) {
+      assertThat(total.applyAsInt(before, "'typos':true")).isEqualTo(11);
+      assertThat(total.applyAsInt(before, "'prefix':true")).isEqualTo(12);
+      assertThat(total.applyAsInt(after, "'typos':true")).isEqualTo(12);
+      assertThat(total.applyAsInt(after, "'typos':false")).isEqualTo(10);
     }
   }
 
@@ -113,9 +141,8 @@ class NearMatchesTest {
         "{'q':'%s','match':'most',%s}".formatted(q, members).replace('\'', '"').getBytes(UTF_8);
     BytesRefBuilder answer = new BytesRefBuilder();
     var _ =
-        new Searcher()
-            .search(
-                view, SearchRequest.parse(Json.read(body), Titles.SCHEMA), null, context, answer);
+        SEARCHER.search(
+            view, SearchRequest.parse(Json.read(body), Titles.SCHEMA), null, context, answer);
     return Json.MAPPER.readTree("{" + answer.get().utf8ToString() + "}");
   }
 
