@@ -53,7 +53,10 @@ public final class SimulatedNetwork {
         case Message.Append append -> append.dataBytes();
         case Message.Forward batch -> batch.body().length;
         case Message.SendAhead(var ahead) -> ahead.lines().ndjson().length;
-        case Message.Propose(var proposal) -> proposal.entries().stream().mapToLong(entry -> entry.lines() == null ? 0 : entry.lines().ndjson().length).sum();
+        case Message.Propose(var proposal) ->
+            proposal.entries().stream()
+                .mapToLong(entry -> entry.lines() == null ? 0 : entry.lines().ndjson().length)
+                .sum();
         case Message.Chunk chunk ->
             chunk.bytes().length + (chunk.delta() == null ? 0 : chunk.delta().steps().length);
         default -> 0;

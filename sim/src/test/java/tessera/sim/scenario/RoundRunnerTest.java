@@ -148,7 +148,7 @@ class RoundRunnerTest extends PartitionScenario {
     cluster.runFor(ofMillis(400));
     // A round that takes no seq stays open until both builders are back.
     p.loop().stall(Lane.FLUSH);
-    var _ = queued(writeUnder("invalid", "{'put':{'id':'x','stock':'many'}}"));
+    var _ = queued(writeUnder("invalid", "{'unknown':1}"));
     cluster.runFor(ofMillis(50));
     builder.resume();
     other.resume();

@@ -30,6 +30,9 @@ final class RoundEntry {
   private final List<Verdict> verdicts = new ArrayList<>();
   private boolean isSupposedRefused;
 
+  /** Its place in the order of the queue, from when it is first taken. Its id may be earlier. */
+  long turn;
+
   RoundEntry(long id, WriteRequest request) {
     this.id = id;
     this.request = request;

@@ -41,6 +41,7 @@ final class RoundIntake {
   private final Map<WriteRequest, RoundEntry> returned = new HashMap<>();
 
   private long lastId;
+  private long lastTurn;
 
   RoundIntake(Jobs jobs, WriteQueue queue, PendingAnswers answers, Builders builders) {
     this.jobs = jobs;
@@ -77,6 +78,9 @@ final class RoundIntake {
           known != null
               ? known
               : requireNonNullElseGet(ahead.remove(request), () -> newEntry(request));
+      if (known == null) {
+        entry.turn = ++lastTurn;
+      }
       Refusal refusal = isTroubled || known != null ? refusalOf(entry) : null;
       boolean hasPlace = entry.place.claimAfter(seq);
       if (refusal != null) {
@@ -115,7 +119,7 @@ final class RoundIntake {
       queue.removeFirst();
       all.add(returned.get(first));
     }
-    all.sort(Comparator.comparingLong(entry -> entry.id));
+    all.sort(Comparator.comparingLong(entry -> entry.turn));
     for (RoundEntry entry : all.reversed()) {
       returned.put(entry.request, entry);
       queue.putBack(new WriteQueue.Plain(entry.request));
