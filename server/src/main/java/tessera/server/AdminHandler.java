@@ -18,6 +18,7 @@ import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.api.ClusterStatus.GroupSummary;
 import tessera.cluster.api.ClusterStatus.Missing;
 import tessera.cluster.api.NodeStatus;
+import tessera.cluster.api.Partitions;
 import tessera.cluster.api.Service;
 import tessera.index.Json;
 import tessera.server.http.Arguments;
@@ -72,7 +73,12 @@ final class AdminHandler {
 
   void metrics(Exchange exchange) {
     exchange.respondWhen(
-        service.status(), node -> metrics.scrape(node, clusterMetrics.collect(node)));
+        service.status(),
+        node ->
+            metrics.scrape(
+                node,
+                service.partitions().map(Partitions::secondAsks).orElse(0L),
+                clusterMetrics.collect(node)));
   }
 
   void status(Exchange exchange) {

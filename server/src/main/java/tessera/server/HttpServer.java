@@ -55,7 +55,6 @@ public final class HttpServer implements AutoCloseable {
     this.share = share;
     this.searches = new SearchHandler(service, reads, share, memory);
     this.exports = new ExportHandler(service, reads, share, memory);
-    this.asks = new AskHandler(service, searches, exports);
     this.service = service;
     this.warmup = new Warmup(service);
     this.routes =
@@ -66,6 +65,7 @@ public final class HttpServer implements AutoCloseable {
             warmup,
             new Metrics(io, listenerSettings.certificateExpiry()),
             listenerSettings.accessPolicy());
+    this.asks = new AskHandler(service, searches, exports, routes);
     this.listener =
         new HttpListener(listenerSettings.address(), listenerSettings.encryption(), routes, http);
     service.partitions().ifPresent(partitions -> partitions.answerWith(asks));

@@ -83,7 +83,7 @@ final class Metrics {
     return new Route(latency.labelValues(route), new ConcurrentHashMap<>());
   }
 
-  Response scrape(NodeStatus node, List<MetricSnapshot> ofCluster) {
+  Response scrape(NodeStatus node, long secondAsks, List<MetricSnapshot> ofCluster) {
     StoreStats store = node.store();
     StorageReport storage = node.inventory();
     IoTotals moved = io.get();
@@ -131,6 +131,7 @@ final class Metrics {
             "unloaded_segments",
             "Segments that are not held whole in memory",
             storage.segments().stream().filter(segment -> !segment.loaded()).count()),
+        counter("second_asks", "Asks sent again because a partition's node was slow", secondAsks),
         counter("merges", "Merges installed since the process started", store.merges()),
         counter("written_bytes", "Bytes written to the node's files", moved.writtenBytes()),
         counter("peer_received_bytes", "Bytes received from other nodes", moved.receivedBytes()),

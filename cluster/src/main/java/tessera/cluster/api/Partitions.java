@@ -32,6 +32,9 @@ public interface Partitions {
   /** Pins the snapshot of such an ask, as {@link Service#read} does. */
   CompletableFuture<Snapshot> pin(Ask ask);
 
+  /** How many asks this node has sent again because their node was slow or overloaded. */
+  long secondAsks();
+
   /** A gather's asks, as {@link #ask} takes them. */
   static byte[][] bodiesOf(List<Gather.Ask> asks, int partitions) {
     byte[][] bodies = new byte[partitions][];

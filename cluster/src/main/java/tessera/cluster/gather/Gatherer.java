@@ -108,6 +108,11 @@ public final class Gatherer implements Partitions {
         new ReadConsistency(List.of(snapshot), OptionalLong.of(snapshot.seq()), false, PATIENCE));
   }
 
+  @Override
+  public long secondAsks() {
+    return waves.hedges().spent();
+  }
+
   private void onReached(long seq) {
     if (common.raiseTo(seq)) {
       clientReads.wake();

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import tessera.cluster.api.Ask;
 import tessera.cluster.api.Service;
 import tessera.index.Refusal.Code;
+import tessera.server.http.Application;
 import tessera.server.http.Problem;
 import tessera.server.http.ReadWorkers;
 import tessera.server.http.Requester;
@@ -20,7 +21,11 @@ import tessera.server.http.Response;
  * same deadlines and limits, and its reply is sent only after the same checks.
  */
 public final class AskHandler implements Ask.Answerer, AutoCloseable {
+  /** The route under which asks are counted. */
+  private static final String ROUTE = "ask";
+
   private final Service service;
+  private final Application application;
   private final SearchHandler searches;
   private final ExportHandler exports;
   private final ReadWorkers workers = new ReadWorkers();
@@ -28,7 +33,9 @@ public final class AskHandler implements Ask.Answerer, AutoCloseable {
       new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("ask-timers").daemon().factory());
   private volatile boolean isClosed;
 
-  public AskHandler(Service service, SearchHandler searches, ExportHandler exports) {
+  public AskHandler(
+      Service service, SearchHandler searches, ExportHandler exports, Application application) {
+    this.application = application;
     this.service = service;
     this.searches = searches;
     this.exports = exports;
@@ -64,6 +71,7 @@ public final class AskHandler implements Ask.Answerer, AutoCloseable {
 
   private final class Asker implements Requester {
     private final CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    private final long startNanos = System.nanoTime();
 
     @Override
     public boolean isAbandoned() {
@@ -94,12 +102,14 @@ public final class AskHandler implements Ask.Answerer, AutoCloseable {
     @Override
     public void respond(Response response) {
       reply.complete(response.copyOfBody());
+      application.answered(ROUTE, "ok", System.nanoTime() - startNanos);
     }
 
     @Override
     public void refuse(Problem problem) {
       reply.completeExceptionally(
           isClosed ? Code.UNAVAILABLE.because("its node is stopping") : problem.toRefusal());
+      application.answered(ROUTE, problem.code(), System.nanoTime() - startNanos);
     }
   }
 }

@@ -89,7 +89,8 @@ final class PhraseCache {
       return;
     }
     try {
-      MergedPostings merged = new MergedPostings(segment.dictionary().listContext(), 2L * lists.getFirst().size());
+      MergedPostings merged =
+          new MergedPostings(segment.dictionary().listContext(), 2L * lists.getFirst().size());
       int size = addMembers(lists, true, merged);
       size = phrase.inHeadline ? size : addMembers(lists, false, merged);
       Postings list = size == 0 ? null : merged.finish();
