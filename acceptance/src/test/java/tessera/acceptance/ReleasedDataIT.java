@@ -99,6 +99,26 @@ class ReleasedDataIT {
     assertAnswers(fixture, true);
   }
 
+  @ParameterizedTest
+  @MethodSource("fixtures")
+  void theBackupRestoresIntoPartitions(String fixture) throws Exception {
+    Path backup = directory.resolve("backup");
+    unzip(fixture, "backup", backup);
+    tessera(
+        SMALL_HEAPS,
+        0,
+        "cluster",
+        "up",
+        "--dir",
+        cluster(),
+        "--from",
+        backup,
+        "--partitions=2",
+        "--replicas=1");
+
+    assertAnswers(fixture, true);
+  }
+
   private Path cluster() {
     return directory.resolve("cluster");
   }

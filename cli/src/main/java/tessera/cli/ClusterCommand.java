@@ -4,7 +4,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -70,23 +71,27 @@ final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      if (backup != null && options.partitions != null && options.partitions > 1) {
-        throw new CommandFailure("restore does not work yet with more than one partition");
+      Integer partitions = options.partitions;
+      if (partitions == null && backup != null) {
+        partitions = backup.backup().partitions();
       }
-      try (var cluster = LocalCluster.open(directory, options.partitions, replicas, basePort)) {
+      try (var cluster = LocalCluster.open(directory, partitions, replicas, basePort)) {
         if (secrets != null) {
           cluster.secureWith(secrets);
         }
         ClusterRecord first = options.newCluster(cluster.httpAddresses().size());
         PrintWriter out = spec.commandLine().getOut();
 
+        List<ClusterRecord> records = first.forAllGroups();
         if (backup != null) {
-          Map.Entry<String, Path> node = cluster.firstNode();
-          first =
-              backup.restore(node.getKey(), node.getValue(), cluster.httpAddresses().size(), out);
-          options.requireAgreement(first);
+          records = new ArrayList<>();
+          for (LocalCluster.FirstNode node : cluster.firstNodes()) {
+            var plan = backup.plan(first.clusterId(), node.group(), cluster.httpAddresses().size());
+            records.add(backup.restore(plan, node.name(), node.data(), out));
+            options.requireAgreement(records.getLast());
+          }
         }
-        options.requireAgreement(cluster.startCoordinators(first, timeout));
+        options.requireAgreement(cluster.startCoordinators(records, timeout));
         StatusReport.printCluster(cluster.startNodes(timeout), out);
         cluster.leaveRunning();
         out.println("Stop it with: tessera cluster down --dir " + directory);

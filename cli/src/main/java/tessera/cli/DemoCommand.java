@@ -61,7 +61,8 @@ final class DemoCommand implements Callable<Integer> {
     int replicas = partitions == 1 ? REPLICAS : REPLICAS_PER_PARTITION;
     try (var cluster = LocalCluster.openTemporary(directory, partitions, replicas, basePort)) {
       cluster.startCoordinators(
-          options.newCluster(cluster.httpAddresses().size()), LocalCluster.DEFAULT_TIMEOUT);
+          options.newCluster(cluster.httpAddresses().size()).forAllGroups(),
+          LocalCluster.DEFAULT_TIMEOUT);
       StatusReport.printCluster(cluster.startNodes(LocalCluster.DEFAULT_TIMEOUT), out);
       try (var shop = new Shop(cluster.httpAddresses(), listings, out)) {
         shop.run();

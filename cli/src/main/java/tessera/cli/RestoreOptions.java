@@ -15,6 +15,7 @@ import tessera.cli.backup.BackupRepository;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.recovery.BackupRestore;
 import tessera.store.env.FileDisk;
+import tessera.store.id.GroupId;
 
 /** Which backup a new cluster starts from. */
 final class RestoreOptions {
@@ -43,20 +44,33 @@ final class RestoreOptions {
       description = "Make an unrelated cluster, as for staging. It refuses the first's tokens.")
   boolean clone;
 
-  /** Fills an empty directory for the first node, and gives the cluster's first record. */
-  ClusterRecord restore(String nodeName, Path data, int nodesPerDisk, PrintWriter out)
+  private @Nullable BackupDescription chosen;
+
+  /** The same every time, though the directory may get a newer one. */
+  BackupDescription backup() throws IOException {
+    if (chosen == null) {
+      chosen = new BackupRepository(from).find(snapshot, ofCluster);
+    }
+    return chosen;
+  }
+
+  BackupRestore.Plan plan(long clusterId, GroupId group, int nodesPerDisk) throws IOException {
+    OptionalLong parent = clone ? OptionalLong.empty() : OptionalLong.of(backup().clusterId());
+    return new BackupRestore.Plan(backup().image(), parent, clusterId, group, nodesPerDisk);
+  }
+
+  /** Fills an empty directory for a group's first node, and gives that group's first record. */
+  ClusterRecord restore(BackupRestore.Plan plan, String nodeName, Path data, PrintWriter out)
       throws IOException, InterruptedException {
-    var repository = new BackupRepository(from);
-    BackupDescription backup = repository.find(snapshot, ofCluster);
     FileDisk.createDurably(data.toAbsolutePath());
     if (!entriesOf(data).isEmpty()) {
       throw new CommandFailure(data + " is not empty; a backup is restored only into a new node");
     }
-    out.println("Restoring " + BackupCommand.describe(backup));
+    String forWhom = plan.group().isPartitioned() ? ", for " + plan.group() : "";
+    out.println("Restoring " + BackupCommand.describe(backup()) + forWhom);
     try {
-      repository.copyTo(data, backup);
-      OptionalLong parent = clone ? OptionalLong.empty() : OptionalLong.of(backup.clusterId());
-      return BackupRestore.install(data, backup.image(), parent, nodeName, nodesPerDisk);
+      new BackupRepository(from).copyTo(data, backup(), plan.files());
+      return BackupRestore.install(data, plan, nodeName);
     } catch (IOException | InterruptedException | RuntimeException e) {
       for (Path made : entriesOf(data)) {
         PathUtils.delete(made);

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 import tessera.store.id.Token;
 
 class RestoreOptionsTest {
@@ -30,7 +31,13 @@ class RestoreOptionsTest {
     Path data = Files.createSymbolicLink(directory.resolve("data"), disk);
 
     assertThatIOException()
-        .isThrownBy(() -> options.restore("a", data, 1, new PrintWriter(Writer.nullWriter())))
+        .isThrownBy(
+            () ->
+                options.restore(
+                    options.plan(7, GroupId.SOLE, 1),
+                    "a",
+                    data,
+                    new PrintWriter(Writer.nullWriter())))
         .withMessageContaining("fails its checksum");
     assertThat(data).isSymbolicLink();
     assertThat(disk.toFile().list()).containsExactly("lost+found");

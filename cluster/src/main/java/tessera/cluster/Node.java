@@ -300,6 +300,8 @@ public final class Node implements Network.Listener, AutoCloseable {
       case Message.AskBackup ask -> backups.onAsk(from, ask);
       case Message.BackupBytes answer -> backups.onBytes(answer);
       case Message.EndBackup end -> backups.onEnd(end);
+      case Message.HoldBackup ask -> backups.onHold(from, ask);
+      case Message.HoldingBackup _, Message.HeldBackup _ -> backups.onHolding(envelope.message());
       case Chunk chunk when roleState instanceof Repairing repairing ->
           repairing.onChunk(from, chunk);
       case Chunk chunk -> context.fetcher().onChunk(from, chunk);

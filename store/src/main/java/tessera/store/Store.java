@@ -51,9 +51,11 @@ import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
 import tessera.store.read.SnapshotRegistry;
+import tessera.store.read.SnapshotState;
 import tessera.store.read.Snapshots;
 import tessera.store.read.StorageReport;
 import tessera.store.recovery.DamagedStore;
+import tessera.store.recovery.Repartition;
 import tessera.store.recovery.StoreRecovery;
 import tessera.store.repair.Repairer;
 import tessera.store.round.Attempt;
@@ -475,14 +477,29 @@ public final class Store implements AutoCloseable {
    * reclaimed.
    */
   public void image(Consumer<Optional<Image>> done) {
-    maintenance.image(/* isForPeer= */ true, done);
+    maintenance.image(manifestLog().committed(), /* isForPeer= */ true, done);
   }
 
   /** As {@link #image}, but its blobs stay until the backup is released. */
   public void backUp(Consumer<Optional<Backup>> done) {
-    Manifest manifest = manifestLog().committed();
+    backUp(manifestLog().committed(), done);
+  }
+
+  /** The same, of the state after a round. There is none unless a kept snapshot has it. */
+  public void backUpRound(long round, Consumer<Optional<Backup>> done) {
+    kept.states().stream()
+        .map(SnapshotState::manifest)
+        .filter(state -> state.round() == round)
+        .reduce((_, later) -> later)
+        .ifPresentOrElse(
+            state -> backUp(state, done),
+            () -> context.jobs().later(() -> done.accept(Optional.empty())));
+  }
+
+  private void backUp(Manifest manifest, Consumer<Optional<Backup>> done) {
     FileLease meanwhile = new FileLease(manifest.files());
     maintenance.image(
+        manifest,
         /* isForPeer= */ false,
         made -> {
           done.accept(
@@ -507,6 +524,15 @@ public final class Store implements AutoCloseable {
     if (!committed().equals(image.at())) {
       blobs.survey();
     }
+    maintenance.start(this::leads);
+  }
+
+  /** Durably gives a new store its group's share of a backup, whose files are in its directory. */
+  public void install(Repartition share) {
+    requireNoWriter();
+    recovery.switchTo(share);
+    maintenance.stop();
+    maintenance = recovery.recover();
     maintenance.start(this::leads);
   }
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.stream.Stream;
+import tessera.store.checkpoint.GroupImages;
 import tessera.store.checkpoint.Image;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
@@ -35,7 +36,10 @@ public record BackupDescription(
     List<File> files,
     @JsonInclude(Include.NON_EMPTY) List<Inherited> ancestors,
     @JsonInclude(Include.NON_DEFAULT) int generation) {
-  /** That of a cluster with no ancestors, which has neither of the last two members. */
+  /**
+   * That of a cluster with one partition and no ancestors, which has neither of the last two
+   * members.
+   */
   static final int FIRST_FORMAT = 1;
 
   static final int FORMAT = 2;
@@ -45,10 +49,10 @@ public record BackupDescription(
       @JsonProperty("cluster_id") @JsonFormat(shape = Shape.STRING) long clusterId,
       @JsonProperty("last_seq") long lastSeq) {}
 
-  /** One of its files. The name is the one that a node gives it. */
+  /** One of its files. The name is a {@link GroupImages.Name}. */
   public record File(String name, long bytes, long crc32c) {
     public File {
-      if (PartId.parse(name).isEmpty()) {
+      if (!isName(name)) {
         throw new IllegalArgumentException(name + " is not the name of a node's file");
       }
     }
@@ -59,8 +63,11 @@ public record BackupDescription(
     }
 
     static boolean isNameInRepository(String name) {
-      return name.matches(".*\\.[0-9a-f]{8}")
-          && PartId.parse(name.substring(0, name.lastIndexOf('.'))).isPresent();
+      return name.matches(".*\\.[0-9a-f]{8}") && isName(name.substring(0, name.lastIndexOf('.')));
+    }
+
+    private static boolean isName(String name) {
+      return PartId.parse(GroupImages.Name.parse(name).own()).isPresent();
     }
   }
 
@@ -102,6 +109,10 @@ public record BackupDescription(
 
   public long bytes() {
     return files.stream().mapToLong(File::bytes).sum();
+  }
+
+  public int partitions() {
+    return GroupImages.of(image()).partitions().size();
   }
 
   public Image image() {

@@ -16,8 +16,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import tessera.client.Reply;
+import tessera.store.checkpoint.GroupImages;
 import tessera.store.env.Disk;
 import tessera.store.env.FileDisk;
+import tessera.store.id.GroupId;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -107,9 +109,10 @@ public final class BackupDownload implements AutoCloseable {
   }
 
   private static BackupDescription describe(ObjectNode started) {
+    var firstFile = GroupImages.Name.parse(started.at("/files/0/name").asString(""));
     started.put(
         "format",
-        started.path("ancestors").isEmpty()
+        started.path("ancestors").isEmpty() && firstFile.partition() == GroupId.NO_PARTITION
             ? BackupDescription.FIRST_FORMAT
             : BackupDescription.FORMAT);
     started.put("taken", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -181,11 +182,16 @@ public record BackupRepository(Path directory) {
     };
   }
 
-  /** Copies a backup's files into a node's directory, checking each. */
-  public void copyTo(Path data, BackupDescription backup) throws IOException {
+  /** Copies those of a backup's files that have a name in a node's directory, checking each. */
+  public void copyTo(Path data, BackupDescription backup, Map<String, String> names)
+      throws IOException {
     for (BackupDescription.File file : backup.files()) {
+      String name = names.get(file.name());
+      if (name == null) {
+        continue;
+      }
       Path from = directory.resolve(file.nameInRepository());
-      try (OutputStream to = Files.newOutputStream(data.resolve(file.name()), CREATE_NEW)) {
+      try (OutputStream to = Files.newOutputStream(data.resolve(name), CREATE_NEW)) {
         if (!copy(from, file, to)) {
           throw new IOException(from + " fails its checksum");
         }

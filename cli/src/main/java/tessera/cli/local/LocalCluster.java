@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -133,7 +134,7 @@ public final class LocalCluster implements AutoCloseable {
       stopAll(layout.directory());
       List<Server> made = new ArrayList<>(layout.coordinators());
       if (files.list().contains(RESTORING)) {
-        made.add(layout.nodes().getFirst());
+        made.addAll(layout.nodes());
       }
       for (Server server : made) {
         if (Files.exists(server.data())) {
@@ -160,22 +161,30 @@ public final class LocalCluster implements AutoCloseable {
     layout = secured;
   }
 
-  /** The name and directory of the node that a new cluster's backup goes into. */
-  public Map.Entry<String, Path> firstNode() throws IOException {
+  /** The node that a group's share of a backup goes into. */
+  public record FirstNode(GroupId group, String name, Path data) {}
+
+  /** One for each group of a new cluster. */
+  public List<FirstNode> firstNodes() throws IOException {
     if (!isNew) {
       throw new IOException(layout.directory() + " holds a cluster; restore into a new directory");
     }
     files.create(RESTORING).close();
-    Server first = layout.nodes().getFirst();
-    return Map.entry(first.name(), first.data());
+    Map<GroupId, FirstNode> first = new LinkedHashMap<>();
+    for (int number = 1; number <= layout.size().nodes(); number++) {
+      Server node = layout.node(number);
+      first.computeIfAbsent(
+          layout.size().groupOf(number), group -> new FirstNode(group, node.name(), node.data()));
+    }
+    return List.copyOf(first.values());
   }
 
   public List<Address> httpAddresses() {
     return layout.nodes().stream().map(Server::address).toList();
   }
 
-  /** Returns the cluster's record, which is {@code first} if the cluster is new. */
-  public ClusterRecord startCoordinators(ClusterRecord first, Duration timeout)
+  /** Returns the cluster's record. A new one's groups start with the {@code first} ones. */
+  public ClusterRecord startCoordinators(List<ClusterRecord> first, Duration timeout)
       throws IOException, InterruptedException {
     if (layout.secrets() != null) {
       SecretsFile.read(layout.secrets());

@@ -5,8 +5,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.zookeeper.data.Id;
 import tessera.cluster.api.BackupService;
 import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.AskBackup;
 import tessera.cluster.env.Message.BackupBytes;
 import tessera.cluster.env.Message.EndBackup;
@@ -29,16 +33,18 @@ public final class BackupRouter implements BackupService {
 
   private final LocalNode self;
   private final BackupSessions own;
+  private final JointBackups joint;
   private final Map<Long, CompletableFuture<byte[]>> asked = new HashMap<>();
 
   public BackupRouter(LocalNode self, BackupSessions own) {
     this.self = self;
     this.own = own;
+    this.joint = new JointBackups(self, this);
   }
 
   @Override
   public CompletableFuture<Started> start() {
-    return own.start();
+    return self.group().isPartitioned() ? joint.start() : own.start();
   }
 
   @Override
@@ -59,13 +65,30 @@ public final class BackupRouter implements BackupService {
     self.loop()
         .execute(
             () -> {
-              own.release(id.number());
+              onEnd(new EndBackup(id.number()));
               holderOf(id).ifPresent(holder -> self.send(holder, new EndBackup(id.number())));
             });
   }
 
+  public void onHold(Member from, Message.HoldBackup ask) {
+    self.send(from, new Message.HoldingBackup(ask.id()));
+    var _ =
+        (self.group().ordersWrites() ? own.start() : own.startAt(ask.round()))
+            .handle(
+                (held, failure) ->
+                    new Message.HeldBackup(
+                        ask.id(),
+                        held,
+                        failure == null ? "" : JointBackups.refusalOf(failure).detail()))
+            .thenAcceptAsync(answer -> self.send(from, answer), self.loop()::execute);
+  }
+
+  public void onHolding(Message answer) {
+    joint.onAnswer(answer);
+  }
+
   public void onAsk(Member from, AskBackup ask) {
-    own.read(
+    readHere(
         ask,
         bytes -> self.send(from, new BackupBytes(ask.id(), bytes, null, "")),
         refusal ->
@@ -85,6 +108,15 @@ public final class BackupRouter implements BackupService {
 
   public void onEnd(EndBackup end) {
     own.release(end.backup());
+    joint.release(end.backup());
+  }
+
+  private void readHere(AskBackup ask, Consumer<byte[]> done, Consumer<Refusal> refused) {
+    if (joint.holds(ask.backup())) {
+      joint.read(ask, done, refused);
+    } else {
+      own.read(ask, done, refused);
+    }
   }
 
   private void route(Id id, AskBackup ask, long since, CompletableFuture<byte[]> result) {
@@ -92,7 +124,7 @@ public final class BackupRouter implements BackupService {
     if (own.holds(id.number())
         || id.holder() == self.member().incarnation()
         || self.passed(UNTIL_LISTED, since)) {
-      own.read(ask, result::complete, result::completeExceptionally);
+      readHere(ask, result::complete, result::completeExceptionally);
     } else if (holder.isEmpty()) {
       self.loop().schedule(PAUSE, () -> route(id, ask, since, result));
     } else {
@@ -108,6 +140,8 @@ public final class BackupRouter implements BackupService {
   }
 
   private Optional<Member> holderOf(Id id) {
-    return self.others().filter(other -> other.incarnation() == id.holder()).findAny();
+    return Stream.concat(self.others(), self.directory().allMembers().stream())
+        .filter(other -> other.incarnation() == id.holder())
+        .findAny();
   }
 }

@@ -21,17 +21,16 @@ import tessera.index.Refusal.Code;
 import tessera.store.checkpoint.Backup;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.Checksums;
-import tessera.store.id.GroupId;
 
 /** The backups that clients are reading from this node. Their state belongs to the loop. */
 public final class BackupSessions {
   private static final Logger LOG = LoggerFactory.getLogger(BackupSessions.class);
   private static final int MOST = 2;
-  private static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
+  static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
   private static final Duration WATCH_INTERVAL = Duration.ofMillis(250);
+  private static final Duration CATCH_UP = Duration.ofSeconds(5);
   private static final ReadConsistency FRESH =
-      new ReadConsistency(List.of(), OptionalLong.empty(), true, Duration.ofSeconds(5))
-          .withChanges();
+      new ReadConsistency(List.of(), OptionalLong.empty(), true, CATCH_UP).withChanges();
 
   private record Held(Backup backup, long usedAt) {}
 
@@ -47,18 +46,32 @@ public final class BackupSessions {
 
   /** Any thread. */
   CompletableFuture<Started> start() {
-    if (self.group().isPartitioned()) {
-      return CompletableFuture.failedFuture(GroupId.needsOnePartition("backup"));
-    }
     return reads
         .read(FRESH)
         .thenCompose(
             caughtUp -> {
               caughtUp.close();
               CompletableFuture<Started> result = new CompletableFuture<>();
-              self.loop().execute(() -> begin(result));
+              self.loop().execute(() -> begin(self.store()::backUp, result));
               return result;
             });
+  }
+
+  /** In a partition: starts a backup of the state after a round, once this node has that. */
+  CompletableFuture<Started> startAt(long round) {
+    CompletableFuture<Started> result = new CompletableFuture<>();
+    beginAt(round, self.now(), result);
+    return result;
+  }
+
+  private void beginAt(long round, long since, CompletableFuture<Started> result) {
+    if (self.store().committedRound() >= round) {
+      begin(done -> self.store().backUpRound(round, done), result);
+    } else if (self.passed(CATCH_UP, since)) {
+      result.completeExceptionally(Code.TOO_STALE.because("this node is behind"));
+    } else {
+      self.loop().schedule(WATCH_INTERVAL, () -> beginAt(round, since, result));
+    }
   }
 
   boolean holds(long id) {
@@ -66,10 +79,11 @@ public final class BackupSessions {
   }
 
   /** The limit is checked first, since an image is as large as a checkpoint. */
-  private void begin(CompletableFuture<Started> result) {
+  private void begin(
+      Consumer<Consumer<Optional<Backup>>> backUp, CompletableFuture<Started> result) {
     if (held.size() + beginning < MOST) {
       beginning++;
-      self.store().backUp(made -> hold(made, result));
+      backUp.accept(made -> hold(made, result));
     } else {
       result.completeExceptionally(
           Code.OVERLOADED.because(

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.api.BackupService;
 import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.api.Role;
 import tessera.cluster.group.Member;
@@ -63,6 +64,8 @@ public sealed interface Message {
       case Wanted _, AskWanted _, Forwarded _, Bounced _, Working _ -> true;
       case Deliver _, Propose _, SendAhead _, AskProgress _, Voted _, Progress _ -> true;
       case AskVouch _, Vouch _, AskLatest _, Latest _ -> true;
+      case HoldBackup _, HoldingBackup _, HeldBackup _ -> true;
+      case AskBackup _, BackupBytes _, EndBackup _ -> true;
       default -> false;
     };
   }
@@ -318,6 +321,16 @@ public sealed interface Message {
       implements Message {}
 
   record EndBackup(long backup) implements Message {}
+
+  /** Asks a node to hold its group's image: a partition's of this round, or else the newest. */
+  record HoldBackup(long id, long round) implements Message {}
+
+  /** The receiver of that is at work on it. */
+  record HoldingBackup(long id) implements Message {}
+
+  /** It holds the image, or says why not. */
+  record HeldBackup(long id, BackupService.@Nullable Started held, String refusal)
+      implements Message {}
 
   // The cluster's status.
 

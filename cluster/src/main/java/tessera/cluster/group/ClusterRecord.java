@@ -70,6 +70,10 @@ public record ClusterRecord(
     return place == null ? GroupId.SOLE : place;
   }
 
+  public List<ClusterRecord> forAllGroups() {
+    return group().allGroups().stream().map(this::forGroup).toList();
+  }
+
   /** The same record, as the first of another group. */
   public ClusterRecord forGroup(GroupId other) {
     return new ClusterRecord(clusterId, config, roster, origin, other);

@@ -1,58 +1,99 @@
 package tessera.cluster.recovery;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import tessera.cluster.group.ClusterOrigin;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Roster;
 import tessera.store.Store;
+import tessera.store.checkpoint.GroupImages;
 import tessera.store.checkpoint.Image;
 import tessera.store.config.Config;
+import tessera.store.config.Formats;
 import tessera.store.config.SynonymRules;
 import tessera.store.config.Tuning;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
+import tessera.store.file.Checksums;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
+import tessera.store.part.Blob;
+import tessera.store.recovery.Repartition;
 
-/**
- * Turns a directory of an image's files into the first node of a new cluster, with an id of its
- * own.
- */
+/** Turns a directory of a backup's files into the first node of one group of a new cluster. */
 public final class BackupRestore {
   private static final Duration POLL = Duration.ofMillis(20);
 
+  /**
+   * One group's part in a restore.
+   *
+   * @param parent the cluster that the backup is from, unless the new one is to refuse its tokens
+   * @param clusterId the new one's
+   * @param nodesPerDisk as the new cluster will run, which need not be as the old one did
+   */
+  public record Plan(
+      Image backup, OptionalLong parent, long clusterId, GroupId group, int nodesPerDisk) {
+    /** The backup's files that must be in the directory, each with the name that it has there. */
+    public Map<String, String> files() {
+      return share()
+          .map(Repartition::files)
+          .orElseGet(
+              () -> backup.blobs().stream().collect(Collectors.toMap(Blob::name, Blob::name)));
+    }
+
+    /**
+     * The roster of a partition until it is restored, which lets none of its nodes lead. It differs
+     * for another backup, and for a clone.
+     */
+    public Roster unrestored() {
+      byte[] source = (backup.blobs() + " " + parent.orElse(0)).getBytes(UTF_8);
+      return Roster.restored(
+          epoch(), "its-restored-node", ByteBuffer.wrap(Checksums.sha256(source)).getLong());
+    }
+
+    private Epoch epoch() {
+      return backup.at().epoch().ofNewCluster(clusterId);
+    }
+
+    /** There is none if both clusters have one partition. */
+    private Optional<Repartition> share() {
+      GroupImages images = GroupImages.of(backup);
+      return group.isPartitioned() || images.partitions().size() > 1
+          ? Optional.of(new Repartition(images, group, epoch()))
+          : Optional.empty();
+    }
+  }
+
   private final ThreadLoop loop;
-  private final Image image;
-  private final OptionalLong parent;
+  private final Plan plan;
   private final String nodeName;
-  private final int nodesPerDisk;
   private final CompletableFuture<ClusterRecord> result = new CompletableFuture<>();
 
-  private BackupRestore(Image image, OptionalLong parent, String nodeName, int nodesPerDisk) {
+  private BackupRestore(Plan plan, String nodeName) {
     this.loop = new ThreadLoop("restore", /* indexMemoryBytes= */ 0, result::completeExceptionally);
-    this.image = image;
-    this.parent = parent;
+    this.plan = plan;
     this.nodeName = nodeName;
-    this.nodesPerDisk = nodesPerDisk;
   }
 
   /**
-   * Gives the record with which the coordinators must start: it makes every other node wait for
-   * this one, so that no empty node can lead.
-   *
-   * @param parent the cluster that the image is from, unless the new one is to refuse its tokens
-   * @param nodesPerDisk as the new cluster will run, which need not be as the old one did
+   * Gives the record with which the group must start: it makes every other node wait for this one,
+   * so that no empty node can lead.
    */
-  public static ClusterRecord install(
-      Path data, Image image, OptionalLong parent, String nodeName, int nodesPerDisk)
+  public static ClusterRecord install(Path data, Plan plan, String nodeName)
       throws IOException, InterruptedException {
-    var restore = new BackupRestore(image, parent, nodeName, nodesPerDisk);
+    var restore = new BackupRestore(plan, nodeName);
     try (FileDisk disk = FileDisk.open(data);
         ThreadLoop loop = restore.loop) {
       loop.execute(() -> restore.open(disk));
@@ -78,22 +119,26 @@ public final class BackupRestore {
   }
 
   private ClusterRecord install(Store store) {
-    long clusterId = ClusterRecord.newId(new SecureRandom());
-    Epoch epoch = image.at().epoch().ofNewCluster(clusterId);
-    store.join(clusterId);
-    store.install(image);
+    Epoch epoch = plan.epoch();
+    OptionalLong parent = plan.parent;
+    store.join(plan.clusterId, plan.group);
+    plan.share().ifPresentOrElse(store::install, () -> store.install(plan.backup));
     Config saved = store.config().orElseThrow();
-    Config config = saved.withLimits(saved.limits().withNodesPerDisk(nodesPerDisk));
+    Config config = saved.withLimits(saved.limits().withNodesPerDisk(plan.nodesPerDisk));
+    if (plan.group.isPartitioned()) {
+      config = config.raisedTo(Formats.Range.THIS_RELEASE.newest());
+    }
     store.promise(epoch);
     store.openRestored(config, parent);
     store.syncNow();
     // The log has the synonyms, which may be too many for a coordinator's record.
     return new ClusterRecord(
-        clusterId,
+        plan.clusterId,
         config.withSynonyms(SynonymRules.NONE),
         Roster.restored(epoch, nodeName, store.diskId()),
         parent.isEmpty()
             ? null
-            : new ClusterOrigin(List.of(parent.getAsLong()), List.of(), image.at()));
+            : new ClusterOrigin(List.of(parent.getAsLong()), List.of(), plan.backup.at()),
+        plan.group);
   }
 }

@@ -64,6 +64,10 @@ public final class ClusterRecordStore {
     return readAt(PATH);
   }
 
+  public Optional<Versioned> readGroup(long clusterId, GroupId group) throws IOException {
+    return readAt(pathOf(clusterId, group));
+  }
+
   Optional<Versioned> readAt(String path) throws IOException {
     return sessions.race(session -> readIn(session, path));
   }
@@ -78,9 +82,15 @@ public final class ClusterRecordStore {
    * Returns the one that then stands, which is an earlier one if there was any.
    */
   public ClusterRecord createIfAbsent(ClusterRecord first) throws IOException {
+    return createIfAbsent(first.forAllGroups());
+  }
+
+  /** The same, given the record of each of {@link GroupId#allGroups}. */
+  public ClusterRecord createIfAbsent(List<ClusterRecord> records) throws IOException {
+    ClusterRecord first = records.getFirst();
     if (first.group().isPartitioned() && read().isEmpty()) {
-      for (GroupId partition : first.group().partitionGroups()) {
-        createOne(first.forGroup(partition));
+      for (ClusterRecord partition : records.subList(1, records.size())) {
+        createOne(partition);
       }
     }
     return createOne(first);

@@ -210,11 +210,9 @@ class GroupsTest extends Scenario {
   }
 
   @Test
-  void backupsAndRecoveriesAreRefusedByName() {
+  void recoveriesAreRefusedByName() {
     start(TWO_PARTITIONS);
 
-    assertThatThrownBy(() -> cluster.await(p.call(service -> service.backups().start())))
-        .hasMessageContaining("backup does not work yet");
     assertThatThrownBy(
             () -> cluster.await(p.call(service -> service.forceRecovery(Set.of(), Caller.PATIENT))))
         .hasMessageContaining("recover does not work yet");

@@ -23,13 +23,15 @@ public final class Backup {
   private final FileLease lease;
 
   /** What a backup holds. */
-  public record Contents(Token snapshot, EpochHistory history, long listings, Image image) {}
+  public record Contents(
+      Token snapshot, long round, EpochHistory history, long listings, Image image) {}
 
   public Backup(BlobStore blobs, long clusterId, Manifest manifest, Image image) {
     this.blobs = blobs;
     this.contents =
         new Contents(
             manifest.token(clusterId, manifest.seq()),
+            manifest.round(),
             manifest.history(),
             manifest.listings(),
             image);

@@ -112,8 +112,8 @@ public final class Maintenance implements ExpectedData {
         + images.bytesBefore(manifestLog.committed().position());
   }
 
-  public void image(boolean isForPeer, Consumer<Optional<Image>> done) {
-    images.make(manifestLog.committed(), isForPeer, done);
+  public void image(Manifest state, boolean isForPeer, Consumer<Optional<Image>> done) {
+    images.make(state, isForPeer, done);
   }
 
   /**

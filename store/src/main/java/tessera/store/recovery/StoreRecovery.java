@@ -107,6 +107,15 @@ public final class StoreRecovery {
     switchTo(diskId, image.at());
   }
 
+  /** Durably switches to a group's share of a backup. */
+  public void switchTo(Repartition share) {
+    try {
+      switchTo(share.read(context.directory()));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
   /**
    * Replaces all snapshots with those that the disk holds and knows to be committed, or throws
    * {@link CorruptDataException}.

@@ -1,0 +1,220 @@
+package tessera.cluster.backup;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import tessera.cluster.api.BackupService;
+import tessera.cluster.api.BackupService.Started;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Message;
+import tessera.cluster.group.Member;
+import tessera.index.Refusal;
+import tessera.store.checkpoint.Backup;
+import tessera.store.checkpoint.GroupImages;
+import tessera.store.id.GroupId;
+
+/**
+ * The backups of a partitioned cluster that were begun at this node. A node of the primary's group
+ * holds its newest image, and then a node of each partition holds that of the same round. So the
+ * idempotency keys are those of just the writes that the backup has. The client sees one backup,
+ * whose reads are passed on. Belongs to the loop.
+ */
+final class JointBackups {
+  private static final Duration UNTIL_HEARD = Duration.ofSeconds(1);
+  private static final Duration UNTIL_HELD = Duration.ofSeconds(20);
+  private static final Duration RENEWAL = Duration.ofSeconds(10);
+
+  private final LocalNode self;
+  private final BackupService holders;
+  private final Map<Long, Joint> held = new HashMap<>();
+  private final Map<Long, Ask> asked = new HashMap<>();
+
+  /** One group's nodes, which are asked in turn. */
+  private static final class Ask {
+    final Joint joint;
+    final GroupId group;
+    final Deque<Member> untried;
+    boolean isHeard;
+
+    Ask(Joint joint, GroupId group, List<Member> nodes) {
+      this.joint = joint;
+      this.group = group;
+      this.untried = new ArrayDeque<>(nodes);
+    }
+  }
+
+  private static final class Joint {
+    final CompletableFuture<Started> result = new CompletableFuture<>();
+
+    /** By partition, and so the primary's group's first. */
+    final NavigableMap<Integer, Started> images = new TreeMap<>();
+
+    long usedAt;
+  }
+
+  JointBackups(LocalNode self, BackupService holders) {
+    this.self = self;
+    this.holders = holders;
+  }
+
+  /** Any thread. */
+  CompletableFuture<Started> start() {
+    Joint joint = new Joint();
+    self.loop().execute(() -> ask(joint, self.group().primaryGroup()));
+    return joint.result;
+  }
+
+  boolean holds(long number) {
+    return held.containsKey(number);
+  }
+
+  void read(Message.AskBackup ask, Consumer<byte[]> done, Consumer<Refusal> refused) {
+    Joint joint = Objects.requireNonNull(held.get(ask.backup()));
+    joint.usedAt = self.now();
+    var name = GroupImages.Name.parse(ask.file());
+    Started image = joint.images.get(name.partition());
+    if (image == null) {
+      refused.accept(Refusal.Code.NOT_FOUND.because("the backup has no such file"));
+      return;
+    }
+    var _ =
+        holders
+            .read(image.id(), name.own(), ask.offset(), ask.length(), ask.digest())
+            .whenCompleteAsync(
+                (bytes, failure) -> {
+                  if (failure == null) {
+                    done.accept(bytes);
+                  } else {
+                    refused.accept(refusalOf(failure));
+                  }
+                },
+                self.loop()::execute);
+  }
+
+  void release(long number) {
+    Optional.ofNullable(held.remove(number)).ifPresent(this::letGo);
+  }
+
+  void onAnswer(Message answer) {
+    if (answer instanceof Message.HoldingBackup(long id)) {
+      Optional.ofNullable(asked.get(id)).ifPresent(ask -> ask.isHeard = true);
+    } else if (answer instanceof Message.HeldBackup reply) {
+      Ask ask = asked.remove(reply.id());
+      Started image = reply.held();
+      if (ask == null || ask.joint.result.isDone()) {
+        Optional.ofNullable(image).ifPresent(unwanted -> holders.end(unwanted.id()));
+      } else if (image == null) {
+        askNext(ask, reply.refusal());
+      } else {
+        add(ask.joint, ask.group, image);
+      }
+    }
+  }
+
+  static Refusal refusalOf(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof Refusal refusal
+        ? refusal
+        : Refusal.Code.UNAVAILABLE.because(failure.toString());
+  }
+
+  /** This node spares the files a hop, and a leader has other work. */
+  private void ask(Joint joint, GroupId group) {
+    String leader = self.directory().leader(group).map(known -> known.member().name()).orElse("");
+    List<Member> nodes =
+        self.directory().members(group).stream()
+            .sorted(
+                Comparator.comparing((Member node) -> !node.name().equals(self.name()))
+                    .thenComparing(node -> node.name().equals(leader)))
+            .toList();
+    askNext(new Ask(joint, group, nodes), "none is known");
+  }
+
+  private void askNext(Ask ask, String lastRefusal) {
+    Member node = ask.untried.poll();
+    if (node == null || ask.joint.result.isDone()) {
+      ask.joint.result.completeExceptionally(
+          Refusal.Code.UNAVAILABLE.because(
+              "no node of %s can give its part of a backup: %s".formatted(ask.group, lastRefusal)));
+      letGo(ask.joint);
+      return;
+    }
+    long id = self.nextId();
+    asked.put(id, ask);
+    ask.isHeard = false;
+    long round =
+        ask.joint.images.values().stream()
+            .mapToLong(image -> image.contents().round())
+            .findFirst()
+            .orElse(0);
+    self.send(node, new Message.HoldBackup(id, round));
+    var silence = new Message.HeldBackup(id, null, node.name() + " does not answer");
+    self.loop()
+        .schedule(
+            UNTIL_HEARD,
+            () ->
+                self.loop()
+                    .schedule(ask.isHeard ? UNTIL_HELD : Duration.ZERO, () -> onAnswer(silence)));
+  }
+
+  private void add(Joint joint, GroupId group, Started image) {
+    joint.images.put(group.partition(), image);
+    if (group.ordersWrites()) {
+      group.partitionGroups().forEach(partition -> ask(joint, partition));
+    } else if (joint.images.size() > group.partitions()) {
+      long number = self.nextId();
+      held.put(number, joint);
+      joint.usedAt = self.now();
+      renew(number);
+      joint.result.complete(
+          new Started(
+              new BackupService.Id(self.member().incarnation(), number), contentsOf(joint)));
+    }
+  }
+
+  private static Backup.Contents contentsOf(Joint joint) {
+    List<Backup.Contents> all = joint.images.values().stream().map(Started::contents).toList();
+    Backup.Contents first = all.getFirst();
+    return new Backup.Contents(
+        first.snapshot(),
+        first.round(),
+        first.history(),
+        all.stream().mapToLong(Backup.Contents::listings).sum(),
+        new GroupImages(first.image(), all.stream().skip(1).map(Backup.Contents::image).toList())
+            .joined());
+  }
+
+  /** The client reads one image at a time, and a holder lets go of one that is left unread. */
+  private void renew(long number) {
+    Joint joint = held.get(number);
+    if (joint == null || self.passed(BackupSessions.IDLE_LIMIT, joint.usedAt)) {
+      release(number);
+      return;
+    }
+    for (Started image : joint.images.values()) {
+      var _ =
+          holders.read(
+              image.id(),
+              image.contents().image().blobs().getLast().name(),
+              0,
+              1,
+              /* digest= */ false);
+    }
+    self.loop().schedule(RENEWAL, () -> renew(number));
+  }
+
+  private void letGo(Joint joint) {
+    joint.images.values().forEach(image -> holders.end(image.id()));
+  }
+}

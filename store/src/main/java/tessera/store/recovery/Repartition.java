@@ -1,0 +1,201 @@
+package tessera.store.recovery;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.MathUtil;
+import tessera.index.io.CorruptDataException;
+import tessera.index.listing.Partitioner;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.SegmentAccess;
+import tessera.store.checkpoint.CheckpointCodec;
+import tessera.store.checkpoint.GroupImages;
+import tessera.store.checkpoint.Image;
+import tessera.store.file.DataDirectory;
+import tessera.store.file.Extent;
+import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
+import tessera.store.keys.KeyRun;
+import tessera.store.manifest.EpochHistory;
+import tessera.store.manifest.IndexState;
+import tessera.store.manifest.LogState;
+import tessera.store.manifest.LostParts;
+import tessera.store.manifest.Manifest;
+import tessera.store.part.Blob;
+import tessera.store.part.Part;
+import tessera.store.part.PartId;
+import tessera.store.segment.StoredSegment;
+
+/**
+ * Makes the first state of one group of a new cluster, from a backup of any number of partitions.
+ *
+ * <p>Every group starts from the log's state in the group that ordered writes, and so all agree on
+ * seqs and their epochs. A partition takes the segments that may have its ids, and deletes all
+ * other ids from them. Nothing is indexed again, and merges free that room later.
+ */
+public final class Repartition {
+  /**
+   * An image, and the new ids of the parts that are taken from it. Groups use the same old ones.
+   */
+  private record Source(int partition, Image image, Map<String, PartId> taken) {
+    Part renamed(Part part) {
+      PartId id = taken.get(part.id().name());
+      if (id == null) {
+        throw new CorruptDataException(part.id().name(), "another group takes it");
+      }
+      return new Part(id, part.lengthBytes(), part.checksum(), part.inline());
+    }
+  }
+
+  private final GroupId group;
+  private final int oldPartitions;
+  private final Epoch epoch;
+
+  /** The ordering group's comes first. */
+  private final List<Source> sources = new ArrayList<>();
+
+  private long partsNamed;
+
+  /** Takes the new cluster's first epoch, in which no leader makes parts. */
+  public Repartition(GroupImages backup, GroupId group, Epoch epoch) {
+    this.group = group;
+    this.oldPartitions = backup.partitions().size();
+    this.epoch = epoch;
+    take(GroupId.NO_PARTITION, backup.ordering());
+    if (oldPartitions > 1 && group.holdsListings()) {
+      // Both partitions of an id are remainders of one hash.
+      long divisor = MathUtil.gcd(oldPartitions, group.partitions());
+      IntStream.range(0, oldPartitions)
+          .filter(old -> old % divisor == group.partition() % divisor)
+          .forEach(old -> take(old, backup.partitions().get(old)));
+    }
+  }
+
+  /** The backup's files that must be in the directory, each with the name that it has there. */
+  public Map<String, String> files() {
+    Map<String, String> files = new TreeMap<>();
+    for (Source source : sources) {
+      source.taken.forEach(
+          (name, id) ->
+              files.put(new GroupImages.Name(source.partition, name).toString(), id.name()));
+    }
+    return files;
+  }
+
+  Manifest read(DataDirectory directory) {
+    Manifest first = read(sources.getFirst(), directory);
+    List<StoredSegment> segments = new ArrayList<>();
+    List<StoredSegment> versions = new ArrayList<>();
+    for (Source source : sources) {
+      Manifest state = source.partition == GroupId.NO_PARTITION ? first : read(source, directory);
+      if (state.round() != first.round() || state.seq() != first.seq()) {
+        throw new IllegalArgumentException("the backup's images are not of one round");
+      }
+      segments.addAll(ownShares(state.segments(), source));
+      versions.addAll(ownShares(state.versions(), source));
+    }
+    return new Manifest(
+        logState(first),
+        first.settings(),
+        new IndexState(segments, versions, first.deletesKeptFromMillis(), /* prepared= */ null));
+  }
+
+  private void take(int partition, Image image) {
+    Map<String, PartId> taken = new TreeMap<>();
+    for (Blob blob : image.blobs()) {
+      PartId.Kind kind = PartId.parse(blob.name()).orElseThrow().kind();
+      boolean isTaken =
+          switch (kind) {
+            case IMAGE -> true;
+            case KEYS -> group.ordersWrites();
+            case SEGMENT, VERSIONS -> group.holdsListings();
+            case CHANGES, PREPARED -> false;
+          };
+      if (isTaken) {
+        taken.put(blob.name(), new PartId(kind, epoch, ++partsNamed));
+      }
+    }
+    sources.add(new Source(partition, image, taken));
+  }
+
+  /** Rounds are counted afresh. The ordering group's own terms say whose each seq is. */
+  private LogState logState(Manifest first) {
+    return new LogState(
+        first.id(),
+        first.seq(),
+        first.turnoverBytes(),
+        first.servedMillis(),
+        first.reclaimed(),
+        new EpochHistory(first.history().terms(), first.history().ancestors(), List.of()),
+        Optional.empty(),
+        first.keyRuns().stream()
+            .map(run -> new KeyRun(sources.getFirst().renamed(run.part()), run.extent()))
+            .toList(),
+        /* round= */ 0,
+        List.of());
+  }
+
+  private static Manifest read(Source source, DataDirectory directory) {
+    CheckpointCodec.Locator locator =
+        new CheckpointCodec.Locator() {
+          @Override
+          public Extent inOwnFile(Part part) {
+            return part.at(directory.open(source.renamed(part).id().name()), 0);
+          }
+
+          @Override
+          public Extent inLog(Part part, String logFile, long offset) {
+            throw new IllegalArgumentException("an image places no part in a log");
+          }
+        };
+    List<Blob> blobs = source.image.blobs();
+    String name = Objects.requireNonNull(source.taken.get(blobs.getLast().name())).name();
+    Extent body =
+        CheckpointCodec.verify(directory.open(name))
+            .orElseThrow(() -> new CorruptDataException(name, "wrong checksum"));
+    Set<String> leftOut =
+        blobs.stream()
+            .map(Blob::name)
+            .filter(each -> !source.taken.containsKey(each))
+            .collect(Collectors.toSet());
+    return CheckpointCodec.read(body.bytes(), locator, new LostParts(leftOut));
+  }
+
+  private List<StoredSegment> ownShares(List<StoredSegment> family, Source source) {
+    boolean areAllOwn = oldPartitions % group.partitions() == 0;
+    return family.stream()
+        .map(
+            each ->
+                areAllOwn
+                    ? each
+                    : each.delete(
+                        SegmentAccess.of(List.of(each.live()), read -> ofOthers(read.getFirst()))))
+        .filter(each -> each.live().liveCount() > 0)
+        .map(
+            each ->
+                new StoredSegment(
+                    source.renamed(each.part()), each.extent(), each.live(), each.editions()))
+        .toList();
+  }
+
+  /** The live positions whose ids belong to other partitions. */
+  private int[] ofOthers(LiveSegment live) {
+    IntStream.Builder positions = IntStream.builder();
+    BytesRefBuilder id = new BytesRefBuilder();
+    for (int doc = 0; doc < live.segment().size(); doc++) {
+      live.segment().id(doc, id);
+      if (live.isLive(doc)
+          && Partitioner.partitionOf(id.get(), group.partitions()) != group.partition()) {
+        positions.add(doc);
+      }
+    }
+    return positions.build().toArray();
+  }
+}
