@@ -129,14 +129,13 @@ public final class MergeScheduler {
         || merges.stream().anyMatch(merge -> merge.holdsUpWrites(tail.staged()));
   }
 
-  public ReindexReport reindexReport() {
+  /** It is done if that state is, which is the staged or the committed one. */
+  public ReindexReport reindexReport(Manifest judged) {
     Manifest staged = tail.staged();
     return new ReindexReport(
         ReindexCapacity.neededBytes(staged),
         context.space().mergeableBytes(),
-        tail.committed().isReadable()
-            && tail.committed().isIndexedForNextSchema()
-            && staged.isIndexedForNextSchema(),
+        judged.isReadable() && judged.isIndexedForNextSchema(),
         nextSchemaLacksRoom());
   }
 

@@ -219,7 +219,7 @@ public final class EpochWriter extends LogWriter {
     return builders.all().stream()
         .map(builder -> current(builder.report()))
         .reduce(ReindexReport::and)
-        .orElseGet(merges::reindexReport);
+        .orElseGet(() -> merges.reindexReport(tail.staged()));
   }
 
   /** A builder that lacks the last configuration may speak of another next schema. */

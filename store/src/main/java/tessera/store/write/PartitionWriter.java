@@ -127,7 +127,7 @@ public final class PartitionWriter extends LogWriter {
         merges.isBehind(),
         bulk.isPreparing(),
         wantedFloor,
-        merges.reindexReport());
+        merges.reindexReport(tail.committed()));
   }
 
   /**
