@@ -1,0 +1,67 @@
+# Groups of four, zones, and reads without standbys
+
+**The problem.** A commit was on the primary and on either of two standbys. With the primary and one standby gone, the other could not show that it had every write, and the
+cluster waited for an operator. A primary without standbys also stopped all reads, though nothing could have changed.
+
+**The decision.** A commit needs two of three standbys, or one of fewer. The rules come from a model that was checked beforehand. Each of its weakenings has an entry
+in `weakenings.txt`, and a scenario that catches it.
+
+## Choices
+
+| question | chosen | instead of, and why |
+| --- | --- | --- |
+| Where is the size of a commit set kept? | It follows from the number of standbys. | A member of the record, which 0.3.0 would drop when it rewrites one. No state needed a second number. |
+| Who commits during a change? | A commit set of each group | Only the standbys that both groups have, as before. Growing from one standby to three, those are no commit set. The rule that one standby always stays could then go. |
+| From when does the new group hold up commits? | Once a commit set of it has synced what was committed at the proposal | At once: a new standby's first sync then stalls writes. Only from the compare-and-set: under load it might never get level. |
+| Where do standbys stand? | At most one beside the primary, and otherwise evenly | All outside the primary's zone. Of three zones one would then have two, and its silent loss would stop writes for 2.5 s, where it now cost 0.2 s. |
+| A third standby that is far or full? | Only if two are near and have room | Always: every commit would pay the long round trip, or only deletes would be taken. |
+| When does a node seal itself? | After 1 s alone, if fewer than two others are registered | Whenever it is alone. A new primary that is cut off from its peers would then lock out a healthy rest. |
+
+## What was wrong at first
+
+- **Any log that reaches the seal was evidence,** as in the model. Such a takeover fences nobody in particular, so after a lost record nothing could show that the sealed roster
+  was the newest. One seed had both nodes back with their disks, waiting for a new cluster. The seal now keeps the former members, and a takeover needs one of them or the sealed primary.
+- **Late news of a change of standbys counted as a sign of life.** In another seed the primary died 8 ms after a change. The candidate read that roster just before its claim, and
+  began its 1.5 s again. Only a new epoch or its first group does that now.
+- **Two standbys that are stuck seem level,** since they stop the commit point that they are measured by. Dropping their records does not show this, but a quota on both does.
+  They are also compared with the furthest standby.
+- **Standbys that cannot hear each other.** Hearing any one other is enough to lose the primary, but not a second node. Each now reports whom it misses, and the survey tries every loss.
+
+## What it costs
+
+Two clusters of four nodes ran side by side on four cores of a crowded machine, with one shared disk and at first beside another test. One was built with two standbys, and so had a plain replica.
+One client wrote to each in turn, for 12 s a row. The times are in ms.
+
+| listings in a batch | writes to each | median, two copies | median, three | p90, two | p90, three |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 128 | 22.7 | 24.0 | 36.1 | 40.7 |
+| 1 | 158 | 15.3 | 15.5 | 23.7 | 26.6 |
+| 1 | 161 | 12.2 | 13.4 | 20.9 | 20.3 |
+| 500 | 86 | 37.8 | 43.5 | 63.2 | 68.3 |
+| 500 | 80 | 39.4 | 41.1 | 63.0 | 73.6 |
+| 500 | 127 | 19.7 | 20.7 | 38.2 | 39.5 |
+
+That is 2% to 15% of the median. The samples are too few for a p99, and neither separate disks nor 60,000 updates a second were measured.
+
+- Two old disks among the standbys were harmless with two of them. Among three they lie in one commit set, and can lose a write if the primary is lost as well.
+- A primary that vouches by the record opens five sessions a second on each coordinator.
+- The top of the relay tree has one plain replica in place of two, so in a cluster of 13 a standby relays.
+
+## Fault runs
+
+Six nodes, three coordinators and the driver shared those four cores, under 500 updates a second. Each figure is one playing. No other node refused a read.
+
+    bin/tessera-bench faults --dir D --updates 500 --reads 50 --repeats 2 two-nodes zone
+
+| write gap, in seconds | killed | silent |
+| --- | --- | --- |
+| `two-nodes:primary` | 0.62 | 2.26 |
+| `two-nodes:standby` | 0.24 | 2.54 |
+| `zone:primary` | 1.11 | 2.52 |
+| `zone:standby` | 0.15 | 0.20 |
+| `zone:coordinator` | 1.63 and **5.59** | **3.04** and **3.07** |
+
+The first four rows were one run, whose 11,799 batches and 12,974 reads broke no promise. The last row shared its cores with a second cluster, and was stopped before its history had been checked.
+
+It misses the limit of 3 s, and needs a run on free cores. In the playing of 3.04 s the coordinators had a leader 0.4 s before the takeover began, so their election was not the delay.
+The poll before a claim always waits 350 ms for the silent nodes. It could end as soon as the answers are evidence.
