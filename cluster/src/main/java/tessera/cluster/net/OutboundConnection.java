@@ -18,6 +18,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.cluster.env.Message.Forward;
+import tessera.cluster.env.Message.Forwarded;
 import tessera.cluster.env.Network.Envelope;
 
 /**
@@ -39,6 +41,9 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
   /** Counted in beats and not by the clock, so that a pause of this process blames no peer. */
   static final int MAX_SILENT_BEATS = 8;
 
+  /** Clients' writes and their answers wait this long for others, on a busy connection. */
+  private static final long LINGER_MILLIS = 1;
+
   enum End {
     /** The peer's machine refused or closed the connection. */
     REFUSED,
@@ -59,6 +64,8 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private long backlogBytes;
   private int silentBeats;
   private long idleBeats;
+  private boolean isLingering;
+  private boolean hasUnflushed;
   private boolean ended;
 
   OutboundConnection(
@@ -126,8 +133,33 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     } else {
       Channel channel = connection;
       write(channel, frame);
-      channel.flush();
+      if (envelope.message() instanceof Forward || envelope.message() instanceof Forwarded) {
+        flushWithOthers(channel);
+      } else {
+        channel.flush();
+      }
     }
+  }
+
+  /** A lone message goes at once, and those that follow it closely share a system call. */
+  private void flushWithOthers(Channel channel) {
+    if (isLingering) {
+      hasUnflushed = true;
+      return;
+    }
+    channel.flush();
+    isLingering = true;
+    hasUnflushed = false;
+    var _ =
+        thread.schedule(
+            () -> {
+              isLingering = false;
+              if (hasUnflushed) {
+                flushWithOthers(channel);
+              }
+            },
+            LINGER_MILLIS,
+            MILLISECONDS);
   }
 
   private void write(Channel channel, ByteBuf frame) {
