@@ -7,6 +7,7 @@ import static tessera.index.updates.PatchedColumn.WIDE;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.updates.PatchedColumn;
 import tessera.index.updates.Patches;
 
@@ -90,6 +91,7 @@ public final class PatchedNumbers extends NumericColumn {
 
   @Override
   public void gather(int[] batch, int count, long[] values, long ifAbsent) {
+    prefetch(batch, count);
     int unknown = 0;
     for (int i = 0; i < count; i++) {
       int cell = newest.cell(batch[i]);
@@ -107,6 +109,7 @@ public final class PatchedNumbers extends NumericColumn {
 
   @Override
   void markOutside(int[] batch, int count, long low, long high) {
+    prefetch(batch, count);
     // No cell holds a value near these ends, so the subtractions below cannot overflow.
     long from = Math.clamp(low, Integer.MIN_VALUE, Integer.MAX_VALUE);
     long upTo = Math.clamp(high, Integer.MIN_VALUE, Integer.MAX_VALUE);
@@ -119,6 +122,16 @@ public final class PatchedNumbers extends NumericColumn {
     }
     if (unknown != 0 || patches.mayHaveChanged(seen)) {
       markAgain(batch, count, low, high, unknown);
+    }
+  }
+
+  private void prefetch(int[] batch, int count) {
+    if (PrefetchBatch.areScattered(batch, count, CELLS_PER_LINE)) {
+      int sum = 0;
+      for (int i = 0; i < count; i++) {
+        sum += newest.cell(batch[i]);
+      }
+      PrefetchBatch.keep(sum);
     }
   }
 
