@@ -23,7 +23,8 @@ final class UnsupportedHeaders {
    */
   static void refuseUnmet(HttpRequest head) {
     HttpHeaders headers = head.headers();
-    if (!headers.getAll(CONTENT_ENCODING).stream().allMatch("identity"::equalsIgnoreCase)) {
+    if (headers.contains(CONTENT_ENCODING)
+        && !headers.getAll(CONTENT_ENCODING).stream().allMatch("identity"::equalsIgnoreCase)) {
       throw INVALID_REQUEST.because("Content-Encoding: send the body uncompressed");
     }
     if (headers.contains(CONTENT_RANGE)) {

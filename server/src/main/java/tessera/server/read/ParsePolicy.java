@@ -2,6 +2,7 @@ package tessera.server.read;
 
 import tessera.index.segment.IndexView;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ContainerNode;
 
 /** Tells which requests an event loop may parse. */
 final class ParsePolicy {
@@ -22,7 +23,7 @@ final class ParsePolicy {
   private static int valueCount(JsonNode json) {
     int count = 1;
     for (JsonNode part : json) {
-      count += valueCount(part);
+      count += part instanceof ContainerNode<?> ? valueCount(part) : 1;
     }
     return count;
   }
