@@ -33,6 +33,8 @@ import tessera.bench.workload.Market;
 import tessera.bench.workload.Variant;
 import tessera.index.Json;
 import tessera.index.search.Searcher;
+import tessera.index.search.SegmentWarmer;
+import tessera.index.search.request.RecentSearches;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
@@ -83,11 +85,16 @@ public final class RecordedStream {
   static final ThreadLocal<Searcher> SEARCHER = ThreadLocal.withInitial(Searcher::new);
   static final ThreadLocal<BytesRefBuilder> ANSWER = ThreadLocal.withInitial(BytesRefBuilder::new);
 
+  static tessera.index.segment.SegmentCache shared;
+
   public static void main(String[] args) throws Exception {
     if (args[0].equals("record")) {
       record(Path.of(args[1]), Path.of(args[2]), Long.parseLong(args[3]), Long.parseLong(args[4]));
     } else {
-      play(Path.of(args[1]), Path.of(args[2]));
+      play(Path.of(args[1]), Path.of(args[2]), false);
+      if (Boolean.getBoolean("cold")) {
+        play(Path.of(args[1]), Path.of(args[2]), true);
+      }
     }
     System.exit(0);
   }
@@ -135,7 +142,8 @@ public final class RecordedStream {
     }
   }
 
-  static void play(Path tape, Path directory) throws Exception {
+  /** A second play has compiled code but no segment's tables, as after a merge of everything. */
+  static void play(Path tape, Path directory, boolean isSecond) throws Exception {
     copy(tape.resolve("files"), directory);
     var loop = new ThreadLoop("store", 16L << 30, ThreadLoop::halt);
     FileDisk disk = FileDisk.open(directory);
@@ -145,7 +153,7 @@ public final class RecordedStream {
       Thread.sleep(20);
     }
     var pool = Executors.newFixedThreadPool(THREADS);
-    var next = new AtomicLong(Long.getLong("first", 0));
+    var next = new AtomicLong(isSecond ? 10_000_000 : 0);
     long first = next.get();
     long commits = 0;
     long segments = 0;
@@ -158,13 +166,22 @@ public final class RecordedStream {
         if (!(record.edit() instanceof tessera.store.log.Edit.Commit)) {
           continue;
         }
-        if (++commits == WARM_UP_SECONDS * 50L) {
+        if (isSecond && commits > 0 && commits % 25 == 0) {
+          Tally mix = TALLIES.remove("~mix");
+          System.out.printf("%d ", mix.nanos.sum() / 1000 / mix.count.sum());
+          if (commits >= 50 * Integer.getInteger("coldSeconds", 10)) {
+            break;
+          }
+        }
+        if (++commits == (isSecond ? 1 : WARM_UP_SECONDS * 50L)) {
           TALLIES.clear();
           System.err.println("warm");
         }
         long end = first + commits * SEARCHES / 50;
         try (Snapshot snapshot = store.snapshots().newest()) {
-          IndexView whole = snapshot.index();
+          IndexView own = snapshot.index();
+          shared = isSecond ? shared : own.cache();
+          var whole = new IndexView(own.schema(), own.segments(), own.synonyms(), shared);
           IndexView view =
               LEAST_SEGMENT == 0
                   ? whole
@@ -172,6 +189,11 @@ public final class RecordedStream {
                       whole.segments().stream()
                           .filter(live -> live.segment().size() >= LEAST_SEGMENT)
                           .toList());
+          if (isSecond && commits == 1) {
+            long until = System.nanoTime() + Long.getLong("warmMillis", 0) * 1_000_000;
+            int count = SegmentWarmer.warm(view.segments().getFirst(), view, () -> System.nanoTime() < until);
+            System.out.println("warmed by " + count);
+          }
           segments += view.segments().size();
           if (Boolean.getBoolean("sizes") && commits % 100 == 0) {
             System.out.println(view.segments().stream().map(s -> s.segment().size()).toList());
@@ -194,6 +216,7 @@ public final class RecordedStream {
                 tally.bytes.sum() / 1e3 / tally.count.sum()));
     System.out.printf(
         "%d commits, %.1f segments, %x%n", commits, (double) segments / commits, CHECKSUM.sum());
+    on(loop, Executors.callable(store::close));
   }
 
   static Void apply(Store store, LogRecord record) {
@@ -242,7 +265,9 @@ public final class RecordedStream {
 
   static SearchAfter search(IndexView view, byte[] body, SearchAfter after, BytesRefBuilder into) {
     into.clear();
-    SearchRequest request = SearchRequest.parse(Json.read(body), view.schema());
+    var members = Json.read(body);
+    SearchRequest request = SearchRequest.parse(members, view.schema());
+    RecentSearches.of(view).note(request, members);
     return SEARCHER.get().search(view, request, after, () -> {}, into).orElse(null);
   }
 

@@ -116,7 +116,6 @@ public final class Store implements AutoCloseable {
             new DiskSpace(disk, tuning.logFileBytes()),
             tuning,
             damage -> report(damage, onDamage));
-    blobs = new BlobStore(context, () -> manifestLog().committed().parts());
     kept =
         new SnapshotRegistry(
             identity::clusterId,
@@ -124,6 +123,7 @@ public final class Store implements AutoCloseable {
             loop::nanos,
             tuning.snapshotHeapBytes(),
             new SegmentCache(context.directory().memoryBudget()::newSharedArena));
+    blobs = new BlobStore(context, () -> manifestLog().committed().parts(), kept::newestIndex);
     recovery = new StoreRecovery(context, identity, blobs, kept, random);
     recovery.switchToFallback();
     if (identity.diskId() == 0) {

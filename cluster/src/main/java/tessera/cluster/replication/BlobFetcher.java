@@ -120,6 +120,9 @@ public final class BlobFetcher {
       transfer.isNeeded = needed.contains(blob);
       transfer.givesWay = allGiveWay || (!transfer.isNeeded && lacking.size() < BACKLOG);
       transfer.byDelta = byDelta && !withoutDeltas.contains(blob);
+      if (!transfer.givesWay || allGiveWay) {
+        blobs.hurry(blob);
+      }
       transfer.advance();
     }
   }

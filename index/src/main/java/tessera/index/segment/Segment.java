@@ -264,7 +264,7 @@ public final class Segment {
     return large.get(Objects.checkIndex(doc, size)) != 0;
   }
 
-  Schema schema() {
+  public Schema schema() {
     return schema;
   }
 

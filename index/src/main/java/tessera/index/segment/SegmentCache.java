@@ -66,8 +66,9 @@ public final class SegmentCache {
         int index = i;
         List<Object> all =
             inputs.stream().map(input -> input.values.get(index)).filter(Objects::nonNull).toList();
-        if (all.size() == inputs.size()) {
-          values.compareAndSet(index, null, first.ofMerge(all));
+        Heritable inherited = all.size() == inputs.size() ? first.ofMerge(all) : null;
+        if (inherited != null) {
+          values.set(index, inherited);
         }
       }
     }

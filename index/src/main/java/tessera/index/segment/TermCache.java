@@ -3,7 +3,6 @@ package tessera.index.segment;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.HugePages;
@@ -56,16 +55,19 @@ final class TermCache {
   private final int rowMask;
   private final int generation;
 
-  // For each column: its segment's serial, or 0; and the generation in which it was given out.
+  // For each column: its segment's serial, or 0; the generation in which it was given out; and the
+  // last in which that segment was among the largest.
   private final long[] serials;
   private final int[] since;
+  private final int[] wanted;
 
-  private TermCache(MemorySegment rows, int generation, long[] serials, int[] since) {
+  private TermCache(MemorySegment rows, int generation, @Nullable TermCache old) {
     this.rows = rows;
     this.rowMask = (int) (rows.byteSize() / ROW_BYTES) - 1;
     this.generation = generation;
-    this.serials = serials;
-    this.since = since;
+    serials = old == null ? new long[COLUMNS] : old.serials.clone();
+    since = old == null ? new int[COLUMNS] : old.since.clone();
+    wanted = old == null ? new int[COLUMNS] : old.wanted.clone();
   }
 
   /**
@@ -167,31 +169,39 @@ final class TermCache {
     return segment.size() >= MIN_SEGMENT_SIZE && segment.bytes().isLasting();
   }
 
-  /** Starts a generation in which just these segments have columns. */
+  /**
+   * Starts a generation in which these segments have columns. Others keep theirs while there is
+   * room, since a segment that is being warmed is searched alone.
+   */
   private static void advance(Holder holder, List<LiveSegment> largest, SegmentCache segmentCache) {
     synchronized (holder) {
       TermCache old = holder.current;
       int generation = old == null ? 1 : Math.incrementExact(old.generation);
-      long[] serials = new long[COLUMNS];
-      int[] since = new int[COLUMNS];
-      Arrays.fill(since, generation);
+      TermCache next = new TermCache(rowsFor(largest, old, segmentCache), generation, old);
       for (LiveSegment live : largest) {
-        int column = old == null ? NO_COLUMN : old.columnOf(live.segment().serial());
-        if (old != null && column != NO_COLUMN) {
-          serials[column] = old.serials[column];
-          since[column] = old.since[column];
+        int column = next.columnOf(live.segment().serial());
+        if (column != NO_COLUMN) {
+          next.wanted[column] = generation;
         }
       }
-      TermCache next =
-          new TermCache(rowsFor(largest, old, segmentCache), generation, serials, since);
       for (LiveSegment live : largest) {
         if (deservesColumn(live.segment()) && next.columnOf(live.segment().serial()) == NO_COLUMN) {
-          serials[next.columnOf(0)] = live.segment().serial();
+          next.giveColumnTo(live.segment());
         }
       }
       holder.current = next;
       holder.votes = 0;
     }
+  }
+
+  private void giveColumnTo(Segment segment) {
+    int stalest = 0;
+    for (int column = 1; column < COLUMNS; column++) {
+      stalest = wanted[column] < wanted[stalest] ? column : stalest;
+    }
+    serials[stalest] = segment.serial();
+    since[stalest] = generation;
+    wanted[stalest] = generation;
   }
 
   /** The table grows with the index, up to its budget. The collector frees the one before. */

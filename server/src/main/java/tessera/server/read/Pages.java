@@ -13,6 +13,7 @@ import tessera.index.SearchContext;
 import tessera.index.memory.HeapBudget;
 import tessera.index.search.gather.Gather;
 import tessera.index.search.request.GetsRequest;
+import tessera.index.search.request.RecentSearches;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
@@ -42,6 +43,7 @@ final class Pages implements ReadWork, GatheredWork {
       implements Page {
     static Hits of(Search search, IndexView view, PinnedRead read) {
       SearchRequest request = SearchRequest.parse(search.members(), view.schema());
+      RecentSearches.of(view).note(request, search.members());
       var cursors =
           new Cursors(
               read.token(), () -> request.meaningIn(view), !request.query.words().isEmpty());

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.io.CorruptDataException;
+import tessera.index.segment.IndexView;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop.Lane;
@@ -47,6 +48,7 @@ public final class BlobStore implements Blobs {
 
   private final StoreContext context;
   private final DeltaCache deltas;
+  private final Supplier<Optional<IndexView>> newestIndex;
   private final Map<String, Held> held = new TreeMap<>();
   private final Map<String, Incoming> arriving = new TreeMap<>();
 
@@ -61,7 +63,11 @@ public final class BlobStore implements Blobs {
   private long progressNanos;
 
   /** {@code committedParts} gives those of the newest state, from which deltas may copy. */
-  public BlobStore(StoreContext context, Supplier<List<StoredPart>> committedParts) {
+  public BlobStore(
+      StoreContext context,
+      Supplier<List<StoredPart>> committedParts,
+      Supplier<Optional<IndexView>> newestIndex) {
+    this.newestIndex = newestIndex;
     this.context = context;
     this.deltas = new DeltaCache(context, this::extentOf, committedParts);
     this.progressNanos = context.jobs().nanos();
@@ -132,6 +138,14 @@ public final class BlobStore implements Blobs {
     }
     copy.since = now();
     copy.incoming.accept(bytes, done);
+  }
+
+  @Override
+  public void hurry(Blob blob) {
+    Incoming copy = arriving.get(blob.name());
+    if (copy != null) {
+      copy.incoming.hurry();
+    }
   }
 
   /** Holds a file that was made here. */
@@ -418,7 +432,7 @@ public final class BlobStore implements Blobs {
     Moment since = now();
 
     Incoming(Blob blob, DataFile file) {
-      incoming = new IncomingBlob(context, blob, file, this);
+      incoming = new IncomingBlob(context, blob, file, newestIndex, this);
     }
 
     boolean isOf(Blob blob) {

@@ -1,18 +1,23 @@
 package tessera.store.blob;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import tessera.index.io.BackgroundWork;
+import tessera.index.segment.IndexView;
 import tessera.store.context.StoreContext;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
 import tessera.store.file.FileOutput;
 import tessera.store.part.Blob;
+import tessera.store.segment.SegmentJournals;
 
 /** One blob on its way from a peer: writes its chunks in order, off the loop, and then seals it. */
 final class IncomingBlob {
@@ -30,12 +35,24 @@ final class IncomingBlob {
   /**
    * A smaller file is soon done, and searches gain more by its merge than they lose to its copy.
    */
-  private static final long LARGE_BYTES = 128 << 20;
+  private static final long LARGE_IN_INLINE_MERGES = 128;
+
+  /**
+   * Warming may take this share of the time that the copy took, which is what its merge waits for.
+   */
+  private static final int WARMING_DIVISOR = 2;
+
+  private static final Duration LONGEST_WARMING = Duration.ofSeconds(8);
+
+  /** A smaller share of the index costs searches little while it is cold. */
+  private static final int LEAST_WARMED_DIVISOR = 6;
 
   private final StoreContext context;
   private final Blob blob;
   private final DataFile file;
   private final Listener listener;
+  private final Supplier<Optional<IndexView>> newestIndex;
+  private final long startNanos;
 
   /** The first is being written. A second is there only when a new connection overtakes it. */
   private final Queue<Chunk> chunks = new ArrayDeque<>();
@@ -45,7 +62,17 @@ final class IncomingBlob {
 
   private long acceptedBytes;
 
-  IncomingBlob(StoreContext context, Blob blob, DataFile file, Listener listener) {
+  /** Whether something has waited for it since its latest chunk began to be written. */
+  private volatile boolean isHurried;
+
+  IncomingBlob(
+      StoreContext context,
+      Blob blob,
+      DataFile file,
+      Supplier<Optional<IndexView>> newestIndex,
+      Listener listener) {
+    this.newestIndex = newestIndex;
+    this.startNanos = context.jobs().nanos();
     this.context = context;
     this.blob = blob;
     this.file = file;
@@ -76,12 +103,18 @@ final class IncomingBlob {
     }
   }
 
+  void hurry() {
+    isHurried = true;
+  }
+
   private void writeNext() {
     Chunk chunk = chunks.element();
-    Callable<Optional<SealedFile>> job =
-        blob.lengthBytes() < LARGE_BYTES
-            ? () -> write(chunk)
-            : () -> BackgroundWork.call(() -> write(chunk));
+    isHurried = false;
+    Callable<Optional<SealedFile>> job = () -> write(chunk);
+    if (blob.lengthBytes() / LARGE_IN_INLINE_MERGES >= context.tuning().inlineMergeBytes()) {
+      Optional<IndexView> index = newestIndex.get();
+      job = () -> BackgroundWork.call(() -> write(chunk).map(whole -> warmed(whole, index)));
+    }
     context.jobs().run(Lane.COPY, List.of(file), job, this::written, this::failed);
   }
 
@@ -99,6 +132,25 @@ final class IncomingBlob {
       file.sync();
     }
     return Optional.empty();
+  }
+
+  private SealedFile warmed(SealedFile whole, Optional<IndexView> index) {
+    SegmentJournals journals = whole.journals();
+    if (journals == null || index.isEmpty() || !isMuchOf(index.get())) {
+      return whole;
+    }
+    long nowNanos = context.jobs().nanos();
+    long endNanos =
+        nowNanos + Math.min(LONGEST_WARMING.toNanos(), (nowNanos - startNanos) / WARMING_DIVISOR);
+    BooleanSupplier mayGoOn =
+        () -> !isHurried && !context.jobs().isStopped() && context.jobs().nanos() <= endNanos;
+    return new SealedFile(
+        whole.part(), whole.extent(), journals.warmedFor(index.get(), mayGoOn), whole.round());
+  }
+
+  private boolean isMuchOf(IndexView index) {
+    long indexBytes = index.segments().stream().mapToLong(live -> live.segment().sizeBytes()).sum();
+    return blob.lengthBytes() >= indexBytes / LEAST_WARMED_DIVISOR;
   }
 
   private void written(Optional<SealedFile> whole) {

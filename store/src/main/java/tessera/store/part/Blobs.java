@@ -35,4 +35,7 @@ public interface Blobs {
 
   /** Stops holding or receiving a blob that was fetched ahead, unless something has named it. */
   default void dropIfSpare(Blob blob) {}
+
+  /** Says that something waits for a blob that is arriving, so that no time goes on warming it. */
+  default void hurry(Blob blob) {}
 }

@@ -243,6 +243,11 @@ public final class SnapshotRegistry implements Snapshots {
     return pins;
   }
 
+  /** It is not pinned, so its segments may not be read. */
+  public Optional<IndexView> newestIndex() {
+    return Optional.ofNullable(newest).map(SnapshotState::index);
+  }
+
   /** A record that only moves the reclaim point makes a new state, but replaces nothing. */
   private boolean passesForNewest(SnapshotState older) {
     SnapshotState state = newest;

@@ -1,8 +1,16 @@
 package tessera.store.segment;
 
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.index.io.CheckedBytes;
+import tessera.index.schema.Schema;
+import tessera.index.search.SegmentWarmer;
+import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Segment;
 import tessera.index.updates.Deletes;
 import tessera.index.updates.PatchSet;
 import tessera.index.updates.Patches;
@@ -23,7 +31,10 @@ public record SegmentJournals(
     Patches patches,
     PatchSet untranslated,
     int rounds,
-    MergeChanges ahead) {
+    MergeChanges ahead,
+    @Nullable Segment warmed) {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentJournals.class);
+
   /** Whether these changes can be applied before the segment is open. */
   public boolean canTake(MergeChanges changes) {
     return ahead.sizeBytes() == 0 && untranslated.isEmpty() && !changes.patches().isLegacy();
@@ -41,7 +52,8 @@ public record SegmentJournals(
   /** Applies changes that it {@link #canTake}. Only the result may be used afterwards. */
   public SegmentJournals with(MergeChanges changes) {
     apply(changes);
-    return new SegmentJournals(bytes, editions, deletes, patches, untranslated, rounds, changes);
+    return new SegmentJournals(
+        bytes, editions, deletes, patches, untranslated, rounds, changes, warmed);
   }
 
   /**
@@ -51,7 +63,30 @@ public record SegmentJournals(
   public SegmentJournals withRound(Extent file) {
     CatchUpRound.read(file, this::apply);
     return new SegmentJournals(
-        bytes, editions, deletes, patches, untranslated, rounds + 1, MergeChanges.NONE);
+        bytes, editions, deletes, patches, untranslated, rounds + 1, MergeChanges.NONE, warmed);
+  }
+
+  /** See {@link SegmentWarmer}. A segment that is not loaded, or not of that schema, stays cold. */
+  public SegmentJournals warmedFor(IndexView index, BooleanSupplier mayGoOn) {
+    if (editions != null || !untranslated.isEmpty() || !bytes.isLoaded()) {
+      return this;
+    }
+    try {
+      Segment segment = Segment.open(bytes, index.schema());
+      LiveSegment live = new LiveSegment(segment, deletes, 0, patches, 0).newest();
+      if (SegmentWarmer.warm(live, index, mayGoOn) > 0) {
+        return new SegmentJournals(
+            bytes, null, deletes, patches, untranslated, rounds, ahead, segment);
+      }
+    } catch (RuntimeException failure) {
+      LOG.info("Leaving {} cold: {}", bytes.name(), failure.toString());
+    }
+    return this;
+  }
+
+  /** The first edition, with the tables that it was warmed for if the schema is still the same. */
+  Segment open(Schema schema) {
+    return warmed != null && warmed.schema().equals(schema) ? warmed : Segment.open(bytes, schema);
   }
 
   private void apply(MergeChanges changes) {

@@ -65,7 +65,8 @@ public record StoredSegment(
         patches,
         untranslated,
         0,
-        MergeChanges.NONE);
+        MergeChanges.NONE,
+        null);
   }
 
   /** Opens a part, with what {@link #loadJournals} gave if that was done ahead. */
@@ -77,7 +78,7 @@ public record StoredSegment(
     Segment segment =
         editions != null && editions.secondIsFor(schema)
             ? Segment.open(editions.second(), schema)
-            : Segment.open(journals.bytes(), schema);
+            : journals.open(schema);
     extent.file().memory().cache(segment.bytes());
     LiveSegment asWritten = new LiveSegment(segment, journals.deletes(), 0, journals.patches(), 0);
     return new StoredSegment(part, extent, asWritten.newest(), editions)

@@ -201,7 +201,9 @@ final class Vocabulary {
     @Override
     public @Nullable Learnt ofMerge(List<Object> ofInputs) {
       KnownWords words = progress.get().covering;
-      return ofInputs.stream().allMatch(input -> ((Learnt) input).progress.get().covering == words)
+      return words != null
+              && ofInputs.stream()
+                  .allMatch(input -> ((Learnt) input).progress.get().covering == words)
           ? new Learnt(words)
           : null;
     }

@@ -21,12 +21,14 @@ import tessera.index.search.plan.FrequentRanges;
 import tessera.index.search.relevance.Score;
 import tessera.index.search.relevance.Scorer;
 import tessera.index.search.request.CursorSynonyms;
+import tessera.index.search.request.RecentSearches;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.search.request.SortKey;
 import tessera.index.search.result.IndexSearch;
 import tessera.index.search.result.SearchBuffers;
 import tessera.index.segment.IdFinder;
 import tessera.index.segment.IndexView;
+import tools.jackson.databind.JsonNode;
 
 /** A partition's work on one {@link SearchAsk}. */
 final class PartitionSearch {
@@ -44,7 +46,9 @@ final class PartitionSearch {
 
   PartitionSearch(IndexView view, MessageReader in, SearchBuffers buffers, SearchContext context) {
     this.view = view;
-    request = SearchRequest.parse(Json.read(in.array()), view.schema());
+    JsonNode members = Json.read(in.array());
+    request = SearchRequest.parse(members, view.schema());
+    RecentSearches.of(view).note(request, members);
     groups = FacetGroup.allOf(request);
     int wordCount = request.query.parsed().words().size();
     CursorSynonyms synonyms =
