@@ -29,7 +29,7 @@ final class ClusterOptions {
       names = "--partitions",
       paramLabel = "P",
       description =
-          "Divide the listings among so many groups of nodes. It cannot be changed. Default: 1.")
+          "Divide the listings among so many groups of nodes. Default: 1, or as the backup.")
   @Nullable Integer partitions;
 
   @Mixin LimitOptions limits = new LimitOptions();

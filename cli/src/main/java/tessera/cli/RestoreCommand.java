@@ -93,7 +93,11 @@ final class RestoreCommand implements Callable<Integer> {
     ClusterRecord first = options.restore(plan, name, data, out);
     List<ClusterRecord> records =
         first.forAllGroups().stream()
-            .map(each -> each.equals(first) ? first : each.with(plan.unrestored()))
+            .map(
+                each ->
+                    each.equals(first)
+                        ? first
+                        : each.with(plan.unrestored(each.group().partition())))
             .toList();
     if (!CoordinatorOptions.await(() -> keeper.createIfAbsent(records), PATIENCE).equals(first)) {
       throw new CommandFailure("another cluster was created on these coordinators meanwhile");
@@ -124,12 +128,13 @@ final class RestoreCommand implements Callable<Integer> {
         options.plan(cluster.clusterId(), group, cluster.config().limits().nodesPerDisk());
     Versioned waiting =
         CoordinatorOptions.await(() -> keeper.readGroup(cluster.clusterId(), group), PATIENCE)
-            .filter(found -> found.record().roster().equals(plan.unrestored()))
+            .filter(found -> found.record().roster().equals(plan.unrestored(number)))
             .orElseThrow(
                 () ->
                     new CommandFailure(
                         group
                             + " is not waiting for this backup; it has been restored, or needs the --snapshot and --clone that the cluster was restored with"));
+    requireUnusedName(keeper, cluster);
     PrintWriter out = spec.commandLine().getOut();
     ClusterRecord restored = options.restore(plan, name, data, out);
     if (CoordinatorOptions.await(() -> keeper.compareAndSet(waiting, restored), PATIENCE)
@@ -137,6 +142,19 @@ final class RestoreCommand implements Callable<Integer> {
       throw new CommandFailure(
           "another node was restored for %s meanwhile; empty %s".formatted(group, data));
     }
-    out.printf("Start %s on %s, with --partition %d.%n", name, data, number);
+    out.printf("Start %s on %s.%n", name, data);
+  }
+
+  private void requireUnusedName(ClusterRecordStore keeper, ClusterRecord cluster)
+      throws IOException, InterruptedException {
+    for (GroupId group : cluster.group().allGroups()) {
+      if (CoordinatorOptions.await(() -> keeper.readGroup(cluster.clusterId(), group), PATIENCE)
+          .stream()
+          .flatMap(found -> found.record().roster().members().stream())
+          .anyMatch(member -> member.name().equals(name))) {
+        throw new CommandFailure(
+            "%s is already a node of %s; give another --name".formatted(name, group));
+      }
+    }
   }
 }

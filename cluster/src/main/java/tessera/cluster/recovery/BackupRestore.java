@@ -57,10 +57,12 @@ public final class BackupRestore {
      * The roster of a partition until it is restored, which lets none of its nodes lead. It differs
      * for another backup, and for a clone.
      */
-    public Roster unrestored() {
+    public Roster unrestored(int partition) {
       byte[] source = (backup.blobs() + " " + parent.orElse(0)).getBytes(UTF_8);
       return Roster.restored(
-          epoch(), "its-restored-node", ByteBuffer.wrap(Checksums.sha256(source)).getLong());
+          epoch(),
+          "restore-of-partition-" + partition,
+          ByteBuffer.wrap(Checksums.sha256(source)).getLong());
     }
 
     private Epoch epoch() {
