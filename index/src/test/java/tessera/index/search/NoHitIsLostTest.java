@@ -159,8 +159,8 @@ class NoHitIsLostTest {
   void byRelevanceNoSplitWordPassesTheWordItself(String language) throws IOException {
     for (String text : texts(15 * ROUNDS)) {
       for (MatchResult pair : NEIGHBOURS.matcher(text).results().limit(1).toList()) {
-        String joined = pair.group(1) + pair.group(2);
-        List<String> texts = List.of(pair.group(), "0|" + joined);
+        String joined = pair.group(1) + pair.group(2) + " deluxe";
+        List<String> texts = List.of(pair.group() + " deluxe", "0|" + joined);
         Shelves shop = Shelves.of(language, texts);
         // A few compounds are the same word in either spelling.
         if (shop.find(joined).equals(texts.reversed())) {

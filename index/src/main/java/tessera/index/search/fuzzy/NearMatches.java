@@ -161,7 +161,7 @@ final class NearMatches {
       return costOfBitmaps;
     }
     if (cover == null || coveredGrade != worst) {
-      cover = terms.cover(worst);
+      cover = new GradeCover(terms).of(worst);
       cover.gauge();
       coveredGrade = worst;
     }
@@ -192,6 +192,7 @@ final class NearMatches {
     private int frontier;
 
     private int surveyedCount;
+    private int coverSize = -1;
 
     Level(int missing) {
       this.missing = missing;
@@ -203,9 +204,13 @@ final class NearMatches {
       if (frontier == segmentSize) {
         return count;
       }
-      return frontier == 0
-          ? terms.cover(Grade.worstLacking(missing)).size()
-          : (int) Math.min(segmentSize, (count + 1L) * segmentSize / frontier);
+      if (frontier > 0) {
+        return (int) Math.min(segmentSize, (count + 1L) * segmentSize / frontier);
+      }
+      if (coverSize < 0) {
+        coverSize = new GradeCover(terms).of(Grade.worstLacking(missing)).size();
+      }
+      return coverSize;
     }
 
     @Override

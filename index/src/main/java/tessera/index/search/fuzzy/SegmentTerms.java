@@ -223,73 +223,9 @@ public final class SegmentTerms {
     return bySize().holders;
   }
 
-  /**
-   * Some short lists that hold every near match that has a grade, or a better one and as many
-   * words. For the worst grade of a level, they hold those with more words too.
-   */
-  UnionPostings cover(int worst) {
-    int held = words.size() - Grade.wordsMissing(worst);
-    if (held == words.size()) {
-      UnionPostings anyInexact = emptyUnion();
-      for (int word = 0; word < words.size(); word++) {
-        anyInexact.addAll(inexact(word));
-      }
-      UnionPostings rarest = rarest(this::loose, held);
-      return anyInexact.size() < rarest.size() ? anyInexact : rarest;
-    }
-    UnionPostings ofExact = rarest(this::exact, held);
-    UnionPostings any = Grade.hasTypo(worst) ? rarest(this::loose, held) : ofExact;
-    int[] needed = Grade.wordsOutside(worst) == 0 ? wordsThatAddLetters(worst) : null;
-    if (needed == null) {
-      return any;
-    }
-    UnionPostings longer = emptyUnion();
-    for (int word : needed) {
-      longer.addAll(Grade.hasTypo(worst) ? loose(word) : exact(word));
-    }
-    if (Grade.hasTypo(worst)) {
-      longer.addAll(ofExact);
-    }
-    return longer.size() < any.size() ? longer : any;
-  }
-
-  /**
-   * A listing that lacks as many words as a grade says, and no more letters, has one of these. Null
-   * if it is enough to have the commonest words.
-   */
-  int @Nullable [] wordsThatAddLetters(int grade) {
-    int[] numbers = bySize().numbers;
-    int firstCommon = Math.max(0, numbers.length - words.size() + Grade.wordsMissing(grade));
-    int lacked = allLetters;
-    int shortest = Integer.MAX_VALUE;
-    for (int i = firstCommon; i < numbers.length; i++) {
-      lacked -= letters(numbers[i]);
-      shortest = Math.min(shortest, letters(numbers[i]));
-    }
-    if (lacked <= Grade.lettersMissing(grade)) {
-      return null;
-    }
-    int[] longer = new int[firstCommon];
-    int count = 0;
-    for (int i = 0; i < firstCommon; i++) {
-      if (letters(numbers[i]) > shortest) {
-        longer[count++] = numbers[i];
-      }
-    }
-    return Arrays.copyOf(longer, count);
-  }
-
-  /** The fewest words of which any listing with so many has one. */
-  private UnionPostings rarest(IntFunction<UnionPostings> holders, int held) {
-    int[] numbers = inOrderOfSize(holders);
-    if (numbers.length == held) {
-      return holders.apply(numbers[0]);
-    }
-    UnionPostings all = emptyUnion();
-    for (int i = 0; i <= numbers.length - held; i++) {
-      all.addAll(holders.apply(numbers[i]));
-    }
-    return all;
+  /** Their places in the query. */
+  int[] presentPlaces() {
+    return bySize().numbers;
   }
 
   private NearMatches levels() {
@@ -348,7 +284,7 @@ public final class SegmentTerms {
   }
 
   /** The places of the words that have any holders, rarest first. */
-  private int[] inOrderOfSize(IntFunction<UnionPostings> holders) {
+  int[] inOrderOfSize(IntFunction<UnionPostings> holders) {
     int[] numbers = new int[words.size()];
     int[] sizes = new int[words.size()];
     int count = 0;
@@ -380,7 +316,7 @@ public final class SegmentTerms {
     return grade;
   }
 
-  private UnionPostings emptyUnion() {
+  UnionPostings emptyUnion() {
     return new UnionPostings(live.segment().size(), batch);
   }
 
@@ -426,7 +362,7 @@ public final class SegmentTerms {
     return holders;
   }
 
-  private UnionPostings loose(int word) {
+  UnionPostings loose(int word) {
     UnionPostings holders = loose[word];
     if (holders == null) {
       holders = exact(word);

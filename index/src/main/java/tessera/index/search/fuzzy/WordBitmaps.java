@@ -107,7 +107,7 @@ final class WordBitmaps {
     int held = exact.length - Grade.wordsMissing(worst);
     int inside = held - Grade.wordsOutside(worst);
     markAtLeast(inside, inHeadline, passing);
-    int[] needed = terms.wordsThatAddLetters(worst);
+    int[] needed = new GradeCover(terms).wordsThatAddLetters(worst);
     if (needed != null) {
       long[][] some = new long[needed.length][];
       Arrays.setAll(some, i -> loose[needed[i]]);
@@ -165,6 +165,12 @@ final class WordBitmaps {
   private void markAtLeast(int least, long[][] bitmaps, long[] into) {
     if (least <= 0) {
       Arrays.fill(into, 0, longCount, -1L);
+    } else if (least == bitmaps.length && least > 4) {
+      // An unfinished word may repeat another, and make one more than six bits can count.
+      Arrays.fill(into, 0, longCount, -1L);
+      for (long[] bitmap : bitmaps) {
+        and(into, bitmap);
+      }
     } else if (least <= 4) {
       markOverflowsOfTwoBits(-least, bitmaps, into, longCount);
     } else {

@@ -132,6 +132,20 @@ class NearMatchesTest {
     assertThat(checks.get()).isBetween(60, 400);
   }
 
+  @Test
+  void aLastWordThatRepeatsAnotherMakesOneMoreThanTheLimit() {
+    LiveSegment live = Titles.loaded(Collections.nCopies(4_000, numbered(n -> n != 30)));
+
+    JsonNode answer =
+        search(
+            new IndexView(Titles.SCHEMA, List.of(live)),
+            numbered(_ -> true) + " w63",
+            "'prefix':true,'count_up_to':'all'",
+            SearchContext.UNLIMITED);
+
+    assertThat(answer.at("/total/value").asInt()).isEqualTo(4_000);
+  }
+
   private static String numbered(IntPredicate isIn) {
     return IntStream.range(0, 64).filter(isIn).mapToObj(n -> " w" + n).collect(joining());
   }
