@@ -53,6 +53,31 @@ Two partitions and the client shared 4 cores, and the two builds took turns of 6
 | The primary's link at 60 MB/s, 7 at once | 68, 76, 56 | 91, 80, 69 |
 | The same, 14 at once | 71, 75 | **98, 99** |
 
+## The price of a round
+
+Two rows and the driver shared one machine of 32 cores. It had 4M `market` listings and 60,000 steady updates a second, measured for 20 s after 70 s, with no shoppers. No run had a wrong answer.
+
+| partitions | nodes | acknowledged, p99 ms | searchable, p99 ms | first load from cold, thousands a second | CPU-s of the whole run |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 2 | 69, 67, 63 | 71, 70, 71 | 80, 115, 126 | 1,063, 1,014, 934 |
+| 4 | 10 | 88, 79 | 111, 95 | 124, 163 | 2,269, 2,133 |
+| 16 | 34 | 640, of the 79% that were taken | | | 5,228, with the machine saturated |
+
+So a round adds 10 to 25 ms at p99, and four partitions meet the target of 100 ms. Rounds therefore do not overlap. **Sixteen partitions, and the load of 222,000 a second, are not shown**: they need separate machines.
+
+To see what a node costs, two partitions were given the 3,750 updates a second that each of sixteen would get, and the threads' CPU was read for four minutes (one run, on 4 crowded cores).
+
+| | a builder | its standby |
+| --- | --- | --- |
+| The compiler, CPU-s in all, and not finished | 49, 53 | 32, 31 |
+| Cores in the last 45 s: the compiler | 0.12 | 0.04 |
+| The driver's probes, which every partition must answer | 0.08 | 0.07 |
+| The rest | 0.40 | 0.19 |
+| What as many updates cost in one partition, at 60 and 12 µs | 0.23 | 0.05 |
+
+Every node compiles the same code again, which for 34 nodes is some 1,400 CPU-s. What lasts is about 0.15 cores a node, or 2% of a machine of eight.
+It is spread over the records, syncs and messages of 50 rounds a second, and no method stands out. Holding each `PUBLISH` for the next `PREPARE` might halve it, but would make writes searchable 20 ms later, and was not tried.
+
 ## Writes by filter
 
 Such a batch has rounds of its own, and its filters go to every partition. A builder that must first draft or index defers it, and works beside the rounds with the code of a single primary (`BulkFlusher`).
