@@ -27,6 +27,9 @@ final class ClusterOptions {
   @Option(names = "--replicas", description = "How many replicas to start beside the primary.")
   int replicas = 3;
 
+  @Option(names = "--partitions", description = "Each has a builder and that many replicas.")
+  int partitions = 1;
+
   @Option(
       names = "--to",
       split = ",",
@@ -64,6 +67,6 @@ final class ClusterOptions {
     if (directory == null || running != null) {
       throw new ParameterException(spec.commandLine(), "Give either --dir or --to");
     }
-    return LocalCluster.create(directory, replicas, limits(), secrets.security());
+    return LocalCluster.create(directory, partitions, replicas, limits(), secrets.security());
   }
 }

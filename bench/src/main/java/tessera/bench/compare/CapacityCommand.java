@@ -106,7 +106,7 @@ public final class CapacityCommand implements Callable<Integer> {
       contenders.add(
           rig.tessera(taken ? name + contenders.size() : name, home, rig.javaOptions, catalogue));
     }
-    int cores = rig.replicas * rig.replicaCores;
+    int cores = rig.readers() * rig.replicaCores;
     Runs runs =
         rig.alternate(
             contenders,

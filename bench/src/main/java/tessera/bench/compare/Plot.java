@@ -26,8 +26,8 @@ final class Plot {
           new Quantity("ack p99, ms", (_, now) -> now.ackTimes().p99Millis()),
           new Quantity("search p99, ms", (_, now) -> now.searchTimes().p99Millis()),
           new Quantity("slowest send to searchable, ms", (_, now) -> now.worstSearchableMillis()),
-          new Quantity("segments", (_, now) -> now.primary().segments()),
-          new Quantity("index, MiB", (_, now) -> now.primary().indexBytes() / (1 << 20)),
+          new Quantity("segments", (_, now) -> now.index().segments()),
+          new Quantity("index, MiB", (_, now) -> now.index().indexBytes() / (1 << 20)),
           new Quantity(
               "primary's memory, MiB", (_, now) -> now.primary().memoryBytes() / (1 << 20)));
 

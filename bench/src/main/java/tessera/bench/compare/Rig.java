@@ -7,7 +7,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -18,7 +17,7 @@ import tessera.bench.cluster.Security;
 import tessera.bench.engine.Cores;
 import tessera.bench.engine.Engine;
 import tessera.bench.engine.Site;
-import tessera.bench.engine.TesseraEngine;
+import tessera.bench.engine.TesseraStarter;
 import tessera.bench.http.Http;
 import tessera.bench.measure.Catalogue;
 import tessera.bench.measure.Load;
@@ -58,8 +57,15 @@ final class Rig {
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
 
-  @Option(names = "--replicas", description = "How many to start beside the primary.")
+  @Option(
+      names = "--replicas",
+      description = "How many to start beside the primary, or beside each builder.")
   int replicas = 1;
+
+  @Option(
+      names = "--partitions",
+      description = "Each of their nodes gets --replica-cores, and takes searches.")
+  int partitions = 1;
 
   @Option(names = "--primary-cores")
   int primaryCores = 6;
@@ -102,25 +108,34 @@ final class Rig {
         name,
         options,
         secrets.security(),
-        (http, site) ->
-            TesseraEngine.start(
-                http, site, checkout, replicas, options, replicaOptions, catalogue.schema()));
+        new TesseraStarter(
+                checkout, partitions, replicas, options, replicaOptions, catalogue.schema())
+            ::start);
+  }
+
+  int readers() {
+    return TesseraStarter.readers(partitions, replicas);
   }
 
   /** Runs each in turn, so many times, each time on a new cluster. */
   Runs alternate(List<Contender> contenders, int rounds, String traffic, Trial trial)
       throws IOException, InterruptedException {
-    if (List.of(rounds, replicas, primaryCores, replicaCores, driverCores).stream()
+    if (List.of(rounds, partitions, replicas, primaryCores, replicaCores, driverCores).stream()
         .anyMatch(n -> n < 1)) {
-      throw new ParameterException(spec.commandLine(), "Runs, replicas and cores must be above 0");
+      throw new ParameterException(
+          spec.commandLine(), "Runs, partitions, replicas and cores must be above 0");
     }
 
     Cores cores = Cores.divide(primaryCores, replicaCores, driverCores);
     cores.pinDriver();
     String layout =
-        "cores %d+%dx%d%s"
+        "%scores %d+%dx%d%s"
             .formatted(
-                primaryCores, replicas, replicaCores, cores.areShared(replicas) ? " shared" : "");
+                partitions > 1 ? partitions + " partitions, " : "",
+                primaryCores,
+                readers(),
+                replicaCores,
+                cores.areShared(readers()) ? " shared" : "");
     String names = String.join(" v ", contenders.stream().map(Contender::describe).toList());
     Runs runs = open(String.join(", ", names, traffic, layout));
     for (int round = 0; round < rounds; round++) {
@@ -157,12 +172,11 @@ final class Rig {
         .limit(FAULTS_SHOWN)
         .forEach(fault -> System.err.println("WRONG: " + fault));
     String run = name + "-" + runs.of(name).size();
-    List<String> nodes =
-        Stream.concat(Stream.of(engine.primary()), engine.replicas().stream())
-            .map(Engine.Server::http)
-            .toList();
+    List<String> nodes = engine.servers().stream().map(Engine.Server::http).toList();
     Files.writeString(out.resolve(run + ".csv"), Seconds.csv(result.timeline()));
     Files.writeString(out.resolve(run + "-nodes.csv"), Seconds.csvByNode(result.timeline(), nodes));
+    Files.writeString(
+        out.resolve(run + "-minutes.csv"), Minutes.csv(result.timeline(), engine.places()));
     runs.add(name, result);
     Files.writeString(out.resolve("table.txt"), Table.full(runs));
     Files.writeString(out.resolve("plot.svg"), Plot.svg(runs));

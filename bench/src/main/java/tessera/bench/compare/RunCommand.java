@@ -1,20 +1,25 @@
 package tessera.bench.compare;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import tessera.bench.engine.Balancer;
 import tessera.bench.engine.Engine;
 import tessera.bench.engine.Fleet;
 import tessera.bench.engine.TesseraEngine;
 import tessera.bench.http.Http;
 import tessera.bench.measure.Load;
+import tessera.bench.measure.Mix;
+import tessera.bench.measure.Run;
 
 /** {@code tessera-bench run}. */
 @Command(
@@ -56,9 +61,28 @@ public final class RunCommand implements Callable<Integer> {
       description = "Which this is. Slice 0 loads, and the others wait for it.")
   int slice;
 
+  @Option(
+      names = "--loaders",
+      description = "How many slices, from 0 on, share the first load of a market.")
+  int loaders = 1;
+
+  @Option(
+      names = "--ledger",
+      paramLabel = "FILE",
+      description =
+          "With --to: kept for this slice, so that another run can go on without loading.")
+  @Nullable Path ledger;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Load load = node == null ? traffic.load(0, 1) : traffic.load(slice, slices);
+    boolean isLoaded = ledger != null && Files.exists(ledger);
+    if (loaders < 1
+        || loaders > load.slices()
+        || (loaders > 1 && !isLoaded && load.catalogue().mix() != Mix.MARKET)) {
+      throw new ParameterException(
+          rig.spec.commandLine(), "--loaders is from 1 to --slices, and above 1 only for market");
+    }
     if (node == null) {
       var tessera = rig.tessera(NAME, home, rig.javaOptions, load.catalogue());
       Runs runs = rig.alternate(List.of(tessera), rounds, traffic.describe(), Rig.Trial.of(load));
@@ -78,7 +102,14 @@ public final class RunCommand implements Callable<Integer> {
     String layout =
         ", %d replicas, slice %d of %d".formatted(engine.replicas().size(), slice, slices);
     Runs runs = rig.open(traffic.describe() + layout);
-    rig.measure(NAME, engine, Rig.Trial.of(load), runs);
+    var loading = new Run.Loading(loaders, Optional.ofNullable(ledger));
+    // A cluster that is loaded once keeps its seed.
+    rig.measure(
+        NAME,
+        engine,
+        (_, seed, progress) ->
+            new Run(engine, load, loading, ledger == null ? seed : rig.seed, progress).run(),
+        runs);
     return rig.report(runs, Table.brief(runs));
   }
 

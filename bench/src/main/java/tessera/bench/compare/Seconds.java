@@ -29,7 +29,10 @@ final class Seconds {
     return csv.toString();
   }
 
-  /** A line for each second and node. The primary is named first, and takes no searches. */
+  /**
+   * A line for each second and node. The primary is named first, and it and any standbys that hold
+   * no listings take no searches.
+   */
   static String csvByNode(List<Moment> timeline, List<String> nodes) {
     StringBuilder csv = new StringBuilder(HEADING_BY_NODE);
     for (int i = 1; i < timeline.size(); i++) {
@@ -46,7 +49,10 @@ final class Seconds {
     double seconds = now.seconds() - before.seconds();
     Stats was = before.servers().get(node);
     Stats is = now.servers().get(node);
-    Recent searches = node == 0 ? NO_SEARCHES : now.searchTimesByReplica().get(node - 1);
+    Recent searches =
+        node == 0 || node > now.searchTimesByReplica().size()
+            ? NO_SEARCHES
+            : now.searchTimesByReplica().get(node - 1);
     return cells(
         now.seconds(),
         (is.cpuSeconds() - was.cpuSeconds()) / seconds,
@@ -70,12 +76,12 @@ final class Seconds {
         now.searchTimes().maxMillis(),
         now.worstSearchableMillis(),
         (double) (now.exported() - before.exported()) / seconds,
-        now.primary().segments(),
+        now.index().segments(),
         (now.driverCpuSeconds() - before.driverCpuSeconds()) / seconds,
         (double) now.searchTimes().over20Millis());
   }
 
-  private static String cells(double... values) {
+  static String cells(double... values) {
     return DoubleStream.of(values)
         .mapToObj(value -> Double.isNaN(value) ? "" : String.format(Locale.ROOT, "%.2f", value))
         .collect(joining(",", "", "\n"));

@@ -5,9 +5,11 @@ import static java.lang.Double.NaN;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 
@@ -15,6 +17,13 @@ import tools.jackson.databind.JsonNode;
 public interface Engine {
   /** A process at HOST:PORT. It has a pid if it is on this machine. */
   record Server(String http, OptionalLong pid) {}
+
+  /** A server's part in a partitioned cluster, as it was at the start. */
+  record Place(OptionalInt partition, boolean leads) {
+    public boolean isBuilder() {
+      return leads && partition.isPresent();
+    }
+  }
 
   /** What became of a batch. */
   enum Outcome {
@@ -70,8 +79,23 @@ public interface Engine {
   /** May be empty, and then the primary takes the reads. */
   List<Server> replicas();
 
+  /** The primary, and then the replicas. */
+  default List<Server> servers() {
+    return Stream.concat(Stream.of(primary()), replicas().stream()).toList();
+  }
+
+  /** The first of the replicas: all that hold listings. */
   default List<Server> readers() {
     return replicas().isEmpty() ? List.of(primary()) : replicas();
+  }
+
+  /** In the order of the {@link #servers}. Empty unless it has several partitions. */
+  default List<Place> places() {
+    return List.of();
+  }
+
+  default int partitions() {
+    return 1 + places().stream().mapToInt(place -> place.partition.orElse(0)).max().orElse(0);
   }
 
   /** The reader that gets a shopper whose turn falls on this one. */

@@ -71,6 +71,16 @@ public final class Fleet implements Engine, AutoCloseable {
   }
 
   @Override
+  public List<Server> readers() {
+    return found.readers();
+  }
+
+  @Override
+  public List<Place> places() {
+    return found.places();
+  }
+
+  @Override
   public Schema inForce(Schema asked) {
     return found.inForce(asked);
   }
@@ -180,7 +190,7 @@ public final class Fleet implements Engine, AutoCloseable {
     if (!gone.contains(node)) {
       return node;
     }
-    List<Server> others = replicas().stream().filter(other -> !gone.contains(other)).toList();
+    List<Server> others = readers().stream().filter(other -> !gone.contains(other)).toList();
     return others.isEmpty() ? node : others.get(ThreadLocalRandom.current().nextInt(others.size()));
   }
 

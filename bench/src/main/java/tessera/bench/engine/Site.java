@@ -65,7 +65,13 @@ public final class Site implements AutoCloseable {
 
   /** Starts the primary, which is number 0, or a replica, and returns its pid. */
   long startServer(int index, String javaOptions, List<String> command) throws IOException {
-    return start("server-" + index, cores.server(index), javaOptions, command).pid();
+    return startServer(index, index, javaOptions, command);
+  }
+
+  /** The same on the cores of another number, which several may share. */
+  long startServer(int index, int coresOf, String javaOptions, List<String> command)
+      throws IOException {
+    return start("server-" + index, cores.server(coresOf), javaOptions, command).pid();
   }
 
   /** Starts something that is not measured, on the driver's cores. */

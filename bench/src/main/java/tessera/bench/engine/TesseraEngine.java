@@ -3,18 +3,17 @@ package tessera.bench.engine;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import tessera.bench.cluster.Security;
+import java.util.stream.Collectors;
 import tessera.bench.http.Http;
 import tessera.bench.http.Request;
 import tessera.client.Reply;
@@ -26,120 +25,100 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A Tessera cluster, or anything else that speaks its protocol. */
 public record TesseraEngine(
-    Http http, Server primary, List<Server> replicas, boolean hasSnapshots, int saturatingUpdates)
+    Http http,
+    Server primary,
+    List<Server> replicas,
+    boolean hasSnapshots,
+    int saturatingUpdates,
+    List<Server> readers,
+    List<Place> places)
     implements Engine {
-  private static final int COORDINATORS = 3;
+
   private static final int STATS_TIMEOUT_SECONDS = 5;
-  private static final int PORTS_PER_COORDINATOR = 3;
 
   /** An acknowledgement waits for a flush, so several flushes' worth must be on their way. */
   private static final int SATURATING_UPDATES = 32_000;
 
-  /**
-   * Starts a new cluster with the launcher of the given checkout.
-   *
-   * @param replicaOptions for the command of each node but the first
-   */
-  public static Engine start(
+  /** With partitions each needs as many, but the primary queues hardly more than this. */
+  private static final int MOST_SATURATING_UPDATES = 96_000;
+
+  /** One that has no partitions. */
+  public TesseraEngine(
       Http http,
-      Site site,
-      Path checkout,
-      int replicas,
-      String javaOptions,
-      List<String> replicaOptions,
-      Schema schema)
-      throws IOException, InterruptedException {
-    String launcher = checkout.resolve("bin/tessera").toAbsolutePath().toString();
-    String coordinators = startCoordinators(site, launcher, http.security(), schema);
-    List<Server> nodes = new ArrayList<>();
-    for (int i = 0; i <= replicas; i++) {
-      int port = site.ports(2);
-      List<String> command =
-          new ArrayList<>(
-              List.of(
-                  launcher,
-                  "node",
-                  "--name=" + nodeName(i),
-                  "--data=" + site.data(nodeName(i)),
-                  "--coordinators=" + coordinators,
-                  "--http=" + Site.loopback(port),
-                  "--peer=" + Site.loopback(port + 1)));
-      command.addAll(i == 0 ? List.of() : replicaOptions);
-      long pid = site.startServer(i, "-Xmx4g " + javaOptions, http.security().addTo(command));
-      nodes.add(new Server(Site.loopback(port), OptionalLong.of(pid)));
-      if (i == 1) {
-        // Only while there are two is the first node sure to be the primary or its standby.
-        site.await("the first node to lead", () -> leads(http, nodes.getFirst()));
-      }
-    }
-    site.await("every node to serve", () -> nodes.stream().allMatch(node -> isReady(http, node)));
-    return new TesseraEngine(
-        http, nodes.getFirst(), nodes.subList(1, nodes.size()), true, SATURATING_UPDATES);
+      Server primary,
+      List<Server> replicas,
+      boolean hasSnapshots,
+      int saturatingUpdates) {
+    this(
+        http,
+        primary,
+        replicas,
+        hasSnapshots,
+        saturatingUpdates,
+        replicas.isEmpty() ? List.of(primary) : replicas,
+        List.of());
   }
 
   /** Finds all the nodes of a running cluster by asking one. */
   public static Engine find(Http http, String address) {
-    List<Server> primaries = new ArrayList<>();
-    List<Server> replicas = new ArrayList<>();
-    for (JsonNode node : http.call(address, Request.get("/v1/cluster")).json().path("nodes")) {
-      var server = new Server(node.path("http").asString(), OptionalLong.empty());
-      (node.path("role").asString().equals("primary") ? primaries : replicas).add(server);
-    }
-    if (primaries.size() != 1) {
-      throw new IllegalStateException("the cluster at " + address + " has no primary");
-    }
-    return new TesseraEngine(http, primaries.getFirst(), replicas, true, SATURATING_UPDATES);
+    return find(http, address, Map.of());
   }
 
-  private static String startCoordinators(
-      Site site, String launcher, Security security, Schema schema) throws IOException {
-    List<String> members = new ArrayList<>();
-    for (int i = 0; i < COORDINATORS; i++) {
-      members.add(Site.loopback(site.ports(PORTS_PER_COORDINATOR)));
+  /** The cluster of nodes that have been started here. Without partitions the first must lead. */
+  static Engine of(Http http, List<Server> nodes, int partitions) {
+    return partitions == 1
+        ? new TesseraEngine(
+            http, nodes.getFirst(), nodes.subList(1, nodes.size()), true, SATURATING_UPDATES)
+        : find(
+            http,
+            nodes.getFirst().http(),
+            nodes.stream().collect(Collectors.toMap(Server::http, node -> node)));
+  }
+
+  private static Engine find(Http http, String address, Map<String, Server> started) {
+    JsonNode cluster = http.call(address, Request.get("/v1/cluster")).json();
+    int partitions = cluster.path("partitions").asInt(1);
+    List<JsonNode> nodes =
+        cluster
+            .path("nodes")
+            .valueStream()
+            .sorted(
+                Comparator.comparing((JsonNode node) -> !hasRole(node, "primary"))
+                    .thenComparing(node -> node.path("partition").isNull()))
+            .toList();
+    if (nodes.stream().filter(node -> hasRole(node, "primary")).count() != 1) {
+      throw new IllegalStateException("the cluster at " + address + " has no primary");
     }
-    String ensemble = String.join(",", members);
-    for (int id = 1; id <= COORDINATORS; id++) {
-      String name = "coordinator-" + id;
-      String data = "--data=" + site.data(name);
-      site.startHelper(
-          name,
-          security.addTo(
-              List.of(
-                  launcher, "coordinator", "--id=" + id, "--ensemble=" + ensemble, data, "--new")));
+    List<Server> all =
+        nodes.stream()
+            .map(node -> node.path("http").asString())
+            .map(at -> started.getOrDefault(at, new Server(at, OptionalLong.empty())))
+            .toList();
+    List<Server> replicas = all.subList(1, all.size());
+    if (partitions == 1) {
+      return new TesseraEngine(http, all.getFirst(), replicas, true, SATURATING_UPDATES);
     }
-    Path file = Files.writeString(Path.of(site.data("schema.json")), schemaFile(schema));
-    site.startHelper(
-        "init",
-        security.addTo(
-            List.of(
-                launcher,
-                "init",
-                "--coordinators=" + ensemble,
-                "--schema=" + file,
-                "--timeout=5m")));
-    return ensemble;
+    List<Place> places = nodes.stream().map(TesseraEngine::placeOf).toList();
+    int holders = (int) places.stream().filter(place -> place.partition().isPresent()).count();
+    int saturating = Math.min(SATURATING_UPDATES * partitions, MOST_SATURATING_UPDATES);
+    return new TesseraEngine(
+        http, all.getFirst(), replicas, true, saturating, replicas.subList(0, holders), places);
+  }
+
+  private static boolean hasRole(JsonNode node, String role) {
+    return node.path("role").asString().equals(role);
+  }
+
+  private static Place placeOf(JsonNode node) {
+    JsonNode partition = node.path("partition");
+    return new Place(
+        partition.isInt() ? OptionalInt.of(partition.intValue()) : OptionalInt.empty(),
+        hasRole(node, "primary") || hasRole(node, "builder"));
   }
 
   /** It names no analysis, so each release takes the newest that it has. */
-  private static String schemaFile(Schema schema) {
+  static String schemaFile(Schema schema) {
     return ((ObjectNode) Json.parse(schema.toJson())).without("analysis").toString();
-  }
-
-  private static String nodeName(int index) {
-    return "node-" + index;
-  }
-
-  private static boolean leads(Http http, Server first) {
-    if (!isReady(http, first)) {
-      return false;
-    }
-    JsonNode status = http.call(first.http(), Request.get("/v1/status")).json();
-    if (status.path("role").asString().equals("primary")) {
-      return true;
-    }
-    String successor = "{\"successor\":\"" + nodeName(0) + "\"}";
-    http.send(first.http(), Request.post("/v1/cluster/handover", successor)).join();
-    return false;
   }
 
   static boolean isReady(Http http, Server server) {
@@ -234,14 +213,20 @@ public record TesseraEngine(
         metrics.getOrDefault("tessera_peer_received_bytes_total", Double.NaN),
         metrics.getOrDefault("tessera_segments", Double.NaN),
         metrics.getOrDefault("tessera_listings", Double.NaN),
-        server.equals(primary) ? deadShare() : Double.NaN,
+        leads(server) ? deadShare(server) : Double.NaN,
         metrics.getOrDefault("tessera_segment_bytes", Double.NaN),
         metrics.getOrDefault("tessera_disk_bytes", Double.NaN));
   }
 
-  /** Every node has the same segments, so the primary speaks for all. */
-  private double deadShare() {
-    Reply reply = ask(primary, "/v1/storage");
+  private boolean leads(Server server) {
+    return places.isEmpty()
+        ? server.equals(primary)
+        : places.get(servers().indexOf(server)).leads();
+  }
+
+  /** The nodes of a group have the same segments, so its leader speaks for all. */
+  private double deadShare(Server leader) {
+    Reply reply = ask(leader, "/v1/storage");
     double live = 0;
     double dead = 0;
     for (JsonNode segment : reply.isOk() ? reply.json().path("segments") : List.<JsonNode>of()) {

@@ -50,13 +50,20 @@ public final class FaultsCommand implements Callable<Integer> {
       names = "--targets",
       split = ",",
       description = "For a kind that names none. There is also replica, which has no children.")
-  List<Target> targets = List.of(Target.PRIMARY, Target.STANDBY, Target.RELAY, Target.COORDINATOR);
+  List<Target> targets =
+      List.of(Target.PRIMARY, Target.BUILDER, Target.STANDBY, Target.RELAY, Target.COORDINATOR);
 
   @Option(names = "--repeats", description = "How often each fault is played.")
   int repeats = 1;
 
   @Option(names = "--replicas", description = "Beside the primary. A relay needs 5.")
   int replicas = 5;
+
+  @Option(
+      names = "--partitions",
+      description =
+          "Each has a builder and that many replicas. Not every kind is played on several.")
+  int partitions = 1;
 
   @Option(names = "--listings", description = "How many to load first.")
   long listings = 50_000;
@@ -104,7 +111,7 @@ public final class FaultsCommand implements Callable<Integer> {
     ClusterLimits limits = new ClusterLimits(maxLag, pinLease, MAX_PIN_AGE, 0);
     Timing timing = new Timing(maxLag, Optional.ofNullable(hold), healLimit);
     try (LocalCluster cluster =
-            LocalCluster.create(directory, replicas, limits, secrets.security());
+            LocalCluster.create(directory, partitions, replicas, limits, secrets.security());
         Stage stage = new Stage(cluster)) {
       stage.prepareFor(kinds, sandbox);
       FaultReport report =
@@ -139,13 +146,16 @@ public final class FaultsCommand implements Callable<Integer> {
     List<Aim> aims =
         Stream.of(Kind.values())
             .flatMap(kind -> kind.targets().stream().map(target -> new Aim(kind, target)))
+            .filter(aim -> aim.kind().suits(partitions))
+            .filter(aim -> partitions > 1 || aim.target() != Target.BUILDER)
             .filter(
                 aim ->
                     aim.toString().equals(name)
                         || (aim.kind().toString().equals(name) && targets.contains(aim.target())))
             .toList();
     if (aims.isEmpty() && chosen != null) {
-      throw refusal("'" + name + "' is no fault, or cannot be aimed at any of " + targets);
+      throw refusal(
+          "'" + name + "' is no fault of such a cluster, or cannot be aimed at any of " + targets);
     }
     return aims;
   }
@@ -156,7 +166,8 @@ public final class FaultsCommand implements Callable<Integer> {
           switch (aim.target()) {
             case RELAY -> 5;
             case REPLICA -> 4;
-            case PRIMARY, STANDBY, COORDINATOR, CLUSTER -> aim.kind() == Kind.TWO_NODES ? 3 : 2;
+            case PRIMARY, BUILDER, STANDBY, COORDINATOR, CLUSTER ->
+                aim.kind() == Kind.TWO_NODES ? 3 : 2;
           };
       if (replicas < needed) {
         throw refusal(aim + " needs --replicas " + needed + " or more");

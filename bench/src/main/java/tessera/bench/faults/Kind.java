@@ -3,6 +3,7 @@ package tessera.bench.faults;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** The faults that can be played. */
 enum Kind {
@@ -17,6 +18,7 @@ enum Kind {
   OLD_DISK,
   TWO_NODES,
   ZONE,
+  ROW,
   FLIP,
   FLIP_AT_REST,
   FULL_DISK,
@@ -43,6 +45,7 @@ enum Kind {
       case OLD_DISK -> DiskFaults.oldDisk(scene);
       case TWO_NODES -> Outages.twoNodes(scene);
       case ZONE -> Outages.zone(scene);
+      case ROW -> Outages.row(scene);
       case FLIP -> DiskFaults.flip(scene);
       case FLIP_AT_REST -> DiskFaults.flipAtRest(scene);
       case FULL_DISK -> DiskFaults.fullDisk(scene);
@@ -60,7 +63,9 @@ enum Kind {
   List<Target> targets() {
     List<Target> nodes = List.of(Target.PRIMARY, Target.STANDBY, Target.RELAY, Target.REPLICA);
     return switch (this) {
-      case NONE, HANDOVER, ALL_KILLED, COORDINATORS_DOWN -> List.of(Target.CLUSTER);
+      case NONE, ROW, HANDOVER, ALL_KILLED, COORDINATORS_DOWN -> List.of(Target.CLUSTER);
+      case KILL, PAUSE, PARTITION, ONE_WAY, FIREWALL, WIPE, OLD_DISK ->
+          Stream.of(Target.values()).filter(target -> target != Target.CLUSTER).toList();
       case TWO_NODES -> List.of(Target.PRIMARY, Target.STANDBY);
       case ZONE -> List.of(Target.PRIMARY, Target.STANDBY, Target.COORDINATOR);
       // A coordinator holds no exports, and reads its files only as it starts.
@@ -68,6 +73,13 @@ enum Kind {
       default ->
           List.of(Target.PRIMARY, Target.STANDBY, Target.RELAY, Target.REPLICA, Target.COORDINATOR);
     };
+  }
+
+  /** The other scripts take every node for one of the primary's group. */
+  boolean suits(int partitions) {
+    return partitions == 1
+        ? this != ROW
+        : targets().contains(Target.BUILDER) || targets().contains(Target.CLUSTER);
   }
 
   boolean needs(Means means) {

@@ -47,6 +47,32 @@ final class Outages {
     return lose(scene, scene.stage::inZoneOf);
   }
 
+  /** The primary and every builder. They fall silent, or in every other round lose their disks. */
+  static String row(Scene scene) throws IOException, InterruptedException {
+    List<LocalProcess> lost = new ArrayList<>(scene.playing(Target.BUILDER));
+    lost.add(scene.any(Target.PRIMARY));
+    boolean silent = scene.round % 2 == 0;
+    scene.strike(lost);
+    if (silent) {
+      for (LocalProcess node : lost) {
+        node.pause();
+      }
+      scene.holdPastLagLimit();
+      for (LocalProcess node : lost) {
+        node.resume();
+      }
+    } else {
+      scene.stage.kill(lost);
+      scene.holdPastLagLimit();
+      for (LocalProcess node : lost) {
+        DataFiles.empty(node.data());
+      }
+      scene.stage.start(lost);
+    }
+    scene.heal();
+    return (silent ? "they fell silent; " : "they came back empty; ") + scene.newEpoch();
+  }
+
   private static void awaitPromise(Scene scene, String member, String value)
       throws InterruptedException {
     scene.await(

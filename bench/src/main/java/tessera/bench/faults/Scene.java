@@ -158,7 +158,7 @@ final class Scene {
 
   /** Evidence that a server was out, of the kind that its part calls for. */
   String outageOf(LocalProcess victim) {
-    if (isAimedAt(Target.PRIMARY)) {
+    if (isAimedAt(Target.PRIMARY) || isAimedAt(Target.BUILDER)) {
       return newEpoch();
     }
     if (isAimedAt(Target.COORDINATOR)) {

@@ -5,6 +5,8 @@ import java.util.Locale;
 /** The part that a server plays when a fault is aimed at it. */
 enum Target {
   PRIMARY,
+  /** A partition's leader. */
+  BUILDER,
   STANDBY,
   /** A plain replica that another takes the log from. */
   RELAY,

@@ -37,7 +37,7 @@ final class TimedFaults {
     standbys.remove(candidate);
     LocalProcess victim =
         switch (scene.aim.target()) {
-          case PRIMARY -> candidate;
+          case PRIMARY, BUILDER -> candidate;
           case STANDBY -> standbys.getFirst();
           case RELAY, REPLICA, COORDINATOR, CLUSTER -> bystander;
         };

@@ -36,6 +36,8 @@ public final class Timings {
   private final LongAdder everServed = new LongAdder();
   private final Recorder recentNanos = new Recorder(SIGNIFICANT_DIGITS - 1);
   private final LongAdder recentlyRefused = new LongAdder();
+  private final Histogram takenNanos = new Histogram(SIGNIFICANT_DIGITS - 1);
+  private long takenRefusals;
   private final LongAdder unsent = new LongAdder();
 
   public Timings(Window window) {
@@ -82,8 +84,23 @@ public final class Timings {
   /** The answers since the last call. */
   public Recent takeRecent() {
     Histogram nanos = recentNanos.getIntervalHistogram();
+    long refused = recentlyRefused.sumThenReset();
+    takenNanos.add(nanos);
+    takenRefusals += refused;
+    return summarize(nanos, refused);
+  }
+
+  /** All that {@link #takeRecent} has given since the last call, as one. On that one's thread. */
+  public Recent takeRecentsTogether() {
+    Recent together = summarize(takenNanos, takenRefusals);
+    takenNanos.reset();
+    takenRefusals = 0;
+    return together;
+  }
+
+  private static Recent summarize(Histogram nanos, long refused) {
     return new Recent(
-        recentlyRefused.sumThenReset(),
+        refused,
         nanos.getTotalCount() - nanos.getCountBetweenValues(0, Duration.ofMillis(20).toNanos()),
         millisAt(nanos, 50),
         millisAt(nanos, 99),

@@ -8,9 +8,15 @@ import tessera.bench.engine.Query;
  * none replays another's requests, and drivers of other slices get other requests. Thread-safe.
  */
 final class Feed {
+  private static final int RUN = 6_000;
+
+  /** How many of each it has given. */
+  record Position(long updates, long queries, long probes) {}
+
   private final Scenario scenario;
   private final int slice;
   private final int slices;
+
   private final Pages pages = new Pages();
   private final AtomicLong updates = new AtomicLong();
   private final AtomicLong queries = new AtomicLong();
@@ -26,13 +32,24 @@ final class Feed {
     return scenario;
   }
 
+  Position position() {
+    return new Position(updates.get(), queries.get(), probes.get());
+  }
+
+  void goOnFrom(Position position) {
+    updates.set(position.updates);
+    queries.set(position.queries);
+    probes.set(position.probes);
+  }
+
   Pages pages() {
     return pages;
   }
 
   Batch nextBatch(int size) {
     long from = updates.getAndAdd(size);
-    return Batch.of(n -> scenario.update(sliced(n)), from, from + size, "write-" + sliced(from));
+    return Batch.of(
+        n -> scenario.update(slicedInRuns(n)), from, from + size, "write-" + sliced(from));
   }
 
   /** Takes a class of query, or an empty string for the mix. */
@@ -53,5 +70,10 @@ final class Feed {
   /** The number, among all the drivers' requests, of this one's n-th. */
   private long sliced(long n) {
     return n * slices + slice;
+  }
+
+  /** Every 20th update or so is a delete, so every 4th alone would not have the mix of all. */
+  private long slicedInRuns(long n) {
+    return sliced(n / RUN) * RUN + n % RUN;
   }
 }

@@ -4,9 +4,11 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import tessera.bench.engine.Engine.Place;
 import tessera.bench.engine.Engine.Stats;
 import tessera.bench.load.Timings;
 
@@ -87,6 +89,39 @@ final class Figures {
     put("primary MiB growth", growth(0, Stats::memoryBytes) / MIB);
   }
 
+  /** The mean cores of a partition's nodes, by the roles that they began with. */
+  void addPartitions(List<Place> places) {
+    for (boolean leads : List.of(true, false)) {
+      put(
+          leads ? "mean builder cores" : "mean standby or replica cores",
+          IntStream.range(0, places.size())
+              .filter(i -> places.get(i).partition().isPresent() && places.get(i).leads() == leads)
+              .mapToDouble(i -> growth(i, Stats::cpuSeconds) / seconds)
+              .average()
+              .orElse(Double.NaN));
+    }
+  }
+
+  void addWorstMinutes() {
+    List<Moment.Minute> minutes =
+        timeline.stream().skip(1).map(Moment::minute).filter(Objects::nonNull).toList();
+    if (minutes.size() > 1) {
+      put("worst minute: ack p99 ms", worst(minutes, minute -> minute.ackTimes().p99Millis()));
+      put("worst minute: searchable p99 ms", worst(minutes, Moment.Minute::searchableP99Millis));
+      put(
+          "worst minute: search p99 ms",
+          worst(minutes, minute -> minute.searchTimes().p99Millis()));
+    }
+  }
+
+  private static double worst(List<Moment.Minute> minutes, ToDoubleFunction<Moment.Minute> time) {
+    return minutes.stream()
+        .mapToDouble(time)
+        .filter(millis -> !Double.isNaN(millis))
+        .max()
+        .orElse(Double.NaN);
+  }
+
   /** Merge debt is flat if the last third of the run has no more than the first. */
   void addIndex() {
     int third = Math.max(1, timeline.size() / 3);
@@ -98,7 +133,7 @@ final class Figures {
     put("segments late", mean(late, Stats::segments));
     put("index MiB early", mean(early, Stats::indexBytes) / MIB);
     put("index MiB late", mean(late, Stats::indexBytes) / MIB);
-    put("index MiB at end", last.primary().indexBytes() / MIB);
+    put("index MiB at end", last.index().indexBytes() / MIB);
     put("late B/listing", mean(late, stats -> stats.indexBytes() / stats.listings()));
     put("late B/listing, all files", mean(late, stats -> stats.fileBytes() / stats.listings()));
   }
@@ -141,6 +176,11 @@ final class Figures {
   }
 
   private static double mean(List<Moment> moments, ToDoubleFunction<Stats> gauge) {
-    return moments.stream().map(Moment::primary).mapToDouble(gauge).average().orElseThrow();
+    return moments.stream()
+        .map(Moment::index)
+        .mapToDouble(gauge)
+        .filter(value -> !Double.isNaN(value))
+        .average()
+        .orElse(Double.NaN);
   }
 }

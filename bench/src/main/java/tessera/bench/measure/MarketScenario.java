@@ -35,6 +35,11 @@ final class MarketScenario extends Scenario {
   }
 
   @Override
+  boolean holdsLoaded(long n) {
+    return market.watchlist().hasId(market.id(n));
+  }
+
+  @Override
   public Update update(long n) {
     return new Update(market.write(n));
   }

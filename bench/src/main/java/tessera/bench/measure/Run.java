@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
@@ -38,20 +40,35 @@ public final class Run {
   private static final int LOAD_BATCH_SIZE = 1_000;
   private static final int RETRY_MILLIS = 50;
   private static final int MAX_TRIES = 1_200;
-  private static final Duration MAX_WAIT = Duration.ofMinutes(30);
+  private static final Duration MAX_WAIT = Duration.ofHours(3);
   private static final int ASKED_AT_ONCE = 64;
   private static final int MOST_IN_PART_ONE_IN = 50;
   private static final int READS_AT_REST = 500;
   private static final int MOMENTS_PER_PROGRESS_LINE = 10;
+  private static final int LISTINGS_PER_PROGRESS_LINE = 5_000_000;
 
   /** Beyond any query that a run can reach. */
   private static final long FIRST_QUERY_AT_REST = 1L << 60;
 
-  private static final Probe LOADED = new Probe("loaded0");
-  private static final Probe FINISHED = new Probe("finished0");
+  private static final Probe LOADED = loadedBy(0);
+
+  /** More than a batch of any workload has on average. */
+  private static final int UPDATES_PER_UNHEARD_BATCH = 100;
+
+  /**
+   * How the catalogue gets into the engine.
+   *
+   * @param loaders how many drivers, from the first on, load it together
+   * @param ledger where the driver keeps what a later run needs. If it is there, nothing is loaded.
+   */
+  public record Loading(int loaders, Optional<Path> ledger) {
+    static final Loading ALONE = new Loading(1, Optional.empty());
+  }
 
   private final Engine engine;
   private final Load load;
+  private final Loading loading;
+  private final Optional<Ledger> earlier;
   private final long seed;
   private final Consumer<String> progress;
   private final Scenario scenario;
@@ -65,6 +82,12 @@ public final class Run {
   private Map<String, Long> digests = Map.of();
 
   public Run(Engine engine, Load load, long seed, Consumer<String> progress) {
+    this(engine, load, Loading.ALONE, seed, progress);
+  }
+
+  public Run(Engine engine, Load load, Loading loading, long seed, Consumer<String> progress) {
+    this.loading = loading;
+    earlier = loading.ledger.filter(Files::exists).map(Ledger::read);
     this.engine = engine;
     this.load = load;
     this.seed = seed;
@@ -75,7 +98,9 @@ public final class Run {
     Schema schema = engine.inForce(load.catalogue().schema());
     boolean isShop = load.catalogue().mix() == Mix.SHOP;
     fullCheck =
-        isShop ? Optional.of(new FullCheck(schema, load.catalogue().listings())) : Optional.empty();
+        isShop && earlier.isEmpty()
+            ? Optional.of(new FullCheck(schema, load.catalogue().listings()))
+            : Optional.empty();
     sample =
         new Sample(
             engine,
@@ -101,7 +126,7 @@ public final class Run {
 
   public Result run(Encore encore) throws InterruptedException {
     double loadedPerSecond = load();
-    Stats loaded = stats(engine.primary());
+    Stats loaded = indexStats();
     digests = tour.digests();
     Spell spell =
         spell(
@@ -117,8 +142,11 @@ public final class Run {
 
   /** Returns the listings acknowledged a second, once every replica has them. */
   double load() throws InterruptedException {
-    double loadedPerSecond = load.slice() == 0 ? loadCatalogue() : Double.NaN;
+    earlier.ifPresent(this::goOnFrom);
+    double loadedPerSecond =
+        earlier.isEmpty() && load.slice() < loading.loaders ? loadCatalogue() : Double.NaN;
     awaitEverywhere(LOADED);
+    writeLedger();
     return loadedPerSecond;
   }
 
@@ -138,6 +166,7 @@ public final class Run {
         differByFixes += verdict.differsByFixes() ? 1 : 0;
       }
     }
+    writeLedger();
     List<String> faults = checks.stream().flatMap(Optional::stream).toList();
     return new Result(
         seed,
@@ -177,6 +206,8 @@ public final class Run {
       }
       figures.addBesides(sent.besides(), traffic);
       figures.addProcesses(traffic);
+      figures.addPartitions(engine.places());
+      figures.addWorstMinutes();
       figures.put(
           "replica JIT cores",
           (jitSeconds.getMax() - jitSeconds.getMin()) / (double) sent.duration().toSeconds());
@@ -186,23 +217,82 @@ public final class Run {
     }
   }
 
+  private static Probe loadedBy(int slice) {
+    return new Probe("loaded" + slice);
+  }
+
+  private void writeLedger() {
+    loading.ledger.ifPresent(file -> sample.ledger(feed.position()).write(file));
+  }
+
+  /** A run that was cut short has written more than its ledger says, which must not be replayed. */
+  private void goOnFrom(Ledger ledger) {
+    sample.goOnFrom(ledger);
+    long unheard = 0;
+    if (load.slice() == 0) {
+      var probe = new Probe("resumed" + System.currentTimeMillis());
+      unheard = save(probe.put(), probe.word()).seq() - 1 - ledger.lastSeq();
+    }
+    Feed.Position at = ledger.position();
+    feed.goOnFrom(
+        new Feed.Position(
+            at.updates() + unheard * UPDATES_PER_UNHEARD_BATCH,
+            at.queries(),
+            at.probes() + unheard));
+  }
+
   /** Returns the listings acknowledged a second. */
   private double loadCatalogue() throws InterruptedException {
+    boolean isAlone = loading.loaders == 1;
     // A key or a write that had been sent before would be a cheap repeat.
-    if (stats(engine.primary()).segments() > 0) {
+    if (isAlone ? indexStats().segments() > 0 : LOADED.isFound(engine, engine.primary(), "")) {
       throw new IllegalStateException("the cluster has been written to; a run needs a new one");
     }
     long startNanos = System.nanoTime();
     double startCpuSeconds = driverCpuSeconds();
-    writeAll("load-", load.catalogue().listings(), scenario::load);
+    long listings = load.catalogue().listings();
+    writeAll(
+        "load-" + load.slice() + "-",
+        Math.ceilDiv(listings - load.slice(), loading.loaders),
+        n -> {
+          if (n > 0 && n % LISTINGS_PER_PROGRESS_LINE == 0) {
+            progress.accept(
+                "sent %,d listings in %.0f s".formatted(n, (System.nanoTime() - startNanos) / 1e9));
+          }
+          return scenario.load(n * loading.loaders + load.slice());
+        });
+    for (int other = 1; load.slice() == 0 && other < loading.loaders; other++) {
+      awaitEverywhere(loadedBy(other));
+    }
     double seconds = (double) (System.nanoTime() - startNanos) / 1e9;
     double driverCores = (driverCpuSeconds() - startCpuSeconds) / seconds;
     progress.accept(
         "loaded %,d listings in %.1f s, the driver using %.1f cores"
-            .formatted(load.catalogue().listings(), seconds, driverCores));
+            .formatted(
+                load.slice() == 0 ? listings : listings / loading.loaders, seconds, driverCores));
     engine.loaded();
-    save(LOADED.put(), LOADED.word());
-    return (double) load.catalogue().listings() / seconds;
+    List<Ledger.Saved> watched = isAlone || load.slice() > 0 ? List.of() : watchedOfAllLoaders();
+    long seq = save(loadedBy(load.slice()).put(), loadedBy(load.slice()).word()).seq();
+    if (!isAlone) {
+      sample.goOnFrom(new Ledger(feed.position(), seq, seq, watched));
+    }
+    return load.slice() == 0 ? (double) listings / seconds : Double.NaN;
+  }
+
+  /** Each is put once, and nothing is read until all are in, so any early seqs will do. */
+  private List<Ledger.Saved> watchedOfAllLoaders() {
+    List<List<Update>> batches =
+        LongStream.range(0, load.catalogue().listings())
+            .parallel()
+            .filter(scenario::holdsLoaded)
+            .mapToObj(scenario::load)
+            .toList()
+            .stream()
+            .gather(Gatherers.windowFixed(LOAD_BATCH_SIZE))
+            .toList();
+    return IntStream.range(0, batches.size())
+        .mapToObj(i -> new Ledger.Saved(i + 1L, batches.get(i)))
+        .toList();
   }
 
   private void writeAll(String keyPrefix, long count, LongFunction<Update> update)
@@ -223,8 +313,8 @@ public final class Run {
     }
   }
 
-  private void save(Update update, String key) {
-    insist(Batch.of(List.of(update), key), MAX_TRIES).join();
+  private Ack save(Update update, String key) {
+    return insist(Batch.of(List.of(update), key), MAX_TRIES).join();
   }
 
   private CompletableFuture<Ack> insist(Batch batch, int tries) {
@@ -268,6 +358,7 @@ public final class Run {
       Traffic traffic, Load sent, long startNanos, Runnable eachMeasuredSecond)
       throws InterruptedException {
     List<Moment> timeline = new ArrayList<>();
+    long minutes = 0;
     for (long second = -sent.warmUp().toSeconds();
         second <= sent.duration().toSeconds();
         second++) {
@@ -278,20 +369,9 @@ public final class Run {
         continue;
       }
       NANOSECONDS.sleep(earlyNanos);
-      var moment =
-          new Moment(
-              (double) (System.nanoTime() - startNanos) / 1e9,
-              traffic.savedUpdates.sum(),
-              traffic.searches.all().everServed(),
-              traffic.exporters.listings(),
-              traffic.acks.takeRecent(),
-              traffic.searches.all().takeRecent(),
-              traffic.searchesByReplica.stream().map(Timings::takeRecent).toList(),
-              traffic.freshness.worst(timings -> timings.takeRecent().maxMillis()),
-              driverCpuSeconds(),
-              Stream.concat(Stream.of(engine.primary()), engine.replicas().stream())
-                  .gather(Gatherers.mapConcurrent(ASKED_AT_ONCE, this::stats))
-                  .toList());
+      boolean endsMinute = isEdge || (second > 0 && second / 60 > minutes);
+      minutes = Math.max(0, second / 60);
+      Moment moment = take(traffic, startNanos, endsMinute);
       timeline.add(moment);
       if (second >= 0) {
         eachMeasuredSecond.run();
@@ -300,11 +380,43 @@ public final class Run {
           && (second != 0 || sent.warmUp().toSeconds() > MOMENTS_PER_PROGRESS_LINE)) {
         progress.accept(
             "%4d s: %,d updates, %,d searches, %.0f segments"
-                .formatted(
-                    second, moment.updates(), moment.searches(), moment.primary().segments()));
+                .formatted(second, moment.updates(), moment.searches(), moment.index().segments()));
       }
     }
     return timeline;
+  }
+
+  private Moment take(Traffic traffic, long startNanos, boolean endsMinute) {
+    double seconds = (double) (System.nanoTime() - startNanos) / 1e9;
+    long updates = traffic.savedUpdates.sum();
+    long searches = traffic.searches.all().everServed();
+    long exported = traffic.exporters.listings();
+    List<Stats> servers = allStats();
+    return new Moment(
+        seconds,
+        updates,
+        searches,
+        exported,
+        traffic.acks.takeRecent(),
+        traffic.searches.all().takeRecent(),
+        traffic.searchesByReplica.stream().map(Timings::takeRecent).toList(),
+        traffic.freshness.worst(timings -> timings.takeRecent().maxMillis()),
+        driverCpuSeconds(),
+        servers,
+        engine.places().isEmpty() ? null : PartitionStats.of(servers, engine.places()),
+        endsMinute ? traffic.takeMinute() : null);
+  }
+
+  private List<Stats> allStats() {
+    return engine.servers().stream()
+        .gather(Gatherers.mapConcurrent(ASKED_AT_ONCE, this::stats))
+        .toList();
+  }
+
+  private Stats indexStats() {
+    return engine.places().isEmpty()
+        ? stats(engine.primary())
+        : PartitionStats.of(allStats(), engine.places());
   }
 
   private static double driverCpuSeconds() {
@@ -334,8 +446,12 @@ public final class Run {
   private List<Optional<String>> checkWatched() throws InterruptedException {
     List<Update> settling = sample.applyWrites();
     writeAll("settle-", settling.size(), n -> settling.get((int) n));
-    save(FINISHED.put(), FINISHED.word());
-    awaitEverywhere(FINISHED);
+    Probe finished = feed.nextProbe();
+    save(finished.put(), finished.word());
+    awaitEverywhere(finished);
+    writeLedger();
+    progress.accept(
+        "checking answers against %,d watched listings".formatted(sample.watchedListings()));
 
     List<Optional<String>> checks = new ArrayList<>(sample.checkKeptReads());
     if (fullCheck.isPresent()) {

@@ -119,6 +119,33 @@ final class Sample {
             });
   }
 
+  /** Takes the ledger in place of all that has gone through here. */
+  synchronized void goOnFrom(Ledger ledger) {
+    written.clear();
+    savedBatches = ledger.savedBatches();
+    lastSeq = ledger.lastSeq();
+    for (Ledger.Saved batch : ledger.watched()) {
+      batch.updates().forEach(update -> watchedIds.add(update.id()));
+      written.add(
+          new Written(batch.updates(), new Ack(Outcome.SAVED, batch.seq(), ""), tick(), tick()));
+    }
+  }
+
+  synchronized Ledger ledger(Feed.Position position) {
+    return new Ledger(
+        position,
+        savedBatches,
+        lastSeq,
+        written.stream()
+            .filter(batch -> batch.ack.saved())
+            .map(batch -> new Ledger.Saved(batch.ack.seq(), batch.updates))
+            .toList());
+  }
+
+  int watchedListings() {
+    return watchedIds.size();
+  }
+
   /** Each list of words is a mutual rule. */
   void setSynonyms(List<List<String>> words) {
     ArrayNode rules = Json.object().arrayNode();

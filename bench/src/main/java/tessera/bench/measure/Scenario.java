@@ -10,6 +10,10 @@ public abstract sealed class Scenario implements Watch permits MarketScenario, R
   /** Puts the catalogue's n-th listing. */
   public abstract Update load(long n);
 
+  boolean holdsLoaded(long n) {
+    return holds(load(n).line());
+  }
+
   public abstract Update update(long n);
 
   /** The n-th read of the mix. */

@@ -33,7 +33,7 @@ final class Traffic implements AutoCloseable {
   /** Prime, so that probes fall evenly over the cycle of any flush or refresh. */
   private static final int PROBES_PER_SECOND = 23;
 
-  /** Each probe is a search on every replica, so a large cluster gets fewer. */
+  /** Each probe is a search on every replica, of every partition, so a large cluster gets fewer. */
   private static final double MOST_PROBE_SEARCHES_PER_SECOND = 3_100;
 
   private static final int READS_PER_THREAD_SECOND = 25_000;
@@ -87,7 +87,9 @@ final class Traffic implements AutoCloseable {
     lateness = new Timings(window);
     freshness = new Freshness(engine.readers().stream().map(Server::http).toList(), window);
     double probesPerSecond =
-        Math.min(PROBES_PER_SECOND, MOST_PROBE_SEARCHES_PER_SECOND / engine.readers().size());
+        Math.min(
+            PROBES_PER_SECOND,
+            MOST_PROBE_SEARCHES_PER_SECOND / engine.readers().size() / engine.partitions());
     var probes =
         new Flow.Pace(
             Arrivals.even(load.updatesPerSecond() > 0 ? probesPerSecond : 0),
@@ -99,6 +101,14 @@ final class Traffic implements AutoCloseable {
         List.of(
             new Flow(writePace(), this::batch), new Flow(probes, 1, _ -> probe(feed.nextProbe())));
     readers = List.of(shoppers(), new Circuit(besides.heavySearches(), this::heavyRead), exporters);
+  }
+
+  /** The times of all the seconds that have been taken since the last call. */
+  Moment.Minute takeMinute() {
+    return new Moment.Minute(
+        acks.takeRecentsTogether(),
+        searches.all().takeRecentsTogether(),
+        freshness.worst(timings -> timings.takeRecentsTogether().p99Millis()));
   }
 
   /** Sends no more reads, and waits for the answers to those that were sent. */
