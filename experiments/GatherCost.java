@@ -43,18 +43,25 @@ class GatherCost {
       search(100_000);
     }
     for (int i = 4; i < args.length; i++) {
+      Map<String, Long> beforeIdle = cpuByKind();
+      Thread.sleep(SECONDS * 1000 / 2);
       Map<String, Long> before = cpuByKind();
       long[] nanos = search(Integer.parseInt(args[i]));
       Map<String, Long> micros = cpuByKind();
-      micros.replaceAll((kind, cpu) -> (cpu - before.getOrDefault(kind, 0L)) / 1000 / nanos.length);
-      micros.keySet().retainAll(Set.of("http", "asks", "asks-io", "-loop"));
+      micros.keySet().retainAll(Set.of("http", "asks", "asks-io"));
+      Map<String, Long> idle = new TreeMap<>(micros);
+      idle.replaceAll((kind, _) -> 2 * (before.get(kind) - beforeIdle.get(kind)));
+      micros.replaceAll(
+          (kind, cpu) -> (cpu - before.get(kind) - idle.get(kind)) / 1000 / nanos.length);
+      idle.replaceAll((_, cpu) -> cpu / SECONDS / 1_000_000);
       System.out.printf(
-          "RESULT P=%d %d/s p50=%.1f p99=%.1f ms, µs a search: %s%n",
+          "RESULT P=%d %d/s p50=%.1f p99=%.1f ms, µs a search: %s, beside idle ms a second: %s%n",
           partitions,
           nanos.length / SECONDS,
           nanos[nanos.length / 2] / 1e6,
           nanos[nanos.length * 99 / 100] / 1e6,
-          micros);
+          micros,
+          idle);
     }
     System.exit(0);
   }

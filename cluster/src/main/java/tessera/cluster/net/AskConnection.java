@@ -51,6 +51,7 @@ abstract class AskConnection extends ByteToMessageDecoder {
   private @Nullable Partial partial;
   private int missingBytes;
   private int silentBeats;
+  private boolean hasWrittenLately;
   private volatile boolean hasEnded;
 
   AskConnection(EventLoop thread, HeapPool heap) {
@@ -102,6 +103,7 @@ abstract class AskConnection extends ByteToMessageDecoder {
     if (bytes > 0) {
       ByteBuf out = channel.alloc().directBuffer(bytes);
       frames.forEach(frame -> frame.appendTo(out));
+      hasWrittenLately = !frames.getLast().equals(AskFrame.BEAT);
       int heldBytes = bytes;
       var _ = channel.writeAndFlush(out).addListener(_ -> release(heldBytes));
     }
@@ -134,10 +136,13 @@ abstract class AskConnection extends ByteToMessageDecoder {
   private void beat() {
     if (++silentBeats > OutboundConnection.MAX_SILENT_BEATS) {
       end();
-    } else {
-      var _ = send(AskFrame.BEAT);
-      onBeat();
+      return;
     }
+    if (!hasWrittenLately) {
+      var _ = send(AskFrame.BEAT);
+    }
+    hasWrittenLately = false;
+    onBeat();
   }
 
   @Override
