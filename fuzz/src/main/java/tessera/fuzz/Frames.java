@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.group.Group;
 import tessera.cluster.group.Member;
 import tessera.cluster.net.FrameCodec;
 import tessera.store.id.Epoch;
@@ -62,6 +63,10 @@ final class Frames implements Target {
     Object plain = PLAIN.get(kind);
     if (plain != null) {
       return plain;
+    } else if (kind == Group.class) {
+      return new Group((Member) sample(Member.class), List.of((Member) sample(Member.class)));
+    } else if (kind == int[].class) {
+      return new int[] {1, 2, 3};
     } else if (kind.isEnum()) {
       return kind.getEnumConstants()[0];
     } else if (kind.isSealed()) {
