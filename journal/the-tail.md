@@ -15,7 +15,7 @@ A CPU profile cannot see a thread that waits, so it had shown nothing. Three thi
 - Every context switch on the replica's cores with its kernel stack (`perf record -e sched:sched_switch/call-graph=fp/`), summed by what the HTTP threads had waited for.
 - A watchdog that took the Java stack of any read that had run for over 12 ms.
 - For choices of scheduling, one process that changed its rule every two seconds by the clock, while the driver logged every request. The machine's speed
-  varied twofold within minutes, so separate runs could not have told them apart. `experiments/tail-modes.patch` has that harness and the rules that lost.
+  varied twofold within minutes, so separate runs could not have told them apart. `experiments/tail-modes.patch` has that harness and the rules that lost. It no longer applies, and is removed; `1c308203` has it.
 
 ## Unmapping stopped the node
 
