@@ -48,6 +48,7 @@ In 20 orders of arrival for each of 7 shapes, every group was as equal and as sp
 - **An old write came after a newer one**, in 9 of the first 40 seeds. A batch that waited for a partition was passed by others, and applied seconds after its client had given it up and saved another.
   The two shared no listing, so it was tempting to ease the check. But the manual promises that writes take effect in the order in which they start. A batch that was passed now needs its client to be seen again (`QueuePlace`).
   The wait for that is 0.5 s and not the usual 4, since the node that is asked is often the builder that died.
+  That left 3 of some 500 seeds: a batch that came back from a round went ahead of older ones that had been left out of it. Sorting them by id was wrong too, since a batch that is sent ahead gets its id early. They now keep the order in which they were first taken.
 - **A partition refused reads for a minute** if its first election took more tries than the primary's. Its vouch for seq 0 named its own epoch, which no round had, and blocked the 1,024 vouches behind it.
   Our first scenario for it used a failover, and passed without the fix.
 - **A sealed group could not restore a lost record**, though all its nodes were back. That has nothing to do with partitions, but each seed has four groups, many of two nodes.

@@ -23,7 +23,7 @@ record LostPieces(Cluster cluster) {
       wanted.retainAll(needy.store().repairs().wanted());
     }
     for (Blob piece : wanted) {
-      for (Machine peer : cluster.running()) {
+      for (Machine peer : cluster.groupOf(needy).running()) {
         if (hasSound(peer, piece)) {
           throw cluster.stuck("%s waits for %s, which %s has".formatted(needy, piece, peer));
         }
