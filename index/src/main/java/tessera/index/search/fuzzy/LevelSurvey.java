@@ -37,6 +37,9 @@ final class LevelSurvey {
   private final Supplier<long[]> wording;
   private final boolean most;
 
+  /** Such a search has one level, and seldom repeats. A plan then costs less than grading it all. */
+  final boolean isPlainKeystroke;
+
   /** Once a word is given up, more are until so many listings match. */
   private final int wanted;
 
@@ -61,6 +64,7 @@ final class LevelSurvey {
     this.view = view;
     this.wording = wording;
     most = options.most();
+    isPlainKeystroke = options.prefix() && !most;
     wanted = Math.max(MatchTiers.ENOUGH, options.candidates());
     int divisor = options.prefix() && options.candidates() == 0 ? LESS_FOR_A_KEYSTROKE : 1;
     maxKept = MAX_KEPT / divisor;

@@ -129,7 +129,16 @@ public final class SegmentTerms {
    * words. With none lacking, those that {@link #allExactly} finds are left out.
    */
   void near(int missing, BiConsumer<Requirement, Integer> requirements) {
-    if (missing > 0 || (mayHaveInexact() && mayHaveAll())) {
+    if (missing == 0 && !(mayHaveInexact() && mayHaveAll())) {
+      return;
+    }
+    if (missing == 0 && survey.isPlainKeystroke && !hasOnlyGuesses()) {
+      if (hasLead(present())) {
+        Requirement exactly = allExactly();
+        List<DocFilter> inexact = exactly == null ? List.of() : List.of(notAll(exactly.words()));
+        requirements.accept(new Requirement(present(), inexact), leastGradeWithAll());
+      }
+    } else {
       Clause level = levels().get(missing);
       if (level.size() > 0) {
         requirements.accept(
