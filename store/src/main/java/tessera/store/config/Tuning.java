@@ -15,6 +15,7 @@ import tessera.index.memory.HeapBudget;
  * @param lateChangesBytes the most that a merge's record carries of what changed after its files
  * @param standbys the most that a primary lists. Tests take two, to have the smaller group of a
  *     rollout or of three nodes beside plain replicas.
+ * @param lightMergeWidth takes the place of a greater {@code mergeWidth} while writes are few
  */
 public record Tuning(
     Duration flushInterval,
@@ -25,13 +26,14 @@ public record Tuning(
     long snapshotHeapBytes,
     int bulkStepListings,
     long lateChangesBytes,
-    int standbys) {
+    int standbys,
+    int lightMergeWidth) {
   private static final int USUAL_STANDBYS = 3;
   private static final int USUAL_BULK_STEP = 4096;
   private static final long INLINE_BYTES_PER_LISTING = 4096;
 
   public static final Tuning DEFAULT =
-      new Tuning(Duration.ofMillis(20), 32 << 20, 1 << 20, 8, 64 << 20);
+      new Tuning(Duration.ofMillis(20), 32 << 20, 1 << 20, 8, 64 << 20).withLightMergeWidth(4);
 
   /** Old snapshots get their usual share of this JVM's heap. */
   public Tuning(
@@ -87,7 +89,8 @@ public record Tuning(
         snapshotHeapBytes,
         bulkStepListings,
         lateChangesBytes,
-        USUAL_STANDBYS);
+        USUAL_STANDBYS,
+        mergeWidth);
   }
 
   /** The heap for what a bulk batch indexes while other writes wait. More is indexed ahead. */
@@ -123,7 +126,8 @@ public record Tuning(
         bytes,
         bulkStepListings,
         lateChangesBytes,
-        standbys);
+        standbys,
+        lightMergeWidth);
   }
 
   public Tuning withBulkStepListings(int listings) {
@@ -136,7 +140,8 @@ public record Tuning(
         snapshotHeapBytes,
         listings,
         lateChangesBytes,
-        standbys);
+        standbys,
+        lightMergeWidth);
   }
 
   public Tuning withStandbys(int most) {
@@ -149,6 +154,21 @@ public record Tuning(
         snapshotHeapBytes,
         bulkStepListings,
         lateChangesBytes,
-        most);
+        most,
+        lightMergeWidth);
+  }
+
+  private Tuning withLightMergeWidth(int width) {
+    return new Tuning(
+        flushInterval,
+        logFileBytes,
+        inlineMergeBytes,
+        mergeWidth,
+        checkpointBytes,
+        snapshotHeapBytes,
+        bulkStepListings,
+        lateChangesBytes,
+        standbys,
+        width);
   }
 }

@@ -63,7 +63,6 @@ record MergePolicy(
   private static final int QUICK_FLOORS = 256;
 
   private static final double LIGHT_STREAM = 0.25;
-  private static final int LIGHT_WIDTH = 4;
 
   private static final int MAX_TIDIED_AT_ONCE = 64;
 
@@ -138,9 +137,9 @@ record MergePolicy(
    *
    * @param share of the usual stream
    */
-  MergePolicy forStream(double share) {
-    return share < LIGHT_STREAM && width > LIGHT_WIDTH
-        ? reshaped(LIGHT_WIDTH, Math.min(leastWidth, LIGHT_WIDTH), maxDeadShare)
+  MergePolicy forStream(double share, int lightWidth) {
+    return share < LIGHT_STREAM && width > lightWidth
+        ? reshaped(lightWidth, Math.min(leastWidth, lightWidth), maxDeadShare)
         : this;
   }
 

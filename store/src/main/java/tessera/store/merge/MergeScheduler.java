@@ -103,7 +103,10 @@ public final class MergeScheduler {
     MergePolicy ofListings =
         bulk
             ? inForce
-            : ofSegments.forSearches(heaviness).forStream(flushLoad.own(context.jobs().nanos()));
+            : ofSegments
+                .forSearches(heaviness)
+                .forStream(
+                    flushLoad.own(context.jobs().nanos()), context.tuning().lightMergeWidth());
     MergePolicy ofKeys =
         policy(KEYS_FLOOR_BYTES, allowedBytes, MAX_KEYS_INPUT_BYTES, committed.keyRuns());
     long youngMillis = tail.staged().servedMillis() - MAX_MERGED_KEY_AGE.toMillis();

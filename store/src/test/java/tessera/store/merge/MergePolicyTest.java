@@ -91,8 +91,8 @@ class MergePolicyTest {
     }
     double share = flushLoad.own(60_000_000_000L);
 
-    assertThat(base.forStream(share).choose(parts(4, 20 << 10))).hasSize(1);
-    assertThat(base.forStream(16 * share).choose(parts(7, 20 << 10))).isEmpty();
+    assertThat(base.forStream(share, 4).choose(parts(4, 20 << 10))).hasSize(1);
+    assertThat(base.forStream(16 * share, 4).choose(parts(7, 20 << 10))).isEmpty();
   }
 
   @Test

@@ -37,7 +37,9 @@ final class LevelSurvey {
   private final Supplier<long[]> wording;
   private final boolean most;
 
-  /** Such a search has one level, and seldom repeats. A plan then costs less than grading it all. */
+  /**
+   * Such a search has one level, and seldom repeats. A plan then costs less than grading it all.
+   */
   final boolean isPlainKeystroke;
 
   /** Once a word is given up, more are until so many listings match. */
