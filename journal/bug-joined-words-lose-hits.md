@@ -92,4 +92,9 @@ A model that tested the fix found three gaps. With `prefix`, `rainjack` and `bir
 | Cap their scores at the worst exact match's | The same, whenever one exact match is poor. |
 | **If the window has one, the exact matches come first** | Ships. Other windows keep their order, and a partition need only send one more bit for each candidate. |
 
+The preset's nDCG@10 on WANDS went from 0.750 and 0.752 to 0.747 and 0.751 under the two schemas. 0.3.0 has 0.746 and 0.751.
+The first test of this order passed without the fix, since a query of one word gives the two listings equal scores. It now has a second word.
+
+Keeping [the intersection of a split's parts](near-matches.md) won back 6% on real text. The cost on `market` is not shown to be gone: in one noisy run its mix matched 0.3.0, but its `keywords` took 52 µs against 46.
+
 **Left.** Typos, `most` and other languages' stop words still go by counts over the catalogue. A word is not split in three. A rule applies to a part as it is written or in the plural, and not by its stem.

@@ -77,7 +77,7 @@ But each level reads the lists again, so the work grows with the cube of the que
 | One pass in the manner of MaxScore, with a threshold that rises | Reasoned. The threshold is that of the tenth best listing, so it is a level too low for most of the pass. With 60 words it still probes a million candidates in dozens of lists. |
 | A counter for each doc | Reasoned: a few nanoseconds a posting, and 60 common words have 30 million. |
 | Counts as bitmaps, one for each binary digit, 64 docs at a time | Its cost does not depend on the level. But it reads every list whole, which the first levels of a short query need not. |
-| **Plans until they would have cost as much as that, and then the bitmaps, in each segment by itself** | Ships (`WordCounts`). A level with too many docs to keep goes back to plans. |
+| **Plans until they would have cost as much as that, and then the bitmaps, in each segment by itself** | Shipped in 0.3.0 (`WordCounts`), and [since replaced](near-matches.md). A level with too many docs to keep goes back to plans. |
 
 | µs, mean / p99, measured as for [typos](typo-look-up.md#results) | before | after |
 | --- | --- | --- |
