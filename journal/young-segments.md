@@ -48,7 +48,7 @@ We estimated a net 5 to 8%, and took the changes below first. That is an estimat
 
 All together, with that day's work on near matches, the mix went from 243 to 226 µs: keywords 8% less, a category's page 15%, and typing nothing.
 Grading all of a keystroke's near matches had taken back typing's gain. Giving those an ordinary plan again took typing from 596 to 525 µs, and the mix from 230 to 221.
-So the engine costs about 11% less on the same segments. Nothing was measured at 20M listings.
+Two last pairs of the first and the final build, on a busier machine, gave 245 to 218 µs and **245 to 237**. So the engine costs 3 to 11% less on the same segments. Nothing was measured at 20M listings.
 
 ### What lost
 
