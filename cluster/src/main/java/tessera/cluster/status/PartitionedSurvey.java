@@ -1,6 +1,7 @@
 package tessera.cluster.status;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,8 @@ public record PartitionedSurvey(NodeContext context, ClusterSurvey own, GroupReq
     String obstacle =
         groups.stream()
             .filter(group -> !group.canFailOver())
+            // A group without a leader stops all the others from serving.
+            .sorted(Comparator.comparing(group -> group.primary() != null))
             .map(
                 group ->
                     "in %s, %s"

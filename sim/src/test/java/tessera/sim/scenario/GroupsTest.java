@@ -184,6 +184,11 @@ class GroupsTest extends Scenario {
 
     List<Machine> down = cluster.partition(1).machines();
     down.forEach(Machine::kill);
+    IntStream.range(0, 9)
+        .forEach(
+            i -> {
+              var _ = cluster.put(p, "later-" + i);
+            });
     cluster.runFor(ofSeconds(90));
 
     ClusterStatus broken = statusOn(asked);
