@@ -58,8 +58,6 @@ class SlowReplicaTest extends Scenario {
   }
 
   private void assertCostLittle(List<Machine> slow, Consumer<Machine> slowing) {
-    // Or the odd merge job that draws a long time would pile up more segments than any replica.
-    p.setJobTime(p.jobTime().dividedBy(10));
     flood(ofSeconds(4));
     double usualSegments = flood(ofSeconds(6)).getAverage();
 
