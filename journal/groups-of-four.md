@@ -21,6 +21,8 @@ in `weakenings.txt`, and a scenario that catches it.
 
 - **Any log that reaches the seal was evidence,** as in the model. Such a takeover fences nobody in particular, so after a lost record nothing could show that the sealed roster
   was the newest. One seed had both nodes back with their disks, waiting for a new cluster. The seal now keeps the former members, and a takeover needs one of them or the sealed primary.
+- **Any two restarted members were evidence,** as in the model. Two standbys with old disks then lost a saved write while the primary was only off, which a group of three survives.
+  One of the two must now be the primary. [The review](review-of-changed-tests.md#groups-of-four-and-partitions) has the options.
 - **Late news of a change of standbys counted as a sign of life.** In another seed the primary died 8 ms after a change. The candidate read that roster just before its claim, and
   began its 1.5 s again. Only a new epoch or its first group does that now.
 - **Two standbys that are stuck seem level,** since they stop the commit point that they are measured by. Dropping their records does not show this, but a quota on both does.
@@ -43,7 +45,7 @@ One client wrote to each in turn, for 12 s a row. The times are in ms.
 
 That is 2% to 15% of the median. The samples are too few for a p99, and neither separate disks nor 60,000 updates a second were measured.
 
-- Two old disks among the standbys were harmless with two of them. Among three they lie in one commit set, and can lose a write if the primary is lost as well.
+- After a power cut of the whole group, any one standby may stay away, but not the primary.
 - A primary that vouches by the record opens five sessions a second on each coordinator.
 - The top of the relay tree has one plain replica in place of two, so in a cluster of 13 a standby relays.
 

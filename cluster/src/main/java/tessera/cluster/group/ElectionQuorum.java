@@ -15,8 +15,9 @@ import tessera.store.id.LogId;
  *
  * <p>Each such record is on a whole commit set, so every commit set needs a witness. A member that
  * has run since it was listed is one. A restarted member cannot know that its disk is not an older
- * copy. So one with its listed disk counts only together with a second, or if the whole set
- * answers.
+ * copy. So one with its listed disk counts only if the whole set answers, or together with a second
+ * if either is the primary. While the primary's disk is intact, no number of old disks can then
+ * lose a write.
  *
  * <p>A sealed group has committed nothing past its seal, so any log that reaches that will do, once
  * one of the {@linkplain Roster#witnesses witnesses} answers with its disk.
@@ -103,7 +104,7 @@ public final class ElectionQuorum {
     List<Member> absent =
         commitSet.stream().filter(listed -> witness(listed, answered) == Witness.ABSENT).toList();
     boolean allDisksGone = absent.isEmpty() && disks == 0;
-    if (disks < 2) {
+    if (disks < 2 || witnesses.getFirst() != Witness.RESTARTED) {
       (allDisksGone ? commitSet : absent).forEach(listed -> waitingFor.add(listed.name()));
     }
   }

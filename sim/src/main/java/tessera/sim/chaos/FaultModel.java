@@ -16,8 +16,9 @@ import tessera.store.id.LogId;
 /** What the protocol claims to survive, and when it claims to go on without an operator. */
 record FaultModel(Cluster cluster) {
   /**
-   * Any disk may be emptied, and any outside the group may be anything. But a commit set may have
-   * only one old disk, and then needs one that has lost nothing since it was listed.
+   * Any disk may be emptied, and any outside the group may be anything. So may every standby's, if
+   * the primary has lost nothing since it was listed. Otherwise a commit set may have only one old
+   * disk, and then needs one that has lost nothing.
    */
   boolean allows(Machine victim, Loss loss) {
     return cluster.coordinator().possibleRosters(cluster.groupOf(victim).id()).stream()
@@ -34,7 +35,8 @@ record FaultModel(Cluster cluster) {
                     .toList())
         .allMatch(
             losses ->
-                !losses.contains(Loss.OLD)
+                losses.getFirst() == Loss.NONE
+                    || !losses.contains(Loss.OLD)
                     || (Collections.frequency(losses, Loss.OLD) == 1
                         && losses.contains(Loss.NONE)));
   }
@@ -91,12 +93,13 @@ record FaultModel(Cluster cluster) {
   private boolean isEvidence(List<Member> commitSet) {
     List<Member> present =
         commitSet.stream().filter(member -> cluster.machine(member).takesPart()).toList();
-    long disks =
+    List<Member> withDisks =
         present.stream()
             .filter(member -> cluster.machine(member).store().diskId() == member.diskId())
-            .count();
+            .toList();
     return present.stream().anyMatch(member -> cluster.machine(member).is(member))
-        || disks >= (present.equals(commitSet) ? 1 : 2);
+        || (present.equals(commitSet) && !withDisks.isEmpty())
+        || (withDisks.size() >= 2 && withDisks.contains(commitSet.getFirst()));
   }
 
   private static Stream<List<Member>> commitSets(Roster roster) {

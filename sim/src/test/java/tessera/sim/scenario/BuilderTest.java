@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
+import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Deliver;
 import tessera.cluster.env.Message.ImageReply;
@@ -188,6 +189,24 @@ class BuilderTest extends PartitionScenario {
     cluster.awaitPrimaryOtherThan(p);
     recover();
     assertThat(List.of(stock(A), stock(B))).containsOnly(Optional.empty());
+  }
+
+  @Test
+  void aRoundWhoseCommitTimedOutIsPublishedByThePrimaryThatAdoptsIt() {
+    start();
+    drop(sentTo(p).and(carrying(Ack.class)));
+    reserveRecordFor(p);
+    LogPosition before = p.store().last().position();
+    var outcome = write(put(A, 1), put(B, 1));
+    assertThat(refusalOf(cluster.await(outcome))).isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(hasLoggedAfter(s1, before, Edit.Decide.class)).isTrue();
+    assertThat(stock(A)).as("an uncommitted write").isEmpty();
+
+    p.cutPower();
+    cluster.heal();
+    cluster.awaitPrimaryOtherThan(p);
+    recover();
+    assertThat(List.of(stock(A), stock(B))).containsOnly(Optional.of(1L));
   }
 
   @Test

@@ -128,14 +128,28 @@ class GroupOfFourTest extends Scenario {
   }
 
   @Test
-  void afterAPowerCutOneMemberNeedNotReturn() {
+  void afterAPowerCutOneStandbyNeedNotReturn() {
+    start(4);
+    saveOnlyOn(s1, s2);
+    cluster.machines().forEach(Machine::cutPower);
+    cluster.heal();
+    boot(p, s2, s3);
+
+    cluster.await("the others take over", () -> !roster().lists(s1.name()));
+    assertRecoversWith(W);
+  }
+
+  /** They cannot tell this from {@link #twoOldStandbysLoseNothing}. */
+  @Test
+  void afterAPowerCutTheStandbysWaitUntilThePrimaryIsGivenUp() {
     start(4);
     saveOnlyOn(s1, s2);
     cluster.machines().forEach(Machine::cutPower);
     cluster.heal();
     boot(s1, s2, s3);
 
-    cluster.awaitPrimaryOtherThan(p);
+    assertWaits(s3, p);
+    recoverOnlyWithout(s3, List.of(p));
     assertRecoversWith(W);
   }
 
@@ -164,6 +178,23 @@ class GroupOfFourTest extends Scenario {
     boot(p, s1);
 
     assertWaits(s3, s2);
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void twoOldStandbysLoseNothing() {
+    start(4);
+    Backup first = s1.backup();
+    Backup second = s2.backup();
+    saveOnlyOn(s1, s2);
+    p.cutPower();
+    s1.rollBack(first);
+    s2.rollBack(second);
+    cluster.heal();
+    boot(s1, s2);
+
+    assertThat(List.of(s1, s2, s3)).noneMatch(each -> cluster.holds(each, W));
+    assertWaits(s1, p);
     assertRecoversWith(W);
   }
 
