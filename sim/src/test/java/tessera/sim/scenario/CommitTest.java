@@ -21,7 +21,7 @@ import tessera.store.id.LogId;
 
 /** A record is committed once the primary and the listed run of a standby have synced it. */
 class CommitTest extends GroupOfThreeScenario {
-  @Test
+  @InBothGroups
   void aWriteWaitsForAStandby() {
     start(4);
     cutFromCoordinator(p);
@@ -38,7 +38,7 @@ class CommitTest extends GroupOfThreeScenario {
     assertThat(w.isSaved()).isTrue();
   }
 
-  @Test
+  @InBothGroups
   void aWriteWaitsForThePrimarysSync() {
     start(3);
     p.loop().stall(Lane.SYNC);
@@ -51,7 +51,7 @@ class CommitTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aWriteWaitsForAStandbysSync() {
     start(3);
     s1.loop().stall(Lane.SYNC);
@@ -64,7 +64,7 @@ class CommitTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void oneSilentStandbyDelaysNoWrite() {
     start(3);
     s1.pause();

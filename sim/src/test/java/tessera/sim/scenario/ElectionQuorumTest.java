@@ -151,7 +151,7 @@ class ElectionQuorumTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aStandbyThatDropsAConflictRemainsAWitness() {
     start(4);
     cluster.save(W);
@@ -176,7 +176,7 @@ class ElectionQuorumTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void whenTheWholeGroupIsOldEveryReachableNodeIsAsked() {
     start(4);
     rollBackTheGroupBehindAWrite();
@@ -188,7 +188,7 @@ class ElectionQuorumTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void everyReachableNodeIsAskedEvenWhenTheOldGroupAnswersLate() {
     start(4);
     rollBackTheGroupBehindAWrite();

@@ -33,7 +33,7 @@ import tessera.store.write.WriteOutcome.Saved;
 class ForcedRecoveryTest extends GroupOfThreeScenario {
   private CompletableFuture<String> failing;
 
-  @Test
+  @InBothGroups
   void aSecondRecoveryFromTheOldGroupReusesNoSeqOfTheFirst() {
     start(5);
     Token kept = cluster.save(W).token();
@@ -54,7 +54,7 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
         .allSatisfy(each -> assertThat(refusalOf(each, after(kept))).isEmpty());
   }
 
-  @Test
+  @InBothGroups
   void recoveriesThatAlternateBetweenTwoPairsEachStartAboveAllBefore() {
     start(5);
     List<List<Machine>> pairs = List.of(List.of(r, s2), List.of(s1, s2));
@@ -95,7 +95,7 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
     assertRecoversWith("first");
   }
 
-  @Test
+  @InBothGroups
   void theBestLogWinsThoughItsNodeIsSlowToAnswerTheFence() {
     leaveBestLogOnS1();
     cluster.network().slow(sentBy(s1).and(carrying(Fenced.class)), ofSeconds(6));
@@ -105,7 +105,7 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void theBestLogWinsThoughItsNodeStandsStillWhenTheRequestComes() {
     leaveBestLogOnS1();
     s1.pause();
@@ -116,7 +116,7 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aNodeThatHasNotYetJoinedRecoversAsSoonAsTheCoordinatorsAnswer() {
     leaveBestLogOnS1();
     var outage = cluster.coordinator().impose(Fate.LOST, call -> call.node().equals(s2.name()));
@@ -125,7 +125,7 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
     assertS2RecoversRightAfter(outage);
   }
 
-  @Test
+  @InBothGroups
   void soDoesOneThatWasOutOfTouch() {
     leaveBestLogOnS1();
 
@@ -147,7 +147,7 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aNodeThatRunsButCannotBeReachedIsNamedAndNothingIsGivenUp() {
     leaveBestLogOnS1();
     drop(around(s1));
@@ -160,7 +160,7 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
     assertThat(roster()).isEqualTo(before);
   }
 
-  @Test
+  @InBothGroups
   void aNodeThatStandsStillIsNamedThoughItsRegistrationEndsMeanwhile() {
     leaveBestLogOnS1();
     s1.pause();
@@ -172,7 +172,7 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aNodeThatHasLongStoodStillIsLeftOutOnlyIfTheOperatorNamesIt() {
     leaveBestLogOnS1();
     s1.pause();
@@ -185,7 +185,7 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
     assertRecoversWithout(W);
   }
 
-  @Test
+  @InBothGroups
   void soIsAMachineThatIsSilent() {
     leaveBestLogOnS1();
     s1.cutPower();
@@ -196,12 +196,12 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
     assertRecoversWithout(W);
   }
 
-  @Test
+  @InBothGroups
   void aPausedPrimaryIsNotPassedThoughItTakesNoMoreConnections() {
     start(4);
-    saveOnlyOn(s1);
+    saveOnlyOn(andS3(s1));
     p.pause();
-    s1.kill();
+    List.of(andS3(s1)).forEach(Machine::kill);
     cluster.heal();
     cluster.runFor(ofMinutes(3));
 
@@ -212,7 +212,7 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void nothingIsGivenUpForAnOperatorWhoHasLeftDuringTheRollCall() {
     leaveBestLogOnS1();
     s1.kill();
@@ -233,16 +233,16 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
     assertThat(roster()).isEqualTo(before);
   }
 
-  @Test
+  @InBothGroups
   void aPairThatWasGivenUpAcknowledgesNothingWhenItWakes() {
     start(5);
-    List.of(p, s1).forEach(Machine::pause);
+    List.of(andS3(p, s1)).forEach(Machine::pause);
     cluster.runFor(A_WHILE);
-    recoverWithout(r, p, s1);
+    recoverWithout(r, andS3(p, s1));
     cluster.save(W);
-    cutFromCoordinator(p, s1);
+    cutFromCoordinator(andS3(p, s1));
 
-    List.of(p, s1).forEach(Machine::resume);
+    List.of(andS3(p, s1)).forEach(Machine::resume);
 
     for (int i = 0; i < 2; i++) {
       assertThat(cluster.await(cluster.put(p, "late" + i))).isNotInstanceOf(Saved.class);
@@ -251,11 +251,11 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aPrimaryAndAStandbyThatAreCutOffTogetherAreNotPassedBy() {
     start(5);
-    drop(around(p, s1));
-    cutFromCoordinator(p, s1);
+    drop(around(andS3(p, s1)));
+    cutFromCoordinator(andS3(p, s1));
     cluster.runFor(ofSeconds(20));
     cluster.save(W);
     cluster.runFor(ofSeconds(20));
@@ -269,20 +269,20 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void ifTheirMachinesAreOffTheOperatorSaysSo() {
     start(5);
     cluster.save(W);
     cluster.awaitHealthy();
-    List.of(p, s1).forEach(Machine::cutPower);
+    List.of(andS3(p, s1)).forEach(Machine::cutPower);
     cluster.runFor(ofSeconds(40));
 
-    recoverOnlyWithout(s2, List.of(p, s1));
+    recoverOnlyWithout(s2, List.of(andS3(p, s1)));
 
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aGroupThatWakesWhileTheCoordinatorsAreDownGoesOn() {
     start(3);
     cutFromCoordinator(p, s1, s2);
@@ -303,7 +303,7 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
     assertThat(roster()).isEqualTo(before);
   }
 
-  @Test
+  @InBothGroups
   void theClaimIsGivenUpIfTheBestLogFallsSilentAfterThePoll() {
     leaveBestLogOnS1();
     var silence = drop(sentBy(s1).and(carrying(Fenced.class)));
@@ -317,24 +317,24 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aRecoveryThatFindsNoStandbyCostsTheReturningGroupNothing() {
     Machine candidate = failToRecover();
 
-    boot(p, s1, s2);
+    boot(andS3(p, s1, s2));
 
     assertRecoversWith(W);
     assertThat(cluster.holds(candidate, W)).isTrue();
   }
 
-  @Test
+  @InBothGroups
   void norDoesOneWhoseCandidateRestarts() {
     failToRecover().restart();
 
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aRecoveryThatFindsNoStandbySaysSoAndCanBeRepeated() {
     Machine candidate = failToRecover();
     assertThatExceptionOfType(Refusal.class).isThrownBy(() -> cluster.await(failing));
@@ -345,7 +345,7 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aFailedRecoveryOutranksNoLogOnceTheRecordIsLost() {
     Machine candidate = failToRecover();
     candidate.kill();
@@ -367,8 +367,8 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
   private Machine failToRecover() {
     start(4);
     Machine candidate = r;
-    saveOnlyOn(s1);
-    List.of(p, s1).forEach(Machine::kill);
+    saveOnlyOn(andS3(s1));
+    List.of(andS3(p, s1)).forEach(Machine::kill);
     cluster.heal();
     cluster.runFor(A_WHILE);
     Epoch before = roster().epoch();
@@ -382,7 +382,7 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
   /** The primary is gone, and both standbys have restarted. A replica could be the new standby. */
   private void leaveBestLogOnS1() {
     start(4);
-    saveOnlyOn(s1);
+    saveOnlyOn(andS3(s1));
     cluster.machines().forEach(Machine::kill);
     cluster.heal();
     boot(s1, s2, r);

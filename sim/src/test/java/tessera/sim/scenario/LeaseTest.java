@@ -26,7 +26,7 @@ import tessera.sim.world.SimulatedCoordinator.Kind;
 class LeaseTest extends GroupOfThreeScenario {
   private static final Duration SEVERAL_TERMS = ofSeconds(100);
 
-  @Test
+  @InBothGroups
   void theGroupRenewsItWithoutTheCoordinators() {
     start(4);
     cutFromCoordinator(p, s1, s2);
@@ -38,7 +38,7 @@ class LeaseTest extends GroupOfThreeScenario {
     assertThat(List.of(p, s1, s2)).allMatch(Machine::isServing);
   }
 
-  @Test
+  @InBothGroups
   void theCoordinatorsRenewItWithoutAStandby() {
     start(3);
     imposeOnListing(Fate.REFUSED, p);
@@ -50,10 +50,10 @@ class LeaseTest extends GroupOfThreeScenario {
     assertThat(cluster.standbys()).contains(s2);
   }
 
-  @Test
+  @InBothGroups
   void withNeitherItRunsOutUntilOneIsBack() {
     start(3);
-    var outage = cutFromCoordinator(p, s1);
+    var outage = cutFromCoordinator(andS3(p, s1));
     s2.cutPower();
     cluster.runFor(ofSeconds(20));
     cluster.save("within");
@@ -68,7 +68,7 @@ class LeaseTest extends GroupOfThreeScenario {
     assertThat(cluster.primary()).isEqualTo(p);
   }
 
-  @Test
+  @InBothGroups
   void aStepOfTheClockCostsARoundTripThoughTheCoordinatorsAreDown() {
     start(3);
     cutFromCoordinator(p, s1, s2);
@@ -83,21 +83,21 @@ class LeaseTest extends GroupOfThreeScenario {
     }
   }
 
-  @Test
+  @InBothGroups
   void aPairBehindACutThatRefusesConnectionsHasStoppedWhenItIsPassed() {
     start(5);
-    cutOff(p, s1);
+    cutOff(andS3(p, s1));
     cluster.runFor(ofSeconds(2));
 
-    recoverWithout(s2, p, s1);
+    recoverWithout(s2, andS3(p, s1));
 
     assertOnlyTheNewGroupWorks();
   }
 
-  @Test
+  @InBothGroups
   void soHasOneThatHasLongLookedStopped() {
     start(5);
-    cutOff(p, s1);
+    cutOff(andS3(p, s1));
     cluster.runFor(SEVERAL_TERMS);
 
     recoverWithout(s2);
@@ -105,14 +105,14 @@ class LeaseTest extends GroupOfThreeScenario {
     assertOnlyTheNewGroupWorks();
   }
 
-  @Test
+  @InBothGroups
   void aWriteWhoseAcknowledgementOutlastsTheLeaseIsNotCommitted() {
     start(5);
-    cutOff(p, s1);
+    cutOff(andS3(p, s1));
     var late = hold(sentTo(p).and(carrying(Ack.class)));
     Pending write = log("late");
     cluster.runFor(ofSeconds(2));
-    recoverWithout(s2, p, s1);
+    recoverWithout(s2, andS3(p, s1));
 
     late.lift();
     cluster.runFor(ofSeconds(1));
@@ -121,14 +121,14 @@ class LeaseTest extends GroupOfThreeScenario {
     assertOnlyTheNewGroupWorks();
   }
 
-  @Test
+  @InBothGroups
   void aCoordinatorWithoutAQuorumRenewsNothing() {
     start(5);
     cluster.coordinator().impose(Fate.NO_QUORUM, call -> call.node().equals(p.name()));
-    cutOff(p, s1);
+    cutOff(andS3(p, s1));
     cluster.runFor(ofSeconds(2));
 
-    recoverWithout(s2, p, s1);
+    recoverWithout(s2, andS3(p, s1));
 
     assertOnlyTheNewGroupWorks();
   }
@@ -149,7 +149,7 @@ class LeaseTest extends GroupOfThreeScenario {
     assertOnlyTheNewGroupWorks();
   }
 
-  @Test
+  @InBothGroups
   void answersThatWaitWhileThePrimarySleepsRenewNothing() {
     start(5);
     var standbys = hold(carrying(Confirmed.class));
@@ -157,13 +157,13 @@ class LeaseTest extends GroupOfThreeScenario {
     var noTakeover = reserveRecordFor(p);
     cluster.await("both have answered", () -> standbys.caught() > 1 && coordinator.caught() > 0);
     long asleepNanos = world.nanos();
-    List.of(p, s1).forEach(Machine::pause);
+    List.of(andS3(p, s1)).forEach(Machine::pause);
     standbys.lift();
     coordinator.lift();
     cluster.runFor(A_WHILE);
-    cutOff(p, s1);
+    cutOff(andS3(p, s1));
     noTakeover.lift();
-    recoverWithout(s2, p, s1);
+    recoverWithout(s2, andS3(p, s1));
 
     p.loop().resumeAfterSleep(Duration.ofNanos(world.nanos() - asleepNanos));
     s1.resume();
@@ -171,29 +171,29 @@ class LeaseTest extends GroupOfThreeScenario {
     assertOnlyTheNewGroupWorks();
   }
 
-  @Test
+  @InBothGroups
   void replicasCannotPassAWholeGroupWhateverTheOperatorGivesUp() {
     start(5);
-    cutOff(p, s1, s2);
+    cutOff(andS3(p, s1, s2));
 
     assertTheGroupIsNotPassedBy(r);
   }
 
-  @Test
+  @InBothGroups
   void norCanACopyOfAStandbyAtAnotherAddress() {
     startTheFirst(4, 5);
     Machine copy = cluster.machine("n5");
     copy.becomeCopyOf(s2);
-    cutOff(p, s1, s2);
+    cutOff(andS3(p, s1, s2));
     boot(copy);
 
     assertTheGroupIsNotPassedBy(r);
   }
 
-  @Test
+  @InBothGroups
   void aRecoveryFailsIfItsOnlyMemberIsEmptiedBeforeItIsFenced() {
     start(5);
-    cutOff(p, s1);
+    cutOff(andS3(p, s1));
     cluster.runFor(SEVERAL_TERMS);
     var unheard = drop(Cluster.sentBy(s2).and(carrying(Fenced.class)));
     var recovery = r.call(Service::forceRecovery);
@@ -231,7 +231,7 @@ class LeaseTest extends GroupOfThreeScenario {
     assertOnlyTheNewGroupWorks();
   }
 
-  @Test
+  @InBothGroups
   void nobodyWaitsForTheLeaseOfAPrimaryThatAnswers() {
     start(4);
     List.of(p, s1, s2).forEach(Machine::kill);

@@ -15,7 +15,7 @@ import tessera.store.id.Token;
 
 /** The coordinators have lost their data, and {@code init --cluster-id} has been run. */
 class LostRecordTest extends GroupOfThreeScenario {
-  @Test
+  @InBothGroups
   void emptyNodesBeginNoHistoryAndTheSurvivorsIsKept() {
     start(3);
     Token w = cluster.save(W).token();
@@ -36,7 +36,7 @@ class LostRecordTest extends GroupOfThreeScenario {
     assertThat(refusalOf(p, after(w))).isEmpty();
   }
 
-  @Test
+  @InBothGroups
   void norDoTheyAfterAnEarlierReleasesInit() {
     start(3);
     cluster.save(W);
@@ -53,7 +53,7 @@ class LostRecordTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void nodesWithDataTakeAnEarlierInitForThisReleases() {
     start(3);
     cluster.save(W);
@@ -64,14 +64,14 @@ class LostRecordTest extends GroupOfThreeScenario {
 
     boot(s2);
     cluster.runFor(A_WHILE);
-    boot(p, s1);
+    boot(andS3(p, s1));
     assertNobodyLeads();
 
     goOnAsANewCluster(p);
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aStaleNodeDoesNotWriteItsRecordOverThatOfAnEarlierInit() {
     start(4);
     Machine stale = p;
@@ -94,12 +94,12 @@ class LostRecordTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void anOldPrimaryThatRestartsAndEmptyNodesReuseNoEpochOfItsSuccessor() {
     loseTheSuccessors(/* restarted= */ true);
   }
 
-  @Test
+  @InBothGroups
   void anOldPrimaryThatRunsOnAndEmptyNodesReuseNoEpochOfItsSuccessor() {
     loseTheSuccessors(/* restarted= */ false);
   }
@@ -110,7 +110,7 @@ class LostRecordTest extends GroupOfThreeScenario {
     cutFromCoordinator(p);
     cluster.awaitPrimaryOtherThan(p);
     Token lost = cluster.save(W).token();
-    List.of(s1, s2).forEach(Machine::wipe);
+    List.of(andS3(s1, s2)).forEach(Machine::wipe);
     cluster.coordinator().loseAll();
     if (restarted) {
       p.restart();
@@ -118,9 +118,9 @@ class LostRecordTest extends GroupOfThreeScenario {
     cluster.runFor(ofSeconds(1));
     cluster.heal();
 
-    boot(s1, s2);
+    boot(andS3(s1, s2));
     assertNobodyLeads();
-    assertThat(waitingFor(p)).containsExactlyInAnyOrder(s1.name(), s2.name());
+    assertThat(waitingFor(p)).map(cluster::machine).containsExactlyInAnyOrder(andS3(s1, s2));
 
     goOnAsANewCluster(p);
     assertRecoversWith("first");
@@ -128,7 +128,7 @@ class LostRecordTest extends GroupOfThreeScenario {
     assertThat(refusalOf(p, after(lost))).contains(Code.WRITE_LOST);
   }
 
-  @Test
+  @InBothGroups
   void aRecoveryThatNoNodeRemembersSharesNoTokenWithTheNextHistory() {
     Token lost = replaceTheGroupAndLoseTheRecord(Machine::kill);
     List.of(s2, r).forEach(Machine::wipe);
@@ -142,7 +142,7 @@ class LostRecordTest extends GroupOfThreeScenario {
     assertThat(refusalOf(p, after(lost))).contains(Code.WRITE_LOST);
   }
 
-  @Test
+  @InBothGroups
   void aPrimaryUnderItsLeaseWritesTheRecordAgainWithoutOneStandby() {
     start(3);
     var before = roster();
@@ -155,7 +155,7 @@ class LostRecordTest extends GroupOfThreeScenario {
     assertThat(roster().epoch()).isEqualTo(before.epoch());
   }
 
-  @Test
+  @InBothGroups
   void aWorkingPrimaryWritesTheRecordAgainAndStays() {
     start(4);
     var before = roster();
@@ -168,7 +168,7 @@ class LostRecordTest extends GroupOfThreeScenario {
     assertThat(roster()).isEqualTo(before);
   }
 
-  @Test
+  @InBothGroups
   void aWholeGroupThatRestartsWithItsDisksGoesOnByItself() {
     start(3);
     Token w = cluster.save(W).token();
@@ -197,20 +197,20 @@ class LostRecordTest extends GroupOfThreeScenario {
     assertOnlyANewClusterCanGoOn(p);
   }
 
-  @Test
+  @InBothGroups
   void aGroupThatARecoveryHasReplacedWaitsForTheNodeThatItWentOnFrom() {
     replaceTheGroupAndLoseTheRecord(Machine::kill);
 
-    boot(p, s1);
+    boot(andS3(p, s1));
 
     assertOnlyTheLaterGroupGoesOn();
   }
 
-  @Test
+  @InBothGroups
   void soDoesOneThatHasOnlyStoodStill() {
     replaceTheGroupAndLoseTheRecord(Machine::pause);
 
-    List.of(p, s1).forEach(Machine::resume);
+    List.of(andS3(p, s1)).forEach(Machine::resume);
 
     assertOnlyTheLaterGroupGoesOn();
   }
@@ -222,12 +222,12 @@ class LostRecordTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void itStillWaitsIfThatNodeIsBackWithoutItsData() {
     replaceTheGroupAndLoseTheRecord(Machine::kill);
     s2.wipe();
 
-    boot(p, s1, s2);
+    boot(andS3(p, s1, s2));
     assertNobodyLeads();
 
     boot(r);
@@ -236,14 +236,14 @@ class LostRecordTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aGroupWithAnEmptiedStandbyLosesNothingByRecovering() {
     start(3);
     Token w = cluster.save(W).token();
     cluster.machines().forEach(Machine::kill);
     s2.wipe();
     cluster.coordinator().loseAll();
-    boot(p, s1, s2);
+    boot(andS3(p, s1, s2));
     assertNobodyLeads();
     assertThat(waitingFor(p)).containsExactly(s2.name());
 
@@ -253,17 +253,17 @@ class LostRecordTest extends GroupOfThreeScenario {
     assertThat(refusalOf(s2, after(w))).isEmpty();
   }
 
-  @Test
+  @InBothGroups
   void aNodeOutsideTheGroupIsNotWaitedFor() {
     start(4);
     cluster.save(W);
     cluster.machines().forEach(Machine::kill);
     cluster.coordinator().loseAll();
 
-    boot(p, s1, s2);
+    boot(andS3(p, s1, s2));
 
     cluster.awaitHealthy();
-    assertThat(List.of(p, s1, s2)).allMatch(each -> cluster.holds(each, W));
+    assertThat(List.of(andS3(p, s1, s2))).allMatch(each -> cluster.holds(each, W));
   }
 
   /**
@@ -271,10 +271,10 @@ class LostRecordTest extends GroupOfThreeScenario {
    */
   private Token replaceTheGroupAndLoseTheRecord(Consumer<Machine> halt) {
     start(4);
-    List.of(p, s1).forEach(halt);
-    drop(Cluster.around(p, s1));
+    List.of(andS3(p, s1)).forEach(halt);
+    drop(Cluster.around(andS3(p, s1)));
     cluster.runFor(A_WHILE);
-    recoverWithout(s2, p, s1);
+    recoverWithout(s2, andS3(p, s1));
     Token w = cluster.save(W).token();
     List.of(s2, r).forEach(Machine::kill);
     cluster.coordinator().loseAll();

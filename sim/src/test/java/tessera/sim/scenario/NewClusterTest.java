@@ -30,24 +30,24 @@ class NewClusterTest extends GroupOfThreeScenario {
   private Token kept;
   private Token lost;
 
-  @Test
+  @InBothGroups
   void anUnseenGroupKeepsItsWritesAndItsSeqs() {
     cutOffTheGroup(4);
     found(r, s2);
     Token own = saveUpTo(lost);
     cluster.heal();
     cluster.runFor(A_WHILE);
-    List.of(p, s1).forEach(Machine::restart);
+    List.of(andS3(p, s1)).forEach(Machine::restart);
     cluster.runFor(A_WHILE);
 
     assertThat(own.clusterId()).isNotEqualTo(lost.clusterId());
-    assertThat(List.of(p, s1))
+    assertThat(List.of(andS3(p, s1)))
         .as("the old cluster")
         .allMatch(each -> each.store().clusterId() == lost.clusterId() && cluster.holds(each, W));
     assertThat(List.of(s2, r)).noneMatch(each -> cluster.holds(each, W));
   }
 
-  @Test
+  @InBothGroups
   void theTwoClustersUseOneSeqUnderTwoIds() {
     cutOffTheGroup(4);
     cluster.checkOnlySeqs();
@@ -57,13 +57,13 @@ class NewClusterTest extends GroupOfThreeScenario {
     assertThat(refusalOf(p, exactly(own))).contains(Code.INVALID_REQUEST);
   }
 
-  @Test
+  @InBothGroups
   void aPlainRecoveryKeepsTheIdAndBareSeqsButReusesNone() {
     cutOffTheGroup(4);
-    List.of(p, s1).forEach(Machine::kill);
+    List.of(andS3(p, s1)).forEach(Machine::kill);
     cluster.checkOnlySeqs();
     cluster.runFor(ofSeconds(2));
-    cluster.await(s2.call(service -> service.forceRecovery(Set.of(p.name(), s1.name()))));
+    recoverWithout(s2, andS3(p, s1));
     Token own = saveUpTo(lost);
     assertThat(own.clusterId()).isEqualTo(lost.clusterId());
     assertThat(refusalOf(r, at(own))).isEmpty();
@@ -71,7 +71,7 @@ class NewClusterTest extends GroupOfThreeScenario {
     assertVerdicts(r);
   }
 
-  @Test
+  @InBothGroups
   void anAncestorsTokensWorkUpToTheSeqThatWasInherited() {
     cutOffTheGroup(4);
     found(r, s2);
@@ -105,7 +105,7 @@ class NewClusterTest extends GroupOfThreeScenario {
     assertVerdicts(r);
   }
 
-  @Test
+  @InBothGroups
   void aBareSeqIsRefusedOnceItCouldBeAnAncestors() {
     cutOffTheGroup(4);
     assertThat(refusalOf(p, at(lost))).isEmpty();
@@ -116,7 +116,7 @@ class NewClusterTest extends GroupOfThreeScenario {
     assertThat(refusalOf(r, exactly(own))).isEmpty();
   }
 
-  @Test
+  @InBothGroups
   void anInheritedKeyAppliesNothingAndALostOneAppliesAgain() {
     cutOffTheGroup(4);
     found(r, s2);
@@ -163,7 +163,7 @@ class NewClusterTest extends GroupOfThreeScenario {
     assertVerdicts(empty);
   }
 
-  @Test
+  @InBothGroups
   void aNodeThatIsNotNamedStaysOut() {
     cutOffTheGroup(5);
     Machine other = cluster.replicas().getLast();
@@ -174,7 +174,7 @@ class NewClusterTest extends GroupOfThreeScenario {
     assertRefused(ask(Set.of(), other, r), "its coordinators hold cluster");
   }
 
-  @Test
+  @InBothGroups
   void aNamedNodeThatHasSinceTakenTheOldClustersWritesStaysWithThem() {
     // With long pins it takes them as records, and so keeps its disk id.
     cutOffTheGroup(Layout.of(5).with(Limits.DEFAULT));
@@ -191,7 +191,7 @@ class NewClusterTest extends GroupOfThreeScenario {
     assertThat(cluster.holds(late, W)).isTrue();
   }
 
-  @Test
+  @InBothGroups
   void theNewClusterWaitsForTheBestLogThoughItsNodeDiesBeforeItHears() {
     Machine other = leaveTheBestLogOnS2();
     var _ = foundAndKill(s2, r, other);
@@ -205,7 +205,7 @@ class NewClusterTest extends GroupOfThreeScenario {
     assertThat(refusalOf(r, after(lost))).isEmpty();
   }
 
-  @Test
+  @InBothGroups
   void ifItNeverReturnsTheCommandIsRepeatedAndTheFirstClustersTokensStillWork() {
     Machine other = leaveTheBestLogOnS2();
     assertRefused(foundAndKill(s2, r, other), "goes on once " + s2.name());
@@ -218,7 +218,7 @@ class NewClusterTest extends GroupOfThreeScenario {
     assertVerdicts(r);
   }
 
-  @Test
+  @InBothGroups
   void theFirstClustersTokensWorkThoughTheRecordIsLostBeforeAnyLogNamesIt() {
     Machine other = leaveTheBestLogOnS2();
     assertRefused(foundAndKill(s2, r, other), "goes on once " + s2.name());
@@ -232,7 +232,7 @@ class NewClusterTest extends GroupOfThreeScenario {
     assertVerdicts(r);
   }
 
-  @Test
+  @InBothGroups
   void aFoundingWhoseNodesAllLosePowerGoesOnWhenTheyStart() {
     cutOffTheGroup(4);
     var unanswered = impose(Fate.UNANSWERED, Kind.COMPARE_AND_SET, r);
@@ -246,7 +246,7 @@ class NewClusterTest extends GroupOfThreeScenario {
     assertVerdicts(r);
   }
 
-  @Test
+  @InBothGroups
   void itIsRefusedUnlessItIsNeededAndKeepsTheBestLog() {
     Machine other = leaveTheBestLogOnS2();
     assertRefused(ask(Set.of(), r), "--nodes ");
@@ -262,7 +262,7 @@ class NewClusterTest extends GroupOfThreeScenario {
     assertRefused(ask(Set.of(), r, other), "not waiting");
   }
 
-  @Test
+  @InBothGroups
   void emptyNodesFoundOneOnlyIfTheCatalogueIsGivenUp() {
     cutOffTheGroup(4);
     List.of(r, s2).forEach(Machine::wipe);
@@ -275,7 +275,7 @@ class NewClusterTest extends GroupOfThreeScenario {
     assertThat(refusalOf(r, after(kept))).contains(Code.WRITE_LOST);
   }
 
-  @Test
+  @InBothGroups
   void aDamagedLastLogIsSalvagedOnceItsLostPieceIsNamed() {
     start(3);
     cluster.leaveFaultModel();
@@ -311,8 +311,8 @@ class NewClusterTest extends GroupOfThreeScenario {
     start(layout);
     kept = cluster.save("kept").token();
     cluster.awaitHealthy();
-    drop(around(p, s1));
-    cutFromCoordinator(p, s1);
+    drop(around(andS3(p, s1)));
+    cutFromCoordinator(andS3(p, s1));
     lost = cluster.save(W).token();
     // A restarted node knows a record to be committed only from the next.
     cluster.save("next");
@@ -327,7 +327,7 @@ class NewClusterTest extends GroupOfThreeScenario {
     List.of(r, other).forEach(Machine::kill);
     lost = cluster.save(W).token();
     cluster.awaitHealthy();
-    List.of(p, s1).forEach(Machine::kill);
+    List.of(andS3(p, s1)).forEach(Machine::kill);
     drop(logTo(r, other).and(packet -> packet.envelope().clusterId() == kept.clusterId()));
     boot(r, other);
     return other;

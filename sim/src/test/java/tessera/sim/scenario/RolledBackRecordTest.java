@@ -4,7 +4,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Roster;
@@ -12,7 +11,7 @@ import tessera.sim.cluster.Machine;
 
 /** The coordinators have come back with an old copy of their directories. */
 class RolledBackRecordTest extends GroupOfThreeScenario {
-  @Test
+  @InBothGroups
   void aStaleNodeBesideEmptyOnesDoesNotRepairIt() {
     start(4);
     Versioned earlier = cluster.coordinator().current();
@@ -38,7 +37,7 @@ class RolledBackRecordTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aWorkingPrimaryRepairsIt() {
     Roster latest = rollBackTheRecordBehindATakeover();
     cluster.runFor(A_WHILE);
@@ -47,7 +46,7 @@ class RolledBackRecordTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void standbysDoNotRepairItWithoutTheirPrimary() {
     rollBackTheRecordBehindATakeover();
     s1.cutPower();
@@ -58,11 +57,11 @@ class RolledBackRecordTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void itIsRepairedThoughItHasGoneBackPastAForcedRecovery() {
     start(5);
     Versioned earlier = cluster.coordinator().current();
-    List.of(p, s1).forEach(Machine::kill);
+    List.of(andS3(p, s1)).forEach(Machine::kill);
     cluster.runFor(A_WHILE);
     recoverWithout(s2);
     cluster.save(W);

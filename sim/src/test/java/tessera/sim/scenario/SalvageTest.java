@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.Service;
@@ -43,7 +42,7 @@ class SalvageTest extends GroupOfThreeScenario {
   private long listings;
   private Token last;
 
-  @Test
+  @InBothGroups
   void aSegmentThatIsMissingEverywhereCostsOnlyItsOwnListings() {
     load();
     String lost = files.getLast().name();
@@ -62,7 +61,7 @@ class SalvageTest extends GroupOfThreeScenario {
     assertRecoversWith("next");
   }
 
-  @Test
+  @InBothGroups
   void aRepeatOfAnEarlierBatchGetsNoTokenThatVouchesForIt() {
     load();
     Token first = saveUnderOneKey();
@@ -86,7 +85,7 @@ class SalvageTest extends GroupOfThreeScenario {
     return ((WriteOutcome.Saved) outcome).token();
   }
 
-  @Test
+  @InBothGroups
   void soDoesOneThatRotsUnderRunningNodesAndHasBeenChangedSince() {
     load();
     String lost = files.getFirst().name();
@@ -118,7 +117,7 @@ class SalvageTest extends GroupOfThreeScenario {
     assertThat(cluster.holds(s2, W)).isTrue();
   }
 
-  @Test
+  @InBothGroups
   void aSecondFileThatAPeerHasIsNotGivenUp() {
     load();
     String lost = files.getFirst().name();
@@ -132,7 +131,7 @@ class SalvageTest extends GroupOfThreeScenario {
     assertListings(listings - files.getFirst().listings());
   }
 
-  @Test
+  @InBothGroups
   void anEmptyNodeIsNotPreferredToTheOnlySurvivorThoughThatIsDamaged() {
     load();
     String lost = files.getLast().name();
@@ -147,7 +146,7 @@ class SalvageTest extends GroupOfThreeScenario {
     assertListings(listings - files.getLast().listings());
   }
 
-  @Test
+  @InBothGroups
   void aSalvageThatFindsNoStandbyCostsTheReturningNodesNothing() {
     load();
     String lost = files.getLast().name();
@@ -161,13 +160,13 @@ class SalvageTest extends GroupOfThreeScenario {
     s2.kill();
     assertThatExceptionOfType(Refusal.class).isThrownBy(() -> cluster.await(answer));
 
-    boot(p, s2);
+    boot(andS3(p, s2));
     assertListings(listings);
     assertThat(cluster.machines())
         .allSatisfy(each -> assertThat(refusalOf(each, after(last))).isEmpty());
   }
 
-  @Test
+  @InBothGroups
   void aDamagedNodeThatReturnsAfterAFailedRecoveryKeepsItsLog() {
     start(3);
     var nearlyEmpty = s1.backup();
@@ -196,7 +195,7 @@ class SalvageTest extends GroupOfThreeScenario {
     assertListings(listings - files.getLast().listings());
   }
 
-  @Test
+  @InBothGroups
   void aFailedSalvageIsUndoneSoThatANodeWhichReturnsCanSupplyThePiece() {
     var answer = beginSalvage();
     r.kill();
@@ -205,7 +204,7 @@ class SalvageTest extends GroupOfThreeScenario {
     assertNothingIsLostOnceS2Returns();
   }
 
-  @Test
+  @InBothGroups
   void soIsOneWhoseNodeLosesPower() {
     var _ = beginSalvage();
     s1.cutPower();
@@ -214,7 +213,7 @@ class SalvageTest extends GroupOfThreeScenario {
     assertNothingIsLostOnceS2Returns();
   }
 
-  @Test
+  @InBothGroups
   void soIsOneDuringWhichANodeWithDataReturns() {
     var answer = beginSalvage();
     drop(logTo(r, s2));
@@ -231,7 +230,7 @@ class SalvageTest extends GroupOfThreeScenario {
     assertNothingIsLostOnceS2Returns();
   }
 
-  @Test
+  @InBothGroups
   void theSecondNodeOfAFailedSalvageGetsItsOwnLogBack() {
     var _ = beginSalvage();
     LogId own = r.store().last();
@@ -246,7 +245,7 @@ class SalvageTest extends GroupOfThreeScenario {
     assertThat(r.store().diskId()).isEqualTo(diskId);
   }
 
-  @Test
+  @InBothGroups
   void aSalvageThatHasSucceededOutlivesAPowerCutAtOnce() {
     var answer = beginSalvage();
     cluster.await(answer);
@@ -305,7 +304,7 @@ class SalvageTest extends GroupOfThreeScenario {
         .collect(Collectors.toSet());
   }
 
-  @Test
+  @InBothGroups
   void aDamagedSecondNodeMakesWayThoughItRestartsDuringTheRecovery() {
     start(Layout.of(3));
     cluster.leaveFaultModel();
@@ -358,7 +357,7 @@ class SalvageTest extends GroupOfThreeScenario {
     assertThat(refusalOf(s2, after(last))).isEmpty();
   }
 
-  @Test
+  @InBothGroups
   void emptyNodesGoOnOnlyIfTheCatalogueIsGivenUp() {
     load();
     cluster.machines().forEach(Machine::kill);
@@ -375,7 +374,7 @@ class SalvageTest extends GroupOfThreeScenario {
     assertListings(0);
   }
 
-  @Test
+  @InBothGroups
   void aBackupsFileRepairsEveryNodeUnderTheNameThatItHasThere() {
     load();
     Blob lost = p.store().largeBlobs().getFirst();
@@ -395,7 +394,7 @@ class SalvageTest extends GroupOfThreeScenario {
     assertThat(s1.disk().list()).doesNotContain(inBackup);
   }
 
-  @Test
+  @InBothGroups
   void aClaimOfWhichNoRunningNodeHasHeardIsNoReasonToRefuse() {
     load();
     String lost = files.getLast().name();

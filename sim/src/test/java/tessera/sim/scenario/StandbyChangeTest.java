@@ -26,7 +26,7 @@ import tessera.store.write.WriteOutcome.Saved;
 
 /** However the group changes, every committed record is on the primary and on a listed standby. */
 class StandbyChangeTest extends GroupOfThreeScenario {
-  @Test
+  @InBothGroups
   void fullNodesThatReachANewPrimaryFirstGiveWayToOneWithRoom() {
     start(5);
     List<Machine> full = cluster.replicas();
@@ -42,7 +42,7 @@ class StandbyChangeTest extends GroupOfThreeScenario {
     assertThat(cluster.await(cluster.put(cluster.primary(), W))).isInstanceOf(Saved.class);
   }
 
-  @Test
+  @InBothGroups
   void aNewStandbyDoesNotCountBeforeItIsListed() {
     start(4);
     var doomed = imposeOnListing(Fate.HELD, p);
@@ -96,7 +96,7 @@ class StandbyChangeTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aStandbyWhoseDropIsInDoubtCommitsNothing() {
     start(4);
     dropUnknowingly(s1);
@@ -109,7 +109,7 @@ class StandbyChangeTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aStandbyWhoseDropIsInDoubtKeepsNoDeposedPrimaryFresh() {
     start(4);
     dropUnknowingly(s1);

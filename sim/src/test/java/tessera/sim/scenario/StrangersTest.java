@@ -55,7 +55,7 @@ class StrangersTest extends GroupOfThreeScenario {
     assertThat(List.of(p, s1, s2)).allMatch(each -> each.isServing() && cluster.holds(each, W));
   }
 
-  @Test
+  @InBothGroups
   void aLeapThatTheCoordinatorsDoNotKnowDeposesNobody() {
     start(4);
     Roster before = roster();
@@ -70,7 +70,7 @@ class StrangersTest extends GroupOfThreeScenario {
     assertThat(cluster.machines()).as("nodes that serve").allMatch(Machine::isServing);
   }
 
-  @Test
+  @InBothGroups
   void aTokenOfAHistoryWithALaterEpochIsReportedAsLost() {
     start(4);
     long restored = p.loop().wallMillis();

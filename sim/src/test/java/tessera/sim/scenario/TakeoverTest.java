@@ -51,7 +51,7 @@ class TakeoverTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aNodeThatHearsNoPrimaryDefersToThoseThatDo() {
     start(3);
     Epoch epoch = roster().epoch();
@@ -63,7 +63,7 @@ class TakeoverTest extends GroupOfThreeScenario {
     assertThat(roster().epoch()).as("the epoch, under a working primary").isEqualTo(epoch);
   }
 
-  @Test
+  @InBothGroups
   void aNodeThatIsCutOffClaimsNothing() {
     start(3);
     Epoch epoch = roster().epoch();
@@ -75,7 +75,7 @@ class TakeoverTest extends GroupOfThreeScenario {
     assertThat(roster().epoch()).as("the epoch, under a working primary").isEqualTo(epoch);
   }
 
-  @Test
+  @InBothGroups
   void ofTwoCandidatesToOneEpochOnlyTheNamedOneGoesOn() {
     start(4);
     cluster.save(W);
@@ -97,7 +97,7 @@ class TakeoverTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aCandidateThatMissesItsAnswerFindsItsClaimAndGoesOn() {
     start(3);
     p.cutPower();
@@ -124,7 +124,7 @@ class TakeoverTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aFencedStandbyIgnoresTheOldPrimary() {
     start(4);
     cutFromCoordinator(p, s1);
@@ -145,7 +145,7 @@ class TakeoverTest extends GroupOfThreeScenario {
     assertRecoversWithout(W);
   }
 
-  @Test
+  @InBothGroups
   void aStandbyFencedDuringASyncAcknowledgesNothingThatItsAnswerLeftOut() {
     start(4);
     cutFromCoordinator(p);
@@ -216,7 +216,7 @@ class TakeoverTest extends GroupOfThreeScenario {
     assertRecoversWithout("abandoned0");
   }
 
-  @Test
+  @InBothGroups
   void aDeposedPrimaryDropsItsUncommittedTail() {
     start(3);
     cutFromCoordinator(p);
@@ -286,7 +286,7 @@ class TakeoverTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aFirstGroupIsListedOnlyOnceItsPrimaryHasSyncedTheLog() {
     start(3);
     p.cutPower();
@@ -300,7 +300,7 @@ class TakeoverTest extends GroupOfThreeScenario {
     assertRecoversWith("first");
   }
 
-  @Test
+  @InBothGroups
   void aCandidateCommitsNothingBeforeItsGroupIsListed() {
     start(4);
     drop(logTo(s2, r).and(sentBy(p)).or(sentTo(p).and(carrying(Ack.class))));
@@ -318,7 +318,7 @@ class TakeoverTest extends GroupOfThreeScenario {
     assertRecoversWith(W);
   }
 
-  @Test
+  @InBothGroups
   void aCandidateThatFencesBothStandbysAndDiesIsSuperseded() {
     start(4);
     Epoch first = roster().epoch();
