@@ -27,8 +27,10 @@ The further bytes are the merges that had been put off. This does nothing for a 
 
 **Problem.** A write that follows 150 ms of silence [waits one and a half round trips](bug-late-on-far-link.md). The kernel's smoothed round trip counts the client's delayed acknowledgements, and reads 16 ms on loopback. So 7 to 82% of requests waited 24 ms.
 
-The least round trip has no such error, but leaves out queues, so a late request on a congested far link could be applied again. The wait now takes the smoothed figure, up to eight times the least.
+The least round trip has no such error, but leaves out queues, so a late request on a congested far link could be applied again. `d56e93f9` took the smoothed figure, up to eight times the least.
 A link of 20 ms is then treated as before until its queues add 140 ms. A near link whose queues add more than seven times its round trip is covered only by the fixed 2 ms. No test with a delaying link was run again.
+
+**It was taken out.** On such a link a late put could bring back a deleted listing, and the two figures cannot tell a queue from a delayed acknowledgement. So a write after a silence still waits.
 
 ## Single writes through other nodes
 

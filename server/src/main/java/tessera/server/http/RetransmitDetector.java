@@ -26,7 +26,7 @@ final class RetransmitDetector extends ChannelInboundHandlerAdapter {
       return Duration.ZERO;
     }
     retransmits.wasSilent = false;
-    return TcpInfo.of(channel).retransmissionTrail();
+    return TcpInfo.of(channel).patience();
   }
 
   @Override

@@ -20,7 +20,7 @@ import java.nio.channels.SocketChannel;
 import java.time.Duration;
 
 /** Asks Linux about a connection, which the JDK has no call for. */
-record TcpInfo(Duration roundTrip, Duration leastRoundTrip, boolean hasPeerClosed) {
+record TcpInfo(Duration roundTrip, boolean hasPeerClosed) {
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
   private static final int IPPROTO_TCP = 6;
@@ -31,13 +31,7 @@ record TcpInfo(Duration roundTrip, Duration leastRoundTrip, boolean hasPeerClose
   /** Of {@code tcpi_rtt}, in microseconds, in {@code struct tcp_info}. */
   private static final int RTT_OFFSET = 68;
 
-  /** Of {@code tcpi_min_rtt}, which Linux leaves as 0 before 4.6. */
-  private static final int MIN_RTT_OFFSET = 148;
-
-  /** How many times longer than its least a round trip may be for queues on the way. */
-  private static final int MOST_QUEUEING = 8;
-
-  private static final TcpInfo UNKNOWN = new TcpInfo(Duration.ZERO, Duration.ZERO, false);
+  private static final TcpInfo UNKNOWN = new TcpInfo(Duration.ZERO, false);
   private static final MethodHandle DESCRIPTOR = findDescriptor();
   private static final MethodHandle GET_OPTION =
       Linker.nativeLinker()
@@ -55,14 +49,13 @@ record TcpInfo(Duration roundTrip, Duration leastRoundTrip, boolean hasPeerClose
     }
     try (Arena arena = Arena.ofConfined()) {
       int descriptor = (int) DESCRIPTOR.invokeExact(socketOf(channel));
-      MemorySegment info = arena.allocate(MIN_RTT_OFFSET + Integer.BYTES, Integer.BYTES);
+      MemorySegment info = arena.allocate(RTT_OFFSET + Integer.BYTES, Integer.BYTES);
       MemorySegment length = arena.allocateFrom(JAVA_INT, (int) info.byteSize());
       int failed = (int) GET_OPTION.invokeExact(descriptor, IPPROTO_TCP, TCP_INFO, info, length);
       return failed != 0
           ? UNKNOWN
           : new TcpInfo(
               Duration.of(info.get(JAVA_INT, RTT_OFFSET), MICROS),
-              Duration.of(Integer.toUnsignedLong(info.get(JAVA_INT, MIN_RTT_OFFSET)), MICROS),
               info.get(JAVA_BYTE, 0) != ESTABLISHED);
     } catch (Throwable impossible) {
       throw new IllegalStateException(impossible);
@@ -84,21 +77,7 @@ record TcpInfo(Duration roundTrip, Duration leastRoundTrip, boolean hasPeerClose
 
   /** How long to wait for what the peer's kernel sends in reply. */
   Duration patience() {
-    return ample(roundTrip);
-  }
-
-  /**
-   * How long to wait for what it sends next once a packet that it sent again is acknowledged. The
-   * smoothed round trip counts the peer's delayed acknowledgements, which play no part in that, and
-   * make it 15 ms on loopback.
-   */
-  Duration retransmissionTrail() {
-    Duration queued = leastRoundTrip.multipliedBy(MOST_QUEUEING);
-    return ample(queued.isPositive() && queued.compareTo(roundTrip) < 0 ? queued : roundTrip);
-  }
-
-  private static Duration ample(Duration trip) {
-    Duration ample = trip.multipliedBy(3).dividedBy(2);
+    Duration ample = roundTrip.multipliedBy(3).dividedBy(2);
     return ample.compareTo(LONGEST_WAIT) < 0 ? ample : LONGEST_WAIT;
   }
 

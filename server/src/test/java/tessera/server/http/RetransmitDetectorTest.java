@@ -1,6 +1,5 @@
 package tessera.server.http;
 
-import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -19,17 +18,6 @@ import org.junit.jupiter.api.condition.OS;
 
 class RetransmitDetectorTest {
   @Test
-  void theWaitCoversQueuesOnAFarLinkButNotDelayedAcknowledgementsOnANearOne() {
-    assertThat(trail(ofMillis(120), ofMillis(20))).isEqualTo(ofMillis(180));
-    assertThat(trail(ofMillis(16), Duration.ofNanos(100_000))).isLessThan(ofMillis(2));
-    assertThat(trail(ofMillis(16), Duration.ZERO)).isEqualTo(ofMillis(24));
-  }
-
-  private static Duration trail(Duration smoothed, Duration least) {
-    return new TcpInfo(smoothed, least, false).retransmissionTrail();
-  }
-
-  @Test
   @EnabledOnOs(OS.LINUX)
   void onlyWhatFollowsASilenceWaitsForARoundTrip() throws Exception {
     var loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
@@ -44,8 +32,6 @@ class RetransmitDetectorTest {
 
       assertThat(loops.submit(trail).get()).isPositive();
       assertThat(loops.submit(trail).get()).isZero();
-      TcpInfo afterHandshake = loops.submit(() -> TcpInfo.of(channel)).get();
-      assertThat(afterHandshake.leastRoundTrip()).isEqualTo(afterHandshake.roundTrip());
       Thread.sleep(Duration.ofMillis(200));
       channel.pipeline().fireChannelRead("a request");
       assertThat(loops.submit(trail).get()).isPositive();
