@@ -40,6 +40,7 @@ public final class SimulatedLoop implements Loop {
   private Runnable onPowerCut = this::end;
   private Runnable onFailedSync = this::end;
   private long jobNanos = 500_000;
+  private boolean hasSteadyMerges;
   private int jobs;
   private boolean stepping;
   private boolean paused;
@@ -97,13 +98,12 @@ public final class SimulatedLoop implements Loop {
   public <T> void offload(
       Lane lane, Callable<T> job, Consumer<T> done, Consumer<Exception> failed) {
     jobs++;
-    long usualNanos = lane == Lane.MERGE || lane == Lane.MAINTENANCE ? 20 * jobNanos : jobNanos;
     Runnable work =
         () -> {
           Runnable callback = Loop.callbackAfter(job, done, failed);
-          world.afterNanos(dice.latencyNanos(usualNanos), () -> execute(() -> finish(callback)));
+          world.afterNanos(drawNanos(lane), () -> execute(() -> finish(callback)));
         };
-    world.afterNanos(dice.latencyNanos(usualNanos), () -> work(lane, work));
+    world.afterNanos(drawNanos(lane), () -> work(lane, work));
   }
 
   /** Some processes load every segment, some a few, and some none. */
@@ -157,6 +157,17 @@ public final class SimulatedLoop implements Loop {
   /** Sets the usual time of a job. Merges and maintenance take twenty times as long. */
   public void setJobTime(Duration usual) {
     jobNanos = usual.toNanos();
+  }
+
+  /** Merges keep their usual times, but no odd one takes far longer. */
+  public void steadyMerges() {
+    hasSteadyMerges = true;
+  }
+
+  private long drawNanos(Lane lane) {
+    long usualNanos = lane == Lane.MERGE || lane == Lane.MAINTENANCE ? 20 * jobNanos : jobNanos;
+    long nanos = dice.latencyNanos(usualNanos);
+    return hasSteadyMerges && lane == Lane.MERGE ? Math.min(nanos, 2 * usualNanos) : nanos;
   }
 
   /** Keeps one lane's jobs from starting, as a hung disk would. */

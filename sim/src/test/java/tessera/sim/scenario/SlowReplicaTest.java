@@ -58,13 +58,15 @@ class SlowReplicaTest extends Scenario {
   }
 
   private void assertCostLittle(List<Machine> slow, Consumer<Machine> slowing) {
+    // A few long merges pile up a third more segments, with or without a slow replica.
+    p.loop().steadyMerges();
     flood(ofSeconds(4));
     double usualSegments = flood(ofSeconds(6)).getAverage();
 
     slow.forEach(slowing);
     double segments = flood(ofSeconds(10)).getAverage();
 
-    assertThat(segments).as("segments").isLessThan(1.25 * usualSegments);
+    assertThat(segments).as("segments").isLessThan(1.1 * usualSegments);
     assertThat(outcomes).allMatch(Saved.class::isInstance);
     assertThat(cluster.machines())
         .filteredOn(machine -> !slow.contains(machine))
