@@ -82,3 +82,63 @@ or if record 3 was, since its frame is then mended. The commit's test has no log
 | `4394b85c`, `2a638526`, `8eceb298`, `9f166ad3`, `d7611088` | Nothing is eased. |
 | `e36b224c` | Accepted. This release is held to its own rules, and the count of cursors is stricter. It checks less in two ways. A node of 0.3.0 may answer by either release's rules, as may the Java client until the last node is upgraded. A cursor with a synonym may be refused across releases for any unfinished query, or one with under 10 exact matches, which is wider than the manual says. |
 | `71c24498` | Accepted. The old check refused right answers. A full first page by relevance now fixes only the order of `rank`, and the least total under `most` is lower. Such pages count as checked in part, whose limit is still 1 in 50. New tests plant eight wrong pages. |
+
+## Groups of four and partitions
+
+A model that wrote none of the changes from `1c308203` to `f44cbf37` read those to existing tests, invariants, weakenings, the oracle and the benchmark's checks.
+It wrote the replacements in this section, so its word is no review of them.
+
+### Two old standbys lost a saved write
+
+`twoOldStandbysLoseNothing` had been kept at two standbys, and `FaultModel` no longer drew its fault. With three standbys the same script lost the write. Both holders came back with old disks, counted as
+evidence for their commit set, and took over while the primary, which had the write, was only off. The manual listed this as a limit, but 0.3.0 survives it.
+
+| two restarted members are evidence | two old standbys | after a power cut of the group |
+| --- | --- | --- |
+| Always | can lose a write | any one member may stay away |
+| **If one is the primary** (chosen) | lose nothing | any one standby may |
+| Never | lose nothing | all four must answer |
+
+The second is nowhere worse than a group of three, role for role. An old primary beside an old standby can lose a write, as before, and one more node is now a standby.
+Standbys cannot tell that their disks are old, so `afterAPowerCutOneMemberNeedNotReturn` contradicted the older test. It became two: one without a standby, and one in which the standbys wait for the primary
+and lose nothing when it is given up. `FaultModel` again allows any standbys' disks beside an intact primary, and 1,000 seeds passed.
+
+### `SlowReplicaTest` was wrong
+
+It failed with a ratio of 1.37 against a limit of 1.25, and the primary's jobs had then been made ten times faster. The first guess, that a slow plain replica now holds merges at the gate, was wrong.
+
+| run, with the old job times | segments, against the six seconds before |
+| --- | --- |
+| Seed 1, two slow or busy plain replicas | 1.04, 0.99 |
+| Seed 1, a slow standby and a leaf. Six of the primary's merge delays drew 567 to 997 ms. | 1.37 |
+| Seed 1, **no slow node**, and the long delays of that run replayed | 1.34 |
+| Slow nodes and no long merge delays, nine runs on four seeds | 0.94 to 1.02 |
+
+The test has its usual job times again, and leaves out only the primary's long merge delays. Its limit is now 1.1.
+
+### The other verdicts
+
+| change | verdict |
+| --- | --- |
+| Twelve classes kept at two standbys | Eased: no script of theirs ran at the default. 107 of their 151 cases now run in both groups, and the third standby shares the fate of the first. Of the rest, about half never have four members, and the others script a pair throughout. |
+| The wait after a silence, capped at eight times the least round trip | It eased the guard against late requests, and was [taken out](feeds-front-door.md#the-wait-after-a-silence). |
+| `PinsExpire` | The old one was wrong: only a primary can log a reclaim. The new one also watches builders, and no longer excuses a primary that stands aside. Its two seeds were not run again. |
+| `RecordLoss`, `ForcedRecovery` | As strict. They differ only for a sealed group, whose witnesses are the members that the record would have listed. |
+| The endings that cut off a commit set | They need five nodes at the default, and their chances were raised. Accepted. |
+| One more node, or one more member lost, in scenarios and acceptance tests | As strict: it keeps the situation that the test is about. |
+| `CommitTest`, `LagIT` and `FoundBySimulationTest`, whose survivor loses the coordinators too | Changed with the behaviour, which new tests hold. |
+| `PinIT`, `ZonesTest`, `MixedCluster`, `RecoveryIT`, `Roles`, `rig.py` | No assertion is weaker. `rig.py` may begin before a third standby is listed. |
+| `OneStatePerSeq`, `ServesWithinLag`, `OneFloor`, `LostPieces` | The same with one partition. |
+| The edited weakenings | They follow the code, and keep their symptoms. The rule of `REPLACE_BOTH_STANDBYS_AT_ONCE` is gone, and its scenario catches the one in its place. |
+| `WordCountsTest`, deleted with its class | `NearMatchesTest` has its bound on reads, and compares the counts with a scan. |
+| `FaithfulValuesTest`, the oracle, `Comparison` | Stricter, or following a new rule exactly. The checker is unchanged. |
+| `PartialWindow` | **It checks less.** A page may be in either of two orders, even where the watched listings would tell which. The full oracle checks the one order. |
+| A benchmark run that goes on from a ledger | It has no `FullCheck`. Other runs keep theirs. |
+
+### The rules of rounds
+
+`RoundRunner`, `RoundLog`, `Ballot`, `PartitionWriter`, their links, the gatherer's choice of seq and the evidence for a seal were read against the rules, and no fault was found. Passes, bulk rounds and joint backups were not read.
+A forced recovery is refused with partitions.
+
+Of the 28 weakenings of the rounds' model, 22 had an entry of the same name. `RETRY_AFTER_LOGGING`, with a new scenario, `SKIP_VOTE` and `VOTE_BEFORE_BUILD` were added, and are caught.
+`SENDERS_EPOCH` has only its near twin `SEQS_OF_THE_PUBLISHERS_EPOCH`. `UNEQUAL_BUILDERS` and `ROWS_UNTIL_MERGED` weaken redo, which was not built.
