@@ -122,6 +122,8 @@ The test has its usual job times again, and leaves out only the primary's long m
 | --- | --- |
 | Twelve classes kept at two standbys | Eased: no script of theirs ran at the default. 107 of their 151 cases now run in both groups, and the third standby shares the fate of the first. Of the rest, about half never have four members, and the others script a pair throughout. |
 | The wait after a silence, capped at eight times the least round trip | It eased the guard against late requests, and was [taken out](feeds-front-door.md#the-wait-after-a-silence). |
+| `SALVAGE_FOR_GOOD` | Nobody had edited it, but its scenario now ended in a safe refusal, since the holder of the piece had left the group. It stays a member there, and the weakening has its old symptom. The old script stays as a second scenario. |
+| The merge width for a light stream | Only the default tuning has one, so a scenario with a tuning of its own does not run it. |
 | `PinsExpire` | The old one was wrong: only a primary can log a reclaim. The new one also watches builders, and no longer excuses a primary that stands aside. Its two seeds were not run again. |
 | `RecordLoss`, `ForcedRecovery` | As strict. They differ only for a sealed group, whose witnesses are the members that the record would have listed. |
 | The endings that cut off a commit set | They need five nodes at the default, and their chances were raised. Accepted. |

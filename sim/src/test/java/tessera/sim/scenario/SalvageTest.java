@@ -206,6 +206,16 @@ class SalvageTest extends GroupOfThreeScenario {
 
   @InBothGroups
   void soIsOneWhoseNodeLosesPower() {
+    // So s2 stays a member, and a recovery could go on from what the salvage has left.
+    var _ = beginSalvage(() -> imposeOnListing(Fate.REFUSED, p));
+    s1.cutPower();
+    boot(s1);
+
+    assertNothingIsLostOnceS2Returns();
+  }
+
+  @InBothGroups
+  void soIsOneWhoseNodeLosesPowerThoughS2MayHaveLeftTheGroup() {
     var _ = beginSalvage();
     s1.cutPower();
     boot(s1);
@@ -333,9 +343,14 @@ class SalvageTest extends GroupOfThreeScenario {
    * segment. Returns once s1 has gone on without it.
    */
   private CompletableFuture<String> beginSalvage() {
+    return beginSalvage(() -> {});
+  }
+
+  private CompletableFuture<String> beginSalvage(Runnable beforeS2Dies) {
     start(Layout.of(4));
     r.kill();
     fill();
+    beforeS2Dies.run();
     s2.kill();
     cluster.save(LATEST);
     cluster.machines().forEach(Machine::kill);
