@@ -137,6 +137,8 @@ The test has its usual job times again, and leaves out only the primary's long m
 | `PartialWindow` | **It checks less.** A page may be in either of two orders, even where the watched listings would tell which. The full oracle checks the one order. |
 | A benchmark run that goes on from a ledger | It has no `FullCheck`. Other runs keep theirs. |
 
+Another model read this reviewer's own changes: the evidence of two restarted members, `SlowReplicaTest` and `SalvageTest`. It accepted all three.
+
 ### The rules of rounds
 
 `RoundRunner`, `RoundLog`, `Ballot`, `PartitionWriter`, their links, the gatherer's choice of seq and the evidence for a seal were read against the rules, and no fault was found. Passes, bulk rounds and joint backups were not read.
