@@ -6,7 +6,7 @@ import time
 
 import rig
 
-LEASE = 10
+LEASE = 20
 
 
 def test(cluster):
@@ -19,7 +19,7 @@ def test(cluster):
     time.sleep(0.5)
     if not rig.CONTROL:
         cluster.cut_off(replica)
-    time.sleep(7)
+    time.sleep(LEASE - 3)
     if replica.ask("GET", f"/v1/search?at={snapshot}")[0] != 200:
         raise rig.CannotRun("the replica did not serve the snapshot")
     used = rig.now()
