@@ -6,7 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +23,8 @@ import tessera.store.env.Loop;
 /**
  * One ask for each of some partitions, until all are answered or one cannot be. An ask goes on to
  * another node of its partition when its node fails, falls silent or lags the other partitions.
- * Thread-safe.
+ *
+ * <p>Thread-safe, with no lock: its result runs the caller's code, which may cancel other waves.
  */
 final class Wave {
   /** What all the waves of a node share. */
@@ -45,6 +49,8 @@ final class Wave {
   private final List<Leg> legs = new ArrayList<>();
   private final byte[][] replies;
   private final CompletableFuture<byte[][]> result = new CompletableFuture<>();
+  private final Queue<Runnable> steps = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger unfinishedSteps = new AtomicInteger();
   private final HeapPool.Account heap;
   private final long startNanos;
   private int answered;
@@ -68,32 +74,46 @@ final class Wave {
 
   CompletableFuture<byte[][]> start() {
     shared.hedges.earn(legs.size());
-    var _ = result.handle((_, _) -> end());
-    legs.forEach(this::begin);
+    var _ = result.handle((_, _) -> inTurn(this::end));
+    legs.forEach(leg -> inTurn(() -> begin(leg)));
     checkAfter(isHeavy ? LONGEST_CHECK_NANOS : shared.hedges.usualNanos());
     return result;
   }
 
-  /** One at a time, so that an I/O thread with an early reply does not wait for them all. */
-  private synchronized void begin(Leg leg) {
+  /** Runs a step now, or leaves it to the thread that is running one and returns false. */
+  private boolean inTurn(Runnable step) {
+    steps.add(step);
+    if (unfinishedSteps.getAndIncrement() > 0) {
+      return false;
+    }
+    do {
+      try {
+        steps.remove().run();
+      } catch (RuntimeException failure) {
+        result.completeExceptionally(failure);
+      }
+    } while (unfinishedSteps.decrementAndGet() > 0);
+    return true;
+  }
+
+  private void begin(Leg leg) {
     if (!result.isDone() && !leg.tryAnother()) {
       fail(leg.unanswered());
     }
   }
 
-  private synchronized boolean end() {
+  private void end() {
     legs.forEach(Leg::withdraw);
     heap.close();
-    return true;
   }
 
   private void checkAfter(long nanos) {
     if (!result.isDone()) {
-      shared.network.schedule(Duration.ofNanos(nanos), this::check);
+      shared.network.schedule(Duration.ofNanos(nanos), () -> inTurn(this::check));
     }
   }
 
-  private synchronized void check() {
+  private void check() {
     long nowNanos = shared.loop.nanos();
     for (Leg leg : legs) {
       if (!result.isDone() && !leg.isOver) {
@@ -128,7 +148,7 @@ final class Wave {
     result.completeExceptionally(refusal);
   }
 
-  /** One partition's ask. Its methods run under the wave's lock. */
+  /** One partition's ask. Its methods run in the wave's turns. */
   private final class Leg {
     private final Ask ask;
     private final List<Peer> tried = new ArrayList<>(2);
@@ -151,7 +171,7 @@ final class Wave {
           var sent = new Try(peer, shared.loop.nanos(), peer.ask(ask));
           tried.add(peer);
           open.add(sent);
-          var _ = sent.reply.handle((reply, failure) -> onEnd(sent, reply, failure));
+          var _ = sent.reply.handle((reply, failure) -> inTurn(() -> onEnd(sent, reply, failure)));
           return true;
         }
       }
@@ -163,17 +183,14 @@ final class Wave {
           peer -> peer.isUp() && !peer.isStalled() && !peer.isFar() && shared.hedges.trySpend());
     }
 
-    private Try onEnd(Try ended, byte[] reply, @Nullable Throwable failure) {
-      synchronized (Wave.this) {
-        if (!isOver) {
-          open.remove(ended);
-          if (failure == null) {
-            onReply(ended, reply);
-          } else {
-            onRefusal(failure instanceof Refusal refusal ? refusal : unanswered());
-          }
+    private void onEnd(Try ended, byte[] reply, @Nullable Throwable failure) {
+      if (!isOver) {
+        open.remove(ended);
+        if (failure == null) {
+          onReply(ended, reply);
+        } else {
+          onRefusal(failure instanceof Refusal refusal ? refusal : unanswered());
         }
-        return ended;
       }
     }
 

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,37 @@ class GathererTest extends Scenario {
     drop(sentBy(gatherer).and(sentTo(all(cluster.partition(1)))).and(sentTo(trailing).negate()));
     cluster.runFor(ofMillis(1500));
     assertThat(get(gatherer, id, NEWEST)).as("a listing once shown").isEqualTo("lagging");
+  }
+
+  /** As the searches of one request do, when two threads hear refusals at once. */
+  @Test
+  void wavesThatFailTogetherCanWithdrawEachOther() throws InterruptedException {
+    start();
+    List<CompletableFuture<byte[]>> replies =
+        List.of(new CompletableFuture<>(), new CompletableFuture<>());
+    partitionsOf(gatherer).answerWith(ask -> replies.get(ask.body()[0]));
+    var waves = List.of(askOwnPartition(0), askOwnPartition(1));
+    var bothHaveFailed = new Phaser(2);
+    List<Thread> threads = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      var other = waves.get(1 - i);
+      var _ =
+          waves
+              .get(i)
+              .whenComplete(
+                  (_, _) -> {
+                    bothHaveFailed.arriveAndAwaitAdvance();
+                    other.cancel(false);
+                  });
+    }
+    for (var reply : replies) {
+      Runnable refuse = () -> reply.completeExceptionally(Code.TOO_LARGE.because("it is"));
+      threads.add(Thread.ofPlatform().daemon().start(refuse));
+    }
+    for (Thread thread : threads) {
+      assertThat(thread.join(ofSeconds(30))).as("its thread goes on").isTrue();
+    }
+    assertThat(waves).allMatch(CompletableFuture::isCompletedExceptionally);
   }
 
   @Test
@@ -290,6 +322,12 @@ class GathererTest extends Scenario {
               });
     }
     return asked;
+  }
+
+  private CompletableFuture<byte[][]> askOwnPartition(int body) {
+    Token newest = gatherer.store().snapshots().newestToken().orElseThrow();
+    byte[][] bodies = {{(byte) body}, null, null};
+    return partitionsOf(gatherer).ask(Ask.Kind.SEARCH, newest, false, bodies);
   }
 
   private void askAll(Machine node, Ask.Kind kind) {
