@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
@@ -34,6 +35,13 @@ record TesseraScan(HttpURLConnection connection, BufferedReader lines, long snap
     connection.setDoOutput(true);
     try (OutputStream body = connection.getOutputStream()) {
       body.write(request.getBytes(UTF_8));
+    }
+    if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
+      try (InputStream problem = connection.getErrorStream()) {
+        String detail = problem == null ? "" : new String(problem.readAllBytes(), UTF_8).strip();
+        throw new IOException(
+            "the export was refused with " + connection.getResponseCode() + " " + detail);
+      }
     }
     var lines = new BufferedReader(new InputStreamReader(connection.getInputStream(), UTF_8));
     long snapshot = Json.parse(nextLine(lines)).required("snapshot").asLong();

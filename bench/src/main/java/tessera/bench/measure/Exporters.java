@@ -15,6 +15,7 @@ import tessera.bench.engine.Engine;
 import tessera.bench.engine.Engine.Server;
 import tessera.bench.engine.Scan;
 import tessera.bench.load.Sender;
+import tessera.bench.load.Timings;
 
 /** Keeps some exports running. Each is read for 30 s, and then another starts. */
 final class Exporters implements Sender {
@@ -29,11 +30,18 @@ final class Exporters implements Sender {
   private final List<Thread> threads;
   private final AtomicInteger started = new AtomicInteger();
   private final LongAdder listings = new LongAdder();
-  private final LongAdder failures = new LongAdder();
+  private final Failures failures;
   private volatile boolean stopping;
 
   /** Starts at once. The rate is each one's, and may be infinite. */
-  Exporters(Engine engine, Sample sample, String request, int count, double listingsPerSecond) {
+  Exporters(
+      Engine engine,
+      Sample sample,
+      String request,
+      int count,
+      double listingsPerSecond,
+      Timings.Window window) {
+    this.failures = new Failures(window);
     this.engine = engine;
     this.sample = sample;
     this.request = request;
@@ -50,9 +58,9 @@ final class Exporters implements Sender {
     return listings.sum();
   }
 
-  /** How many were refused or cut. */
-  long failures() {
-    return failures.sum();
+  /** Those that were refused or cut. */
+  Failures failures() {
+    return failures;
   }
 
   @Override
@@ -92,7 +100,7 @@ final class Exporters implements Sender {
           sample.keep(export);
         }
       } catch (IOException e) {
-        failures.increment();
+        failures.record(System.nanoTime(), e.toString());
         LockSupport.parkNanos(RETRY_NANOS);
       }
     }

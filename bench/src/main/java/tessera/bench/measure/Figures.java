@@ -69,7 +69,8 @@ final class Figures {
   void addBesides(Load.Besides besides, Traffic traffic) {
     if (besides.exports() > 0) {
       put("exported/s", (double) (last.exported() - first.exported()) / seconds);
-      put("exports failed", (double) traffic.exporters.failures());
+      put("exports failed", (double) traffic.exporters.failures().afterWarmUp());
+      put("exports failed in warm-up", (double) traffic.exporters.failures().inWarmUp());
     }
     if (besides.heavySearches() > 0) {
       put("heavy/s", (double) traffic.heavy.served() / seconds);

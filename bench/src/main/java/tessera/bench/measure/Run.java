@@ -194,6 +194,9 @@ public final class Run {
           watch(traffic, sent, startNanos, () -> jitSeconds.accept(jit.cpuSeconds()));
       List<Moment> measured = timeline.stream().filter(moment -> moment.seconds() >= 0).toList();
       traffic.finishReads();
+      for (String line : traffic.exporters.failures().lines()) {
+        progress.accept("exports failed: " + line);
+      }
       var later = new Figures(measured);
       afterwards.addTo(later);
       traffic.finishWrites();

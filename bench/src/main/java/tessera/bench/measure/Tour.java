@@ -117,7 +117,14 @@ final class Tour {
                     served,
                     n -> walk(search, search.body().apply(scenario.draw(n)), served::increment));
             case Feature.Export(String _, String request) -> {
-              var exporter = new Exporters(engine, sample, request, 1, Double.POSITIVE_INFINITY);
+              var exporter =
+                  new Exporters(
+                      engine,
+                      sample,
+                      request,
+                      1,
+                      Double.POSITIVE_INFINITY,
+                      Timings.Window.fromNow());
               yield rate(longer, exporter, exporter::listings);
             }
           };

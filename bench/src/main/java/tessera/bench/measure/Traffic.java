@@ -96,7 +96,8 @@ final class Traffic implements AutoCloseable {
             PROBES_PER_SECOND * Freshness.GIVE_UP_SECONDS,
             Long.MAX_VALUE);
     Load.Besides besides = load.besides();
-    exporters = new Exporters(engine, sample, "{}", besides.exports(), besides.exportRate());
+    exporters =
+        new Exporters(engine, sample, "{}", besides.exports(), besides.exportRate(), window);
     writers =
         List.of(
             new Flow(writePace(), this::batch), new Flow(probes, 1, _ -> probe(feed.nextProbe())));
