@@ -363,6 +363,23 @@ public final class Store implements AutoCloseable {
     }
   }
 
+  /**
+   * On a builder that has taken over: lets readers have the rounds that it has logged, though they
+   * are not committed here. See {@link Snapshots#readableSeq}.
+   */
+  public void publishEarly() {
+    try {
+      manifestLog().publishEarly(kept::publishEarly);
+    } catch (CorruptDataException damage) {
+      context.onDamage().accept(damage);
+    }
+  }
+
+  /** The configuration at {@link Snapshots#readableSeq}, once there is one. */
+  public Optional<Config> readableConfig() {
+    return kept.lastReadable().map(Manifest::config).filter(_ -> config().isPresent());
+  }
+
   /** The committed configuration, once there is one. */
   public Optional<Config> config() {
     return Optional.of(manifestLog().committed())

@@ -118,7 +118,7 @@ public final class Freshness implements ReadPoint {
 
   /** Call it after each commit and as time passes. */
   public void update() {
-    Optional<Config> config = self.store().config();
+    Optional<Config> config = self.store().readableConfig();
     if (config.isEmpty()) {
       return;
     }
@@ -132,7 +132,7 @@ public final class Freshness implements ReadPoint {
     } else if (fenced && lagNanos <= maxLagNanos / 2) {
       // Only well inside the limit, so that a node near it does not flap.
       fenced = false;
-      LOG.info("Serving {} at snapshot {}", served, self.store().snapshots().newestSeq());
+      LOG.info("Serving {} at snapshot {}", served, self.store().snapshots().readableSeq());
     }
   }
 

@@ -54,7 +54,7 @@ final class Peer {
 
   /** A cold node is warmed by its own searches, so it is always ready for those. */
   Progress progress() {
-    return isSelf ? new Progress(self.store().snapshots().newestSeq(), true) : progress;
+    return isSelf ? new Progress(self.store().snapshots().readableSeq(), true) : progress;
   }
 
   /** Any thread. Whether it is being watched, and has lately said that it serves. */

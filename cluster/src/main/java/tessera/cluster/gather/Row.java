@@ -57,7 +57,7 @@ final class Row {
     if (columns.isEmpty()) {
       columns = self.group().partitionGroups().stream().map(Column::new).toList();
     }
-    ownSeqs.add(new OwnSeq(self.store().snapshots().newestSeq(), self.now()));
+    ownSeqs.add(new OwnSeq(self.store().snapshots().readableSeq(), self.now()));
     while (self.passed(MOST_BEHIND, ownSeqs.element().at) && ownSeqs.size() > 1) {
       ownSeqs.remove();
     }
@@ -73,7 +73,7 @@ final class Row {
     if (columns.isEmpty()) {
       return;
     }
-    long least = self.store().snapshots().newestSeq();
+    long least = self.store().snapshots().readableSeq();
     for (Column column : columns) {
       least = Math.min(least, column.seq());
     }

@@ -41,7 +41,7 @@ final class Watchers {
   }
 
   private boolean answerIfDue(Watch watch) {
-    long seq = self.store().snapshots().newestSeq();
+    long seq = self.store().snapshots().readableSeq();
     if (!freshness.isServing()) {
       watch.reply.completeExceptionally(
           Refusal.Code.LAGGING.because("node " + self.name() + " is not serving"));

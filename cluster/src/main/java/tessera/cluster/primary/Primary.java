@@ -115,7 +115,10 @@ public final class Primary implements RoleState {
             forced,
             builders,
             this::onAppend);
-    this.voter = writer instanceof PartitionWriter own ? new RoundVoter(self, own, this) : null;
+    this.voter =
+        writer instanceof PartitionWriter own
+            ? new RoundVoter(self, own, this, context.transitions()::committed)
+            : null;
     this.rooms = new ChildDiskSpace(self, context.children(), writer::wouldFitIn);
     this.choice = new StandbySelector(self, context.children(), rooms, recruits);
     this.formats = new FormatUpgrader(context, writer);
@@ -252,6 +255,9 @@ public final class Primary implements RoleState {
       advance(handover);
     }
     builders.tick();
+    if (voter != null) {
+      voter.tick();
+    }
     vouchLink.tick();
     formats.tick();
     farZoneDetector.tick();

@@ -1,5 +1,6 @@
 package tessera.cluster.primary;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -13,18 +14,41 @@ import tessera.store.round.Vote;
 import tessera.store.write.PartitionWriter;
 
 /**
- * A builder's end of its link to the primary. It only answers, and so has no timers. It heeds any
- * primary, since only committed rounds are delivered, and attempts carry their epochs.
+ * A builder's end of its link to the primary. It only answers. It heeds any primary, since only
+ * committed rounds are delivered, and attempts carry their epochs.
  */
 final class RoundVoter {
+  /** With no round committed for this long, readers stop waiting for the standbys. */
+  private static final Duration STALLED = Duration.ofMillis(250);
+
   private final LocalNode self;
   private final PartitionWriter writer;
   private final Primary leader;
+  private final Runnable onReadable;
+  private long committedRound;
+  private long movedAt;
 
-  RoundVoter(LocalNode self, PartitionWriter writer, Primary leader) {
+  RoundVoter(LocalNode self, PartitionWriter writer, Primary leader, Runnable onReadable) {
     this.self = self;
     this.writer = writer;
     this.leader = leader;
+    this.onReadable = onReadable;
+    this.movedAt = self.now();
+  }
+
+  /** Every read needs every partition, so one that cannot commit its rounds still shows them. */
+  void tick() {
+    long before = committedRound;
+    committedRound = self.store().committedRound();
+    if (committedRound > before || committedRound == writer.loggedRound()) {
+      movedAt = self.now();
+    } else if (self.passed(STALLED, movedAt)) {
+      long shown = self.store().snapshots().readableSeq();
+      self.store().publishEarly();
+      if (self.store().snapshots().readableSeq() > shown) {
+        onReadable.run();
+      }
+    }
   }
 
   void onMessage(Member from, Message message) {

@@ -154,7 +154,7 @@ public final class SnapshotSelector {
       }
     }
     return terms.at().isEmpty()
-        || terms.at().getAsLong() <= Math.min(snapshots.newestSeq(), point.seqLimit());
+        || terms.at().getAsLong() <= Math.min(snapshots.readableSeq(), point.seqLimit());
   }
 
   private boolean isClosing(ReadConsistency terms) {

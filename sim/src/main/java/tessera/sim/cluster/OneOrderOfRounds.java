@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import tessera.store.Store;
 import tessera.store.config.Limits;
@@ -29,6 +30,7 @@ final class OneOrderOfRounds implements Invariant {
   private final List<Round> decided = new ArrayList<>();
   private final List<Progress> partitions;
   private final Map<Machine, LogId> checked = new HashMap<>();
+  private final Map<Machine, Long> shownEarly = new HashMap<>();
 
   OneOrderOfRounds(Cluster cluster) {
     this.cluster = cluster;
@@ -43,6 +45,7 @@ final class OneOrderOfRounds implements Invariant {
   @Override
   public void afterTask(Machine machine) {
     Store store = machine.store();
+    checkEarlyState(machine, store.snapshots().readableSeq());
     if (!store.groupId().isPartitioned()
         || store.committed().equals(checked.put(machine, store.committed()))) {
       return;
@@ -53,6 +56,23 @@ final class OneOrderOfRounds implements Invariant {
     } else {
       checkPublication(machine, store);
     }
+  }
+
+  /** What a builder shows ahead of its own commits is the end of a round that is decided. */
+  private void checkEarlyState(Machine machine, long seq) {
+    if (seq == machine.store().snapshots().newestSeq()
+        || Objects.equals(shownEarly.put(machine, seq), seq)) {
+      return;
+    }
+    if (decided.reversed().stream().noneMatch(round -> round.lastSeq() == seq)) {
+      throw cluster.stuck("%s shows seq %d, which ends no committed round".formatted(machine, seq));
+    }
+    Round next = round(machine.store().committedRound() + 1);
+    boolean hasLines = next.prepared().contains(machine.store().groupId().partition());
+    cluster
+        .world()
+        .coverage()
+        .count("rounds shown early, " + (hasLines ? "with" : "without") + " lines");
   }
 
   private void checkDecision(Machine machine, Round round) {

@@ -48,7 +48,7 @@ final class ServesWithinLag implements Invariant {
     if (cluster.groupOf(machine).id().ordersWrites()) {
       noteLimit(machine.store());
     }
-    long seq = machine.store().snapshots().newestSeq();
+    long seq = machine.store().snapshots().readableSeq();
     Map.Entry<Long, Long> lacking = firstReachedNanos.higherEntry(seq);
     if (lacking == null) {
       firstReachedNanos.putIfAbsent(seq, nowNanos);

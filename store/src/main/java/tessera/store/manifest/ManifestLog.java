@@ -3,6 +3,7 @@ package tessera.store.manifest;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.store.blob.BlobStore;
 import tessera.store.context.StoreContext;
@@ -32,7 +33,17 @@ public final class ManifestLog {
   private long stagedBytes;
   private long merges;
 
-  private record Step(Manifest after, int recordBytes, boolean mergesSegments) {}
+  /** The last state that {@link #publishEarly} has made from the committed one. */
+  private @Nullable Manifest early;
+
+  /**
+   * What the committed {@code PREPARE} leaves, once readers may have seen that. It is never undone,
+   * since in any log the next record to change the index is the {@code PUBLISH} that applies it.
+   */
+  private @Nullable IndexState appliedEarly;
+
+  private record Step(
+      Manifest after, int recordBytes, boolean mergesSegments, @Nullable LogRecord publish) {}
 
   /** Publishes the checkpoint, and then each manifest that is committed. */
   public ManifestLog(
@@ -141,7 +152,42 @@ public final class ManifestLog {
   void unstage() {
     staged.clear();
     stagedBytes = 0;
-    committed.allSegments().forEach(each -> each.live().truncate());
+    IndexState seen = appliedEarly == null ? committed.index() : appliedEarly;
+    Stream.concat(seen.segments().stream(), seen.versions().stream())
+        .forEach(each -> each.live().truncate());
+  }
+
+  /**
+   * Gives the state after each {@code PUBLISH} that is staged, and commits nothing. The primary has
+   * committed those rounds, so any later builder will publish the same listings at the same seqs.
+   * Other staged records may yet be dropped, and are left out.
+   */
+  public void publishEarly(Consumer<Manifest> readers) {
+    for (Step step : staged) {
+      Manifest before = early == null ? committed : early;
+      if (step.publish == null || step.after.round() <= before.round()) {
+        continue;
+      }
+      Edit.Publish edit = (Edit.Publish) step.publish.edit();
+      if (!hasAllFor(edit, before, step.after)) {
+        return;
+      }
+      if (edit.appliesPrepared()) {
+        appliedEarly = step.after.index();
+      }
+      early = Replay.applyEarly(before, step.publish, parts);
+      readers.accept(early);
+    }
+  }
+
+  /** A deposed builder may not know that the records on which a round rests are committed. */
+  private static boolean hasAllFor(Edit.Publish edit, Manifest before, Manifest after) {
+    Prepared pending = before.prepared();
+    if (edit.appliesPrepared()) {
+      return pending != null && pending.attempt().equals(edit.round().attempt());
+    }
+    return after.schema().equals(before.schema())
+        || before.segments().stream().allMatch(each -> each.hasEdition(after.schema()));
   }
 
   public void commit(LogPosition position) {
@@ -151,6 +197,10 @@ public final class ManifestLog {
     while (position.isAfter(committed.position())) {
       Step step = staged.isEmpty() ? next(committed) : takeStaged();
       committed = step.after;
+      early = null;
+      if (step.publish != null) {
+        appliedEarly = null;
+      }
       merges += step.mergesSegments ? 1 : 0;
       blobs.advanceTo(step.after.id());
       publish.accept(step.after);
@@ -166,7 +216,11 @@ public final class ManifestLog {
     LogRecord record = log.read(before.position().next());
     boolean mergesSegments =
         record.edit() instanceof Edit.Merge merge && merge.kind() == PartId.Kind.SEGMENT;
-    return new Step(Replay.apply(before, record, parts), record.bytes().length, mergesSegments);
+    return new Step(
+        Replay.apply(before, record, parts),
+        record.bytes().length,
+        mergesSegments,
+        record.edit() instanceof Edit.Publish ? record : null);
   }
 
   private final class LocalParts implements Replay.Parts {
@@ -178,6 +232,11 @@ public final class ManifestLog {
     @Override
     public @Nullable SegmentJournals loadedJournals(Part part) {
       return part.inline() ? null : blobs.takeJournals(part.blob());
+    }
+
+    @Override
+    public @Nullable IndexState appliedEarly(long round) {
+      return round == committed.round() + 1 ? appliedEarly : null;
     }
   }
 }

@@ -15,6 +15,7 @@ import tessera.index.segment.SegmentCache;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
 import tessera.store.file.Extent;
+import tessera.store.id.LogId;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
 import tessera.store.log.LogRecord;
@@ -46,6 +47,11 @@ public final class Replay {
 
     default LostParts lostParts() {
       return LostParts.NONE;
+    }
+
+    /** The index with this round's {@code PREPARE} applied, if its journals have that already. */
+    default @Nullable IndexState appliedEarly(long round) {
+      return null;
     }
   }
 
@@ -88,10 +94,15 @@ public final class Replay {
   public static Manifest apply(Manifest before, LogRecord record, Parts parts) {
     Replay replay = new Replay(before, record, parts);
     replay.require(record.previous().equals(before.id()), "does not follow " + before.id());
-    return replay.run();
+    return replay.run(record.id());
   }
 
-  private Manifest run() {
+  /** The state after a {@code PUBLISH} further on in the log, without the records between. */
+  static Manifest applyEarly(Manifest before, LogRecord publish, Parts parts) {
+    return new Replay(before, publish, parts).run(before.id());
+  }
+
+  private Manifest run(LogId id) {
     switch (record.edit()) {
       case Edit.Commit commit -> commit(commit);
       case Edit.Merge merge -> merge(merge);
@@ -111,7 +122,7 @@ public final class Replay {
     versions.sort(LARGEST_FIRST);
     return new Manifest(
         new LogState(
-            record.id(),
+            id,
             seq,
             turnoverBytes,
             servedMillis,
@@ -158,12 +169,24 @@ public final class Replay {
       require(
           prepared != null && prepared.attempt().equals(publish.round().attempt()),
           "applies an attempt that was not prepared");
-      applyChanges(Objects.requireNonNull(prepared).readCommit());
+      applyPrepared();
       prepared = null;
     } else {
       dropPrepared();
     }
     end(publish.round());
+  }
+
+  private void applyPrepared() {
+    IndexState applied = parts.appliedEarly(round + 1);
+    if (applied == null) {
+      applyChanges(Objects.requireNonNull(prepared).readCommit());
+    } else {
+      segments.clear();
+      segments.addAll(applied.segments());
+      versions.clear();
+      versions.addAll(applied.versions());
+    }
   }
 
   private void decide(Edit.Decide decide) {

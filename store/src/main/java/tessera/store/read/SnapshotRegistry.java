@@ -60,6 +60,7 @@ public final class SnapshotRegistry implements Snapshots {
       new ConcurrentSkipListMap<>();
   private final ConcurrentNavigableMap<Long, SnapshotState> newestBySeq =
       new ConcurrentSkipListMap<>();
+  private final EarlyStates early = new EarlyStates();
   private final List<SnapshotState> revokedButRead = new ArrayList<>();
   private final AtomicLong oldestUsed = new AtomicLong(Long.MAX_VALUE);
   private final Set<SnapshotState> readLately = ConcurrentHashMap.newKeySet();
@@ -124,6 +125,16 @@ public final class SnapshotRegistry implements Snapshots {
     if (heapBytes() > maxHeapBytes) {
       makeRoom();
     }
+  }
+
+  /** Adds one of the {@link EarlyStates}, which was made from the newest committed state. */
+  public void publishEarly(Manifest manifest) {
+    early.add(new SnapshotState(manifest, nanos.getAsLong(), cache));
+  }
+
+  /** The state of {@link #readableSeq}. Any thread. */
+  public Optional<Manifest> lastReadable() {
+    return Optional.ofNullable(newest).map(early::lastOr).map(SnapshotState::manifest);
   }
 
   /** As {@link #revokeBefore}, for states that are past a limit which every node applies. */
@@ -191,6 +202,11 @@ public final class SnapshotRegistry implements Snapshots {
 
   private void revoke(SnapshotState state) {
     parts.remove(state.manifest());
+    shutOutReaders(state);
+    early.removeMadeFrom(state.manifest().position()).forEach(this::shutOutReaders);
+  }
+
+  private void shutOutReaders(SnapshotState state) {
     readLately.remove(state);
     if (state.revoke()) {
       LOG.info(
@@ -289,6 +305,10 @@ public final class SnapshotRegistry implements Snapshots {
     while (true) {
       SnapshotState latest = newest;
       if (latest == null || seq > latest.manifest().seq()) {
+        SnapshotState ahead = early.at(seq);
+        if (ahead != null && ahead.tryPin()) {
+          return new Pin(ahead);
+        }
         throw TOO_STALE.because("this node has not reached snapshot " + seq);
       }
       SnapshotState state = newestBySeq.get(seq);
@@ -318,6 +338,12 @@ public final class SnapshotRegistry implements Snapshots {
   }
 
   @Override
+  public long readableSeq() {
+    SnapshotState state = newest;
+    return state == null ? 0 : early.lastOr(state).manifest().seq();
+  }
+
+  @Override
   public Optional<Token> newestToken() {
     return Optional.ofNullable(newest)
         .map(SnapshotState::manifest)
@@ -335,7 +361,7 @@ public final class SnapshotRegistry implements Snapshots {
     if (state == null) {
       return false;
     }
-    Manifest manifest = state.manifest();
+    Manifest manifest = early.lastOr(state).manifest();
     if (foreign && !manifest.history().inherits(token.clusterId(), token.seq())) {
       throw WRITE_LOST.because(
           "this cluster has not inherited seq " + token.seq() + " of cluster " + token.clusterId());
@@ -382,7 +408,8 @@ public final class SnapshotRegistry implements Snapshots {
       return LogPosition.START;
     }
     LogPosition position = latest.manifest().position();
-    LogPosition used = position.min(new LogPosition(oldestUsed.getAndSet(position.value())));
+    LogPosition used =
+        early.oldestPinnedOr(position).min(new LogPosition(oldestUsed.getAndSet(position.value())));
     for (SnapshotState state : byPosition.headMap(used).values()) {
       if (state.isPinned()) {
         return state.manifest().position();

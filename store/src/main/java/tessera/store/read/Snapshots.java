@@ -32,9 +32,15 @@ public interface Snapshots {
   Optional<Token> newestToken();
 
   /**
-   * Whether the newest snapshot holds all that the token names. Throws {@code write_lost} if this
-   * history went another way. Another cluster's token that was not inherited gets that too, or
-   * {@code invalid_request} if this cluster has no ancestors.
+   * The highest seq that {@link #at} can pin. It is past {@link #newestSeq} only on a builder that
+   * has published rounds which its group could not commit.
+   */
+  long readableSeq();
+
+  /**
+   * Whether that snapshot holds all that the token names. Throws {@code write_lost} if this history
+   * went another way. Another cluster's token that was not inherited gets that too, or {@code
+   * invalid_request} if this cluster has no ancestors.
    */
   boolean reached(Token token);
 

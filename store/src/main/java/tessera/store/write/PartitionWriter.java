@@ -119,9 +119,13 @@ public final class PartitionWriter extends LogWriter {
         .filter(vote -> vote.attempt().equals(attempt));
   }
 
+  public long loggedRound() {
+    return tail.staged().round();
+  }
+
   public PartitionReport report() {
     return new PartitionReport(
-        tail.staged().round(),
+        loggedRound(),
         tail.committed().round(),
         ballot == null ? null : ballot.proposal().attempt(),
         merges.isBehind(),
