@@ -158,6 +158,37 @@ class TwoRowsTest extends PartitionScenario {
   }
 
   @Test
+  void aReaderKeepsItsSnapshotWhenTheStandbyIsBack() {
+    showASaleThatOnlyTheBuilderHasPublished();
+    try (Snapshot snapshot = cluster.read(builder, FRESH)) {
+      recover();
+      writeFor(limits().pinLease().multipliedBy(3));
+      assertThat(snapshot.isRevoked()).as("whether its pin is revoked").isFalse();
+      assertThat(new Reader().get(snapshot.index(), A2)).isEmpty();
+      writeFor(limits().maxPinAge());
+      assertThat(snapshot.isRevoked()).as("whether the age limit holds").isTrue();
+    }
+  }
+
+  @Test
+  void aLoneBuilderSwitchesToTheNextSchemaWithTheOthers() {
+    start();
+    var theSwitch =
+        drop(delivering(round -> round.config() != null && round.config().nextSchema() == null));
+    var _ = cluster.addFields(p, "{\"colour\":{\"type\":\"keyword\"}}");
+    cluster.await("the primary has switched", () -> theSwitch.caught() > 0);
+    standby.cutPower();
+    theSwitch.lift();
+    assertNoGapInReads(A_WHILE);
+    try (Snapshot snapshot = cluster.read(builder, FRESH)) {
+      assertThat(snapshot.config().schema()).contains("colour");
+    }
+    assertAllRead(FRESH, 5, 5);
+    recover();
+    assertAllRead(FRESH, 5, 5);
+  }
+
+  @Test
   void aLoneBuilderObeysALagLimitThatItCouldNotCommit() {
     start();
     sellAndLose(standby);
