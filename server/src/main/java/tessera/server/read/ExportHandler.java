@@ -37,7 +37,7 @@ public final class ExportHandler implements AutoCloseable {
     // An export runs one slice at a time. None waits for a thread behind another's slow one.
     this.pool = new WorkerPool("exports");
     this.parsers = new WorkerPool("long export requests", limits.threads(), maxExports);
-    this.shares = new WorkerPool("shares of exports", maxExports, QUEUED_SHARES);
+    this.shares = new WorkerPool("shares of exports", 4 * limits.threads(), QUEUED_SHARES);
   }
 
   public int count() {

@@ -86,6 +86,7 @@ final class ExportStream {
   /** Whichever thread has the export calls it. */
   private void coverMemory() {
     memory.cover(requestBytes + lines.heldBytes());
+    memory.coverReplies(lines.replyBytes());
   }
 
   private void proceed() {
@@ -188,6 +189,7 @@ final class ExportStream {
 
   private void end() {
     state = State.ENDED;
+    lines.dropReplies();
     memory.close();
     Objects.requireNonNull(running).watch().cancel(false);
     running.onEnd().run();

@@ -10,6 +10,11 @@ interface ExportText {
   /** No less than what it takes of the heap, beside its request. */
   long heldBytes();
 
+  /** How much of that is the partitions' replies. */
+  default long replyBytes() {
+    return 0;
+  }
+
   /**
    * The next whole lines, if any were found in time. Valid until the next call. If it throws, only
    * {@link #rewind} lets it go on.
@@ -25,4 +30,7 @@ interface ExportText {
 
   /** Whether the last slice ended with the done line. */
   boolean isDone();
+
+  /** Lets go of the replies, since a connection may keep an export long after its end. */
+  default void dropReplies() {}
 }

@@ -34,7 +34,12 @@ final class GatheredLines implements ExportText {
 
   @Override
   public long heldBytes() {
-    return slice.json().bytes().length + (merge == null ? 0 : merge.heldBytes());
+    return slice.json().bytes().length + replyBytes();
+  }
+
+  @Override
+  public long replyBytes() {
+    return merge == null ? 0 : merge.heldBytes();
   }
 
   @Override
@@ -86,6 +91,12 @@ final class GatheredLines implements ExportText {
       marks.done(count);
       done = true;
     }
+  }
+
+  @Override
+  public void dropReplies() {
+    merge = null;
+    slice.clear();
   }
 
   @Override

@@ -9,9 +9,12 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Ask;
 import tessera.cluster.api.Partitions;
+import tessera.index.Refusal;
 import tessera.index.SearchContext;
 import tessera.index.memory.AllocationMeter;
+import tessera.index.memory.HeapPool;
 import tessera.index.search.gather.Gather;
+import tessera.server.http.Problem;
 
 /**
  * One request that is answered from all the partitions. It holds no thread while it waits for them.
@@ -25,6 +28,10 @@ final class GatheredRead implements SearchContext {
   /** Too short a time in which to allocate much. */
   private static final long METER_NANOS = 100_000;
 
+  private static final long UNCOUNTED_REPLY_BYTES = 16 << 10;
+
+  private static final int PARTS_AT_ONCE = 8;
+
   private record Wave(Gather<?> gather, CompletableFuture<byte[][]> replies) {}
 
   private final Shared shared;
@@ -32,6 +39,7 @@ final class GatheredRead implements SearchContext {
   private final GatheredWork work;
   private final SearchMemory.Account memory;
   private final AnswerBuffer answer = new AnswerBuffer();
+  private final HeapPool.Account heldReplies = HeapPool.OF_THIS_JVM.open(UNCOUNTED_REPLY_BYTES);
   private final AllocationMeter meter = new AllocationMeter();
   private final Deque<GatheredWork.Part> unwritten = new ArrayDeque<>();
   private List<Wave> waves = List.of();
@@ -52,6 +60,7 @@ final class GatheredRead implements SearchContext {
     var gathered = new GatheredRead(shared, read, work);
     shared.deadlines.watch(read);
     read.whenReleased(gathered.memory::close);
+    read.whenReleased(gathered.heldReplies::close);
     gathered.proceed();
   }
 
@@ -121,9 +130,9 @@ final class GatheredRead implements SearchContext {
     }
   }
 
-  /** Light parts are gathered side by side, and heavy ones in turn. */
+  /** A few light parts are gathered side by side, and heavy ones in turn. */
   private void beginParts() {
-    while (begun < work.count() && (unwritten.isEmpty() || !work.isHeavy())) {
+    while (begun < work.count() && unwritten.size() < (work.isHeavy() ? 1 : PARTS_AT_ONCE)) {
       unwritten.add(work.part(begun++, read, this));
       ask(unwritten.getLast().gather());
     }
@@ -147,6 +156,20 @@ final class GatheredRead implements SearchContext {
       waves.add(
           new Wave(
               gather, read.ask(work.isHeavy() ? Ask.Kind.HEAVY_SEARCH : Ask.Kind.SEARCH, bodies)));
+      var _ = waves.getLast().replies.thenAccept(this::hold);
+    }
+  }
+
+  /** Any thread. A wave counts its replies only until it ends, and the read keeps them longer. */
+  private void hold(byte[][] replies) {
+    long bytes = 0;
+    for (byte[] reply : replies) {
+      bytes += reply == null ? 0 : reply.length;
+    }
+    if (!heldReplies.add(bytes) && !read.isReleased()) {
+      read.giveUp(
+          Problem.of(
+              Refusal.Code.OVERLOADED, "this node has too little memory free for so large a read"));
     }
   }
 

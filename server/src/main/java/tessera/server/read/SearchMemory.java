@@ -74,6 +74,14 @@ public final class SearchMemory {
       answer.cover(2L * bytes);
     }
 
+    /**
+     * Makes room for the replies that an export holds and for the next, or throws. None is garbage,
+     * so none gets a loan.
+     */
+    void coverReplies(long bytes) {
+      answer.cover(2 * bytes);
+    }
+
     /** Garbage that has been promoted can keep it fuller than half, but not near its end. */
     private boolean isCalledIn(long liveBytes) {
       return liveBytes > budget.heapBytes() / 8 * 7
