@@ -96,7 +96,13 @@ public final class FailureDetector {
       busy = true;
       quietSince = self.now();
       Roster roster = self.roster();
-      context.poller().ask(whomToAsk(), patience, nodeReports -> polled(roster, nodeReports));
+      context
+          .poller()
+          .askUntil(
+              whomToAsk(),
+              patience,
+              soFar -> context.weigh(NodeReport.witnesses(soFar), soFar).suffices(),
+              nodeReports -> polled(roster, nodeReports));
     }
   }
 
