@@ -96,13 +96,7 @@ public final class FailureDetector {
       busy = true;
       quietSince = self.now();
       Roster roster = self.roster();
-      context
-          .poller()
-          .askUntil(
-              whomToAsk(),
-              patience,
-              soFar -> context.weigh(NodeReport.witnesses(soFar), soFar).suffices(),
-              nodeReports -> polled(roster, nodeReports));
+      context.poller().ask(whomToAsk(), patience, nodeReports -> polled(roster, nodeReports));
     }
   }
 

@@ -57,17 +57,6 @@ public final class NodePoller {
         new Poll(nodes, self::isUnreachable, new LinkedHashMap<>(), onFirstAnswer, done), patience);
   }
 
-  /** Ends as soon as the reports so far, with this node's own, are enough. */
-  public void askUntil(
-      List<Member> nodes,
-      Duration patience,
-      Predicate<Map<Member, NodeReport>> enough,
-      Consumer<Map<Member, NodeReport>> done) {
-    Map<Member, NodeReport> reports = new LinkedHashMap<>(Map.of(self.member(), own.apply(0L)));
-    Predicate<Member> excused = node -> self.isUnreachable(node) || enough.test(reports);
-    open(new Poll(nodes, excused, reports, () -> {}, done), patience);
-  }
-
   /** Waits even for nodes that seem to be down, which may have started again since. */
   public void askAll(
       List<Member> nodes, Duration patience, Consumer<Map<Member, NodeReport>> done) {

@@ -82,6 +82,31 @@ class GroupOfFourTest extends Scenario {
   }
 
   @Test
+  void aTakeoverDoesNotWaitForAStandbyThatWasKilledWithThePrimary() {
+    start(6);
+    p.kill();
+    s1.kill();
+
+    assertThat(timeToSave(s3, W)).as("the time of a write").isLessThan(ofMillis(500));
+    assertRecoversWith(W);
+  }
+
+  /** The other two agree and are evidence, well before their poll has ended. */
+  @Test
+  void aPrimaryThatWakesDuringThePollKeepsItsPlace() {
+    start(4);
+    var epoch = roster().epoch();
+    p.pause();
+    s1.pause();
+    cluster.runFor(ofMillis(1700));
+    p.resume();
+    s1.resume();
+    cluster.runFor(A_WHILE);
+
+    assertThat(roster().epoch()).as("the epoch, under a working primary").isEqualTo(epoch);
+  }
+
+  @Test
   void lateNewsOfTheLostPrimarysLastChangeDelaysNoTakeover() {
     start(5);
     s1.kill();
