@@ -66,4 +66,36 @@ Six nodes, three coordinators and the driver shared those four cores, under 500 
 The first four rows were one run, whose 11,799 batches and 12,974 reads broke no promise. The last row shared its cores with a second cluster, and was stopped before its history had been checked.
 
 It misses the limit of 3 s, and needs a run on free cores. In the playing of 3.04 s the coordinators had a leader 0.4 s before the takeover began, so their election was not the delay.
-The poll before a claim always waits 350 ms for the silent nodes. It could end as soon as the answers are evidence.
+The poll before a claim always waits 350 ms for the silent nodes. Ending it sooner was tried, below.
+
+## A gap of 3.65 s that was not the takeover
+
+`FaultsIT` once failed at `two-nodes:primary`, with a write gap of 3,651 ms and a slowest write of 5,979 ms, on a very crowded machine. The first guess was that the takeover
+had waited for the dead standby. The nodes' logs say otherwise. The driver sends about 50 batches a second.
+
+| seconds after 15:20 | what the logs show |
+| --- | --- |
+| about 13.1 | The primary and a standby are killed. The time is inferred from the 300 ms of silence that follow. |
+| 13.485 | The poll has ended, with all four other nodes agreeing. |
+| 13.592 | The other standby is fenced. |
+| 13.833 | The new group is listed, about 0.7 s after the kill. |
+| 13.3 to 19.1 | Snapshots go from 851 to 1134, 49 a second. The log gains 203 records by 17.4, so the batches did not come in one late burst. |
+| about 19.1 | The driver's hold of 6 s ends. It restores the old disk and starts two JVMs, which log their first lines at 29.9 and 31.4. |
+| 20.2 to 26.2 | Snapshots go from 1162 to 1271, 18 a second, under one primary. Searches on all four nodes take up to 0.9 s, and the primary takes a zone on its own machine to be far. |
+| 26.2 to 27.0 | The backlog of 244 batches commits. |
+
+So the gap most likely lies in the slow stretch, whose length matches the slowest write, and every sign there is of too little CPU. That is not proved. The driver does not
+say when its longest gap began, and the snapshots never stood still for 3.65 s. The gap is taken between answers as the driver receives them, so part of it must have
+been spent after the commit, in a node or in the driver.
+
+No step waits for a killed standby: the poll excuses a node that has hung up, fencing ends on evidence, and the first group is made of nodes that already follow.
+Only silent nodes cost the whole poll. The table has one simulated playing for each figure, of six nodes that lose the primary and a standby.
+
+| the poll before a claim ends | gap, killed | gap, silent | a primary and a standby stand still for 1.7 s |
+| --- | --- | --- | --- |
+| when all have answered or hung up (kept) | 0.25 s | 2.05 s | It keeps its place. |
+| as soon as it has evidence (`5e94cd74`) | 0.23 s | 1.66 s | It is deposed. |
+| only when all have answered | 0.60 s | 2.05 s | not played |
+
+The early end lost. A silent node and a slow one look the same, so the 0.39 s that it gains is the time in which a live primary, or a standby that hears it, can object.
+`GroupOfFourTest` now has a scenario against each of the two other rows.
