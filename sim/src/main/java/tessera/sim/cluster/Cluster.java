@@ -468,6 +468,10 @@ public final class Cluster {
         invariant -> invariant.taskInterrupted(machine));
   }
 
+  void afterConfig(Machine machine, Config config) {
+    check(machine.store().clusterId(), groupOf(machine), each -> each.afterConfig(config));
+  }
+
   void afterTask(Machine machine) {
     if (machine.store().clusterId() != 0) {
       groupsByMachine.put(machine, group(machine.store().groupId()));

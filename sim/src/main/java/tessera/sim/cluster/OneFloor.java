@@ -6,10 +6,9 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import tessera.cluster.group.Roster;
-import tessera.store.Store;
+import tessera.store.config.Config;
 import tessera.store.config.VersionFloor;
 import tessera.store.id.Epoch;
-import tessera.store.id.LogPosition;
 import tessera.verify.history.History.FloorChange;
 
 /**
@@ -19,7 +18,6 @@ import tessera.verify.history.History.FloorChange;
 final class OneFloor implements Invariant {
   private final Cluster cluster;
   private final NavigableMap<Long, Long> bySeq = new TreeMap<>(Map.of(0L, 0L));
-  private LogPosition read = LogPosition.START;
   private boolean forced;
 
   OneFloor(Cluster cluster) {
@@ -32,13 +30,10 @@ final class OneFloor implements Invariant {
         .toList();
   }
 
-  /** One task may commit several. */
-  private void noteThoseInTheLog(Store store) {
-    read = read.isAfter(store.retainedAfter()) ? read : store.retainedAfter();
-    while (store.committed().position().isAfter(read)) {
-      read = read.next();
-      OneHistory.configSetBy(store.read(read).edit())
-          .ifPresent(config -> note(config.limits().floor()));
+  @Override
+  public void afterConfig(Config config) {
+    if (!forced) {
+      note(config.limits().floor());
     }
   }
 
@@ -56,11 +51,6 @@ final class OneFloor implements Invariant {
     VersionFloor floor = machine.store().config().map(own -> own.limits().floor()).orElse(null);
     if (floor == null || forced) {
       return;
-    }
-    if (!bySeq.containsKey(floor.since())
-        && !machine.wasEverDamaged()
-        && machine.store().groupId().ordersWrites()) {
-      noteThoseInTheLog(machine.store());
     }
     note(floor);
     long seq = machine.store().snapshots().newestSeq();

@@ -22,6 +22,7 @@ import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
 import tessera.store.log.Edit;
 import tessera.store.log.LogRecord;
+import tessera.store.log.RecordReader;
 import tessera.store.part.Part;
 
 /**
@@ -103,15 +104,38 @@ final class OneHistory implements Invariant {
       LogPosition position = new LogPosition(at);
       LogId id = new LogId(store.epochAt(position), position);
       checkPlace(machine, id);
-      if (position.isAfter(store.retainedAfter()) && !machine.wasEverDamaged()) {
+      if (!position.isAfter(store.retainedAfter())) {
+        continue;
+      }
+      if (!machine.wasEverDamaged()) {
         checkBytes(machine, id);
+      } else if (!checksums.containsKey(id)) {
+        readIfSound(store, position).ifPresent(record -> noteConfig(machine, record));
       }
     }
     store.config().ifPresent(this::notePendingLag);
     seqs.putIfAbsent(committed.position(), store.snapshots().newestSeq());
   }
 
-  static Optional<Config> configSetBy(Edit edit) {
+  /** Unlike {@link Store#read}, it tells the node of no damage, which it must find by itself. */
+  private static Optional<LogRecord> readIfSound(Store store, LogPosition position) {
+    try {
+      RecordReader reader = store.reader(position);
+      return Optional.of(LogRecord.decode(reader.next(reader.lengthBytes())));
+    } catch (CorruptDataException damaged) {
+      return Optional.empty();
+    }
+  }
+
+  private void noteConfig(Machine machine, LogRecord record) {
+    Optional<Config> config = configSetBy(record.edit());
+    config.ifPresent(this::notePendingLag);
+    if (machine.store().groupId().ordersWrites()) {
+      config.ifPresent(set -> cluster.afterConfig(machine, set));
+    }
+  }
+
+  private static Optional<Config> configSetBy(Edit edit) {
     return switch (edit) {
       case Edit.Configure configure -> Optional.of(configure.config());
       case Edit.Decide decide -> Optional.ofNullable(decide.round().config());
@@ -168,7 +192,7 @@ final class OneHistory implements Invariant {
       if (!checksums.containsKey(id)) {
         countPatches(record.edit());
         checkFormat(machine, record);
-        configSetBy(record.edit()).ifPresent(this::notePendingLag);
+        noteConfig(machine, record);
       }
       int checksum = Arrays.hashCode(record.bytes());
       if (checksums.computeIfAbsent(id, _ -> checksum) != checksum) {

@@ -26,14 +26,25 @@ final class OneThesaurus implements Invariant {
   }
 
   @Override
+  public void afterConfig(Config config) {
+    if (!forced) {
+      note(config.synonyms());
+    }
+  }
+
+  private void note(SynonymRules rules) {
+    if (bySeq.putIfAbsent(rules.since(), rules.json()) == null) {
+      cluster.world().coverage().count("changes of synonyms");
+    }
+  }
+
+  @Override
   public void afterTask(Machine machine) {
     SynonymRules rules = machine.store().config().map(Config::synonyms).orElse(null);
     if (rules == null || forced) {
       return;
     }
-    if (bySeq.putIfAbsent(rules.since(), rules.json()) == null) {
-      cluster.world().coverage().count("changes of synonyms");
-    }
+    note(rules);
     long seq = machine.store().snapshots().newestSeq();
     if (!rules.json().equals(Objects.requireNonNull(bySeq.floorEntry(seq)).getValue())) {
       throw cluster.stuck("%s has other synonyms in snapshot %d".formatted(machine, seq));

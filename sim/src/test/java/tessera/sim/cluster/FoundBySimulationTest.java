@@ -25,10 +25,12 @@ import tessera.sim.world.SimulatedCoordinator.Kind;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.World;
+import tessera.store.config.ConfigChange;
 import tessera.store.config.Tuning;
 import tessera.store.env.Loop.Lane;
 import tessera.store.id.LogId;
 import tessera.store.part.Blob;
+import tessera.verify.history.History.FloorChange;
 
 /** Bugs that random seeds found, as scripts: any change to the code gives a seed another run. */
 class FoundBySimulationTest {
@@ -70,6 +72,32 @@ class FoundBySimulationTest {
 
     cluster.awaitHealthy();
     assertThat(cluster.holds(replica, "listing-19")).isTrue();
+  }
+
+  @Test
+  void theCheckerLearnsOfEveryChangeThatNodesOnceDamagedCommitInOneTask() {
+    Cluster cluster = Cluster.running(world, Layout.of(2));
+    cluster.runFor(ofSeconds(3));
+    long seq = cluster.save("first").token().seq();
+    cluster.machines().forEach(each -> each.flipByte("identity", 0));
+
+    SimulatedNetwork.Rule acks = cluster.network().drop(carrying(Ack.class));
+    for (ConfigChange change :
+        List.of(
+            ConfigChange.SetLimits.ofFloor(10L, null),
+            ConfigChange.SetLimits.ofFloor(20L, null),
+            new ConfigChange.SetSynonyms("[{\"words\":[\"old\",\"stale\"]}]", null),
+            new ConfigChange.SetSynonyms("[]", null))) {
+      var _ = cluster.primary().call(node -> node.reconfigure(change));
+      cluster.runFor(ofMillis(50));
+    }
+    assertThat(cluster.primary().store().snapshots().newestSeq()).isEqualTo(seq);
+    acks.lift();
+    assertThat(cluster.save("last").token().seq()).isEqualTo(seq + 5);
+
+    assertThat(cluster.floorChanges())
+        .containsExactly(new FloorChange(seq + 1, 10), new FloorChange(seq + 2, 20));
+    assertThat(cluster.synonymChanges()).containsOnlyKeys(seq + 3, seq + 4);
   }
 
   /** The seed reached this by two restarts and a full disk; here the refusal is made up. */
