@@ -32,6 +32,7 @@ import tessera.cluster.api.BackupService;
 import tessera.cluster.api.Caller;
 import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.api.NodeStatus;
+import tessera.cluster.api.Partitions;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Role;
 import tessera.cluster.api.ServerHealth;
@@ -78,6 +79,7 @@ final class FakeService implements Service {
 
   volatile ServerHealth serverHealth = ServerHealth.NONE;
   volatile @Nullable String unready;
+  volatile @Nullable Partitions partitions;
   volatile Role role = Role.STANDBY;
   volatile boolean serving = true;
   volatile boolean loading;
@@ -226,6 +228,11 @@ final class FakeService implements Service {
     var confirmed = new CompletableFuture<Boolean>();
     caller.confirm(() -> confirmed.complete(true), confirmed::completeExceptionally);
     return confirmed.thenCompose(_ -> change.get());
+  }
+
+  @Override
+  public Optional<Partitions> partitions() {
+    return Optional.ofNullable(partitions);
   }
 
   @Override

@@ -196,6 +196,10 @@ final class PinnedRead {
 
   /** The same for an export, whose thread may wait, and whose client has been told its snapshot. */
   byte[][] askAndWait(Ask.Kind kind, byte[][] bodies) {
+    return ExportRetries.insist(() -> askOnce(kind, bodies), this::check);
+  }
+
+  private byte[][] askOnce(Ask.Kind kind, byte[][] bodies) {
     var replies = plan.service().partitions().orElseThrow().ask(kind, token, true, bodies);
     Runnable forgetClient = requester().whenAbandoned(() -> replies.cancel(false));
     try {

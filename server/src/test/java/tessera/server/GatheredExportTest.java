@@ -1,0 +1,134 @@
+package tessera.server;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import org.apache.lucene.util.BytesRef;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.api.Ask;
+import tessera.cluster.api.Partitions;
+import tessera.cluster.gather.ExportShare;
+import tessera.index.Refusal.Code;
+import tessera.server.http.HttpLimits;
+import tessera.server.read.ReadLimits;
+import tessera.store.id.Token;
+import tessera.store.read.Snapshot;
+
+/** An export that has begun outlasts a partition's passing refusals. */
+class GatheredExportTest extends ServerFixture {
+  private static final Duration AMPLE = Duration.ofSeconds(60);
+  private static final String WHOLE = Wire.request("POST /v1/export", "", "Connection: close");
+  private static final String DONE = "\"done\":true,\"count\":300";
+
+  private final AtomicInteger waves = new AtomicInteger();
+  private volatile IntFunction<Optional<Code>> refusalOfWave = _ -> Optional.empty();
+
+  @BeforeEach
+  void partition() throws IOException {
+    stock(300, 1_000);
+    service.partitions = new TwoPartitions();
+    restart(HttpLimits.DEFAULT, new ReadLimits(AMPLE, AMPLE, 1, 1, 2));
+  }
+
+  @Test
+  void passingRefusalsChangeNoLine() throws IOException {
+    List<String> undisturbed = export();
+    assertThat(undisturbed.getLast()).contains(DONE);
+    for (Code code : List.of(Code.OVERLOADED, Code.LAGGING)) {
+      refusalOfWave = wave -> Optional.of(code).filter(_ -> wave % 3 != 0);
+      List<String> lines = export();
+      assertThat(lines.getLast()).contains(DONE);
+      assertThat(lines).isEqualTo(undisturbed);
+    }
+  }
+
+  @Test
+  void aPinThatIsRevokedDuringRefusalsIsRenewed() throws IOException {
+    refusalOfWave =
+        wave -> {
+          if (wave == 5) {
+            service.revokePins();
+          }
+          return Optional.of(Code.OVERLOADED).filter(_ -> wave >= 4 && wave <= 6);
+        };
+    assertThat(export().getLast()).contains(DONE);
+    assertThat(waves).hasValueGreaterThan(6);
+  }
+
+  @Test
+  void anExpiredSnapshotCutsItAtOnce() throws IOException {
+    refusalOfWave = _ -> Optional.of(Code.SNAPSHOT_EXPIRED);
+    assertThat(export().getLast()).contains("snapshot_expired");
+    assertThat(waves).hasValue(1);
+  }
+
+  @Test
+  void aLastingRefusalCutsItAfterFewAsks() throws IOException {
+    refusalOfWave = _ -> Optional.of(Code.OVERLOADED);
+    assertThat(export().getLast()).contains("overloaded");
+    assertThat(waves).hasValueBetween(2, 40);
+    awaitNoPins();
+  }
+
+  @Test
+  void aClientThatLeavesEndsTheAsking() throws IOException {
+    refusalOfWave = _ -> Optional.of(Code.OVERLOADED);
+    try (Wire _ = connect().send(WHOLE)) {
+      await("a second try", () -> waves.get() > 1);
+    }
+    awaitNoPins();
+    assertThat(waves).hasValueLessThan(25);
+  }
+
+  private List<String> export() throws IOException {
+    try (Wire wire = connect().send(WHOLE)) {
+      return wire.rest().lines().filter(line -> line.startsWith("{")).toList();
+    }
+  }
+
+  /** This node is the first, and the second is empty. */
+  private final class TwoPartitions implements Partitions {
+    private final CompletableFuture<Ask.Answerer> own = new CompletableFuture<>();
+
+    @Override
+    public int count() {
+      return 2;
+    }
+
+    @Override
+    public CompletableFuture<byte[][]> ask(
+        Ask.Kind kind, Token snapshot, boolean isNamedByClient, byte[][] bodies) {
+      Optional<Code> refusal = refusalOfWave.apply(waves.incrementAndGet());
+      if (refusal.isPresent()) {
+        return failedFuture(refusal.get().because("partition 1 refuses"));
+      }
+      byte[] empty = BytesRef.deepCopyOf(new ExportShare().end(true)).bytes;
+      return own.join()
+          .answer(new Ask(kind, 0, snapshot, bodies[0]))
+          .thenApply(reply -> new byte[][] {reply, kind == Ask.Kind.EXPORT ? empty : reply});
+    }
+
+    @Override
+    public void answerWith(Ask.Answerer answerer) {
+      own.complete(answerer);
+    }
+
+    @Override
+    public CompletableFuture<Snapshot> pin(Ask ask) {
+      return CompletableFuture.completedFuture(service.pin(ask.snapshot().seq()));
+    }
+
+    @Override
+    public long secondAsks() {
+      return 0;
+    }
+  }
+}
