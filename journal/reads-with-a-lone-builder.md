@@ -36,7 +36,35 @@ When a builder has had a round logged for 250 ms and committed none, it applies 
 - Only the builder shows rounds early. Other nodes of a stalled partition refuse their own clients, and the builder takes all the partition's asks.
 - A lone builder that restarts has no evidence, as with one partition, and reads stop until the other node is back.
 - A lone primary reads the coordinators' record only every 200 ms. On real processes `fresh` reads then took 0.2 s on it, mostly 0.4 s on builders and up to 0.9 s on a standby, against under 0.1 s before.
-  With the default `wait_ms` of 250, three of five got `too_stale`. Why each hop doubles the time was not looked into.
+  With the default `wait_ms` of 250, three of five got `too_stale`. This is the known issue `lone-primary-slows-fresh`.
+
+## Why `fresh` reads are slow with a lone primary
+
+Three rules meet, and each is harmless while an answer takes a few milliseconds.
+
+1. `RecordConfirmations` answers the primary's questions only once in 200 ms.
+2. On each node, `LatestTokenQueries` has one question out. A caller who comes meanwhile waits for that one to end, and then for the next.
+3. A node repeats its question every 75 ms, and the node above takes each repeat for a new caller.
+
+So as a node answers a question, it starts another for that question's repeats, which nobody needs any more. The next real one comes just after, and waits for both.
+That doubles the time at each hop: 200 ms on the primary, 400 ms on a builder, and 800 ms on its standby.
+
+This was read from the code, and predicts that the doubling goes once the repeats have drained. It does. These are medians and ranges in ms, of 11 reads each by one client with a long `wait_ms`,
+on two partitions and two rows, on four crowded cores:
+
+| asked | one read after another | 1.5 to 1.8 s between reads |
+| --- | --- | --- |
+| The primary | 201 (198 to 206) | 151 (48 to 202) |
+| A builder | 403 (397 to 411) | 112 (30 to 184) |
+| A builder's standby | 809 (804 to 835) | 112 (34 to 218) |
+
+Before the loss, the medians were 23 to 29 ms. The known issue's case got `too_stale` for 39 of 50 reads, and for none with `--control`.
+
+**A wrong guess** was that it takes partitions. The first two rules are enough once reads overlap: four clients of the lone primary of one partition got `too_stale` for 33 of 40 reads.
+
+No mend has been tried. Ignoring repeats would help only a single client, since other clients' questions hold a caller up in the same way.
+Letting a node have several questions out, each with its own callers, should bring every node to one wait of about 200 ms. That is still close to the default `wait_ms`, so the primary should also read the record sooner when a client waits.
+Each such read now opens a session on every coordinator.
 
 ## What checks it
 

@@ -114,11 +114,14 @@ class Cluster:
         self.nodes = [Node(self, number) for number in range(count)]
         return self.nodes
 
-    def start(self, *limits):
+    def launch(self, *limits):
         Server(self, "coordinator", "-Xmx128m", ["coordinator", "--id", "1", "--ensemble", self.ensemble, "--new"]).start()
         tessera("init", "--coordinators", self.ensemble, *self.security, *limits)
         for node in self.nodes:
             node.start()
+
+    def start(self, *limits):
+        self.launch(*limits)
         self.await_health()
 
     def await_health(self):
