@@ -146,3 +146,8 @@ A forced recovery is refused with partitions.
 
 Of the 28 weakenings of the rounds' model, 22 had an entry of the same name. `RETRY_AFTER_LOGGING`, with a new scenario, `SKIP_VOTE` and `VOTE_BEFORE_BUILD` were added, and are caught.
 `SENDERS_EPOCH` has only its near twin `SEQS_OF_THE_PUBLISHERS_EPOCH`. `UNEQUAL_BUILDERS` and `ROWS_UNTIL_MERGED` weaken redo, which was not built.
+
+### Later changes
+
+Another model read the change that shows the invariants every committed configuration (`f938e59b`), and found it as strict.
+It accepted, from their authors' descriptions alone, those to `ServesWithinLag` for a lone builder, `GathererTest` and `PartitionedAnswersIT`.
