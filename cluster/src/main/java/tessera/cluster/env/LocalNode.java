@@ -357,6 +357,10 @@ public final class LocalNode {
 
   public void heardFrom(Member other) {
     unreachable.remove(other.peer());
+    if (other.equals(replacedPrimary)) {
+      // A late message from an earlier run made it seem replaced, and it may no longer lead.
+      replacedPrimary = null;
+    }
     primary()
         .filter(primary -> primary.sharesAddressWith(other))
         .ifPresent(primary -> replacedPrimary = primary.equals(other) ? null : primary);

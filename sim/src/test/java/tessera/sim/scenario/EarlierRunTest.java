@@ -1,0 +1,51 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.around;
+
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.group.Member;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.World;
+import tessera.store.config.Formats;
+
+/** Messages that outlive the process that sent them. */
+class EarlierRunTest {
+  @AutoClose private final World world = new World(1);
+
+  @Test
+  void aPrimaryThatOnlySeemedReplacedBecomesAStandby() {
+    Cluster cluster = Cluster.running(world, Layout.of(3));
+    Machine former = cluster.primary();
+    Member run = former.self().orElseThrow();
+    var store = former.store();
+    var earlier =
+        new Member(run.name(), 1, store.diskId(), run.peer(), run.http(), run.zone(), run.group());
+    var late =
+        new Envelope(
+            store.clusterId(),
+            earlier,
+            store.promised(),
+            new Message.LeaderReply(),
+            Formats.WIRE,
+            null);
+    cluster.network().drop(around(former).and(packet -> !packet.message().equals(late.message())));
+    for (Machine standby : cluster.standbys()) {
+      cluster.network().from(run.peer()).send(standby.self().orElseThrow().peer(), late);
+    }
+    cluster.awaitPrimaryOtherThan(former);
+
+    cluster.heal();
+    cluster.runFor(ofSeconds(5));
+    for (int i = 0; i < 10; i++) {
+      assertThat(cluster.standbys()).contains(former);
+      cluster.runFor(ofSeconds(1));
+    }
+  }
+}
