@@ -63,6 +63,7 @@ import tessera.cluster.gather.Gatherer;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
 import tessera.cluster.primary.Primary;
 import tessera.cluster.read.SnapshotSelector;
 import tessera.cluster.recovery.ClusterSwitch;
@@ -225,6 +226,11 @@ public final class Node implements Network.Listener, AutoCloseable {
     return roleState.role() == Role.PRIMARY
         ? OptionalLong.of(context.freshness().lagNanos())
         : OptionalLong.empty();
+  }
+
+  /** The newest roster that it knows, for checkers, on the loop. */
+  public Roster roster() {
+    return self.roster();
   }
 
   /** This run of the node, for checkers, on the loop. */

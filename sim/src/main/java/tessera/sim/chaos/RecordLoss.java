@@ -85,7 +85,9 @@ final class RecordLoss {
       return true;
     }
     FaultModel model = new FaultModel(cluster);
+    // A claimant may die before it hears that its group is listed. All then know only of a claim.
     if (newest.primary().isPresent()
+        && newest.witnesses().stream().anyMatch(each -> cluster.machine(each).knows(newest))
         && model.hasLeases(cluster.running())
         && newest.witnesses().stream().allMatch(model::runsWithItsDisk)) {
       throw cluster.stuck("the whole group runs with its disks, and the record is still lost");

@@ -18,6 +18,7 @@ import tessera.cluster.env.Environment;
 import tessera.cluster.env.NodeSettings;
 import tessera.cluster.group.Coordinator;
 import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
 import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
 import tessera.sim.world.SimulatedDisk;
@@ -123,6 +124,11 @@ public final class Machine {
   /** Whether it still is this very run of the node. */
   public boolean is(Member member) {
     return self().filter(self -> self.incarnation() == member.incarnation()).isPresent();
+  }
+
+  /** Whether it runs, and has heard of this roster or a later one. */
+  public boolean knows(Roster roster) {
+    return node != null && !roster.isAfter(node.roster());
   }
 
   /** Calls its service as a client would. There is no answer if the process ends first. */
