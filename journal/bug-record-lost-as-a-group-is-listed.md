@@ -1,6 +1,6 @@
 # The record is lost just as a new group is listed
 
-**Open.** Seed 8510 of `cluster` fails on `a7cf0932`: "the whole group runs with its disks, and the record is still lost".
+Seed 8510 of `cluster` failed on `a7cf0932`: "the whole group runs with its disks, and the record is still lost".
 
 **What happens.** The coordinators list the group of epoch 6. After 1 ms its four nodes are killed, and the record is lost. All come back with their disks, with logs that end at 6:479 and are committed to 5:478.
 They refuse reads and writes, and wait for `tessera recover --new-cluster`. The simulator expects them to write the record again.

@@ -56,6 +56,9 @@ final class BuilderLink implements Builders.Builder {
   /** The question that the report answers, or the last one to the builder before. */
   private long reportId;
 
+  /** A late answer to an earlier run of this node may have a higher id. */
+  private long lastAskedId;
+
   private boolean hasReported;
   private boolean isAble;
   private long ableAt;
@@ -177,7 +180,7 @@ final class BuilderLink implements Builders.Builder {
     if (message instanceof Message.Voted(Vote cast) && cast.attempt().equals(awaited())) {
       vote = cast;
     } else if (message instanceof Message.Progress progress) {
-      if (progress.id() > reportId) {
+      if (reportId < progress.id() && progress.id() <= lastAskedId) {
         onReport(progress);
       }
       resendWhatWasLost(progress);
@@ -186,12 +189,14 @@ final class BuilderLink implements Builders.Builder {
 
   private void ask(@Nullable KeptBatch kept) {
     Attempt awaited = awaited();
-    send(new Message.AskProgress(self.nextId(), /* inOrder= */ false, awaited, kept));
+    lastAskedId = self.nextId();
+    send(new Message.AskProgress(lastAskedId, /* inOrder= */ false, awaited, kept));
     if (hasReported && lacksAny(report, deliveredRound, awaited)) {
       if (questions.size() == MOST_QUESTIONS) {
         questions.removeFirst();
       }
-      questions.add(new Question(self.nextId(), deliveredRound, awaited));
+      lastAskedId = self.nextId();
+      questions.add(new Question(lastAskedId, deliveredRound, awaited));
       send(new Message.AskProgress(questions.getLast().id, /* inOrder= */ true, null, null));
     }
   }
