@@ -70,7 +70,8 @@ public final class Flow implements Sender {
     return new Flow(pace, 1, number -> dueNanos -> start(task, number, dueNanos));
   }
 
-  private static CompletableFuture<?> start(Task task, long number, long dueNanos) {
+  /** Runs a task on a virtual thread. */
+  public static CompletableFuture<?> start(Task task, long number, long dueNanos) {
     var done = new CompletableFuture<Long>();
     Thread.startVirtualThread(
         () -> {

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -30,14 +29,11 @@ import tessera.bench.engine.JitTime;
 import tessera.bench.engine.Proc;
 import tessera.bench.engine.Query;
 import tessera.bench.engine.Update;
-import tessera.bench.load.Arrivals;
-import tessera.bench.load.Flow;
 import tessera.bench.load.Timings;
 import tessera.index.schema.Schema;
 
 /** Loads an empty engine, warms it, measures it under traffic, and checks its answers. */
 public final class Run {
-  private static final int LOAD_BATCH_SIZE = 1_000;
   private static final int RETRY_MILLIS = 50;
   private static final int MAX_TRIES = 1_200;
   private static final Duration MAX_WAIT = Duration.ofHours(3);
@@ -45,7 +41,6 @@ public final class Run {
   private static final int MOST_IN_PART_ONE_IN = 50;
   private static final int READS_AT_REST = 500;
   private static final int MOMENTS_PER_PROGRESS_LINE = 10;
-  private static final int LISTINGS_PER_PROGRESS_LINE = 5_000_000;
 
   /** Beyond any query that a run can reach. */
   private static final long FIRST_QUERY_AT_REST = 1L << 60;
@@ -254,16 +249,11 @@ public final class Run {
     long startNanos = System.nanoTime();
     double startCpuSeconds = driverCpuSeconds();
     long listings = load.catalogue().listings();
-    writeAll(
-        "load-" + load.slice() + "-",
-        Math.ceilDiv(listings - load.slice(), loading.loaders),
-        n -> {
-          if (n > 0 && n % LISTINGS_PER_PROGRESS_LINE == 0) {
-            progress.accept(
-                "sent %,d listings in %.0f s".formatted(n, (System.nanoTime() - startNanos) / 1e9));
-          }
-          return scenario.load(n * loading.loaders + load.slice());
-        });
+    loader(loading.loaders)
+        .saveAll(
+            "load-" + load.slice() + "-",
+            Math.ceilDiv(listings - load.slice(), loading.loaders),
+            n -> scenario.load(n * loading.loaders + load.slice()));
     for (int other = 1; load.slice() == 0 && other < loading.loaders; other++) {
       awaitEverywhere(loadedBy(other));
     }
@@ -291,29 +281,19 @@ public final class Run {
             .mapToObj(scenario::load)
             .toList()
             .stream()
-            .gather(Gatherers.windowFixed(LOAD_BATCH_SIZE))
+            .gather(Gatherers.windowFixed(Loader.BATCH_SIZE))
             .toList();
     return IntStream.range(0, batches.size())
         .mapToObj(i -> new Ledger.Saved(i + 1L, batches.get(i)))
         .toList();
   }
 
-  private void writeAll(String keyPrefix, long count, LongFunction<Update> update)
-      throws InterruptedException {
-    var pace =
-        new Flow.Pace(
-            Arrivals.even(Double.POSITIVE_INFINITY),
-            Math.ceilDiv(engine.saturatingUpdates(), LOAD_BATCH_SIZE),
-            Math.ceilDiv(count, LOAD_BATCH_SIZE));
-    LongFunction<Flow.Ready> batch =
-        n -> {
-          long end = Math.min(count, (n + 1) * LOAD_BATCH_SIZE);
-          Batch made = Batch.of(update, n * LOAD_BATCH_SIZE, end, keyPrefix + n);
-          return _ -> insist(made, MAX_TRIES);
-        };
-    try (var flow = new Flow(pace, batch)) {
-      flow.join();
-    }
+  /** One of so many drivers that write at once. */
+  private Loader loader(int drivers) {
+    return new Loader(
+        batch -> sample.write(batch).join().saved(),
+        engine.saturatingUpdates() / drivers,
+        progress);
   }
 
   private Ack save(Update update, String key) {
@@ -448,7 +428,7 @@ public final class Run {
   /** One entry for each answer checked: what was wrong with it, if anything. */
   private List<Optional<String>> checkWatched() throws InterruptedException {
     List<Update> settling = sample.applyWrites();
-    writeAll("settle-", settling.size(), n -> settling.get((int) n));
+    loader(1).saveAll("settle-", settling.size(), n -> settling.get((int) n));
     Probe finished = feed.nextProbe();
     save(finished.put(), finished.word());
     awaitEverywhere(finished);
