@@ -94,7 +94,7 @@ record Search(
   }
 
   private void explain(String id, List<Match> matches, ObjectNode explanation) {
-    ObjectNode byId = Json.object();
+    ObjectNode byId = request.deepCopy().asObject().retain("scope");
     byId.putObject("filter").put("id", id);
     List<Match> found = matcher.apply(byId);
     explanation.put("id", id).put("exists", !found.isEmpty());

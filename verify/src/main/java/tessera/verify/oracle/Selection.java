@@ -52,11 +52,10 @@ final class Selection {
       JsonNode synonyms,
       Schema schema,
       Vocabulary vocabulary,
-      Listings listings,
-      boolean countsWithinFilters) {
+      Listings all, boolean countsWithinFilters) {
     this.countsWithinFilters = countsWithinFilters;
     this.vocabulary = vocabulary;
-    this.listings = listings;
+    listings = Scoped.of(all, request, schema);
     searchedFields = schema.fields().stream().filter(Field::searched).toList();
     headlineFields = searchedFields.stream().filter(Field::headline).toList();
 
@@ -74,9 +73,7 @@ final class Selection {
                     request,
                     MissingNode.getInstance(),
                     schema,
-                    vocabulary,
-                    listings,
-                    countsWithinFilters);
+                    vocabulary, all, countsWithinFilters);
     analysis = schema.analysis();
     candidates =
         Math.max(ENOUGH_MATCHES, Scoring.isAskedFor(request) ? Scoring.window(request, true) : 0);

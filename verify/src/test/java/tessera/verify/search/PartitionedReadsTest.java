@@ -214,7 +214,7 @@ class PartitionedReadsTest extends CatalogueFixture {
         .isEqualTo(reader.get(snapshot, id));
   }
 
-  private static void compareExport(Snapshot snapshot, Partitions partitions, ObjectNode body) {
+  static void compareExport(Snapshot snapshot, Partitions partitions, ObjectNode body) {
     Gather<byte[]> gather = Gather.decisions(body, partitions.views.size());
     partitions.run(gather, SearchContext.UNLIMITED);
     BytesRefBuilder lines = new BytesRefBuilder();

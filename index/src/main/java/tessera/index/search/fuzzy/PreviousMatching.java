@@ -50,7 +50,7 @@ public record PreviousMatching(IndexView view, DocBatch batch, SearchContext con
     }
     boolean hasNear = matches.near().stream().anyMatch(part -> part.matches().count(0, batch) > 0);
     return (!hasNear && !isScored && matches.areMatchedAsTyped(1))
-        || !(queryExpansion.hasLooseSynonyms() || hasHolderOfAGuess(texts));
+        || !(queryExpansion.hasLooseSynonyms() || hasHolderOfAGuess(query, texts));
   }
 
   /** Returns false if any applies by another spelling, or has one. */
@@ -69,7 +69,7 @@ public record PreviousMatching(IndexView view, DocBatch batch, SearchContext con
   }
 
   /** In any field, since that release confines no guess to the headline. */
-  private boolean hasHolderOfAGuess(List<ParsedQuery> texts) {
+  private boolean hasHolderOfAGuess(Query query, List<ParsedQuery> texts) {
     WordForms guesses = new WordForms(view);
     for (ParsedQuery text : texts) {
       context.check();
@@ -78,6 +78,6 @@ public record PreviousMatching(IndexView view, DocBatch batch, SearchContext con
     for (HalfTypedGuess guess : WordGuesses.halfTyped(texts.getFirst(), new GuessFilter(view))) {
       new GuessForms(view, batch).addHalfTyped(guess, guesses);
     }
-    return guesses.countHolders(1, batch, context) > 0;
+    return new HolderCounter(view, query, batch, context).count(guesses, 1) > 0;
   }
 }

@@ -119,10 +119,7 @@ public final class SegmentTerms {
     return true;
   }
 
-  /** Whether any listing that is not deleted has a word with no typo. */
-  boolean hasLiveHolder(int word) {
-    return exact(word).countLive(live, 1, batch, context) > 0;
-  }
+  
 
   /**
    * Gives a demand, with the least grade that meets it, for any listings that lack just so many

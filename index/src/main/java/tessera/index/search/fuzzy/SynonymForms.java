@@ -30,18 +30,18 @@ final class SynonymForms {
   private final IndexView view;
   private final TypoFinder typoFinder;
   private final Census census;
-  private final DocBatch batch;
+  private final HolderCounter holders;
   private final SearchContext context;
   private final Map<String, SynonymPhrase> phrases = new HashMap<>();
   private final Map<Key, WordForms> made = new HashMap<>();
   private boolean hasLooseForms;
 
   SynonymForms(
-      IndexView view, TypoFinder typoFinder, Census census, DocBatch batch, SearchContext context) {
+      IndexView view, TypoFinder typoFinder, Census census, HolderCounter holders, SearchContext context) {
     this.view = view;
     this.typoFinder = typoFinder;
     this.census = census;
-    this.batch = batch;
+    this.holders = holders;
     this.context = context;
   }
 
@@ -110,7 +110,7 @@ final class SynonymForms {
       if (word.mayHaveTypoIfUnknown()
           && !census.hasAtLeast(
               new Census.Question(Census.Kind.HOLDERS_OF_SYNONYM, word.word(), enough),
-              wanted -> justWord(word.word()).countHolders(wanted, batch, context))) {
+              wanted -> holders.count(justWord(word.word()), wanted))) {
         for (Term typo : typoFinder.typosOf(word)) {
           others.add(new Alternative(place, place + 1, List.of(TypoCandidates.textOf(typo))));
         }

@@ -250,15 +250,7 @@ final class WordForms {
     return holders;
   }
 
-  /** How many listings that are not deleted have any of them. It stops at so many. */
-  int countHolders(int wanted, DocBatch batch, SearchContext context) {
-    int count = 0;
-    for (int index = 0; index < view.segments().size() && count < wanted; index++) {
-      LiveSegment live = view.segments().get(index);
-      count += holdersIn(index, batch).countLive(live, wanted - count, batch, context);
-    }
-    return count;
-  }
+  
 
   private WordForms inHeadline() {
     if (inHeadline == null) {

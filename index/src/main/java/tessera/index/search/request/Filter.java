@@ -7,13 +7,14 @@ import tessera.index.schema.Field;
 import tessera.index.search.request.FilterReader.Entry;
 
 /**
- * A request's {@code filter} and {@code exclude}, with the nesting undone wherever that can be. So
+ * A request's {@code scope}, {@code filter} and {@code exclude}, with the nesting undone wherever that can be. So
  * a keyword under {@code $and} or {@code $not} is planned as one at the top is. Immutable.
  */
 final class Filter {
-  static final Filter NONE = new Filter(List.of(), List.of());
+  
 
-  private final List<Entry> filter;
+  private final List<Entry> scope;
+private final List<Entry> filter;
   private final List<Entry> exclude;
 
   /** All of these must hold. None is an {@code All} or a {@code Not}. */
@@ -22,12 +23,13 @@ final class Filter {
   /** None of these may hold. None is an {@code Any} or a {@code Not}. */
   final List<Condition> excluded;
 
-  Filter(List<Entry> filter, List<Entry> exclude) {
+  Filter(List<Entry> scope, List<Entry> filter, List<Entry> exclude) { this.scope = scope;
     this.filter = filter;
     this.exclude = exclude;
-    required = new ArrayList<>(filter.size());
+    required = new ArrayList<>(scope.size() + filter.size());
     excluded = new ArrayList<>(exclude.size());
-    for (Entry entry : filter) {
+    for (Entry entry : scope) { require(entry.condition()); }
+for (Entry entry : filter) {
       require(entry.condition());
     }
     for (Entry entry : exclude) {
@@ -40,14 +42,23 @@ final class Filter {
     return filter.stream().anyMatch(entry -> entry.name().equals(field.name()));
   }
 
-  Filter without(Field field) {
-    return new Filter(
-        filter.stream().filter(entry -> !entry.name().equals(field.name())).toList(), exclude);
+  List<Condition> scope() { return scope.stream().map(Entry::condition).toList(); }
+
+boolean hasScope() { return !scope.isEmpty(); }
+
+boolean hasMoreThanScope() {
+ return hasScope() ? !filter.isEmpty() || !exclude.isEmpty() : !required.isEmpty() || !excluded.isEmpty();
+}
+
+Filter scopeAlone() { return new Filter(scope, List.of(), List.of()); }
+
+Filter without(Field field) {
+    return new Filter(scope, filter.stream().filter(entry -> !entry.name().equals(field.name())).toList(), exclude);
   }
 
   Filter and(Condition condition) {
     Entry entry = new Entry(Integer.MAX_VALUE, "$and", condition);
-    return new Filter(Stream.concat(filter.stream(), Stream.of(entry)).toList(), exclude);
+    return new Filter(scope, Stream.concat(filter.stream(), Stream.of(entry)).toList(), exclude);
   }
 
   private void require(Condition condition) {

@@ -23,7 +23,7 @@ public record PinnedIds(List<byte[]> ids, Query filters) {
             ids ->
                 new PinnedIds(
                     ids.stream().distinct().map(id -> id.getBytes(UTF_8)).toList(),
-                    new Query(body.only("filter", "exclude"), schema, Slice.WHOLE)));
+                    new Query(body.only("scope", "filter", "exclude"), schema, Slice.WHOLE)));
   }
 
   void addTo(Fingerprint fingerprint) {

@@ -39,8 +39,7 @@ public final class Query {
     }
     wordless = words.isEmpty() && !text.isBlank();
     filter =
-        new Filter(
-            body.read("filter", entries -> FilterReader.read(entries, schema)).orElse(List.of()),
+        new Filter(body.read("scope", entries -> FilterReader.read(entries, schema)).orElse(List.of()), body.read("filter", entries -> FilterReader.read(entries, schema)).orElse(List.of()),
             body.read("exclude", entries -> FilterReader.read(entries, schema)).orElse(List.of()));
     this.part = part;
     matchOptions.requireFewEnough(parsed, words.size());
@@ -120,12 +119,13 @@ public final class Query {
 
   /** Whether {@code filter} or {@code exclude} has an entry. */
   public boolean isFiltered() {
-    return !filter.required.isEmpty() || !filter.excluded.isEmpty();
+    return filter.hasMoreThanScope();
   }
 
-  public Query unfiltered() {
-    return new Query(this, Filter.NONE);
-  }
+  public boolean isScoped() { return filter.hasScope(); }
+
+/** The same words in the same scope. */
+public Query unfiltered() { return new Query(this, filter.scopeAlone()); }
 
   /** What must not hold. None of it is an {@code Any} or a {@code Not}. */
   public List<Condition> exclude() {
@@ -178,7 +178,8 @@ public final class Query {
     fingerprint.add(wordless ? 1 : 0);
     fingerprint.addConditions(filter());
     fingerprint.addConditions(exclude());
-    fingerprint.add(part.index());
+    if (isScoped()) { fingerprint.addConditions(filter.scope()); }
+fingerprint.add(part.index());
     fingerprint.add(part.count());
     fingerprint.add(order.code());
     matchOptions.addTo(fingerprint, parsed);

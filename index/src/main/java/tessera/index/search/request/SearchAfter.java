@@ -94,7 +94,7 @@ public final class SearchAfter implements Comparable<SearchAfter> {
         givenCount > 0 && encoded.length > FIXED_BYTES + KEY_BYTES * givenCount, NO_CURSOR);
     RequestBody.require(
         in.getLong() == fingerprint && givenCount == keyCount,
-        "after: is the cursor of another request; q, how it is matched, filter, exclude,"
+        "after: is the cursor of another request; q, how it is matched, scope, filter, exclude,"
             + " what orders the hits, distinct and part must not change");
     List<SortKey> keys = new ArrayList<>(keyCount);
     while (keys.size() < keyCount) {

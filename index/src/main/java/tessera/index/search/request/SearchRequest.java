@@ -25,7 +25,7 @@ public final class SearchRequest {
           "typos",
           "match",
           "synonyms",
-          "filter",
+          "scope", "filter",
           "exclude",
           "sort",
           "window",

@@ -1,0 +1,28 @@
+package tessera.verify.oracle;
+
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tessera.index.schema.Schema;
+import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.function.Predicate;
+/** Those of a snapshot's listings that are in a request's {@code scope}. */
+record Scoped(Listings all, Predicate<Item> isInScope) implements Listings {
+  static Listings of(Listings all, JsonNode request, Schema schema) {
+    return request.has("scope") ? new Scoped(all, new Filters(schema).of(request.path("scope"))) : all;
+  }
+
+  @Override
+  public Stream<Item> holding(List<List<Term>> required, List<List<Term>> wanted, int mayLack) {
+    return all.holding(required, wanted, mayLack).filter(isInScope);
+  }
+
+  @Override
+  public Optional<Term> termOfId(String id) { return all.termOfId(id); }
+
+  @Override
+  public Unheld unheld() { return all.unheld(); }
+
+  @Override
+  public Oracle.Guessing guessing() { return all.guessing(); }
+}

@@ -1,0 +1,63 @@
+package tessera.verify.search;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import tools.jackson.databind.JsonNode;
+import tessera.index.search.request.SearchRequest;
+import tessera.index.segment.IndexView;
+import tools.jackson.databind.node.ObjectNode;
+import tessera.index.Refusal;
+import org.junit.jupiter.api.AfterEach;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+import tessera.store.read.Snapshot;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.index.schema.Schema;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tessera.verify.oracle.Json;
+/** A few listings, and searches whose answers must also be the oracle's and those of partitions. JSON has single quotes here. */
+abstract class ShopFixture {
+  Catalogue catalogue;
+
+  @BeforeEach
+  void openCatalogue(@TempDir Path directory) { catalogue = new Catalogue(directory, schema(), schema(), Long.MAX_VALUE); }
+
+  @AfterEach
+  void closeCatalogue() { catalogue.close(); }
+
+  Schema schema() { return Schema.listings(); }
+
+  static ObjectNode json(String members) { return Json.parse(("{" + members + "}").replace('\'', '"')).asObject(); }
+
+  void put(String id, String members) {
+    catalogue.apply(Stream.of(RandomChanges.operation("put", json(members).put("id", id))));
+  }
+
+  /** Their ids are the prefix and a number. */
+  void putMany(int count, String prefix, String members) {
+    catalogue.apply(IntStream.range(0, count).mapToObj(n -> RandomChanges.operation("put", json(members).put("id", prefix + n))));
+  }
+
+  JsonNode answer(String members) { return answer(json(members)); }
+
+  JsonNode answer(ObjectNode search) {
+    Snapshot snapshot = catalogue.snapshot();
+    Comparison comparison = new Comparison(catalogue.oracle).alsoInPartitions(3);
+    comparison.search(search, 50, () -> snapshot);
+    comparison.check();
+    return Json.parse(new Reader().search(snapshot, search, null).json());
+  }
+
+  List<String> ids(String members) { return answer(members).path("hits").findValuesAsString("id"); }
+
+  void assertRefused(String members, String message) {
+    assertThatThrownBy(() -> SearchRequest.parse(json(members), schema())).isInstanceOf(Refusal.class).hasMessage(message);
+  }
+
+  void assertCursorIsNotShared(String members, String others) {
+    IndexView view = catalogue.snapshot().index();
+    assertThat(SearchRequest.parse(json(others), schema()).meaningIn(view)).isNotEqualTo(SearchRequest.parse(json(members), schema()).meaningIn(view));
+  }
+}
