@@ -46,10 +46,17 @@ public final class Query {
    * Keeps the listings that pass the filter, and those of earlier calls. No {@link #sidebarFacet}
    * ignores it.
    */
-  public Query where(Filter filter) { return withFilter("filter", filter); }
+  public Query where(Filter filter) {
+    return withFilter("filter", filter);
+  }
 
-/** Answers as if there were only the listings that pass the filter, and those of earlier calls. So no other listing decides whether typos count or words are given up. */
-public Query within(Filter scope) { return withFilter("scope", scope); }
+  /**
+   * Answers as if there were only the listings that pass the filter, and those of earlier calls. So
+   * no other listing decides whether typos count or words are given up.
+   */
+  public Query within(Filter scope) {
+    return withFilter("scope", scope);
+  }
 
   /** Drops the listings whose field has any of the values. Each field may be named once. */
   public Query exclude(String field, Object... anyOf) {
@@ -297,9 +304,14 @@ public Query within(Filter scope) { return withFilter("scope", scope); }
     return with(member, value);
   }
 
-  private Query withFilter(String member, Filter filter) { ObjectNode entries = entriesOf(member); Stream<JsonNode> earlier = entries.path("$and").valueStream(); entries.set("$and", Reply.JSON.valueToTree(Stream.concat(earlier, Stream.of(filter)).toList())); return with(member, entries); }
+  private Query withFilter(String member, Filter filter) {
+    ObjectNode entries = entriesOf(member);
+    Stream<JsonNode> earlier = entries.path("$and").valueStream();
+    entries.set("$and", Reply.JSON.valueToTree(Stream.concat(earlier, Stream.of(filter)).toList()));
+    return with(member, entries);
+  }
 
-private Query thenBy(String key) {
+  private Query thenBy(String key) {
     JsonNode sort = members.get("sort");
     if (sort == null) {
       throw new IllegalArgumentException("there is no sort for " + key + " to follow");

@@ -1,15 +1,18 @@
 package tessera.verify.oracle;
 
 import java.util.List;
-import tools.jackson.databind.JsonNode;
-import tessera.index.schema.Schema;
-import java.util.stream.Stream;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
+
 /** Those of a snapshot's listings that are in a request's {@code scope}. */
 record Scoped(Listings all, Predicate<Item> isInScope) implements Listings {
   static Listings of(Listings all, JsonNode request, Schema schema) {
-    return request.has("scope") ? new Scoped(all, new Filters(schema).of(request.path("scope"))) : all;
+    return request.has("scope")
+        ? new Scoped(all, new Filters(schema).of(request.path("scope")))
+        : all;
   }
 
   @Override
@@ -18,11 +21,17 @@ record Scoped(Listings all, Predicate<Item> isInScope) implements Listings {
   }
 
   @Override
-  public Optional<Term> termOfId(String id) { return all.termOfId(id); }
+  public Optional<Term> termOfId(String id) {
+    return all.termOfId(id);
+  }
 
   @Override
-  public Unheld unheld() { return all.unheld(); }
+  public Unheld unheld() {
+    return all.unheld();
+  }
 
   @Override
-  public Oracle.Guessing guessing() { return all.guessing(); }
+  public Oracle.Guessing guessing() {
+    return all.guessing();
+  }
 }

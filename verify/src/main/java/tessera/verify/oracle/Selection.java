@@ -52,7 +52,8 @@ final class Selection {
       JsonNode synonyms,
       Schema schema,
       Vocabulary vocabulary,
-      Listings all, boolean countsWithinFilters) {
+      Listings all,
+      boolean countsWithinFilters) {
     this.countsWithinFilters = countsWithinFilters;
     this.vocabulary = vocabulary;
     listings = Scoped.of(all, request, schema);
@@ -73,7 +74,9 @@ final class Selection {
                     request,
                     MissingNode.getInstance(),
                     schema,
-                    vocabulary, all, countsWithinFilters);
+                    vocabulary,
+                    all,
+                    countsWithinFilters);
     analysis = schema.analysis();
     candidates =
         Math.max(ENOUGH_MATCHES, Scoring.isAskedFor(request) ? Scoring.window(request, true) : 0);

@@ -1,7 +1,9 @@
 package tessera.verify.random;
 
 import java.util.random.RandomGenerator;
+import tessera.verify.oracle.Json;
 import tools.jackson.databind.node.ObjectNode;
+
 /** Adds to a read the members that 0.3.0 does not know. */
 public final class RandomRefinements {
   private final RandomGenerator random;
@@ -16,7 +18,9 @@ public final class RandomRefinements {
   }
 
   /** The body of an export. */
-  public ObjectNode export() { return narrow(requests.export()); }
+  public ObjectNode export() {
+    return narrow(requests.export());
+  }
 
   /** The body of a search for a first page. */
   public ObjectNode search() {
@@ -31,7 +35,9 @@ public final class RandomRefinements {
     return read;
   }
 
+  /** Most random filters leave few listings, so their opposites are wanted too. */
   private ObjectNode filter() {
-    return requests.filter(random.nextInt(2));
+    ObjectNode filter = requests.filter(random.nextInt(2));
+    return values.oneIn(2) ? filter : Json.object().set("$not", filter);
   }
 }

@@ -1,24 +1,27 @@
 package tessera.verify.search;
 
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import tools.jackson.databind.node.ObjectNode;
+import org.junit.jupiter.params.provider.MethodSource;
+import tessera.index.schema.Schema;
+import tessera.store.read.Snapshot;
 import tessera.verify.random.RandomBatches;
 import tessera.verify.random.RandomLeniency;
-import java.util.SplittableRandom;
-import java.util.List;
-import org.junit.jupiter.api.io.TempDir;
-import tessera.index.schema.Schema;
-import java.util.stream.LongStream;
-import java.nio.file.Path;
 import tessera.verify.random.RandomRefinements;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.MethodSource;
-import tessera.store.read.Snapshot;
+import tools.jackson.databind.node.ObjectNode;
+
 /** Each of the {@link RandomRefinements}, with the others and with all else that a read may ask. */
 class RefinedSearchesTest {
   private static final int REQUESTS = Integer.getInteger("requests", 60);
 
-  static LongStream seeds() { return LongStream.range(0, Long.getLong("seeds", 9)); }
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 9));
+  }
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
@@ -28,8 +31,11 @@ class RefinedSearchesTest {
     RandomBatches batches = new RandomBatches(seed, idCount);
     RandomRefinements reads = new RandomRefinements(random, idCount);
     Schema schema = Schema.listings();
-    try (Catalogue catalogue = new Catalogue(directory, schema, schema, seed % 4 == 3 ? 0 : Long.MAX_VALUE)) {
-      Comparison comparison = new Comparison(catalogue.oracle).alsoInPartitions(List.of(1, 3, 16).get((int) ((seed + seed / 9) % 3)));
+    try (Catalogue catalogue =
+        new Catalogue(directory, schema, schema, seed % 4 == 3 ? 0 : Long.MAX_VALUE)) {
+      Comparison comparison =
+          new Comparison(catalogue.oracle)
+              .alsoInPartitions(List.of(1, 3, 16).get((int) ((seed + seed / 9) % 3)));
       if (seed % 2 == 0) {
         catalogue.setSynonyms(new RandomLeniency(random).synonyms());
       }

@@ -1,8 +1,10 @@
 package tessera.verify.search;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** No listing outside a search's scope has any say in its answer. */
 class ScopeTest extends ShopFixture {
   private static final String MINE = "{'seller':'me'}";
@@ -46,8 +48,11 @@ class ScopeTest extends ShopFixture {
   void nothingShowsAListingOutsideIt() {
     put("a", "'title':'lamp','seller':'me'");
     put("hidden-1", "'title':'lamp','seller':'you'");
-    JsonNode answer = answer("'pinned':['hidden-1'],'explain':['hidden-1'],'filter':{'seller':['me','you']},"
-       + "'facets':[{'field':'seller','ignore_own_filter':true}],'scope':" + MINE);
+    JsonNode answer =
+        answer(
+            "'pinned':['hidden-1'],'explain':['hidden-1'],'filter':{'seller':['me','you']},"
+                + "'facets':[{'field':'seller','ignore_own_filter':true}],'scope':"
+                + MINE);
     assertThat(answer.path("hits").findValuesAsString("id")).containsExactly("a");
     assertThat(answer.at("/explanations/0/exists").booleanValue()).isFalse();
     assertThat(answer.at("/facets/seller").findValuesAsString("value")).containsExactly("me");

@@ -1,35 +1,48 @@
 package tessera.verify.search;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import tools.jackson.databind.JsonNode;
-import tessera.index.search.request.SearchRequest;
-import tessera.index.segment.IndexView;
-import tools.jackson.databind.node.ObjectNode;
-import tessera.index.Refusal;
-import org.junit.jupiter.api.AfterEach;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
-import tessera.store.read.Snapshot;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.io.TempDir;
-import tessera.index.schema.Schema;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.index.Refusal;
+import tessera.index.schema.Schema;
+import tessera.index.search.request.SearchRequest;
+import tessera.index.segment.IndexView;
+import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
-/** A few listings, and searches whose answers must also be the oracle's and those of partitions. JSON has single quotes here. */
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A few listings, and searches whose answers must also be the oracle's and those of partitions.
+ * JSON has single quotes here.
+ */
 abstract class ShopFixture {
   Catalogue catalogue;
 
   @BeforeEach
-  void openCatalogue(@TempDir Path directory) { catalogue = new Catalogue(directory, schema(), schema(), Long.MAX_VALUE); }
+  void openCatalogue(@TempDir Path directory) {
+    catalogue = new Catalogue(directory, schema(), schema(), Long.MAX_VALUE);
+  }
 
   @AfterEach
-  void closeCatalogue() { catalogue.close(); }
+  void closeCatalogue() {
+    catalogue.close();
+  }
 
-  Schema schema() { return Schema.listings(); }
+  Schema schema() {
+    return Schema.listings();
+  }
 
-  static ObjectNode json(String members) { return Json.parse(("{" + members + "}").replace('\'', '"')).asObject(); }
+  static ObjectNode json(String members) {
+    return Json.parse(("{" + members + "}").replace('\'', '"')).asObject();
+  }
 
   void put(String id, String members) {
     catalogue.apply(Stream.of(RandomChanges.operation("put", json(members).put("id", id))));
@@ -37,10 +50,14 @@ abstract class ShopFixture {
 
   /** Their ids are the prefix and a number. */
   void putMany(int count, String prefix, String members) {
-    catalogue.apply(IntStream.range(0, count).mapToObj(n -> RandomChanges.operation("put", json(members).put("id", prefix + n))));
+    catalogue.apply(
+        IntStream.range(0, count)
+            .mapToObj(n -> RandomChanges.operation("put", json(members).put("id", prefix + n))));
   }
 
-  JsonNode answer(String members) { return answer(json(members)); }
+  JsonNode answer(String members) {
+    return answer(json(members));
+  }
 
   JsonNode answer(ObjectNode search) {
     Snapshot snapshot = catalogue.snapshot();
@@ -50,14 +67,19 @@ abstract class ShopFixture {
     return Json.parse(new Reader().search(snapshot, search, null).json());
   }
 
-  List<String> ids(String members) { return answer(members).path("hits").findValuesAsString("id"); }
+  List<String> ids(String members) {
+    return answer(members).path("hits").findValuesAsString("id");
+  }
 
   void assertRefused(String members, String message) {
-    assertThatThrownBy(() -> SearchRequest.parse(json(members), schema())).isInstanceOf(Refusal.class).hasMessage(message);
+    assertThatThrownBy(() -> SearchRequest.parse(json(members), schema()))
+        .isInstanceOf(Refusal.class)
+        .hasMessage(message);
   }
 
   void assertCursorIsNotShared(String members, String others) {
     IndexView view = catalogue.snapshot().index();
-    assertThat(SearchRequest.parse(json(others), schema()).meaningIn(view)).isNotEqualTo(SearchRequest.parse(json(members), schema()).meaningIn(view));
+    assertThat(SearchRequest.parse(json(others), schema()).meaningIn(view))
+        .isNotEqualTo(SearchRequest.parse(json(members), schema()).meaningIn(view));
   }
 }

@@ -24,11 +24,13 @@ public record Explainer(IndexView view, MatchTiers matches, DocBatch batch, Sear
   /** For each id, the members of its explanation; null if this index has none in the scope. */
   public List<@Nullable BytesRef> reasons(Explain asked) {
     List<byte[]> ids = asked.ids().stream().map(id -> id.getBytes(UTF_8)).toList();
-    IdFinder finder = new IdFinder(view.segments(), ids); ListingMatcher scope = new ListingMatcher(view, asked.scope(), batch, context);
+    IdFinder finder = new IdFinder(view.segments(), ids);
+    ListingMatcher scope = new ListingMatcher(view, asked.scope(), batch, context);
     List<@Nullable BytesRef> all = new ArrayList<>(ids.size());
     for (int i = 0; i < ids.size(); i++) {
       all.add(null);
-      if (finder.segment(i) != IdFinder.NOWHERE && scope.includes(view.segments().get(finder.segment(i)), finder.doc(i))) {
+      if (finder.segment(i) != IdFinder.NOWHERE
+          && scope.includes(view.segments().get(finder.segment(i)), finder.doc(i))) {
         BytesRefBuilder json = new BytesRefBuilder();
         writeReasons(asked, finder.segment(i), finder.doc(i), new JsonOutput(json));
         all.set(i, json.get());

@@ -49,7 +49,8 @@ final class QueryExpansion {
   private final Census census;
   private final DocBatch batch;
   private final SearchContext context;
-  private final TypoFinder typoFinder; private final HolderCounter holders;
+  private final TypoFinder typoFinder;
+  private final HolderCounter holders;
   private final SynonymForms synonymForms;
   private final boolean hasSynonyms;
   private final boolean hasSynonymsOfParts;
@@ -99,7 +100,8 @@ final class QueryExpansion {
     this.context = context;
     matchOptions = query.matchOptions();
     typoFinder = new TypoFinder(view, context);
-    holders = new HolderCounter(view, query, batch, context); synonymForms = new SynonymForms(view, typoFinder, census, holders, context);
+    holders = new HolderCounter(view, query, batch, context);
+    synonymForms = new SynonymForms(view, typoFinder, census, holders, context);
     synonyms = new QuerySynonyms(this.query, rules, ofCursor, context);
     // They are not listed, since a long query that repeats a phrase may have millions.
     synonyms.forEach(_ -> countAlternative(), _ -> countAlternative());

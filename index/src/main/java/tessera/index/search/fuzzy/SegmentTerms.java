@@ -119,8 +119,6 @@ public final class SegmentTerms {
     return true;
   }
 
-  
-
   /**
    * Gives a demand, with the least grade that meets it, for any listings that lack just so many
    * words. With none lacking, those that {@link #allExactly} finds are left out.

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import tessera.index.SearchContext;
-import tessera.index.search.plan.DocBatch;
 import tessera.index.segment.IndexView;
 import tessera.index.terms.Term;
 import tessera.index.text.Alternative;
@@ -37,7 +36,11 @@ final class SynonymForms {
   private boolean hasLooseForms;
 
   SynonymForms(
-      IndexView view, TypoFinder typoFinder, Census census, HolderCounter holders, SearchContext context) {
+      IndexView view,
+      TypoFinder typoFinder,
+      Census census,
+      HolderCounter holders,
+      SearchContext context) {
     this.view = view;
     this.typoFinder = typoFinder;
     this.census = census;

@@ -8,14 +8,12 @@ import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
-import tessera.index.SearchContext;
 import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
 import tessera.index.schema.Field;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.segment.IndexView;
-import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
@@ -249,8 +247,6 @@ final class WordForms {
     addTo(holders, index, batch);
     return holders;
   }
-
-  
 
   private WordForms inHeadline() {
     if (inHeadline == null) {

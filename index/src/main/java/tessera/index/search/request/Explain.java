@@ -11,11 +11,13 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The listings of which a search is to say why they do or do not match.
+ *
  * @param scope no listing outside it is said to exist
  * @param filter for each entry of the search's, by name, the listings for which it holds
  * @param exclude the same
  */
-public record Explain(List<String> ids, Query scope, Map<String, Query> filter, Map<String, Query> exclude) {
+public record Explain(
+    List<String> ids, Query scope, Map<String, Query> filter, Map<String, Query> exclude) {
   private static final int MAX_IDS = 20;
 
   static Optional<Explain> read(RequestBody body, Schema schema) {
@@ -23,7 +25,9 @@ public record Explain(List<String> ids, Query scope, Map<String, Query> filter, 
         .map(
             ids ->
                 new Explain(
-                    ids, new Query(body.only("scope"), schema, Slice.WHOLE), body.read("filter", entries -> eachOf(entries, schema)).orElse(Map.of()),
+                    ids,
+                    new Query(body.only("scope"), schema, Slice.WHOLE),
+                    body.read("filter", entries -> eachOf(entries, schema)).orElse(Map.of()),
                     body.read("exclude", entries -> eachOf(entries, schema)).orElse(Map.of())));
   }
 

@@ -12,7 +12,17 @@ import tools.jackson.databind.JsonNode;
 /** A valid export. Immutable. */
 public final class ExportRequest {
   private static final List<String> MEMBERS =
-      List.of("q", "prefix", "typos", "match", "synonyms", "scope", "filter", "exclude", "fields", "part");
+      List.of(
+          "q",
+          "prefix",
+          "typos",
+          "match",
+          "synonyms",
+          "scope",
+          "filter",
+          "exclude",
+          "fields",
+          "part");
 
   public final Query query;
   public final Projection fields;

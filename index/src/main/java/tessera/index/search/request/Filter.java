@@ -7,14 +7,14 @@ import tessera.index.schema.Field;
 import tessera.index.search.request.FilterReader.Entry;
 
 /**
- * A request's {@code scope}, {@code filter} and {@code exclude}, with the nesting undone wherever that can be. So
- * a keyword under {@code $and} or {@code $not} is planned as one at the top is. Immutable.
+ * A request's {@code scope}, {@code filter} and {@code exclude}, with the nesting undone wherever
+ * that can be. So a keyword under {@code $and} or {@code $not} is planned as one at the top is.
+ * Immutable.
  */
 final class Filter {
-  
 
   private final List<Entry> scope;
-private final List<Entry> filter;
+  private final List<Entry> filter;
   private final List<Entry> exclude;
 
   /** All of these must hold. None is an {@code All} or a {@code Not}. */
@@ -23,13 +23,16 @@ private final List<Entry> filter;
   /** None of these may hold. None is an {@code Any} or a {@code Not}. */
   final List<Condition> excluded;
 
-  Filter(List<Entry> scope, List<Entry> filter, List<Entry> exclude) { this.scope = scope;
+  Filter(List<Entry> scope, List<Entry> filter, List<Entry> exclude) {
+    this.scope = scope;
     this.filter = filter;
     this.exclude = exclude;
     required = new ArrayList<>(scope.size() + filter.size());
     excluded = new ArrayList<>(exclude.size());
-    for (Entry entry : scope) { require(entry.condition()); }
-for (Entry entry : filter) {
+    for (Entry entry : scope) {
+      require(entry.condition());
+    }
+    for (Entry entry : filter) {
       require(entry.condition());
     }
     for (Entry entry : exclude) {
@@ -42,18 +45,29 @@ for (Entry entry : filter) {
     return filter.stream().anyMatch(entry -> entry.name().equals(field.name()));
   }
 
-  List<Condition> scope() { return scope.stream().map(Entry::condition).toList(); }
+  List<Condition> scope() {
+    return scope.stream().map(Entry::condition).toList();
+  }
 
-boolean hasScope() { return !scope.isEmpty(); }
+  boolean hasScope() {
+    return !scope.isEmpty();
+  }
 
-boolean hasMoreThanScope() {
- return hasScope() ? !filter.isEmpty() || !exclude.isEmpty() : !required.isEmpty() || !excluded.isEmpty();
-}
+  boolean hasMoreThanScope() {
+    return hasScope()
+        ? !filter.isEmpty() || !exclude.isEmpty()
+        : !required.isEmpty() || !excluded.isEmpty();
+  }
 
-Filter scopeAlone() { return new Filter(scope, List.of(), List.of()); }
+  Filter scopeAlone() {
+    return new Filter(scope, List.of(), List.of());
+  }
 
-Filter without(Field field) {
-    return new Filter(scope, filter.stream().filter(entry -> !entry.name().equals(field.name())).toList(), exclude);
+  Filter without(Field field) {
+    return new Filter(
+        scope,
+        filter.stream().filter(entry -> !entry.name().equals(field.name())).toList(),
+        exclude);
   }
 
   Filter and(Condition condition) {

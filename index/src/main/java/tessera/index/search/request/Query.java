@@ -39,7 +39,9 @@ public final class Query {
     }
     wordless = words.isEmpty() && !text.isBlank();
     filter =
-        new Filter(body.read("scope", entries -> FilterReader.read(entries, schema)).orElse(List.of()), body.read("filter", entries -> FilterReader.read(entries, schema)).orElse(List.of()),
+        new Filter(
+            body.read("scope", entries -> FilterReader.read(entries, schema)).orElse(List.of()),
+            body.read("filter", entries -> FilterReader.read(entries, schema)).orElse(List.of()),
             body.read("exclude", entries -> FilterReader.read(entries, schema)).orElse(List.of()));
     this.part = part;
     matchOptions.requireFewEnough(parsed, words.size());
@@ -122,10 +124,14 @@ public final class Query {
     return filter.hasMoreThanScope();
   }
 
-  public boolean isScoped() { return filter.hasScope(); }
+  public boolean isScoped() {
+    return filter.hasScope();
+  }
 
-/** The same words in the same scope. */
-public Query unfiltered() { return new Query(this, filter.scopeAlone()); }
+  /** The same words in the same scope. */
+  public Query unfiltered() {
+    return new Query(this, filter.scopeAlone());
+  }
 
   /** What must not hold. None of it is an {@code Any} or a {@code Not}. */
   public List<Condition> exclude() {
@@ -178,8 +184,10 @@ public Query unfiltered() { return new Query(this, filter.scopeAlone()); }
     fingerprint.add(wordless ? 1 : 0);
     fingerprint.addConditions(filter());
     fingerprint.addConditions(exclude());
-    if (isScoped()) { fingerprint.addConditions(filter.scope()); }
-fingerprint.add(part.index());
+    if (isScoped()) {
+      fingerprint.addConditions(filter.scope());
+    }
+    fingerprint.add(part.index());
     fingerprint.add(part.count());
     fingerprint.add(order.code());
     matchOptions.addTo(fingerprint, parsed);
