@@ -79,7 +79,7 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
     if (ids.isEmpty()) {
       return others;
     }
-    ObjectNode byIds = request.deepCopy().asObject().retain("exclude");
+    ObjectNode byIds = request.deepCopy().asObject().retain("scope", "exclude");
     ObjectNode filter = byIds.putObject("filter").set("id", request.path("pinned"));
     filter.putArray("$and").addAll(Json.values(request.path("filter")));
     Stream<Placed> pinned =
