@@ -139,6 +139,14 @@ public final class Operation {
   }
 
   /**
+   * As {@link #version}, but if the listing exists, an equal version counts as newer. That is for a
+   * backfill, which sends listings again with the versions that they had.
+   */
+  public Operation versionOrEqual(long version) {
+    return with(version(version).copyOfOthers().put("or_equal", true));
+  }
+
+  /**
    * This patch, which also adds to a decimal, an integer or a number. An absent one counts as 0.
    */
   public Operation andAdd(String field, Number amount) {

@@ -96,6 +96,11 @@ record Request(String method, String target, Map<String, String> headers, byte[]
     return new Request("POST", "/v1/writes", headers, ndjson);
   }
 
+  /** This write, going on without its invalid lines. */
+  Request skippingInvalid() {
+    return new Request(method, target + "?invalid=skip", headers, body);
+  }
+
   static Request settle(String idempotencyKey) {
     return new Request("POST", SETTLE, Map.of(KEY, idempotencyKey), new byte[0]);
   }

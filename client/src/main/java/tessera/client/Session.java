@@ -138,6 +138,15 @@ public sealed class Session permits Tessera {
   }
 
   /**
+   * As {@link #write(List)}, but the invalid operations are left out, and are in {@link
+   * Written#rejected}. One that fails for what its listing holds still refuses the whole batch.
+   */
+  public Written writeSkippingInvalid(List<Operation> batch) {
+    String key = IdempotencyKeys.create(System.currentTimeMillis());
+    return send(key, Write.request(batch, key).skippingInvalid());
+  }
+
+  /**
    * Ends the doubt about a write without sending it again: returns what was written under the key
    * within the last ten minutes, or else makes sure that nothing will be.
    *
@@ -182,6 +191,10 @@ public sealed class Session permits Tessera {
   }
 
   private Written send(String key, List<Operation> batch) {
+    return send(key, Write.request(batch, key));
+  }
+
+  private Written send(String key, Request batch) {
     cluster.requireOpen();
     return new Write(
             cluster,

@@ -38,13 +38,23 @@ final class Write {
       Consumer<Written> onWritten,
       LongSupplier nanos,
       LongSupplier wallMillis) {
+    this(cluster, key, request(operations, key), onWritten, nanos, wallMillis);
+  }
+
+  Write(
+      Cluster cluster,
+      String key,
+      Request request,
+      Consumer<Written> onWritten,
+      LongSupplier nanos,
+      LongSupplier wallMillis) {
     this.wallMillis = wallMillis;
     this.startMillis = wallMillis.getAsLong();
     this.nanos = nanos;
     this.startNanos = nanos.getAsLong();
     this.cluster = cluster;
     this.key = key;
-    this.request = Request.write(ndjson(operations), key);
+    this.request = request;
     this.onWritten = onWritten;
   }
 
@@ -126,9 +136,9 @@ final class Write {
             || refusal.code().equals("key_reused"));
   }
 
-  private static byte[] ndjson(List<Operation> operations) {
+  static Request request(List<Operation> operations, String key) {
     var lines = ByteBuffer.allocate(operations.stream().mapToInt(Operation::sizeBytes).sum());
     operations.forEach(operation -> operation.writeTo(lines));
-    return lines.array();
+    return Request.write(lines.array(), key);
   }
 }

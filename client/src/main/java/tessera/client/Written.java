@@ -13,9 +13,35 @@ import tools.jackson.databind.JsonNode;
  *     no field, in order
  * @param matched how many listings each {@link Operation#patchWhere} and {@link
  *     Operation#deleteWhere} selected, in order
+ * @param rejected what {@link Session#writeSkippingInvalid} left out, in order
  */
 public record Written(
-    long seq, String token, List<String> missing, List<String> stale, List<Long> matched) {
+    long seq,
+    String token,
+    List<String> missing,
+    List<String> stale,
+    List<Long> matched,
+    List<Rejected> rejected) {
+  /**
+   * An invalid operation.
+   *
+   * @param line its place in the batch, from 1
+   * @param code {@code invalid_request} or {@code too_large}
+   */
+  public record Rejected(int line, String code, String detail) {
+    private static Rejected of(JsonNode json) {
+      return new Rejected(
+          json.required("line").asInt(),
+          json.required("code").asString(),
+          json.required("detail").asString());
+    }
+  }
+
+  public Written(
+      long seq, String token, List<String> missing, List<String> stale, List<Long> matched) {
+    this(seq, token, missing, stale, matched, List.of());
+  }
+
   public Written(long seq, String token, List<String> missing, List<String> stale) {
     this(seq, token, missing, stale, List.of());
   }
@@ -26,7 +52,8 @@ public record Written(
         answer.required("token").asString(),
         ids(answer.path("missing")),
         ids(answer.path("stale")),
-        answer.path("matched").valueStream().map(JsonNode::asLong).toList());
+        answer.path("matched").valueStream().map(JsonNode::asLong).toList(),
+        answer.path("rejected").valueStream().map(Rejected::of).toList());
   }
 
   private static List<String> ids(JsonNode list) {

@@ -23,6 +23,7 @@ import tessera.cluster.role.NodeContext;
 import tessera.cluster.role.RoleState;
 import tessera.cluster.write.WriteForwarder;
 import tessera.index.io.CorruptDataException;
+import tessera.index.listing.OnInvalid;
 import tessera.store.config.ConfigChange;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
@@ -56,8 +57,8 @@ record NodeService(
 
   @Override
   public CompletableFuture<WriteOutcome> write(
-      byte[] ndjson, @Nullable String idempotencyKey, Caller caller) {
-    return writes.write(ndjson, idempotencyKey, caller);
+      byte[] ndjson, @Nullable String idempotencyKey, OnInvalid onInvalid, Caller caller) {
+    return writes.write(ndjson, idempotencyKey, onInvalid, caller);
   }
 
   @Override

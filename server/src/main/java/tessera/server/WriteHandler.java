@@ -6,12 +6,15 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import tessera.cluster.api.Service;
 import tessera.index.Json;
+import tessera.index.listing.OnInvalid;
 import tessera.index.listing.OperationReader;
+import tessera.index.listing.RejectedLine;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.server.http.Problem;
 import tessera.server.http.Response;
 import tessera.store.write.WriteOutcome;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -30,8 +33,16 @@ final class WriteHandler {
   }
 
   void batch(Exchange exchange) {
-    Arguments.ofQuery(exchange).refuseRest();
-    submit(exchange, exchange.body());
+    Arguments arguments = Arguments.ofQuery(exchange);
+    OnInvalid onInvalid =
+        switch (arguments.takeText("invalid")) {
+          case null -> OnInvalid.REFUSE;
+          case "refuse" -> OnInvalid.REFUSE;
+          case "skip" -> OnInvalid.SKIP;
+          default -> throw INVALID_REQUEST.because("invalid: must be refuse or skip");
+        };
+    arguments.refuseRest();
+    submit(exchange, exchange.body(), onInvalid);
   }
 
   /** A batch of one {@code put}, {@code patch} or {@code delete}. */
@@ -43,7 +54,8 @@ final class WriteHandler {
     if (version.isEmpty() && !verb.equals("patch")) {
       IdempotencyKeyHeader.require(exchange, ", or add version=N to the query");
     }
-    submit(exchange, OperationReader.batchOfOne(verb, id, version, exchange.body()));
+    submit(
+        exchange, OperationReader.batchOfOne(verb, id, version, exchange.body()), OnInvalid.REFUSE);
   }
 
   void settle(Exchange exchange) {
@@ -55,16 +67,18 @@ final class WriteHandler {
     exchange.respondWhen(service.settle(key), WriteHandler::answer);
   }
 
-  private void submit(Exchange exchange, byte[] ndjson) {
+  private void submit(Exchange exchange, byte[] ndjson, OnInvalid onInvalid) {
     String key = IdempotencyKeyHeader.of(exchange);
     exchange.change(
         SETTLING,
-        caller -> exchange.respondWhen(service.write(ndjson, key, caller), WriteHandler::answer));
+        caller ->
+            exchange.respondWhen(
+                service.write(ndjson, key, onInvalid, caller), WriteHandler::answer));
   }
 
   private static Response answer(WriteOutcome outcome) {
     return switch (outcome) {
-      case WriteOutcome.Saved(var token, var missing, var stale, var matched) -> {
+      case WriteOutcome.Saved(var token, var missing, var stale, var matched, var rejected) -> {
         ObjectNode json =
             Json.MAPPER.createObjectNode().put("seq", token.seq()).put("token", token.encode());
         missing.forEach(json.putArray("missing")::add);
@@ -73,6 +87,15 @@ final class WriteHandler {
         }
         if (matched != null) {
           matched.forEach(json.putArray("matched")::add);
+        }
+        if (rejected != null) {
+          ArrayNode list = json.putArray("rejected");
+          for (RejectedLine each : rejected) {
+            list.addObject()
+                .put("line", each.line())
+                .put("code", each.code().wireName())
+                .put("detail", each.detail());
+          }
         }
         yield Response.json(json);
       }

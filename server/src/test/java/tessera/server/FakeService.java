@@ -41,6 +41,7 @@ import tessera.cluster.group.Coordinator;
 import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
 import tessera.index.listing.Listing;
+import tessera.index.listing.OnInvalid;
 import tessera.index.listing.Operation;
 import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
@@ -220,7 +221,7 @@ final class FakeService implements Service {
 
   @Override
   public CompletableFuture<WriteOutcome> write(
-      byte[] ndjson, String idempotencyKey, Caller caller) {
+      byte[] ndjson, String idempotencyKey, OnInvalid onInvalid, Caller caller) {
     return ifWaiting(caller, () -> onWrite.apply(ndjson, idempotencyKey));
   }
 

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CorruptDataException;
+import tessera.index.listing.OnInvalid;
 import tessera.store.config.ConfigChange;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
@@ -33,7 +34,12 @@ public interface Service {
 
   /** Commits a batch, here or through the primary. Always completes, within some seconds. */
   CompletableFuture<WriteOutcome> write(
-      byte[] ndjson, @Nullable String idempotencyKey, Caller caller);
+      byte[] ndjson, @Nullable String idempotencyKey, OnInvalid onInvalid, Caller caller);
+
+  default CompletableFuture<WriteOutcome> write(
+      byte[] ndjson, @Nullable String idempotencyKey, Caller caller) {
+    return write(ndjson, idempotencyKey, OnInvalid.REFUSE, caller);
+  }
 
   default CompletableFuture<WriteOutcome> write(byte[] ndjson, @Nullable String idempotencyKey) {
     return write(ndjson, idempotencyKey, Caller.PATIENT);

@@ -12,6 +12,7 @@ import tessera.cluster.api.Role;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.index.Refusal;
+import tessera.index.listing.OnInvalid;
 import tessera.store.blob.MergeDelta;
 import tessera.store.checkpoint.Image;
 import tessera.store.config.ConfigChange;
@@ -442,9 +443,23 @@ public sealed interface Message {
    * A client's batch, on its way to the primary.
    *
    * @param wantedAt the client was seen waiting after this.
+   * @param onInvalid null before wire 3, which always refuses
    */
-  record Forward(long id, byte[] body, @Nullable String key, ClockReading wantedAt)
-      implements Message {}
+  record Forward(
+      long id,
+      byte[] body,
+      @Nullable String key,
+      ClockReading wantedAt,
+      @Nullable OnInvalid onInvalid)
+      implements Message {
+    public Forward(long id, byte[] body, @Nullable String key, ClockReading wantedAt) {
+      this(id, body, key, wantedAt, null);
+    }
+
+    public OnInvalid onInvalidOrRefuse() {
+      return onInvalid == null ? OnInvalid.REFUSE : onInvalid;
+    }
+  }
 
   /**
    * An operator's change, on its way to the primary, which answers as it does a {@link Forward}.

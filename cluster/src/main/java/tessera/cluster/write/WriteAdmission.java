@@ -116,7 +116,9 @@ public final class WriteAdmission {
     int partitions = self.group().partitions();
     parser.add(
         write.body().length,
-        () -> Batch.parse(write.body(), write.key(), schema, partitions, lines),
+        () ->
+            Batch.parse(
+                write.body(), write.key(), write.onInvalidOrRefuse(), schema, partitions, lines),
         batch -> {
           if (!backlog.takesRewrites(entry, batch.rewrites() * listingBytes, self.now())) {
             finish.accept(answer(write.id(), MUCH_TO_INDEX));

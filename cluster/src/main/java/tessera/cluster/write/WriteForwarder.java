@@ -27,6 +27,7 @@ import tessera.cluster.group.Leader;
 import tessera.cluster.group.Member;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
+import tessera.index.listing.OnInvalid;
 import tessera.store.config.Config;
 import tessera.store.config.ConfigChange;
 import tessera.store.config.Formats;
@@ -129,13 +130,22 @@ public final class WriteForwarder {
   }
 
   /** Any thread. */
-  public CompletableFuture<WriteOutcome> write(byte[] body, @Nullable String key, Caller caller) {
-    return write(body, key, caller, () -> {});
+  public CompletableFuture<WriteOutcome> write(
+      byte[] body, @Nullable String key, OnInvalid onInvalid, Caller caller) {
+    if (onInvalid == OnInvalid.SKIP
+        && self.store()
+            .config()
+            .map(Config::formats)
+            .filter(Formats::mayHavePreviousRelease)
+            .isPresent()) {
+      return CompletableFuture.completedFuture(refused(Formats.needsThisRelease("invalid=skip")));
+    }
+    return write(body, key, onInvalid, caller, () -> {});
   }
 
   /** {@code onWorking} runs whenever the primary says that it is still at work on the batch. */
   CompletableFuture<WriteOutcome> write(
-      byte[] body, @Nullable String key, Caller caller, Runnable onWorking) {
+      byte[] body, @Nullable String key, OnInvalid onInvalid, Caller caller, Runnable onWorking) {
     WriteBudget.Share share = budget.tryTake(body).orElse(null);
     if (share == null) {
       return CompletableFuture.completedFuture(WriteBudget.SPENT);
@@ -143,7 +153,7 @@ public final class WriteForwarder {
     CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
     ClockReading before = stamp;
     send(
-        id -> new Forward(id, body, key, before),
+        id -> new Forward(id, body, key, before, onInvalid),
         caller,
         () -> {
           share.giveBack();

@@ -51,7 +51,12 @@ public final class WriteRelay {
     Runnable onWorking = () -> reply.accept(new Working(batch.id()));
     CompletableFuture<WriteOutcome> outcome =
         body.resize(batch.body().length)
-            ? writes.write(batch.body(), batch.key(), sender(batch.id(), reply), onWorking)
+            ? writes.write(
+                batch.body(),
+                batch.key(),
+                batch.onInvalidOrRefuse(),
+                sender(batch.id(), reply),
+                onWorking)
             : completedFuture(WriteBudget.SPENT);
     return outcome.whenComplete((_, _) -> body.close());
   }

@@ -84,17 +84,30 @@ public final class FieldVersions {
     return isEarly() ? new FieldVersions(Operation.UNVERSIONED, newer) : this;
   }
 
+  /** As a put or a delete with {@code or_equal} sees them: what has its version is older. */
+  public FieldVersions yieldingTo(long version) {
+    SortedMap<String, Newer> next = new TreeMap<>(newer);
+    next.values().removeIf(field -> field.version == version);
+    return new FieldVersions(whole == version ? version - 1 : whole, next);
+  }
+
   /** The patch with just the fields in which it is newer, or nothing if there are none. */
-  public Optional<Operation.Patch> admitted(Operation.Patch patch, Schema schema) {
+  public Optional<Operation.Patch> admitted(
+      Operation.Patch patch, boolean winsTies, Schema schema) {
+    long newestBeaten = winsTies ? patch.version() : patch.version() - 1;
     List<StoredMember> changes = MemberCursor.decode(patch.changes());
-    boolean narrowed = changes.removeIf(change -> patch.version() <= of(change.nameIn(schema)));
+    boolean narrowed = changes.removeIf(change -> of(change.nameIn(schema)) > newestBeaten);
     if (changes.isEmpty()) {
       return Optional.empty();
     }
     return Optional.of(
         narrowed
             ? new Operation.Patch(
-                patch.line(), patch.version(), patch.id(), StoredMember.encode(changes))
+                patch.line(),
+                patch.version(),
+                patch.orEqual(),
+                patch.id(),
+                StoredMember.encode(changes))
             : patch);
   }
 
@@ -204,7 +217,7 @@ public final class FieldVersions {
   /** The put, with the newer fields as they are {@linkplain #holding held} here. */
   public Operation.Put amended(Operation.Put put, Schema schema) {
     return new Operation.Put(
-        put.line(), put.version(), put.listing().patched(asPatch(put, schema)));
+        put.line(), put.version(), put.orEqual(), put.listing().patched(asPatch(put, schema)));
   }
 
   /** A patch in an operation's place, which sets the newer fields as they are held here. */
@@ -213,7 +226,11 @@ public final class FieldVersions {
     newer.forEach((name, field) -> changes.add(member(name, field.value, schema)));
     Collections.sort(changes);
     return new Operation.Patch(
-        instead.line(), instead.version(), instead.id(), StoredMember.encode(changes));
+        instead.line(),
+        instead.version(),
+        instead.orEqual(),
+        instead.id(),
+        StoredMember.encode(changes));
   }
 
   /** As an export gives them. A field that is no newer than the whole makes no difference. */

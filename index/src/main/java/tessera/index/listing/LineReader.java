@@ -37,7 +37,7 @@ final class LineReader implements AutoCloseable {
   private static final List<String> RESTORE_PARTS = List.of("restore", "versions", "misfits");
   private static final String SHAPE =
       "must be an object with one member: \"put\", \"patch\", \"delete\", \"patch_where\", \"delete_where\" or \"restore\","
-          + " and perhaps a \"version\", an \"if\", an \"add\", a \"set\", a \"hold\", a \"forget\", \"versions\" or \"misfits\"";
+          + " and perhaps a \"version\", an \"or_equal\", an \"if\", an \"add\", a \"set\", a \"hold\", a \"forget\", \"versions\" or \"misfits\"";
 
   /** A listing with room for its wrapping. Only a restore may be longer. */
   private static final int MAX_LINE_BYTES = OperationReader.MAX_LISTING_BYTES + 1024;
@@ -63,6 +63,7 @@ final class LineReader implements AutoCloseable {
   private @Nullable RestoredVersions restored;
   private int partCount;
   private boolean forgets;
+  private boolean orEqual;
   private boolean hasSet;
   private boolean mustBeHeld;
   private boolean hasMisfits;
@@ -221,6 +222,9 @@ final class LineReader implements AutoCloseable {
     if (forgets && (!verb.startsWith("delete") || version >= 0)) {
       throw INVALID_REQUEST.because("only a delete with no \"version\" takes a \"forget\"");
     }
+    if (orEqual && version < 0) {
+      throw INVALID_REQUEST.because("\"or_equal\" needs a \"version\"");
+    }
     if (add != null && version >= 0) {
       throw INVALID_REQUEST.because(
           "\"add\" takes no \"version\", since an amount that came late would not count;"
@@ -248,11 +252,11 @@ final class LineReader implements AutoCloseable {
         members.addFirst(
             new StoredMember(StoredMember.ID, StoredMember.NONE, new BytesRef(quoted)));
         yield new Operation.Put(
-            line, version, new Listing(StoredMember.encode(members), schema, key));
+            line, version, orEqual, new Listing(StoredMember.encode(members), schema, key));
       }
       case "patch", "patch_where" ->
-          new Operation.Patch(line, version, key, StoredMember.encode(members));
-      default -> new Operation.Delete(line, version, key);
+          new Operation.Patch(line, version, orEqual, key, StoredMember.encode(members));
+      default -> new Operation.Delete(line, version, orEqual, key);
     };
   }
 
@@ -291,6 +295,7 @@ final class LineReader implements AutoCloseable {
     partCount++;
     switch (name) {
       case "version" -> readVersion();
+      case "or_equal" -> orEqual = readTrue(name);
       case "if" -> precondition = parser.nextToken() == JsonToken.VALUE_NULL ? null : object(name);
       case "add" -> add = parser.nextToken() == JsonToken.VALUE_NULL ? null : object(name);
       case "set" -> {

@@ -16,7 +16,10 @@ public sealed interface Operation {
   /** From 0 up, or {@link #UNVERSIONED}. See {@link FieldVersions}. */
   long version();
 
-  record Put(int line, long version, Listing listing) implements Operation {
+  /** Whether an equal version counts as newer, if the listing exists. */
+  boolean orEqual();
+
+  record Put(int line, long version, boolean orEqual, Listing listing) implements Operation {
     @Override
     public byte[] id() {
       return listing.id();
@@ -24,9 +27,10 @@ public sealed interface Operation {
   }
 
   /** Sets or removes top-level fields. */
-  record Patch(int line, long version, byte[] id, byte[] changes) implements Operation {}
+  record Patch(int line, long version, boolean orEqual, byte[] id, byte[] changes)
+      implements Operation {}
 
-  record Delete(int line, long version, byte[] id) implements Operation {}
+  record Delete(int line, long version, boolean orEqual, byte[] id) implements Operation {}
 
   /**
    * An operation whose effect depends on what the listings hold when its turn comes. Its filters
@@ -60,6 +64,11 @@ public sealed interface Operation {
     @Override
     public long version() {
       return plain.version();
+    }
+
+    @Override
+    public boolean orEqual() {
+      return plain.orEqual();
     }
   }
 }

@@ -61,9 +61,7 @@ public final class OperationReader {
       Schema schema,
       IntConsumer beforeLine,
       Consumer<Operation> each) {
-    if (ndjson.length > MAX_BATCH_BYTES) {
-      throw TOO_LARGE.because("a batch may hold up to " + MAX_BATCH_BYTES + " bytes");
-    }
+    requireSize(ndjson);
     int malformedAt = Json.firstMalformed(ndjson);
     int count = 0;
     for (int place = 1, from = textStart(ndjson); from < ndjson.length; place++) {
@@ -73,13 +71,9 @@ public final class OperationReader {
       beforeLine.accept(end - start);
       Operation operation = null;
       try {
-        if (malformedAt < end) {
-          throw INVALID_REQUEST.because("byte " + (malformedAt - from + 1) + " is not valid UTF-8");
-        }
+        requireUtf8(malformedAt - from, end - from);
         if (start < end) {
-          if (count++ == MAX_LINES) {
-            throw TOO_LARGE.because("a batch may hold up to " + MAX_LINES + " operations");
-          }
+          requireCount(++count);
           operation = LineReader.read(line, new BytesRef(ndjson, start, end - start), schema);
         }
       } catch (Refusal refusal) {
@@ -90,8 +84,27 @@ public final class OperationReader {
       }
       from = end + 1;
     }
+    requireCount(count);
+  }
+
+  static void requireSize(byte[] ndjson) {
+    if (ndjson.length > MAX_BATCH_BYTES) {
+      throw TOO_LARGE.because("a batch may hold up to " + MAX_BATCH_BYTES + " bytes");
+    }
+  }
+
+  static void requireCount(int count) {
+    if (count > MAX_LINES) {
+      throw TOO_LARGE.because("a batch may hold up to " + MAX_LINES + " operations");
+    }
     if (count == 0) {
       throw INVALID_REQUEST.because("a batch needs at least one operation");
+    }
+  }
+
+  static void requireUtf8(int malformedAt, int lineBytes) {
+    if (malformedAt < lineBytes) {
+      throw INVALID_REQUEST.because("byte " + (malformedAt + 1) + " is not valid UTF-8");
     }
   }
 

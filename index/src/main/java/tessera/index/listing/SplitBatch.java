@@ -18,6 +18,9 @@ public record SplitBatch(
     long sizeBytes,
     int conditionalBytes,
     boolean onlyDeletes) {
+  /** Of a batch whose lines were all skipped. */
+  public static final SplitBatch EMPTY = new SplitBatch(List.of(), new int[0], 0, 0, 0, false);
+
   /** Whether a line selects listings by a filter. */
   public boolean hasFilter() {
     return idHashes.length < lineCount;

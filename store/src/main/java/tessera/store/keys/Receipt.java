@@ -5,12 +5,14 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
+import tessera.index.listing.RejectedLine;
 
 /**
  * What a batch was finally answered, and the digest of its body if it had a key.
  *
  * @param stale null unless an operation had a version
  * @param matched how many listings each line with a filter selected; null unless there is one
+ * @param rejected null unless it skipped invalid lines
  * @param refusal if it was refused, in which case it has no seq and no lists
  */
 public record Receipt(
@@ -19,6 +21,7 @@ public record Receipt(
     List<String> missing,
     @Nullable List<String> stale,
     @Nullable List<Integer> matched,
+    @Nullable List<RejectedLine> rejected,
     @Nullable Refusal refusal) {
   /** Is stored for the seq of a refusal, whose list is then its code and its detail. */
   private static final long NO_SEQ = -1;
@@ -28,6 +31,9 @@ public record Receipt(
 
   /** Stands before the counts, which come last. */
   private static final List<String> BEFORE_COUNTS = List.of(DIVIDER, DIVIDER);
+
+  /** Comes first if there are rejected lines. Their count follows, and three items for each. */
+  private static final List<String> BEFORE_REJECTED = Collections.nCopies(4, DIVIDER);
 
   /** What a key gets that is settled before any request is logged under it. */
   public static final Receipt SETTLED =
@@ -46,16 +52,29 @@ public record Receipt(
       List<String> missing,
       @Nullable List<String> stale,
       @Nullable List<Integer> matched) {
-    this(digest, seq, missing, stale, matched, null);
+    this(digest, seq, missing, stale, matched, null, null);
+  }
+
+  public Receipt rejecting(@Nullable List<RejectedLine> lines) {
+    return lines == null ? this : new Receipt(digest, seq, missing, stale, matched, lines, refusal);
   }
 
   public static Receipt of(long digest, Refusal refusal) {
-    return new Receipt(digest, NO_SEQ, List.of(), null, null, refusal);
+    return new Receipt(digest, NO_SEQ, List.of(), null, null, null, refusal);
   }
 
   static Receipt of(long digest, long seq, List<String> stored) {
     if (seq == NO_SEQ) {
       return of(digest, Refusal.Code.valueOf(stored.getFirst()).because(stored.getLast()));
+    }
+    int at = BEFORE_REJECTED.size();
+    if (stored.size() > at && stored.subList(0, at).equals(BEFORE_REJECTED)) {
+      List<RejectedLine> rejected = new ArrayList<>();
+      for (int left = Integer.parseInt(stored.get(at++)); left > 0; left--, at += 3) {
+        Refusal.Code code = Refusal.Code.valueOf(stored.get(at + 1));
+        rejected.add(new RejectedLine(Integer.parseInt(stored.get(at)), code, stored.get(at + 2)));
+      }
+      return of(digest, seq, stored.subList(at, stored.size())).rejecting(rejected);
     }
     int end = Collections.lastIndexOfSubList(stored, BEFORE_COUNTS);
     List<String> ids = end < 0 ? stored : stored.subList(0, end);
@@ -82,10 +101,19 @@ public record Receipt(
     if (refusal != null) {
       return List.of(refusal.code().name(), refusal.detail());
     }
-    if (stale == null && matched == null) {
+    if (stale == null && matched == null && rejected == null) {
       return missing;
     }
-    List<String> stored = new ArrayList<>(missing);
+    List<String> stored = new ArrayList<>();
+    if (rejected != null) {
+      stored.addAll(BEFORE_REJECTED);
+      stored.add(Integer.toString(rejected.size()));
+      for (RejectedLine each : rejected) {
+        Collections.addAll(
+            stored, Integer.toString(each.line()), each.code().name(), each.detail());
+      }
+    }
+    stored.addAll(missing);
     if (stale != null) {
       stored.add(DIVIDER);
       stored.addAll(stale);

@@ -7,9 +7,12 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.listing.BatchShare;
 import tessera.index.listing.BatchSplitter;
+import tessera.index.listing.OnInvalid;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Overlay;
+import tessera.index.listing.RejectedLine;
 import tessera.index.listing.SplitBatch;
+import tessera.index.listing.ValidLines;
 import tessera.index.memory.HeapBudget;
 import tessera.index.memory.HeapPool;
 import tessera.index.schema.Schema;
@@ -44,6 +47,9 @@ public final class Batch {
 
   /** What its account holds for its lines, and for indexing those that are puts. */
   final long heapBytes;
+
+  /** The lines that it goes on without. Null unless it skips invalid ones. */
+  final @Nullable List<RejectedLine> rejected;
 
   private final Source source;
 
@@ -101,6 +107,7 @@ public final class Batch {
    */
   private record Source(
       byte[] ndjson,
+      OnInvalid onInvalid,
       @Nullable IdempotencyKey key,
       long digest,
       @Nullable BatchShare share,
@@ -119,9 +126,11 @@ public final class Batch {
       List<Line> read,
       @Nullable SplitBatch split,
       long heapBytes,
+      @Nullable List<RejectedLine> rejected,
       @Nullable Refusal refusal,
       int refusedLine) {
     this.source = source;
+    this.rejected = rejected;
     this.heapBytes = heapBytes;
     this.lines = read;
     this.split = split;
@@ -151,12 +160,25 @@ public final class Batch {
   public static Batch parse(
       byte[] ndjson,
       @Nullable String idempotencyKey,
+      OnInvalid onInvalid,
       Schema schema,
       int partitions,
       HeapPool.Account heap) {
     IdempotencyKey key = idempotencyKey == null ? null : IdempotencyKey.of(idempotencyKey);
     long digest = key == null ? 0 : IdempotencyKey.digest(ndjson);
-    return read(new Source(ndjson, key, digest, null, partitions, heap), schema);
+    // The same body is another request if it skips lines.
+    digest = onInvalid == OnInvalid.SKIP ? ~digest : digest;
+    return read(new Source(ndjson, onInvalid, key, digest, null, partitions, heap), schema);
+  }
+
+  /** The same, all or nothing. */
+  public static Batch parse(
+      byte[] ndjson,
+      @Nullable String idempotencyKey,
+      Schema schema,
+      int partitions,
+      HeapPool.Account heap) {
+    return parse(ndjson, idempotencyKey, OnInvalid.REFUSE, schema, partitions, heap);
   }
 
   /** The same, in a cluster of one partition. */
@@ -172,40 +194,52 @@ public final class Batch {
 
   /** One partition's share of a batch, whose lines keep the numbers that the client knows. */
   static Batch parse(BatchShare share, Schema schema, HeapPool.Account heap) {
-    return read(new Source(share.ndjson(), null, 0, share, 1, heap), schema);
+    return read(new Source(share.ndjson(), OnInvalid.REFUSE, null, 0, share, 1, heap), schema);
   }
 
   private static Batch read(Source source, Schema schema) {
     BatchReader reader = new BatchReader(schema, source.heap);
     try {
-      if (source.partitions > 1) {
-        return new Batch(source, schema, List.of(), split(source, reader), 0, null, 0);
+      byte[] ndjson = source.ndjson;
+      List<RejectedLine> rejected = null;
+      if (source.onInvalid == OnInvalid.SKIP) {
+        ValidLines valid = reader.withoutInvalid(ndjson);
+        ndjson = valid.ndjson();
+        rejected = valid.rejected();
+        if (valid.count() == 0) {
+          SplitBatch none = source.partitions > 1 ? SplitBatch.EMPTY : null;
+          return new Batch(source, schema, List.of(), none, 0, rejected, null, 0);
+        }
       }
-      List<Line> lines = reader.read(source.ndjson, source::lineNumber);
+      if (source.partitions > 1) {
+        return new Batch(
+            source, schema, List.of(), split(ndjson, source, reader), 0, rejected, null, 0);
+      }
+      List<Line> lines = reader.read(ndjson, source::lineNumber);
       BatchShare share = source.share;
       if (share != null) {
         lines.stream()
             .filter(line -> line.where() == null)
             .forEach(line -> share.requireOwn(line.id.bytes()));
       }
-      return new Batch(source, schema, lines, null, reader.heapBytes(), null, 0);
+      return new Batch(source, schema, lines, null, reader.heapBytes(), rejected, null, 0);
     } catch (RuntimeException failure) {
       var _ = source.heap.resize(0);
       Refusal why =
           failure instanceof Refusal refusal ? refusal : InternalErrors.refusalFor(failure);
       return new Batch(
-          source, schema, List.of(), null, 0, why, source.lineNumber(reader.count() + 1));
+          source, schema, List.of(), null, 0, null, why, source.lineNumber(reader.count() + 1));
     }
   }
 
   /** Reads the batch whole only if it may break a limit that no one partition can check. */
-  private static SplitBatch split(Source source, BatchReader reader) {
+  private static SplitBatch split(byte[] ndjson, Source source, BatchReader reader) {
     SplitBatch split =
-        BatchSplitter.split(source.ndjson, source.partitions, source.heap::cover).orElse(null);
+        BatchSplitter.split(ndjson, source.partitions, source.heap::cover).orElse(null);
     if (split == null
         || split.hasFilter()
         || split.conditionalBytes() > BatchReader.MAX_FILTER_VALUES) {
-      reader.read(source.ndjson, source::lineNumber);
+      reader.read(ndjson, source::lineNumber);
       var _ = source.heap.resize(Objects.requireNonNull(split, "a valid batch splits").sizeBytes());
     }
     return Objects.requireNonNull(split);
@@ -241,7 +275,7 @@ public final class Batch {
 
   /** The same request without its lines. Flushing it only puts the refusal under its key. */
   Batch refusedFor(Refusal why) {
-    return new Batch(source, schema, List.of(), null, 0, why, 0);
+    return new Batch(source, schema, List.of(), null, 0, null, why, 0);
   }
 
   static Line line(Operation operation, Schema schema) {

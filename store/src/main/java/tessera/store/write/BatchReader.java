@@ -8,6 +8,8 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Operation;
 import tessera.index.listing.OperationReader;
+import tessera.index.listing.RejectedLine;
+import tessera.index.listing.ValidLines;
 import tessera.index.memory.HeapBudget;
 import tessera.index.memory.HeapPool;
 import tessera.index.schema.Schema;
@@ -54,6 +56,27 @@ final class BatchReader {
     }
     var _ = heap.resize(heapBytes());
     return lines;
+  }
+
+  /** Checks each line by itself, and analyses none. */
+  ValidLines withoutInvalid(byte[] ndjson) {
+    try {
+      ValidLines valid = ValidLines.of(ndjson, schema, this::expect, this::checkFilters);
+      if (!valid.rejected().isEmpty()) {
+        otherBytes += ndjson.length;
+        otherBytes += (long) valid.rejected().size() * (LINE_BYTES + RejectedLine.MAX_DETAIL_BYTES);
+        heap.await(heapBytes());
+      }
+      return valid;
+    } finally {
+      heap.stopGrowing();
+    }
+  }
+
+  private void checkFilters(Operation operation) {
+    if (operation instanceof Operation.Dependent dependent) {
+      var _ = DependentOperation.of(dependent, schema);
+    }
   }
 
   /** How many operations it has read whole. */

@@ -65,7 +65,8 @@ final class CommitWaiters {
         tail.committed().token(clusterId, receipt.seq()),
         receipt.missing(),
         receipt.stale(),
-        receipt.matched());
+        receipt.matched(),
+        receipt.rejected());
   }
 
   private void send(Waiter waiter, WriteOutcome outcome) {

@@ -285,10 +285,11 @@ final class Flush {
     }
     Receipt receipt =
         new Receipt(
-            batch.digest,
-            seq + 1,
-            idsOf(draft.missing),
-            draft.hasVersions ? idsOf(draft.stale) : null);
+                batch.digest,
+                seq + 1,
+                idsOf(draft.missing),
+                draft.hasVersions ? idsOf(draft.stale) : null)
+            .rejecting(batch.rejected);
     if (applies) {
       draft.versions.accept();
       seq++;

@@ -205,7 +205,8 @@ final class PendingAnswers {
             committed.token(clusterId, waiter.receipt.seq()),
             waiter.receipt.missing(),
             waiter.receipt.stale(),
-            waiter.receipt.matched());
+            waiter.receipt.matched(),
+            waiter.receipt.rejected());
     context.jobs().later(() -> waiter.done.accept(saved));
   }
 

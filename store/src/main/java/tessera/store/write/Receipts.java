@@ -14,11 +14,12 @@ final class Receipts {
 
   static Receipt of(Batch batch, long seq, List<Accepted> shares) {
     return new Receipt(
-        batch.digest,
-        seq,
-        ids(shares, Accepted::missing),
-        shares.stream().anyMatch(Accepted::hasVersions) ? ids(shares, Accepted::stale) : null,
-        batch.isBulk() ? matched(shares) : null);
+            batch.digest,
+            seq,
+            ids(shares, Accepted::missing),
+            shares.stream().anyMatch(Accepted::hasVersions) ? ids(shares, Accepted::stale) : null,
+            batch.isBulk() ? matched(shares) : null)
+        .rejecting(batch.rejected);
   }
 
   private static List<String> ids(List<Accepted> shares, Function<Accepted, List<LineId>> listed) {

@@ -184,8 +184,9 @@ final class Versioning {
       if (!canJudge(operation.version(), now)) {
         throw belowFloor(line, operation.version());
       }
+      boolean winsTies = operation.orEqual() && listing != null;
       if (operation instanceof Operation.Patch patch) {
-        Optional<Operation.Patch> admitted = now.versions().admitted(patch, schema);
+        Optional<Operation.Patch> admitted = now.versions().admitted(patch, winsTies, schema);
         if (admitted.isPresent() && listing != null) {
           write(line, now.with(now.versions().after(admitted.get(), schema), NOT_DELETED));
         } else if (admitted.isPresent() && line.rule() == null) {
@@ -194,15 +195,17 @@ final class Versioning {
         }
         return admitted.orElse(null);
       }
-      if (!now.versions().admits(operation.version())) {
+      FieldVersions known =
+          winsTies ? now.versions().yieldingTo(operation.version()) : now.versions();
+      if (!known.admits(operation.version())) {
         return null;
       }
       if (operation instanceof Operation.Put put) {
-        FieldVersions next = holding(now.versions().afterPut(put.version()), listing);
+        FieldVersions next = holding(known.afterPut(put.version()), listing);
         write(line, now.with(next.withoutValues(), NOT_DELETED));
         return next.hasNewerFields() ? next.amended(put, schema) : put;
       }
-      FieldVersions next = holding(now.versions().afterDelete(operation.version()), listing);
+      FieldVersions next = holding(known.afterDelete(operation.version()), listing);
       write(line, now.with(next, deletedMillis));
       return operation;
     }

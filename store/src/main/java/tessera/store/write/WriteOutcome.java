@@ -3,6 +3,7 @@ package tessera.store.write;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
+import tessera.index.listing.RejectedLine;
 import tessera.store.id.Token;
 
 /** How one try of a batch ended. */
@@ -12,13 +13,23 @@ public sealed interface WriteOutcome {
    *
    * @param stale null unless an operation had a version
    * @param matched how many listings each line with a filter selected; null unless there is one
+   * @param rejected null unless invalid lines were to be skipped
    */
   record Saved(
       Token token,
       List<String> missing,
       @Nullable List<String> stale,
-      @Nullable List<Integer> matched)
+      @Nullable List<Integer> matched,
+      @Nullable List<RejectedLine> rejected)
       implements WriteOutcome {
+    public Saved(
+        Token token,
+        List<String> missing,
+        @Nullable List<String> stale,
+        @Nullable List<Integer> matched) {
+      this(token, missing, stale, matched, null);
+    }
+
     public Saved(Token token, List<String> missing) {
       this(token, missing, null, null);
     }

@@ -76,12 +76,13 @@ public final class Oracle {
       List<String> names,
       Item members,
       OptionalLong version,
+      boolean orEqual,
       boolean forgets,
       @Nullable DependentLine dependent,
       @Nullable RestoreLine restore,
       List<Line> steps) {
     Line with(DependentLine rule) {
-      return new Line(verb, names, members, version, forgets, rule, restore, steps);
+      return new Line(verb, names, members, version, orEqual, forgets, rule, restore, steps);
     }
 
     boolean isBelow(long floor) {
@@ -373,8 +374,9 @@ public final class Oracle {
   private boolean applyIfNewer(Line line, long version, @Nullable Item current) {
     Item members = line.members();
     Stamps stamps = stampsById.computeIfAbsent(members.id(), _ -> new Stamps());
+    boolean winsTies = line.orEqual() && current != null;
     if (line.verb().equals("patch")) {
-      List<String> newer = stamps.olderThan(version, line.names());
+      List<String> newer = stamps.olderThan(version, winsTies, line.names());
       if (current == null) {
         boolean holds = !seqsThatHoldNoPatch.contains(seq);
         List<String> set = newer.stream().filter(_ -> holds && line.mayBeHeld()).toList();
@@ -387,7 +389,7 @@ public final class Oracle {
       }
       return !newer.isEmpty();
     }
-    if (!stamps.stampEveryField(version)) {
+    if (!stamps.stampEveryField(version, winsTies)) {
       return false;
     }
     List<String> kept = stamps.notOlderThan(version);
@@ -521,10 +523,12 @@ public final class Oracle {
           Item.of(restore.values(), last, vocabulary),
           OptionalLong.empty(),
           false,
+          false,
           null,
           restore,
           restore.steps().stream().map(this::line).toList());
     }
+    boolean orEqual = line.remove("or_equal") != null;
     boolean forgets = line.remove("forget") != null;
     JsonNode version = line.remove("version");
     Map.Entry<String, JsonNode> operation = line.properties().iterator().next();
@@ -536,6 +540,7 @@ public final class Oracle {
         version == null || version.isNull()
             ? OptionalLong.empty()
             : OptionalLong.of(version.longValue()),
+        orEqual,
         forgets,
         null,
         null,

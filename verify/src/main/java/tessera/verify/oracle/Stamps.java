@@ -30,10 +30,12 @@ final class Stamps {
   }
 
   /** Those of a patch's fields in which it is newer. */
-  List<String> olderThan(long version, List<String> fields) {
+  List<String> olderThan(long version, boolean orEqual, List<String> fields) {
     return fields.stream()
         .filter(field -> !field.equals("id"))
-        .filter(field -> Math.max(ofEveryField, byField.getOrDefault(field, -1L)) < version)
+        .filter(
+            field ->
+                beats(version, orEqual, Math.max(ofEveryField, byField.getOrDefault(field, -1L))))
         .toList();
   }
 
@@ -50,9 +52,16 @@ final class Stamps {
   }
 
   /** Returns whether that is newer in any field. */
-  boolean stampEveryField(long version) {
-    boolean newer = ofEveryField < version;
+  boolean stampEveryField(long version, boolean orEqual) {
+    boolean newer = beats(version, orEqual, ofEveryField);
+    if (orEqual) {
+      byField.values().removeIf(own -> own == version);
+    }
     ofEveryField = Math.max(ofEveryField, version);
     return newer;
+  }
+
+  private static boolean beats(long version, boolean orEqual, long other) {
+    return version > other || (orEqual && version == other);
   }
 }

@@ -55,6 +55,7 @@ public final class RandomBatches {
   private double dependentShare;
   private boolean mayBeRefused;
   private boolean mayRestore;
+  private boolean mayWinTies;
   private Predicate<JsonNode> isInSchema = _ -> true;
 
   /** Draws on {@code idCount} ids, of which about three quarters come to exist at any time. */
@@ -82,6 +83,12 @@ public final class RandomBatches {
    */
   public RandomBatches withRestores() {
     mayRestore = true;
+    return this;
+  }
+
+  /** Half of the versions come with {@code or_equal}. */
+  public RandomBatches withOrEqual() {
+    mayWinTies = true;
     return this;
   }
 
@@ -121,6 +128,10 @@ public final class RandomBatches {
         .getBytes(UTF_8);
   }
 
+  public String invalidLine() {
+    return values.pick(INVALID_LINES);
+  }
+
   /** One line of a batch. */
   public ObjectNode operation() {
     ObjectNode operation = Json.object();
@@ -147,6 +158,9 @@ public final class RandomBatches {
     }
     if (dependentShare > 0 && random.nextDouble() < dependentShare) {
       makeDependent(operation, listing);
+    }
+    if (mayWinTies && operation.has("version") && values.oneIn(2)) {
+      operation.put("or_equal", true);
     }
     return operation;
   }
