@@ -1,5 +1,6 @@
 package tessera.acceptance;
 
+import tessera.bench.cluster.Address;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
@@ -67,6 +68,12 @@ final class Testbed implements AutoCloseable {
 
   static ObjectNode fresh() {
     return Json.object().put("fresh", true).put("wait_ms", 5000);
+  }
+
+  String[] addresses() {
+    return cluster.addresses().stream()
+        .map(Address::http)
+        .toArray(String[]::new);
   }
 
   String primary() {

@@ -259,6 +259,10 @@ paths:
       tags: [writes]
       summary: Apply a batch, all at once or not at all
       parameters:
+        - name: invalid
+          in: query
+          description: With `skip`, the valid lines are the batch, and `rejected` lists the others.
+          schema: {type: string, enum: [refuse, skip], default: refuse}
         - $ref: "#/components/parameters/idempotencyKey"
         - $ref: "#/components/parameters/deadline"
       requestBody:
@@ -828,6 +832,7 @@ components:
           type: boolean
           const: true
           description: Beside a `patch` with a `version`, and no `if` or `add`. It changes nothing.
+        or_equal: {type: boolean, const: true, description: "Beside a `version`. While the listing exists, an equal version counts as newer."}
         forget: {type: boolean, const: true, description: "Beside a delete with no `version`, drops the listing's versions too."}
         misfits:
           type: array
@@ -874,6 +879,16 @@ components:
           type: array
           items: {type: integer}
           description: How many listings each `delete_where` and `patch_where` selected, in line order. Present if there is one.
+        rejected:
+          type: array
+          description: The invalid lines, in order. Present with `invalid=skip`.
+          items:
+            type: object
+            required: [line, code, detail]
+            properties:
+              line: {type: integer, minimum: 1}
+              code: {type: string, description: "`invalid_request` or `too_large`."}
+              detail: {type: string}
 
     Value:
       type: [string, number, boolean]
