@@ -1,6 +1,5 @@
 package tessera.acceptance;
 
-import tessera.bench.cluster.Address;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tessera.bench.cluster.Address;
 import tessera.bench.cluster.Await;
 import tessera.bench.cluster.ClusterLimits;
 import tessera.bench.cluster.LocalCluster;
@@ -71,9 +71,7 @@ final class Testbed implements AutoCloseable {
   }
 
   String[] addresses() {
-    return cluster.addresses().stream()
-        .map(Address::http)
-        .toArray(String[]::new);
+    return cluster.addresses().stream().map(Address::http).toArray(String[]::new);
   }
 
   String primary() {
