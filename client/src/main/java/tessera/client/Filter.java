@@ -41,6 +41,16 @@ public final class Filter {
     return new Filter(field, Map.of("exists", true));
   }
 
+  /** A searched field has each of the words, in any order. */
+  public static Filter words(String field, String words) {
+    return new Filter(field, Map.of("words", words));
+  }
+
+  /** A searched field has the words side by side. */
+  public static Filter phrase(String field, String words) {
+    return new Filter(field, Map.of("phrase", words));
+  }
+
   public static Filter and(Filter... filters) {
     return new Filter("$and", filters);
   }

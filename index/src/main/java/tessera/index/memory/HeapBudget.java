@@ -146,4 +146,9 @@ public record HeapBudget(long heapBytes) {
   private long cacheBytes() {
     return heapBytes < 1 << 30 ? heapBytes / 64 : heapBytes / 32;
   }
+
+  /** For what stored listings were found to say of phrases and of words by field. */
+  public long textVerdictBytes() {
+    return Math.min(32 << 20, heapBytes / 128);
+  }
 }

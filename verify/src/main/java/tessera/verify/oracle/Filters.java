@@ -77,6 +77,13 @@ record Filters(Schema schema) {
                   ? item.number(field) != null
                   : !values(item, name).isEmpty());
     }
+    if (wanted.has("words") || wanted.has("phrase")) {
+      return new Phrases(schema)
+          .in(
+              List.of(field),
+              wanted.values().iterator().next().stringValue(),
+              wanted.has("phrase"));
+    }
     if (wanted.has("all")) {
       JsonNode values = wanted.path("all");
       return all(values.valueStream().map(value -> onField(name, value)))

@@ -7,12 +7,18 @@ import java.util.stream.Stream;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 
-/** Those of a snapshot's listings that are in a request's {@code scope}. */
+/**
+ * Those of a snapshot's listings that are in a request's {@code scope}, and pass the operators of
+ * its {@code q}.
+ */
 record Scoped(Listings all, Predicate<Item> isInScope) implements Listings {
   static Listings of(Listings all, JsonNode request, Schema schema) {
-    return request.has("scope")
-        ? new Scoped(all, new Filters(schema).of(request.path("scope")))
-        : all;
+    List<Phrases.Operator> operators = new Phrases(schema).read(request).operators();
+    Predicate<Item> isInScope =
+        new Filters(schema)
+            .of(request.path("scope"))
+            .and(item -> operators.stream().allMatch(operator -> operator.admits(item)));
+    return request.has("scope") || !operators.isEmpty() ? new Scoped(all, isInScope) : all;
   }
 
   @Override

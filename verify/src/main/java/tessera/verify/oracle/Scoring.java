@@ -44,7 +44,7 @@ final class Scoring {
   Scoring(JsonNode request, Schema schema) {
     this.request = request;
     this.schema = schema;
-    String q = request.path("q").asString("");
+    String q = new Phrases(schema).read(request).words();
     typed = Tokens.of(q);
     words = typed.stream().map(Plurals::fold).toList();
     unfinished = request.path("prefix").asBoolean(false) && q.equals(q.stripTrailing());

@@ -112,6 +112,12 @@ record Search(
         names.add(entry.getKey());
       }
     }
+    new Phrases(schema)
+        .read(request).operators().stream()
+            .filter(operator -> operator.isNegated() == holding && !operator.admits(item))
+            .map(Phrases.Operator::typed)
+            .distinct()
+            .forEach(names::add);
   }
 
   ObjectNode project(Match match) {

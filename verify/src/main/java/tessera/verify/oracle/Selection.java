@@ -60,7 +60,7 @@ final class Selection {
     searchedFields = schema.fields().stream().filter(Field::searched).toList();
     headlineFields = searchedFields.stream().filter(Field::headline).toList();
 
-    String query = request.path("q").asString("");
+    String query = new Phrases(schema).read(request).words();
     wording = new Wording(request, synonyms, schema, vocabulary, listings);
     words = wording.words();
     words.stream().flatMap(Wanted::terms).forEach(telling::add);

@@ -68,7 +68,8 @@ final class Wording {
     query =
         schema
             .analysis()
-            .parse(request.path("q").asString(""), request.path("prefix").asBoolean(false))
+            .parse(
+                new Phrases(schema).read(request).words(), request.path("prefix").asBoolean(false))
             .withWordForId();
     boolean applies = request.path("synonyms").asBoolean(true);
     rules = new SynonymRules(applies ? synonyms : MissingNode.getInstance(), schema.analysis());

@@ -1,7 +1,9 @@
 package tessera.verify.random;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Adds to a read the members that 0.3.0 does not know. */
@@ -25,6 +27,12 @@ public final class RandomRefinements {
   /** The body of a search for a first page. */
   public ObjectNode search() {
     ObjectNode search = narrow(requests.page());
+    if (values.oneIn(4)) {
+      addOperators(search);
+    }
+    for (JsonNode boost : search.path("boosts")) {
+      boost.asObject().set("filter", filter());
+    }
     return search;
   }
 
@@ -32,12 +40,55 @@ public final class RandomRefinements {
     if (values.oneIn(2)) {
       read.set("scope", filter());
     }
+    for (String member : List.of("filter", "exclude")) {
+      if (values.oneIn(4)) {
+        read.withObjectProperty(member).setAll(nested(random.nextInt(3)));
+      }
+    }
     return read;
   }
 
   /** Most random filters leave few listings, so their opposites are wanted too. */
   private ObjectNode filter() {
-    ObjectNode filter = requests.filter(random.nextInt(2));
+    ObjectNode filter =
+        values.oneIn(2) ? requests.filter(random.nextInt(2)) : nested(random.nextInt(3));
     return values.oneIn(2) ? filter : Json.object().set("$not", filter);
+  }
+
+  /** A filter with the newer conditions, nested up to so deep. */
+  public ObjectNode nested(int depth) {
+    if (depth == 0) {
+      return entry();
+    }
+    ObjectNode filter = Json.object();
+    if (values.oneIn(4)) {
+      return filter.set("$not", nested(depth - 1));
+    }
+    filter
+        .putArray(values.oneIn(3) ? "$and" : "$or")
+        .add(nested(depth - 1))
+        .add(values.oneIn(2) ? entry() : requests.filter(0));
+    return filter;
+  }
+
+  private ObjectNode entry() {
+    ObjectNode entry = Json.object();
+    boolean isPhrase = values.oneIn(2);
+    entry
+        .putObject(values.pick(List.of("title", "brand", "description")))
+        .put(isPhrase ? "phrase" : "words", values.words(isPhrase || values.oneIn(3) ? 2 : 1));
+    return entry;
+  }
+
+  private void addOperators(ObjectNode search) {
+    String q = search.path("q").asString("");
+    for (int i = random.nextInt(3); i >= 0; i--) {
+      String operator =
+          values
+              .pick(List.of("-%s", "-%s", "\"%s\"", "\"%s %s\"", "-“%s %s”", "\"%s", "- %s"))
+              .formatted(values.words(1), values.words(1));
+      q = values.oneIn(2) ? operator + " " + q : q + " " + operator;
+    }
+    search.put("preset", "shopper").put("q", q);
   }
 }

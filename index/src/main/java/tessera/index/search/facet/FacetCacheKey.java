@@ -56,6 +56,7 @@ record FacetCacheKey(List<Object> parts, long sizeBytes, boolean readsNumbers) {
       case Condition.Ranges ranges ->
           List.of(ranges.field(), LongBuffer.wrap(ranges.mins()), LongBuffer.wrap(ranges.maxes()));
       case Condition.Exists exists -> exists;
+      case Condition.Text text -> text.meaning();
       case Condition.All _, Condition.Any _, Condition.Not _ ->
           List.of(
               condition.getClass(),
@@ -71,6 +72,7 @@ record FacetCacheKey(List<Object> parts, long sizeBytes, boolean readsNumbers) {
   private static long sizeBytesOf(Condition condition) {
     return switch (condition) {
       case Condition.Ids ids -> sizeBytesOf(ids.ids());
+      case Condition.Text text -> OVERHEAD_BYTES + 2L * text.meaning().length();
       case Condition.Keywords keywords -> sizeBytesOf(keywords.values());
       case Condition.Ranges _, Condition.Exists _ -> (long) OVERHEAD_BYTES * condition.valueCount();
       case Condition.All _, Condition.Any _, Condition.Not _ ->

@@ -118,6 +118,14 @@ final class ConditionCover implements Shortcut {
         yield true;
       }
       case Condition.Ranges ranges -> addValues(ranges);
+      case Condition.Text text -> {
+        for (Postings list : new TextFilter(text, segment).cover()) {
+          lists.add(list);
+          knownSize += list.size();
+          isExact = false;
+        }
+        yield true;
+      }
       case Condition.Exists _, Condition.Not _ -> false;
     };
   }

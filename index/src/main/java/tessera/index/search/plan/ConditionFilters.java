@@ -11,6 +11,7 @@ import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.search.request.Condition;
 import tessera.index.segment.IdFinder;
+import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 
 /**
@@ -20,7 +21,11 @@ import tessera.index.segment.LiveSegment;
  * complement of "all fail", so there each part sees only the docs that no earlier one has admitted.
  */
 record ConditionFilters(
-    LiveSegment live, KeywordLists keywordLists, DocBatch batch, SearchContext context) {
+    IndexView view,
+    LiveSegment live,
+    KeywordLists keywordLists,
+    DocBatch batch,
+    SearchContext context) {
   private static final DocFilter NONE = (_, _) -> 0;
 
   /** Keeps the docs for which the condition holds, or those for which it does not. */
@@ -53,6 +58,7 @@ record ConditionFilters(
       case Condition.All all -> holds ? every(all, true, depth) : notEvery(all, true, depth);
       case Condition.Any any -> holds ? notEvery(any, false, depth) : every(any, false, depth);
       case Condition.Ids ids -> ofIds(ids, holds);
+      case Condition.Text text -> ofText(text, holds, depth);
       case Condition.Keywords keywords -> ofKeywords(keywords, holds);
       case Condition.Ranges ranges -> ofRanges(ranges, holds);
       case Condition.Exists exists -> ofPresence(exists.field(), holds);
@@ -83,6 +89,14 @@ record ConditionFilters(
     return every.equals(NONE) || every.equals(DocFilter.ALL)
         ? constant(every.equals(NONE))
         : new Complement(every, batch.nested(depth));
+  }
+
+  private DocFilter ofText(Condition.Text text, boolean holds, int depth) {
+    TextFilter filter = new TextFilter(text, this);
+    if (filter.cover().isEmpty()) {
+      return constant(!holds);
+    }
+    return holds ? filter : new Complement(filter, batch.nested(depth));
   }
 
   private DocFilter ofIds(Condition.Ids ids, boolean holds) {
@@ -126,7 +140,15 @@ record ConditionFilters(
       return constant(holds);
     }
     if (field.type() == FieldType.TEXT) {
-      return (docs, count) -> batch.text().keep(live, field, holds, docs, count, context);
+      return (docs, count) ->
+          batch
+              .text()
+              .keep(
+                  live,
+                  stored -> batch.text().presence.isIn(field, stored) == holds,
+                  docs,
+                  count,
+                  context);
     }
     KeywordColumn column = live.segment().keywords(field);
     if (column.valueCount() == 0) {

@@ -43,6 +43,9 @@ public final class Planner {
   /** These drop few candidates. */
   private final List<DocFilter> mildFilters = new ArrayList<>();
 
+  /** These read stored listings, so they come last. */
+  private final List<DocFilter> costlyFilters = new ArrayList<>();
+
   private final List<Mask> masks = new ArrayList<>(2);
 
   /** Whether one of those leaves out the deleted docs. */
@@ -66,7 +69,7 @@ public final class Planner {
     this.segment = live.segment();
     this.rank = view.schema().rank();
     this.batch = batch;
-    conditions = new ConditionFilters(live, keywordLists, batch, context);
+    conditions = new ConditionFilters(view, live, keywordLists, batch, context);
     end = segment.size();
   }
 
@@ -169,6 +172,7 @@ public final class Planner {
     }
     all.addAll(filters);
     all.addAll(mildFilters);
+    all.addAll(costlyFilters);
     for (Shortcut shortcut : shortcuts) {
       if (shortcut.surveyCost() < lead.size()) {
         lead = new AdaptiveLead(lead, shortcuts);
@@ -219,7 +223,7 @@ public final class Planner {
             default -> MASK_SHARE;
           };
     }
-    for (int i = 0; i < filters.size(); i++) {
+    for (int i = 0; i < filters.size() + costlyFilters.size(); i++) {
       share *= FILTER_SHARE;
     }
     return share;
@@ -244,9 +248,19 @@ public final class Planner {
       }
       case Condition.Keywords keywords -> requireKeywords(keywords);
       case Condition.Ranges ranges -> requireRanges(ranges);
+      case Condition.Text text -> requireText(text);
       case Condition.Any _, Condition.All _, Condition.Not _, Condition.Exists _ ->
           requireCovered(condition, ConditionCover.of(condition, conditions));
     };
+  }
+
+  private boolean requireText(Condition.Text text) {
+    TextFilter filter = new TextFilter(text, conditions);
+    filter.candidates.forEach(this::addClause);
+    if (text.readsListings()) {
+      costlyFilters.add(filter::keepByText);
+    }
+    return !filter.cover().isEmpty();
   }
 
   private boolean requireCovered(Condition condition, @Nullable ConditionCover cover) {
@@ -361,7 +375,7 @@ public final class Planner {
   private void addFilter(Condition condition, boolean holds) {
     DocFilter filter = conditions.of(condition, holds);
     if (!filter.equals(DocFilter.ALL)) {
-      filters.add(filter);
+      (condition.readsListings() ? costlyFilters : filters).add(filter);
     }
   }
 }

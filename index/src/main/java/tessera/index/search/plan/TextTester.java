@@ -1,23 +1,26 @@
 package tessera.index.search.plan;
 
+import java.util.function.Predicate;
+import org.apache.lucene.util.BytesRef;
 import tessera.index.SearchContext;
+import tessera.index.listing.StoredText;
 import tessera.index.listing.TextPresence;
-import tessera.index.schema.Field;
 import tessera.index.segment.ListingReader;
 import tessera.index.segment.LiveSegment;
 
 /**
- * Tests docs for having text in a field. Words do not say which field they are from, so it reads
- * the listings; no patch has text. Its buffers grow as large as a listing, so all the conditions
- * and segments of a search share one.
+ * Tests docs by their stored text; no patch has any. Its buffers grow as large as a listing, so all
+ * the conditions and segments of a search share one.
  */
 final class TextTester {
-  private final ListingReader listings = new ListingReader();
-  private final TextPresence presence = new TextPresence();
+  final TextPresence presence = new TextPresence();
+  final StoredText stored = new StoredText();
 
-  /** As {@link DocFilter#keep}, for the docs that have text, or for those that have none. */
+  private final ListingReader listings = new ListingReader();
+
+  /** As {@link DocFilter#keep}, by a test of a listing as its segment has it. */
   int keep(
-      LiveSegment live, Field field, boolean has, int[] docs, int count, SearchContext context) {
+      LiveSegment live, Predicate<BytesRef> test, int[] docs, int count, SearchContext context) {
     listings.clear();
     for (int i = 0; i < count; i++) {
       listings.add(live, docs[i]);
@@ -26,7 +29,7 @@ final class TextTester {
     for (int i = 0; listings.next(); i++) {
       context.check();
       docs[kept] = docs[i];
-      kept += presence.isIn(field, listings.written()) == has ? 1 : 0;
+      kept += test.test(listings.written()) ? 1 : 0;
     }
     listings.clear();
     return kept;

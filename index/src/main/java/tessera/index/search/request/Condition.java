@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.terms.Term;
+import tessera.index.text.TextPattern;
 
 /** A test of a listing. One that names values holds if the listing has any of them. */
 public sealed interface Condition {
@@ -18,6 +20,16 @@ public sealed interface Condition {
   /** The conditions that it is made of. */
   default List<Condition> parts() {
     return List.of();
+  }
+
+  /** Whether it looks for words in stored listings, which costs far more than any other test. */
+  default boolean readsListings() {
+    for (Condition part : parts()) {
+      if (part.readsListings()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** It holds if every part does, and so if there is none. */
@@ -77,6 +89,52 @@ public sealed interface Condition {
     public void addTo(Fingerprint fingerprint) {
       fingerprint.add(-4);
       fingerprint.add(field.ordinal());
+    }
+  }
+
+  /**
+   * It holds if some searched fields have some words, or a phrase.
+   *
+   * @param needsHeadline whether they are all headline fields
+   * @param listsSuffice whether they are all the searched fields or all the headline ones, so that
+   *     the words' lists say who has the words in them
+   * @param meaning all that decides for which listings it holds
+   * @param digest that of the meaning
+   */
+  record Text(
+      List<Field> fields,
+      TextPattern pattern,
+      boolean needsHeadline,
+      boolean listsSuffice,
+      String meaning,
+      LocalDigest digest)
+      implements Condition {
+    /** Whether a listing that has the words must still be read. */
+    @Override
+    public boolean readsListings() {
+      return !listsSuffice || !pattern.sequence().isEmpty();
+    }
+
+    /** The texts of a listing, given those of each of its fields. */
+    public List<TextPattern.Value> valuesOf(Function<Field, List<String>> listing) {
+      List<TextPattern.Value> values = new ArrayList<>();
+      for (Field field : fields) {
+        listing
+            .apply(field)
+            .forEach(text -> values.add(new TextPattern.Value(text, field.language())));
+      }
+      return values;
+    }
+
+    @Override
+    public int valueCount() {
+      return pattern.words().stream().mapToInt(List::size).sum();
+    }
+
+    @Override
+    public void addTo(Fingerprint fingerprint) {
+      fingerprint.add(-5);
+      fingerprint.add(meaning);
     }
   }
 

@@ -48,7 +48,9 @@ final class ConditionReader {
       case ID -> new Condition.Ids(field, strings(field, values));
       case KEYWORD, ATTRIBUTES -> new Condition.Keywords(field, strings(field, values));
       case DECIMAL, INTEGER, TIME, NUMBER, BOOLEAN -> ranges(field, values);
-      case TEXT -> throw RequestBody.badField(field.name(), "is text, which only q searches");
+      case TEXT ->
+          throw RequestBody.badField(
+              field.name(), "is text, so it takes {\"words\": TEXT} or {\"phrase\": TEXT}");
     };
   }
 

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import tessera.index.Json;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
@@ -20,25 +21,30 @@ public record Explain(
     List<String> ids, Query scope, Map<String, Query> filter, Map<String, Query> exclude) {
   private static final int MAX_IDS = 20;
 
-  static Optional<Explain> read(RequestBody body, Schema schema) {
+  static Optional<Explain> read(RequestBody body, QueryOperators operators, Schema schema) {
     return body.read("explain", list -> RequestBody.ids(list, MAX_IDS))
         .map(
             ids ->
                 new Explain(
                     ids,
                     new Query(body.only("scope"), schema, Slice.WHOLE),
-                    body.read("filter", entries -> eachOf(entries, schema)).orElse(Map.of()),
-                    body.read("exclude", entries -> eachOf(entries, schema)).orElse(Map.of())));
+                    eachOf(body, "filter", operators.phrases(), schema),
+                    eachOf(body, "exclude", operators.negated(), schema)));
   }
 
-  private static Map<String, Query> eachOf(JsonNode entries, Schema schema) {
+  private static Map<String, Query> eachOf(
+      RequestBody body, String member, List<FilterReader.Entry> typed, Schema schema) {
     Map<String, Query> each = new LinkedHashMap<>();
-    for (Map.Entry<String, JsonNode> entry : entries.properties()) {
+    for (Map.Entry<String, JsonNode> entry :
+        body.read(member, JsonNode::properties).orElse(Set.of())) {
       ObjectNode alone = Json.MAPPER.createObjectNode();
       alone.putObject("filter").set(entry.getKey(), entry.getValue());
       each.put(
           entry.getKey(),
           new Query(new RequestBody(alone, List.of("filter")), schema, Slice.WHOLE));
+    }
+    for (FilterReader.Entry entry : typed) {
+      each.put(entry.name(), Query.of(new Filter(List.of(), List.of(entry), List.of()), schema));
     }
     return each;
   }

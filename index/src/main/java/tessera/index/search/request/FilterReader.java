@@ -31,11 +31,13 @@ final class FilterReader {
       Comparator.comparingInt(Entry::order).thenComparing(Entry::name);
 
   private final Schema schema;
+  private final TextConditions texts;
   private int valueCount;
   private int conditionCount;
 
   private FilterReader(Schema schema) {
     this.schema = schema;
+    texts = new TextConditions(schema);
   }
 
   /** The entries in the schema's order, so that their order in the request changes nothing. */
@@ -97,6 +99,9 @@ final class FilterReader {
   }
 
   private Condition onField(Field field, JsonNode given) {
+    if (given.has("words") || given.has("phrase")) {
+      return text(field, given);
+    }
     if (!given.has("all") && !given.has("exists")) {
       return anyOf(field, given.isArray() ? given.values() : List.of(given));
     }
@@ -110,6 +115,16 @@ final class FilterReader {
   private Condition anyOf(Field field, Collection<JsonNode> values) {
     countCondition(values.size());
     return ConditionReader.anyOf(field, values);
+  }
+
+  private Condition text(Field field, JsonNode given) {
+    if (given.size() > 1) {
+      throw RequestBody.badField(
+          field.name(), "words and phrase each stand alone; join them to others with $and");
+    }
+    String operator = given.has("words") ? "words" : "phrase";
+    countCondition(1);
+    return texts.read(field, operator, given.path(operator));
   }
 
   private Condition allOf(Field field, JsonNode values) {

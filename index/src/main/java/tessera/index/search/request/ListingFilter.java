@@ -23,6 +23,9 @@ import tools.jackson.databind.JsonNode;
  * same answer as its {@link #query} would. Immutable.
  */
 public final class ListingFilter {
+  /** Analysing a text takes about as long as testing so many other conditions. */
+  private static final int TEXT_WEIGHT = 100;
+
   private final Query query;
   private final boolean asksNothing;
   private final int conditionCount;
@@ -33,7 +36,8 @@ public final class ListingFilter {
   private ListingFilter(Query query, boolean asksNothing) {
     this.query = query;
     this.asksNothing = asksNothing;
-    conditionCount = count(query.filter(), _ -> 1) + count(query.exclude(), _ -> 1);
+    ToIntFunction<Condition> weight = each -> each instanceof Condition.Text ? TEXT_WEIGHT : 1;
+    conditionCount = count(query.filter(), weight) + count(query.exclude(), weight);
     gatherKeywordValues(query.filter());
     gatherKeywordValues(query.exclude());
   }
@@ -121,6 +125,8 @@ public final class ListingFilter {
         case Condition.Ranges ranges ->
             numberOf(ranges.field()).stream().anyMatch(ranges::contains);
         case Condition.Exists(Field field) -> has(field);
+        case Condition.Text text ->
+            listing != null && text.pattern().isIn(text.valuesOf(listing::strings));
       };
     }
 

@@ -19,6 +19,11 @@ final class Preset {
     return search.read("preset", Preset::membersOf).map(search::withDefaults).orElse(search);
   }
 
+  /** Whether {@code q} has {@link QueryOperators}. */
+  static boolean readsOperators(RequestBody search) {
+    return search.read("preset", Preset::membersOf).isPresent();
+  }
+
   private static ObjectNode membersOf(JsonNode name) {
     RequestBody.require(RequestBody.string(name).equals("shopper"), "must be \"shopper\"");
     return SHOPPER;

@@ -18,6 +18,7 @@ import tools.jackson.databind.JsonNode;
 public final class Query {
   private static final int MAX_TEXT_CHARS = 10_000;
 
+  private final QueryOperators operators;
   private final String text;
   private final MatchOptions matchOptions;
   private final ParsedQuery parsed;
@@ -28,7 +29,13 @@ public final class Query {
   private final Slice part;
 
   Query(RequestBody body, Schema schema, Slice part) {
-    text = body.read("q", Query::readText).orElse("");
+    String typed = body.read("q", Query::readText).orElse("");
+    operators =
+        Preset.readsOperators(body) && QueryOperators.mayBeIn(typed)
+            ? QueryOperators.read(
+                typed, schema.fields().stream().filter(Field::searched).toList(), schema)
+            : QueryOperators.none(typed);
+    text = operators.words();
     matchOptions = MatchOptions.read(body);
     parsed = schema.analysis().parse(text, matchOptions.prefix()).withWordForId();
     words = new ArrayList<>(parsed.words().size());
@@ -40,7 +47,9 @@ public final class Query {
     wordless = words.isEmpty() && !text.isBlank();
     filter =
         new Filter(
-            body.read("scope", entries -> FilterReader.read(entries, schema)).orElse(List.of()),
+            operators.within(
+                body.read("scope", entries -> FilterReader.read(entries, schema))
+                    .orElse(List.of())),
             body.read("filter", entries -> FilterReader.read(entries, schema)).orElse(List.of()),
             body.read("exclude", entries -> FilterReader.read(entries, schema)).orElse(List.of()));
     this.part = part;
@@ -48,6 +57,7 @@ public final class Query {
   }
 
   private Query(Query other, Filter filter) {
+    operators = other.operators;
     text = other.text;
     matchOptions = other.matchOptions;
     parsed = other.parsed;
@@ -75,6 +85,17 @@ public final class Query {
     return text;
   }
 
+  QueryOperators operators() {
+    return operators;
+  }
+
+  /** Whether some condition looks for words in stored listings. */
+  boolean readsListings() {
+    return new Condition.All(filter()).readsListings()
+        || new Condition.Any(exclude()).readsListings();
+  }
+
+  /** Without its operators. */
   public String text() {
     return text;
   }

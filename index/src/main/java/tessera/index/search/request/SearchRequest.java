@@ -109,7 +109,7 @@ public final class SearchRequest {
         query.variesByRelease(schema) || (relevance.isPresent() && !query.words().isEmpty());
     fields = body.fields(schema);
     highlight = body.read("highlight", names -> searchedFields(names, schema));
-    explain = Explain.read(body, schema);
+    explain = Explain.read(body, query.operators(), schema);
     facets = body.read("facets", list -> Facet.parseAll(list, schema));
     facetLimit =
         body.read("facet_limit", value -> RequestBody.integer(value, 0, MAX_FACET_LIMIT))
@@ -147,7 +147,10 @@ public final class SearchRequest {
    * Whether it reads stored listings for more than its hits, and so cannot leave them for later.
    */
   public boolean readsStoredText() {
-    return relevance.isPresent() || highlight.isPresent() || explain.isPresent();
+    return relevance.isPresent()
+        || highlight.isPresent()
+        || explain.isPresent()
+        || query.readsListings();
   }
 
   /**

@@ -1,0 +1,76 @@
+package tessera.index.search.request;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
+
+/**
+ * A shopper's {@code q}, with its quotes and minus signs read. A search box refuses nothing, so
+ * whatever is no operator, or is past the limits of one, is ordinary text.
+ *
+ * @param words what is left to be matched, which has the words of the phrases too
+ * @param phrases those that a match must have, each named as it was typed
+ * @param negated the words and phrases that it must not have
+ */
+record QueryOperators(
+    String words, List<FilterReader.Entry> phrases, List<FilterReader.Entry> negated) {
+  /** An operator stands between spaces. So 27" is a size, t-shirt a word and -20 a number. */
+  private static final Pattern OPERATOR =
+      Pattern.compile(
+          "(?U)(?<!\\S)(?:(?<not>-)?[\"“„](?<phrase>(?!\\s)[^\"“”„]{1,%d})[\"”“]|-(?<word>\\p{L}\\S{0,%d}))(?!\\S)"
+              .formatted(TextConditions.MAX_CHARS, TextConditions.MAX_CHARS - 1));
+
+  static QueryOperators none(String text) {
+    return new QueryOperators(text, List.of(), List.of());
+  }
+
+  static QueryOperators read(String text, List<Field> fields, Schema schema) {
+    TextConditions conditions = new TextConditions(schema);
+    List<FilterReader.Entry> phrases = new ArrayList<>();
+    List<FilterReader.Entry> negated = new ArrayList<>();
+    StringBuilder words = new StringBuilder();
+    Matcher found = OPERATOR.matcher(text);
+    for (int i = 0; i < TextConditions.MAX_COUNT && found.find(); i++) {
+      String phrase = found.group("phrase");
+      Condition.Text condition =
+          conditions.of(fields, phrase == null ? found.group("word") : phrase, phrase != null);
+      if (!condition.pattern().words().isEmpty()) {
+        boolean isWanted = phrase != null && found.group("not") == null;
+        (isWanted ? phrases : negated).add(new FilterReader.Entry(i, found.group(), condition));
+        found.appendReplacement(words, isWanted ? Matcher.quoteReplacement(phrase + " ") : "");
+      }
+    }
+    return new QueryOperators(found.appendTail(words).toString(), phrases, negated);
+  }
+
+  /** False for most texts, and quickly. */
+  static boolean mayBeIn(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if (c == '-' || c == '"' || c == '“' || c == '„') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * They narrow a scope, so that no listing which they rule out keeps a search from falling back.
+   */
+  List<FilterReader.Entry> within(List<FilterReader.Entry> scope) {
+    if (phrases.isEmpty() && negated.isEmpty()) {
+      return scope;
+    }
+    List<FilterReader.Entry> all = new ArrayList<>(scope);
+    all.addAll(phrases);
+    negated.forEach(
+        entry ->
+            all.add(
+                new FilterReader.Entry(
+                    entry.order(), entry.name(), new Condition.Not(entry.condition()))));
+    return all;
+  }
+}

@@ -1,0 +1,66 @@
+package tessera.index.search.request;
+
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
+import java.util.List;
+import java.util.Objects;
+import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
+import tessera.index.text.Analysis;
+import tessera.index.text.TextPattern;
+import tools.jackson.databind.JsonNode;
+
+/** Makes the conditions on words of one member of a request, and holds them to the limits. */
+final class TextConditions {
+  static final int MAX_COUNT = 16;
+  static final int MAX_CHARS = 200;
+
+  private final Schema schema;
+  private int count;
+
+  TextConditions(Schema schema) {
+    this.schema = schema;
+  }
+
+  /** The schema's analysis, with the stop words and stems of only some fields. */
+  static Analysis analysisOf(List<Field> fields, Schema schema) {
+    return new Analysis(
+        schema.analysis().version(),
+        fields.stream().map(Field::language).filter(Objects::nonNull).distinct().toList());
+  }
+
+  /** Reads the operand of {@code words} or {@code phrase}. */
+  Condition read(Field field, String operator, JsonNode text) {
+    if (!field.searched()) {
+      throw RequestBody.badField(
+          field.name(), "is not searched, so it has no words; give its whole value");
+    }
+    if (!text.isString()) {
+      throw RequestBody.badField(field.name(), operator + " must be a string");
+    }
+    return of(List.of(field), text.stringValue(), operator.equals("phrase"));
+  }
+
+  /** The fields are searched ones, in the schema's order. */
+  Condition.Text of(List<Field> fields, String text, boolean isPhrase) {
+    if (++count > MAX_COUNT || text.codePointCount(0, text.length()) > MAX_CHARS) {
+      throw TOO_LARGE.because(
+          "may hold up to %d entries of words or phrase, of up to %d characters each"
+              .formatted(MAX_COUNT, MAX_CHARS));
+    }
+    TextPattern pattern = TextPattern.of(text, isPhrase, analysisOf(fields, schema));
+    boolean needsHeadline = fields.stream().allMatch(Field::headline);
+    long alike =
+        schema.fields().stream().filter(needsHeadline ? Field::headline : Field::searched).count();
+    StringBuilder meaning = new StringBuilder().append(schema.analysis().version());
+    fields.forEach(field -> meaning.append(',').append(field.ordinal()).append(field.language()));
+    meaning.append(isPhrase ? '"' : ' ').append(text);
+    return new Condition.Text(
+        fields,
+        pattern,
+        needsHeadline,
+        alike == fields.size(),
+        meaning.toString(),
+        LocalDigest.of(meaning.toString()));
+  }
+}

@@ -1,0 +1,142 @@
+package tessera.verify.oracle;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
+import tessera.index.text.Analysis;
+import tessera.index.text.ParsedQuery;
+import tessera.index.text.Plurals;
+import tessera.index.text.Tokens;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What {@code words} and {@code phrase} mean, and the quotes and minus signs of a shopper's {@code
+ * q}.
+ */
+record Phrases(Schema schema) {
+  private static final int MAX_OPERATORS = 16;
+  private static final int MAX_CHARS = 200;
+
+  /** One operator as it was typed, and who has what it names. */
+  record Operator(String typed, Predicate<Item> isIn) {
+    boolean isNegated() {
+      return typed.startsWith("-");
+    }
+
+    boolean admits(Item item) {
+      return isIn.test(item) != isNegated();
+    }
+  }
+
+  /** A request's operators, and the text that is left to be matched. */
+  record Reading(String words, List<Operator> operators) {}
+
+  Predicate<Item> in(List<Field> fields, String text, boolean isPhrase) {
+    ParsedQuery query = analysisOf(fields).parse(text, false);
+    List<String> sequence = tokens(text);
+    return item ->
+        hasWords(item, fields, query)
+            && (!isPhrase
+                || sequence.size() < 2
+                || fields.stream()
+                    .flatMap(field -> texts(item, field))
+                    .anyMatch(value -> Collections.indexOfSubList(tokens(value), sequence) >= 0));
+  }
+
+  Reading read(JsonNode request) {
+    String q = request.path("q").asString("");
+    List<Field> fields = schema.fields().stream().filter(Field::searched).toList();
+    StringBuilder words = new StringBuilder();
+    List<Operator> operators = new ArrayList<>();
+    int left = request.has("preset") ? MAX_OPERATORS : 0;
+    for (int at = 0; at < q.length(); ) {
+      int end =
+          left > 0 && (at == 0 || Character.isWhitespace(q.charAt(at - 1)))
+              ? endOfOperator(q, at)
+              : -1;
+      if (end < 0) {
+        words.append(q.charAt(at++));
+        continue;
+      }
+      left--;
+      String typed = q.substring(at, end);
+      String operand = typed.replaceFirst("^-", "");
+      boolean isPhrase = !Character.isLetter(operand.codePointAt(0));
+      String text = isPhrase ? operand.substring(1, operand.length() - 1) : operand;
+      if (analysisOf(fields).parse(text, false).words().isEmpty()) {
+        words.append(typed);
+      } else {
+        operators.add(new Operator(typed, in(fields, text, isPhrase)));
+        words.append(operators.getLast().isNegated() ? "" : text + " ");
+      }
+      at = end;
+    }
+    return new Reading(words.toString(), operators);
+  }
+
+  /** -1 if none starts there. */
+  private static int endOfOperator(String q, int start) {
+    int first = q.charAt(start) == '-' ? start + 1 : start;
+    if (first == q.length()) {
+      return -1;
+    }
+    boolean isPhrase = "\"“„".indexOf(q.charAt(first)) >= 0;
+    int end = isPhrase ? ++first : first;
+    while (end < q.length()
+        && (isPhrase
+            ? "\"“”„".indexOf(q.charAt(end)) < 0
+            : !Character.isWhitespace(q.charAt(end)))) {
+      end++;
+    }
+    if (end == first || q.codePointCount(first, end) > MAX_CHARS) {
+      return -1;
+    }
+    if (!isPhrase) {
+      return first > start && Character.isLetter(q.codePointAt(first)) ? end : -1;
+    }
+    boolean isClosed =
+        end < q.length()
+            && q.charAt(end) != '„'
+            && Character.isWhitespace((q + " ").charAt(end + 1));
+    return isClosed && !Character.isWhitespace(q.charAt(first)) ? end + 1 : -1;
+  }
+
+  Analysis analysisOf(List<Field> fields) {
+    return new Analysis(
+        schema.analysis().version(),
+        fields.stream().map(Field::language).filter(Objects::nonNull).distinct().toList());
+  }
+
+  private boolean hasWords(Item item, List<Field> fields, ParsedQuery query) {
+    Set<String> held = new HashSet<>();
+    for (Field field : fields) {
+      texts(item, field)
+          .forEach(
+              text ->
+                  schema
+                      .analysis()
+                      .indexWords(text, field.language(), word -> held.add(word.utf8ToString())));
+    }
+    Set<String> lacked = new HashSet<>(query.forms());
+    lacked.removeAll(held);
+    query.alternatives().stream()
+        .filter(other -> held.containsAll(other.words()))
+        .forEach(other -> query.forms().subList(other.from(), other.to()).forEach(lacked::remove));
+    return lacked.isEmpty() && !query.words().isEmpty();
+  }
+
+  private Stream<String> texts(Item item, Field field) {
+    return new Filters(schema).values(item, field.name()).stream().map(JsonNode::stringValue);
+  }
+
+  private List<String> tokens(String text) {
+    return Tokens.of(schema.analysis().shown(text)).stream().map(Plurals::fold).toList();
+  }
+}
