@@ -63,7 +63,7 @@ class AskCost {
           answered.increment();
           reply.complete(new byte[REPLY_BYTES]);
         },
-        () -> reply.complete(new byte[0]));
+        false);
     return reply;
   }
 

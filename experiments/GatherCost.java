@@ -1,5 +1,7 @@
 import module java.base;
 import java.lang.management.ManagementFactory;
+import tessera.bench.http.Http;
+import tessera.bench.http.Request;
 import tessera.bench.workload.Market;
 import tessera.client.NodeClient;
 import tessera.cluster.env.NodeSettings;
@@ -23,12 +25,16 @@ import tessera.store.config.Tuning;
  *   -cp 'cli/target/*:cli/target/lib/*:bench/target/*:bench/target/lib/*' \
  *   experiments/GatherCost.java COORDINATOR DIRECTORY PARTITIONS LISTINGS SEARCHES_A_SECOND...
  * </pre>
+ *
+ * Each rate is offered for 8 s. The first five or so only warm the JVM.
  */
 class GatherCost {
-  static final int SHOPPERS = 32;
+  static final int CONNECTIONS = 3000;
   static final int SECONDS = 8;
 
-  final AtomicLong searches = new AtomicLong();
+  final Http http = new Http();
+  final AtomicLong failed = new AtomicLong();
+  long searches;
   final List<String> row = new ArrayList<>();
   Market market;
 
@@ -36,32 +42,23 @@ class GatherCost {
     int partitions = Integer.parseInt(args[2]);
     int listings = Integer.parseInt(args[3]);
     market = new Market(1, listings);
-    System.setProperty("http.maxConnections", "" + SHOPPERS);
     start(Address.parse(args[0]), Path.of(args[1]), partitions);
     load(listings);
-    for (int i = 0; i < 5; i++) {
-      search(100_000);
-    }
     for (int i = 4; i < args.length; i++) {
-      Map<String, Long> beforeIdle = cpuByKind();
-      Thread.sleep(SECONDS * 1000 / 2);
-      Map<String, Long> before = cpuByKind();
-      long[] nanos = search(Integer.parseInt(args[i]));
-      Map<String, Long> micros = cpuByKind();
-      micros.keySet().retainAll(Set.of("http", "asks", "asks-io"));
-      Map<String, Long> idle = new TreeMap<>(micros);
-      idle.replaceAll((kind, _) -> 2 * (before.get(kind) - beforeIdle.get(kind)));
-      micros.replaceAll(
-          (kind, cpu) -> (cpu - before.get(kind) - idle.get(kind)) / 1000 / nanos.length);
-      idle.replaceAll((_, cpu) -> cpu / SECONDS / 1_000_000);
+      Map<String, Long> before = counters();
+      int offered = Integer.parseInt(args[i]);
+      long[] nanos = search(offered);
+      Map<String, Long> each = counters();
+      each.replaceAll((kind, count) -> (count - before.getOrDefault(kind, 0L)) / nanos.length);
       System.out.printf(
-          "RESULT P=%d %d/s p50=%.1f p99=%.1f ms, µs a search: %s, beside idle ms a second: %s%n",
+          "RESULT P=%d offered %d/s, answered %d/s, failed %d, p50=%.1f p99=%.1f ms, a search: %s%n",
           partitions,
+          offered,
           nanos.length / SECONDS,
+          failed.getAndSet(0),
           nanos[nanos.length / 2] / 1e6,
           nanos[nanos.length * 99 / 100] / 1e6,
-          micros,
-          idle);
+          each);
     }
     System.exit(0);
   }
@@ -109,43 +106,46 @@ class GatherCost {
     }
   }
 
-  /** Gives the times that they took, in order. */
+  /** Sends at random times, and gives how long the answered ones took, in order. */
   long[] search(int rate) {
-    return IntStream.range(0, SHOPPERS)
-        .mapToObj(n -> CompletableFuture.supplyAsync(() -> shop(n, rate), task -> new Thread(task).start()))
-        .toList()
-        .stream()
-        .flatMapToLong(CompletableFuture::join)
-        .sorted()
-        .toArray();
-  }
-
-  LongStream shop(int number, int rate) {
-    var client = new NodeClient(row.get(number % row.size()));
-    var took = LongStream.builder();
+    Queue<Long> took = new ConcurrentLinkedQueue<>();
+    var connections = new Semaphore(CONNECTIONS);
     long due = System.nanoTime();
     for (long end = due + SECONDS * 1_000_000_000L; System.nanoTime() < end; ) {
-      due += (long) (ThreadLocalRandom.current().nextExponential() * 1e9 * SHOPPERS / rate);
+      due += (long) (ThreadLocalRandom.current().nextExponential() * 1e9 / rate);
       LockSupport.parkNanos(due - System.nanoTime());
-      String body = market.search(searches.getAndIncrement()).body();
+      var request = Request.post("/v1/search", market.search(searches++).body());
+      connections.acquireUninterruptibly();
       long start = System.nanoTime();
-      try {
-        if (client.search(body).isOk()) {
-          took.add(System.nanoTime() - start);
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      http.send(row.get(ThreadLocalRandom.current().nextInt(row.size())), request)
+          .thenAccept(
+              reply -> {
+                if (reply.isOk()) {
+                  took.add(System.nanoTime() - start);
+                } else {
+                  failed.incrementAndGet();
+                }
+                connections.release();
+              });
     }
-    return took.build();
+    connections.acquireUninterruptibly(CONNECTIONS);
+    return took.stream().mapToLong(nanos -> nanos).sorted().toArray();
   }
 
-  static Map<String, Long> cpuByKind() {
-    Map<String, Long> nanos = new TreeMap<>();
+  /** The µs of each kind of thread, and the TCP segments of this network namespace. */
+  static Map<String, Long> counters() throws IOException {
+    Map<String, Long> counts = new TreeMap<>();
     for (Thread thread : Thread.getAllStackTraces().keySet()) {
       long cpu = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
-      nanos.merge(thread.getName().replaceAll("\\b[ab]\\d+|[-\\d]+$", ""), cpu, Long::sum);
+      counts.merge(thread.getName().replaceAll("\\b[ab]\\d+|[-\\d]+$", ""), cpu / 1000, Long::sum);
     }
-    return nanos;
+    counts.keySet().retainAll(Set.of("http", "asks", "asks-io"));
+    String tcp =
+        Files.readAllLines(Path.of("/proc/net/snmp")).stream()
+            .filter(line -> line.startsWith("Tcp:"))
+            .toList()
+            .getLast();
+    counts.put("packets", Long.parseLong(tcp.split(" ")[11]));
+    return counts;
   }
 }

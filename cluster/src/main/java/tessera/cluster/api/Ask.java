@@ -13,7 +13,9 @@ public record Ask(Kind kind, int partition, Token snapshot, byte[] body) {
     HEAVY_SEARCH,
     EXPORT,
     /** Asks what the configuration says of the listings. */
-    CENSUS;
+    CENSUS,
+    /** A later round of a light search. That has waited once, so this passes the queues. */
+    FOLLOW_UP;
 
     /** Such asks have connections and threads of their own, so that no shopper waits behind one. */
     public boolean isHeavy() {
@@ -28,5 +30,9 @@ public record Ask(Kind kind, int partition, Token snapshot, byte[] body) {
      * use for it.
      */
     CompletableFuture<byte[]> answer(Ask ask);
+
+    default Load load() {
+      return Load.NONE;
+    }
   }
 }

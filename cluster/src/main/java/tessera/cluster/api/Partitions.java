@@ -32,6 +32,11 @@ public interface Partitions {
   /** Pins the snapshot of such an ask, as {@link Service#read} does. */
   CompletableFuture<Snapshot> pin(Ask ask);
 
+  /** The most that any node has of those that this one asks, as last heard. */
+  default Load rowLoad() {
+    return Load.NONE;
+  }
+
   /** How many asks this node has sent again because their node was slow or overloaded. */
   long secondAsks();
 

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Ask;
+import tessera.cluster.api.Load;
 import tessera.cluster.api.Partitions;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.AskNetwork;
@@ -33,6 +34,7 @@ public final class Gatherer implements Partitions {
   private final Watchers watchers;
   private final Row row;
   private final Wave.Shared waves;
+  private final Ask.Answerer local = new Local();
   private volatile Ask.@Nullable Answerer answerer;
 
   /**
@@ -50,14 +52,18 @@ public final class Gatherer implements Partitions {
     this.clientReads = clientReads;
     this.ownReads = new SnapshotSelector(self, context.freshness(), context.latest());
     this.watchers =
-        new Watchers(self, context.freshness(), () -> answerer != null && isReady.getAsBoolean());
+        new Watchers(
+            self,
+            context.freshness(),
+            () -> answerer != null && isReady.getAsBoolean(),
+            local::load);
     this.row = new Row(self, this::routeTo, this::onReached);
     this.waves = new Wave.Shared(self.loop(), network, row::nodesOf, new HedgePolicy());
   }
 
   /** Has other nodes' asks answered from now on. */
   public void listen() {
-    network.answerWith(this::answer);
+    network.answerWith(local);
   }
 
   /** On the loop. */
@@ -109,6 +115,11 @@ public final class Gatherer implements Partitions {
   }
 
   @Override
+  public Load rowLoad() {
+    return row.load();
+  }
+
+  @Override
   public long secondAsks() {
     return waves.hedges().spent();
   }
@@ -120,25 +131,35 @@ public final class Gatherer implements Partitions {
   }
 
   private Ask.Answerer routeTo(Member node) {
-    return node.equals(self.member()) ? this::answer : ask -> network.ask(node.peer(), ask);
+    return node.equals(self.member()) ? local : ask -> network.ask(node.peer(), ask);
   }
 
-  private CompletableFuture<byte[]> answer(Ask ask) {
-    if (ask.snapshot().clusterId() != self.store().clusterId()
-        || ask.partition() != self.group().partition()) {
-      return refuse("does not hold that partition");
+  /** This node, as gatherers see it. */
+  private final class Local implements Ask.Answerer {
+    @Override
+    public Load load() {
+      Ask.Answerer server = answerer;
+      return server == null ? Load.NONE : server.load();
     }
-    if (ask.kind() == Ask.Kind.WATCH) {
-      var reply = new CompletableFuture<byte[]>();
-      self.loop().execute(() -> watchers.add(ask.snapshot().seq(), reply));
-      return reply;
-    }
-    Ask.Answerer server = answerer;
-    return server == null ? refuse("is starting") : server.answer(ask);
-  }
 
-  private CompletableFuture<byte[]> refuse(String why) {
-    return CompletableFuture.failedFuture(
-        Refusal.Code.UNAVAILABLE.because("node " + self.name() + " " + why));
+    @Override
+    public CompletableFuture<byte[]> answer(Ask ask) {
+      if (ask.snapshot().clusterId() != self.store().clusterId()
+          || ask.partition() != self.group().partition()) {
+        return refuse("does not hold that partition");
+      }
+      if (ask.kind() == Ask.Kind.WATCH) {
+        var reply = new CompletableFuture<byte[]>();
+        self.loop().execute(() -> watchers.add(ask.snapshot().seq(), reply));
+        return reply;
+      }
+      Ask.Answerer server = answerer;
+      return server == null ? refuse("is starting") : server.answer(ask);
+    }
+
+    private CompletableFuture<byte[]> refuse(String why) {
+      return CompletableFuture.failedFuture(
+          Refusal.Code.UNAVAILABLE.because("node " + self.name() + " " + why));
+    }
   }
 }

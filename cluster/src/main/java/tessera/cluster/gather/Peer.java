@@ -7,6 +7,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Ask;
+import tessera.cluster.api.Load;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.group.Member;
 import tessera.store.id.Epoch;
@@ -34,6 +35,7 @@ final class Peer {
   private Progress progress = Progress.UNKNOWN;
   private long watchedAt = -PACE.toNanos();
   private long heardAt;
+  private volatile Load load = Load.NONE;
   private volatile boolean isUp;
   private volatile boolean isFar;
   private volatile boolean isStalled;
@@ -54,7 +56,7 @@ final class Peer {
 
   /** A cold node is warmed by its own searches, so it is always ready for those. */
   Progress progress() {
-    return isSelf ? new Progress(self.store().snapshots().readableSeq(), true) : progress;
+    return isSelf ? new Progress(self.store().snapshots().readableSeq(), true, load) : progress;
   }
 
   /** Any thread. Whether it is being watched, and has lately said that it serves. */
@@ -62,14 +64,19 @@ final class Peer {
     return isSelf || isUp;
   }
 
+  /** Any thread. As of the last tick. */
+  Load load() {
+    return load;
+  }
+
   /** Any thread. */
   boolean isFar() {
     return isFar;
   }
 
-  /** Any thread. Whether it has answered nothing at all since another had to stand in for it. */
-  boolean isStalled() {
-    return isStalled;
+  /** Any thread. Whether it is up and near, and has answered since another last stood in for it. */
+  boolean isPrompt() {
+    return isUp() && !isStalled && !isFar;
   }
 
   /** Any thread. */
@@ -95,6 +102,7 @@ final class Peer {
     if (self.passed(SILENT, heardAt)) {
       isUp = false;
     }
+    load = isSelf ? route.load() : isUp ? progress.load() : Load.NONE;
   }
 
   /** Sends a watch if one is due. Watched closely, a node that is up always has one. */

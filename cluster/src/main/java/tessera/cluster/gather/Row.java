@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import tessera.cluster.api.Ask;
+import tessera.cluster.api.Load;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.group.Member;
 import tessera.store.id.GroupId;
@@ -38,6 +39,7 @@ final class Row {
           .thenComparing(peer -> !peer.progress().isReady());
   private List<Member> ownGroup = List.of();
   private volatile List<Column> columns = List.of();
+  private volatile Load load = Load.NONE;
 
   /**
    * @param onReached told of a seq that this node and all the chosen ones have
@@ -53,6 +55,11 @@ final class Row {
     return columns.get(partition).ranked;
   }
 
+  /** Any thread. The most that any of the chosen nodes has. */
+  Load load() {
+    return load;
+  }
+
   void tick() {
     if (columns.isEmpty()) {
       columns = self.group().partitionGroups().stream().map(Column::new).toList();
@@ -65,6 +72,7 @@ final class Row {
     ownGroup = membersOf(self.group());
     boolean hasMoved = !ownGroup.equals(before);
     columns.forEach(column -> column.tick(hasMoved));
+    load = columns.stream().map(Column::load).reduce(Load.NONE, Load::max);
     update();
   }
 
@@ -107,6 +115,10 @@ final class Row {
 
     long seq() {
       return ranked.isEmpty() ? Progress.UNKNOWN.seq() : ranked.getFirst().progress().seq();
+    }
+
+    Load load() {
+      return ranked.isEmpty() ? Load.NONE : ranked.getFirst().load();
     }
 
     void tick(boolean hasMoved) {

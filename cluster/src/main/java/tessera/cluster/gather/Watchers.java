@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import tessera.cluster.api.Load;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.fresh.Freshness;
 import tessera.index.Refusal;
@@ -20,12 +22,14 @@ final class Watchers {
   private final LocalNode self;
   private final Freshness freshness;
   private final BooleanSupplier isReady;
+  private final Supplier<Load> load;
   private final List<Watch> waiting = new ArrayList<>();
 
-  Watchers(LocalNode self, Freshness freshness, BooleanSupplier isReady) {
+  Watchers(LocalNode self, Freshness freshness, BooleanSupplier isReady, Supplier<Load> load) {
     this.self = self;
     this.freshness = freshness;
     this.isReady = isReady;
+    this.load = load;
   }
 
   void add(long knownSeq, CompletableFuture<byte[]> reply) {
@@ -46,7 +50,7 @@ final class Watchers {
       watch.reply.completeExceptionally(
           Refusal.Code.LAGGING.because("node " + self.name() + " is not serving"));
     } else if (seq != watch.knownSeq || self.passed(LONGEST_WAIT, watch.since)) {
-      watch.reply.complete(new Progress(seq, isReady.getAsBoolean()).encode());
+      watch.reply.complete(new Progress(seq, isReady.getAsBoolean(), load.get()).encode());
     }
     return watch.reply.isDone();
   }

@@ -161,8 +161,7 @@ final class Wave {
     }
 
     boolean tryAnother() {
-      return tryFirst(peer -> peer.isUp() && !peer.isStalled() && !peer.isFar())
-          || tryFirst(_ -> true);
+      return tryFirst(Peer::isPrompt) || tryFirst(_ -> true);
     }
 
     private boolean tryFirst(Predicate<Peer> isSuitable) {
@@ -180,7 +179,7 @@ final class Wave {
 
     private boolean tryWithinBudget() {
       return tryFirst(
-          peer -> peer.isUp() && !peer.isStalled() && !peer.isFar() && shared.hedges.trySpend());
+          peer -> peer.isPrompt() && peer.load().lightPressure() < 1 && shared.hedges.trySpend());
     }
 
     private void onEnd(Try ended, byte[] reply, @Nullable Throwable failure) {

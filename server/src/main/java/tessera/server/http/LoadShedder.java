@@ -55,7 +55,7 @@ final class LoadShedder {
   /** Whether to answer the read whose turn has come, with so many behind it. */
   boolean answers(long waitedNanos, int queued, long nowNanos) {
     advanceTo(nowNanos);
-    if (refusesIf(waitedNanos > LONGEST_WAIT_NANOS && queued >= SHORT_QUEUE, nowNanos)) {
+    if (refusesIf(waitedNanos > LONGEST_WAIT_NANOS && queued + 1 >= SHORT_QUEUE, nowNanos)) {
       return false;
     }
     answered++;

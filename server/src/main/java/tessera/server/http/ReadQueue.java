@@ -7,15 +7,15 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reads that one loop has taken from its sockets and not yet begun. Each connection has at most
- * one in it. Thread-safe, since other loops help with it.
+ * Reads that have been taken from their sockets and not yet begun. Each connection has at most one
+ * in it. Thread-safe.
  *
  * <p>They are answered in order, except that a read which is already late lets the others pass.
  * Otherwise one short stall on a busy node would make every read late until the backlog had gone.
  */
-final class ReadQueue {
+public final class ReadQueue {
   /** A read's work, or its refusal. */
-  record Entry(long arrivedNanos, Runnable answer, Runnable refuse) {}
+  public record Entry(long arrivedNanos, Runnable answer, Runnable refuse) {}
 
   static final long LATE_NANOS = MILLISECONDS.toNanos(12);
 
@@ -27,12 +27,12 @@ final class ReadQueue {
   private final LoadShedder shedder = new LoadShedder(System.nanoTime());
 
   /** Returns false if the read is to be refused at once. */
-  synchronized boolean offer(Entry entry) {
+  public synchronized boolean offer(Entry entry) {
     return shedder.admits(size(), entry.arrivedNanos()) && prompt.add(entry);
   }
 
   /** What to do with the next read, or null if there is none. */
-  synchronized @Nullable Runnable take(long nowNanos) {
+  public synchronized @Nullable Runnable take(long nowNanos) {
     if (size() == 0) {
       return null;
     }

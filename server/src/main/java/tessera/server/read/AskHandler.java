@@ -8,6 +8,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import tessera.cluster.api.Ask;
+import tessera.cluster.api.Load;
 import tessera.cluster.api.Service;
 import tessera.index.Refusal.Code;
 import tessera.server.http.Application;
@@ -45,16 +46,22 @@ public final class AskHandler implements Ask.Answerer, AutoCloseable {
   @Override
   public CompletableFuture<byte[]> answer(Ask ask) {
     var asker = new Asker();
-    workers.enqueue(
+    if (!workers.enqueue(
         () -> PinnedRead.start(service, asker, ask, read -> begin(read, ask)),
-        () ->
-            asker.refuse(Problem.of(Code.OVERLOADED, "its node is sent more than it can answer")));
+        ask.kind() == Ask.Kind.FOLLOW_UP)) {
+      asker.refuse(Problem.of(Code.OVERLOADED, "its node is sent more than it can answer"));
+    }
     return asker.reply;
+  }
+
+  @Override
+  public Load load() {
+    return workers.load(searches.longCount());
   }
 
   private void begin(PinnedRead read, Ask ask) {
     switch (ask.kind()) {
-      case SEARCH, HEAVY_SEARCH -> searches.answer(read, ask);
+      case SEARCH, FOLLOW_UP, HEAVY_SEARCH -> searches.answer(read, ask);
       case EXPORT -> exports.answer(read, ask);
       case CENSUS -> read.answer(Census.of(read).toReply());
       case WATCH -> throw new IllegalArgumentException("the node answers a watch itself");

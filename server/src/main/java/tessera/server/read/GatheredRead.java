@@ -21,9 +21,18 @@ import tessera.server.http.Problem;
  * The steps between two waves of asks run on its event loop, or among the heavy searches.
  */
 final class GatheredRead implements SearchContext {
-  /** What all the gathered reads of a server share. */
+  /**
+   * What all the gathered reads of a server share.
+   *
+   * @param costly admits what may be costly, so that a flood of that takes no shopper's turn
+   */
   record Shared(
-      ReadDeadlines deadlines, SearchMemory memory, HeavyWorkLimiter share, LongSearchPool heavy) {}
+      ReadDeadlines deadlines,
+      SearchMemory memory,
+      HeavyWorkLimiter share,
+      LongSearchPool heavy,
+      GatherAdmission shoppers,
+      GatherAdmission costly) {}
 
   /** Too short a time in which to allocate much. */
   private static final long METER_NANOS = 100_000;
@@ -61,7 +70,23 @@ final class GatheredRead implements SearchContext {
     shared.deadlines.watch(read);
     read.whenReleased(gathered.memory::close);
     read.whenReleased(gathered.heldReplies::close);
-    gathered.proceed();
+    if (work.asksOnePartition()) {
+      gathered.proceed();
+    } else {
+      gathered.proceedInTurn();
+    }
+  }
+
+  private void proceedInTurn() {
+    GatherAdmission admission = work.mayBeCostly() ? shared.costly : shared.shoppers;
+    GatherAdmission.Turn turn = admission.join(Math.clamp(work.count(), 1, PARTS_AT_ONCE));
+    read.whenReleased(turn::close);
+    if (turn.begun.state() == Future.State.SUCCESS) {
+      proceed();
+    } else {
+      work.shrink();
+      read.resumeAfter(turn.begun, this::proceed);
+    }
   }
 
   @Override
@@ -134,7 +159,7 @@ final class GatheredRead implements SearchContext {
   private void beginParts() {
     while (begun < work.count() && unwritten.size() < (work.isHeavy() ? 1 : PARTS_AT_ONCE)) {
       unwritten.add(work.part(begun++, read, this));
-      ask(unwritten.getLast().gather());
+      ask(unwritten.getLast().gather(), Ask.Kind.SEARCH);
     }
   }
 
@@ -146,16 +171,15 @@ final class GatheredRead implements SearchContext {
         wave.gather.accept(partition, replies[partition]);
       }
     }
-    ask(wave.gather);
+    ask(wave.gather, Ask.Kind.FOLLOW_UP);
   }
 
-  private void ask(Gather<?> gather) {
+  private void ask(Gather<?> gather, Ask.Kind ifLight) {
     List<Gather.Ask> asks = gather.nextAsks(this);
     if (!asks.isEmpty()) {
       byte[][] bodies = Partitions.bodiesOf(asks, read.partitionCount());
       waves.add(
-          new Wave(
-              gather, read.ask(work.isHeavy() ? Ask.Kind.HEAVY_SEARCH : Ask.Kind.SEARCH, bodies)));
+          new Wave(gather, read.ask(work.isHeavy() ? Ask.Kind.HEAVY_SEARCH : ifLight, bodies)));
       var _ = waves.getLast().replies.thenAccept(this::hold);
     }
   }

@@ -16,6 +16,18 @@ interface GatheredWork {
 
   boolean isHeavy();
 
+  /** Whether it is heavy, or has a cost that only its number of matches bounds. */
+  default boolean mayBeCostly() {
+    return isHeavy();
+  }
+
+  default boolean asksOnePartition() {
+    return false;
+  }
+
+  /** See {@link ReadWork#shrink}. */
+  default void shrink() {}
+
   void open(
       PinnedRead read, AnswerBuffer answer, SearchMemory.Account memory, SearchContext context);
 

@@ -106,6 +106,11 @@ public final class GetHandler {
     }
 
     @Override
+    public boolean asksOnePartition() {
+      return true;
+    }
+
+    @Override
     public void open(
         PinnedRead read, AnswerBuffer answer, SearchMemory.Account memory, SearchContext context) {
       openListing(answer, snapshot);

@@ -28,6 +28,9 @@ import tools.jackson.databind.JsonNode;
  * on an event loop, and none stays parsed in a queue.
  */
 final class Pages implements ReadWork, GatheredWork {
+  /** Counting to no more than this takes a short time, whatever matches. */
+  private static final int SHORT_COUNT = 10_000;
+
   private sealed interface Page {
     boolean isHeavy();
 
@@ -126,12 +129,14 @@ final class Pages implements ReadWork, GatheredWork {
   private final List<Page> parsed = new ArrayList<>();
 
   private final boolean isHeavy;
+  private final boolean mayBeCostly;
   private int validCount;
 
   private Pages(List<Source> sources, boolean asList) {
     this.sources = sources;
     this.asList = asList;
     isHeavy = !parseWhileLight();
+    mayBeCostly = isHeavy || countsFar();
   }
 
   static Pages one(Search search, PinnedRead read) {
@@ -185,6 +190,20 @@ final class Pages implements ReadWork, GatheredWork {
   @Override
   public boolean isHeavy() {
     return isHeavy;
+  }
+
+  @Override
+  public boolean mayBeCostly() {
+    return mayBeCostly;
+  }
+
+  private boolean countsFar() {
+    for (Page page : parsed) {
+      if (page instanceof Hits hits && hits.request.countUpTo > SHORT_COUNT) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

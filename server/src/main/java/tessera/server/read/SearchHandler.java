@@ -26,7 +26,14 @@ public final class SearchHandler implements AutoCloseable {
     this.service = service;
     this.deadlines = new ReadDeadlines(limits.deadline());
     this.disk = new DiskReadPool(deadlines);
-    this.scheduler = new SearchScheduler(limits, share, memory, deadlines, disk);
+    this.scheduler =
+        new SearchScheduler(
+            limits,
+            share,
+            memory,
+            deadlines,
+            disk,
+            () -> service.partitions().orElseThrow().rowLoad());
   }
 
   /** See {@link ReadDeadlines#longestStuck}. */

@@ -3,6 +3,8 @@ package tessera.server.read;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import tessera.cluster.api.Load;
 import tessera.index.SearchContext;
 import tessera.index.memory.AllocationMeter;
 import tessera.index.search.answer.DeferredHits;
@@ -51,7 +53,8 @@ final class SearchScheduler implements AutoCloseable {
       HeavyWorkLimiter share,
       SearchMemory memory,
       ReadDeadlines deadlines,
-      DiskReadPool disk) {
+      DiskReadPool disk,
+      Supplier<Load> rowLoad) {
     this.leastSliceNanos = limits.loopSlice().toNanos();
     this.share = share;
     this.memory = memory;
@@ -59,7 +62,14 @@ final class SearchScheduler implements AutoCloseable {
     this.disk = disk;
     this.overrun = new LongSearchPool("long searches", limits.threads(), limits.queuedSearches());
     this.heavy = new LongSearchPool("heavy searches", limits.threads(), limits.queuedSearches());
-    this.gathering = new GatheredRead.Shared(deadlines, memory, share, heavy);
+    this.gathering =
+        new GatheredRead.Shared(
+            deadlines,
+            memory,
+            share,
+            heavy,
+            new GatherAdmission(() -> rowLoad.get().lightPressure(), System::nanoTime),
+            new GatherAdmission(() -> rowLoad.get().pressure(), System::nanoTime));
   }
 
   /** Call it on an event loop, within {@link PinnedRead#run}. */
