@@ -8,7 +8,8 @@
 #
 #   start [OPTION...]   starts what is not running, and creates the cluster with init's options
 #   drive OPTION...     starts a driver, with the options of 'tessera-bench run'. The first sends
-#                       UPDATES (60000) and EXPORTS (2). The first run loads, and later ones go on.
+#                       UPDATES (60000), EXPORTS (2) and CHECKED (50) searches for the oracle.
+#                       The first run loads, and later ones go on.
 #   wait                waits for the driver, and prints its table and its minutes
 #   kill|pause|resume   signals the node
 #   wipe                kills it, and empties its disk
@@ -76,12 +77,13 @@ case $verb in
   drive)
     if ((slice >= 0 && slice < drivers)); then
       writes=(--updates 0)
-      ((slice > 0)) || writes=(--updates "${UPDATES:-60000}" --exports "${EXPORTS:-2}")
+      ((slice > 0)) || writes=(--updates "${UPDATES:-60000}" --exports "${EXPORTS:-2}"
+        --checked-searches "${CHECKED:-50}")
       for _ in {1..300}; do
         curl -sfo /dev/null --noproxy '*' "http://${hosts[0]}:7400/health/ready" && break
         sleep 1
       done
-      TESSERA_JAVA_OPTS=${DRIVER_JAVA_OPTS:--Xmx16g} launch "$run" "$bin/tessera-bench" run \
+      TESSERA_JAVA_OPTS=${DRIVER_JAVA_OPTS:--Xms16g -Xmx16g} launch "$run" "$bin/tessera-bench" run \
         --to "${hosts[0]}:7400" --slices "$drivers" --slice "$slice" --loaders "$drivers" \
         --ledger "$data/ledger.json" --out "$out/$run" "${writes[@]}" "$@"
     fi

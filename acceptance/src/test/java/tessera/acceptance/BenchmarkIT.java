@@ -65,7 +65,7 @@ class BenchmarkIT {
             50,
             "",
             false,
-            new Load.Besides(1, 5_000, 1),
+            new Load.Besides(1, 5_000, 1, 10),
             features,
             Duration.ofSeconds(1),
             Duration.ofSeconds(3),

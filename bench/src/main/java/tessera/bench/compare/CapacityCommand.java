@@ -92,7 +92,7 @@ public final class CapacityCommand implements Callable<Integer> {
             0,
             queryClass,
             true,
-            new Load.Besides(exports, 20_000, 0),
+            new Load.Besides(exports, 20_000, 0, 0),
             Load.Features.NONE,
             Duration.ZERO,
             duration,

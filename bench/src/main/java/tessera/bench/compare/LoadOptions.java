@@ -64,6 +64,11 @@ final class LoadOptions {
   int heavySearches;
 
   @Option(
+      names = "--checked-searches",
+      description = "Further searches a second, not timed, that the oracle can check in full.")
+  double checkedSearches;
+
+  @Option(
       names = "--features",
       paramLabel = "REGEX",
       description = "Afterwards, time each feature whose name matches, by itself. '.*' for all.")
@@ -99,7 +104,7 @@ final class LoadOptions {
         searchesPerSecond,
         queryClass,
         steady,
-        new Load.Besides(exports, exportRate, heavySearches),
+        new Load.Besides(exports, exportRate, heavySearches, checkedSearches),
         new Load.Features(features, each),
         Duration.ofSeconds(warmUp.toSeconds()),
         Duration.ofSeconds(duration.toSeconds()),

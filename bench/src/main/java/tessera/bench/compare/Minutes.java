@@ -14,7 +14,7 @@ final class Minutes {
       "minute,updates,ack_p50_ms,ack_p99_ms,ack_max_ms,acks_missed,searchable_p99_ms,"
           + "searches,search_p50_ms,search_p99_ms,searches_missed,exported,segments,dead_percent,"
           + "primary_cores,builder_cores,busiest_builder_cores,replica_cores,busiest_replica_cores,"
-          + "driver_cores\n";
+          + "driver_cores,merge_debt_mean,merge_debt_max\n";
 
   private Minutes() {}
 
@@ -45,6 +45,11 @@ final class Minutes {
                 places.isEmpty()
                     ? i > 0
                     : places.get(i).partition().isPresent() && !places.get(i).leads());
+    DoubleSummaryStatistics debt =
+        moments.stream()
+            .mapToDouble(moment -> moment.index().mergeDebt())
+            .filter(segments -> segments >= 0)
+            .summaryStatistics();
     return Seconds.cells(
         last.seconds() / 60,
         (double) (last.updates() - first.updates()) / seconds,
@@ -65,7 +70,9 @@ final class Minutes {
         most(builders),
         mean(replicas),
         most(replicas),
-        (last.driverCpuSeconds() - first.driverCpuSeconds()) / seconds);
+        (last.driverCpuSeconds() - first.driverCpuSeconds()) / seconds,
+        mean(debt),
+        most(debt));
   }
 
   /** A server that was down at either end, or started again in between, is left out. */

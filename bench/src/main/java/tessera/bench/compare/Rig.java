@@ -177,6 +177,7 @@ final class Rig {
     Files.writeString(out.resolve(run + "-nodes.csv"), Seconds.csvByNode(result.timeline(), nodes));
     Files.writeString(
         out.resolve(run + "-minutes.csv"), Minutes.csv(result.timeline(), engine.places()));
+    Files.writeString(out.resolve(run + "-incidents.csv"), result.inspection().incidentsCsv());
     runs.add(name, result);
     Files.writeString(out.resolve("table.txt"), Table.full(runs));
     Files.writeString(out.resolve("plot.svg"), Plot.svg(runs));

@@ -120,15 +120,20 @@ final class Table {
   }
 
   private static String verdict(Result run) {
+    long inspected = run.inspection().answers();
+    String hits = inspected == 0 ? "" : ", and the hits of " + inspected;
     if (run.checked() == 0) {
-      return "UNCHECKED";
+      return inspected == 0 && run.faults().isEmpty()
+          ? "UNCHECKED"
+          : "%d/%d (their hits alone)".formatted(run.faults().size(), inspected);
     }
-    return "%d/%d (%d in full, %d in part%s)"
+    return "%d/%d (%d in full, %d in part%s%s)"
         .formatted(
             run.faults().size(),
             run.checked(),
             run.checked() - run.checkedInPart(),
             run.checkedInPart(),
-            run.differByFixes() == 0 ? "" : ", " + run.differByFixes() + " differ by later fixes");
+            run.differByFixes() == 0 ? "" : ", " + run.differByFixes() + " differ by later fixes",
+            hits);
   }
 }

@@ -4,6 +4,7 @@ import static java.lang.Double.NaN;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -35,7 +36,11 @@ public interface Engine {
   }
 
   /** The answer to a write. Engines that put batches in no order give a seq of 0 and no token. */
-  record Ack(Outcome outcome, long seq, String token) {
+  record Ack(Outcome outcome, long seq, String token, String cause) {
+    public Ack(Outcome outcome, long seq, String token) {
+      this(outcome, seq, token, outcome.name().toLowerCase(Locale.ROOT));
+    }
+
     static Ack of(Outcome outcome) {
       return new Ack(outcome, 0, "");
     }
@@ -46,7 +51,11 @@ public interface Engine {
   }
 
   /** The answer to a read. Its body, in Tessera's form, is parsed only if someone looks. */
-  record Answer(boolean served, Supplier<JsonNode> body) {}
+  record Answer(boolean served, Supplier<JsonNode> body, String cause) {
+    public Answer(boolean served, Supplier<JsonNode> body) {
+      this(served, body, served ? "" : "refused");
+    }
+  }
 
   /**
    * A server's own account of itself. NaN stands for what it does not tell.
@@ -54,6 +63,7 @@ public interface Engine {
    * @param deadShare of the segments' positions, those whose listing is deleted or replaced
    * @param indexBytes the segments that a search reads, deleted listings included
    * @param fileBytes those, the log, unfinished merges and whatever old readers keep
+   * @param mergeDebt how many segments are overdue for a merge
    */
   record Stats(
       double cpuSeconds,
@@ -64,8 +74,9 @@ public interface Engine {
       double listings,
       double deadShare,
       double indexBytes,
-      double fileBytes) {
-    public static final Stats UNKNOWN = new Stats(NaN, NaN, NaN, NaN, NaN, NaN, NaN, NaN, NaN);
+      double fileBytes,
+      double mergeDebt) {
+    public static final Stats UNKNOWN = new Stats(NaN, NaN, NaN, NaN, NaN, NaN, NaN, NaN, NaN, NaN);
   }
 
   Server primary();

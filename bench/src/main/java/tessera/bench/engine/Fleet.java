@@ -159,7 +159,9 @@ public final class Fleet implements Engine, AutoCloseable {
   /** Looks for the primary after a pause, once for all the writes that are waiting. */
   private synchronized CompletableFuture<Boolean> seekPrimary() {
     if (seeking.isDone()) {
-      seeking = CompletableFuture.supplyAsync(this::lookForPrimary, AFTER_PAUSE);
+      seeking =
+          CompletableFuture.supplyAsync(this::lookForPrimary, AFTER_PAUSE)
+              .completeOnTimeout(false, WRITE_TIMEOUT_SECONDS, SECONDS);
     }
     return seeking;
   }
@@ -167,7 +169,7 @@ public final class Fleet implements Engine, AutoCloseable {
   private boolean lookForPrimary() {
     Server asked = readers().get(ThreadLocalRandom.current().nextInt(readers().size()));
     try {
-      writer = TesseraEngine.find(http, orStandIn(asked).http());
+      writer = TesseraEngine.find(http, orStandIn(forShopper(asked)).http());
       return true;
     } catch (IllegalStateException | CompletionException noPrimaryYet) {
       return false;

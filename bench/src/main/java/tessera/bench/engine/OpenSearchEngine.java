@@ -197,6 +197,7 @@ public record OpenSearchEngine(Http http, Server primary, List<Server> replicas)
             .mapToDouble(kind -> kind.required("size_in_bytes").asDouble())
             .sum(),
         node.requiredAt("/indices/store/size_in_bytes").asDouble()
-            + node.requiredAt("/indices/translog/size_in_bytes").asDouble());
+            + node.requiredAt("/indices/translog/size_in_bytes").asDouble(),
+        Double.NaN);
   }
 }

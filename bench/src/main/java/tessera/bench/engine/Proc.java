@@ -33,7 +33,8 @@ public final class Proc {
           own.listings(),
           own.deadShare(),
           own.indexBytes(),
-          own.fileBytes());
+          own.fileBytes(),
+          own.mergeDebt());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -172,7 +172,15 @@ public record TesseraEngine(
       return new Ack(Outcome.SAVED, json.path("seq").asLong(0), json.path("token").asString(""));
     }
     boolean refused = reply.status() / 100 == 4 || reply.status() == 503;
-    return Ack.of(refused ? Outcome.REFUSED : Outcome.UNKNOWN);
+    return new Ack(refused ? Outcome.REFUSED : Outcome.UNKNOWN, 0, "", cause(reply));
+  }
+
+  /** Why a request was not served. */
+  private static String cause(Reply reply) {
+    if (reply.isOk() || reply.status() == Http.NO_ANSWER.status()) {
+      return reply.isOk() ? "" : "no answer";
+    }
+    return reply.status() + (reply.text().startsWith("{") ? " " + reply.code() : "");
   }
 
   @Override
@@ -184,7 +192,10 @@ public record TesseraEngine(
     return http.send(server.http(), request)
         .thenApply(
             reply ->
-                new Answer(reply.isOk() || (query.isGet() && reply.status() == 404), reply::json));
+                new Answer(
+                    reply.isOk() || (query.isGet() && reply.status() == 404),
+                    reply::json,
+                    cause(reply)));
   }
 
   @Override
@@ -215,7 +226,8 @@ public record TesseraEngine(
         metrics.getOrDefault("tessera_listings", Double.NaN),
         leads(server) ? deadShare(server) : Double.NaN,
         metrics.getOrDefault("tessera_segment_bytes", Double.NaN),
-        metrics.getOrDefault("tessera_disk_bytes", Double.NaN));
+        metrics.getOrDefault("tessera_disk_bytes", Double.NaN),
+        metrics.getOrDefault("tessera_merge_debt", Double.NaN));
   }
 
   private boolean leads(Server server) {

@@ -6,9 +6,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import tessera.bench.engine.Engine;
@@ -25,6 +27,7 @@ final class Exporters implements Sender {
 
   private final Engine engine;
   private final Sample sample;
+  private final Optional<Inspector> inspector;
   private final String request;
   private final double listingsPerSecond;
   private final List<Thread> threads;
@@ -37,6 +40,7 @@ final class Exporters implements Sender {
   Exporters(
       Engine engine,
       Sample sample,
+      Optional<Inspector> inspector,
       String request,
       int count,
       double listingsPerSecond,
@@ -44,6 +48,7 @@ final class Exporters implements Sender {
     this.failures = new Failures(window);
     this.engine = engine;
     this.sample = sample;
+    this.inspector = inspector;
     this.request = request;
     this.listingsPerSecond = listingsPerSecond;
     threads =
@@ -78,13 +83,29 @@ final class Exporters implements Sender {
   /** Reads to the end, or until told not to go on after so many listings. */
   static Sample.Export read(Scan scan, Sample sample, String request, LongPredicate goOn)
       throws IOException {
+    return read(scan, sample, request, goOn, _ -> {});
+  }
+
+  /** Gives {@code inRuns} all the listings, in runs that overlap by one. */
+  private static Sample.Export read(
+      Scan scan, Sample sample, String request, LongPredicate goOn, Consumer<List<String>> inRuns)
+      throws IOException {
     List<String> watched = new ArrayList<>();
+    List<String> run = new ArrayList<>();
     for (long count = 1; ; count++) {
       String listing = scan.next();
-      if (listing != null && sample.holds(listing)) {
-        watched.add(listing);
+      if (listing != null) {
+        run.add(listing);
+        if (sample.holds(listing)) {
+          watched.add(listing);
+        }
       }
-      if (listing == null || !goOn.test(count)) {
+      boolean ends = listing == null || !goOn.test(count);
+      if (run.size() > (ends ? 0 : LISTINGS_PER_PAUSE)) {
+        inRuns.accept(List.copyOf(run));
+        run.subList(0, run.size() - 1).clear();
+      }
+      if (ends) {
         return new Sample.Export(request, scan.snapshot(), watched, listing == null);
       }
     }
@@ -95,7 +116,15 @@ final class Exporters implements Sender {
       Server replica = engine.readers().get(started.getAndIncrement() % engine.readers().size());
       try (Scan scan = engine.export(replica, request)) {
         long startNanos = System.nanoTime();
-        Sample.Export export = read(scan, sample, request, count -> keepPace(startNanos, count));
+        Sample.Export export =
+            read(
+                scan,
+                sample,
+                request,
+                count -> keepPace(startNanos, count),
+                run ->
+                    inspector.ifPresent(
+                        it -> it.offerExported(replica, request, scan.snapshot(), run)));
         if (engine.hasSnapshots()) {
           sample.keep(export);
         }

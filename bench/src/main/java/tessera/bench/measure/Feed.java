@@ -49,7 +49,8 @@ final class Feed {
   Batch nextBatch(int size) {
     long from = updates.getAndAdd(size);
     return Batch.of(
-        n -> scenario.update(slicedInRuns(n)), from, from + size, "write-" + sliced(from));
+            n -> scenario.update(slicedInRuns(n)), from, from + size, "write-" + sliced(from))
+        .inFeedAt(from);
   }
 
   /** Takes a class of query, or an empty string for the mix. */
@@ -73,7 +74,7 @@ final class Feed {
   }
 
   /** Every 20th update or so is a delete, so every 4th alone would not have the mix of all. */
-  private long slicedInRuns(long n) {
+  long slicedInRuns(long n) {
     return sliced(n / RUN) * RUN + n % RUN;
   }
 }

@@ -39,7 +39,7 @@ final class FullCheck {
   private static final int UPDATES_PER_STEP = 1_000_000;
 
   /** A new cluster with an earlier analysis is of 0.3.0 or before. */
-  private static final int FIRST_ANALYSIS_THAT_ALWAYS_GUESSES = 4;
+  static final int FIRST_ANALYSIS_THAT_ALWAYS_GUESSES = 4;
 
   /**
    * What was found of one answer.

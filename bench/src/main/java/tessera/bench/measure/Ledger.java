@@ -2,6 +2,7 @@ package tessera.bench.measure;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.bench.engine.Update;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -11,7 +12,12 @@ import tools.jackson.databind.json.JsonMapper;
  * @param savedBatches how many it has heard of, which is {@code lastSeq} if that is all
  * @param watched the saved batches' lines for watched listings
  */
-record Ledger(Feed.Position position, long savedBatches, long lastSeq, List<Saved> watched) {
+record Ledger(
+    Feed.Position position,
+    long savedBatches,
+    long lastSeq,
+    List<Saved> watched,
+    WriteHistory.@Nullable Saved history) {
   record Saved(long seq, List<Update> updates) {}
 
   static Ledger read(Path file) {

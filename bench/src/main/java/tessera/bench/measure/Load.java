@@ -32,8 +32,10 @@ public record Load(
    * The slowest requests. Counts are of those running at once, over all replicas.
    *
    * @param exportRate the listings a second at which each export is read
+   * @param checkedPerSecond searches that are sent only to be checked in full, and are not timed
    */
-  public record Besides(int exports, double exportRate, int heavySearches) {}
+  public record Besides(
+      int exports, double exportRate, int heavySearches, double checkedPerSecond) {}
 
   /** The features whose whole names match, each for so long. */
   public record Features(Pattern names, Duration each) {
@@ -50,7 +52,7 @@ public record Load(
         searches,
         queryClass,
         steady,
-        searches > 0 ? besides : new Besides(0, besides.exportRate, 0),
+        searches > 0 ? besides : new Besides(0, besides.exportRate, 0, 0),
         features,
         newWarmUp,
         newDuration,

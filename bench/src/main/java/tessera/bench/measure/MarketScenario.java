@@ -1,6 +1,7 @@
 package tessera.bench.measure;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Supplier;
@@ -9,11 +10,14 @@ import tessera.bench.engine.Query;
 import tessera.bench.engine.Update;
 import tessera.bench.workload.Market;
 import tessera.bench.workload.Searches;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
 
 /** The {@link Market}, with its own searches or a shop's. Gets can be timed as a class. */
 final class MarketScenario extends Scenario {
   private static final String GET = "get";
   private static final int COMMON_WORDS = 8;
+  private static final int TRIES_FOR_A_CHECKABLE = 100;
 
   private final long seed;
   private final long listings;
@@ -70,6 +74,27 @@ final class MarketScenario extends Scenario {
   public boolean confines(String search) {
     // Which words a shop's search gives up depends on every listing.
     return !isShop && market.watchlist().confines(search, new Update(search).text("q"));
+  }
+
+  @Override
+  public boolean isolates(JsonNode search) {
+    return isShop && market.watchlist().isolates(search);
+  }
+
+  @Override
+  Optional<Market> market() {
+    return Optional.of(market);
+  }
+
+  @Override
+  Optional<Query> checkable(long n, List<String> watchedIds) {
+    String kind = searches.classes().get((int) (n % searches.classes().size()));
+    SplittableRandom random = random(~n);
+    return Stream.generate(() -> watchedIds.get(random.nextInt(watchedIds.size())))
+        .limit(watchedIds.isEmpty() ? 0 : TRIES_FOR_A_CHECKABLE)
+        .map(id -> query(searches.searchFor(market.productOf(id), random.nextLong(), kind)))
+        .filter(query -> confines(query.argument()) || isolates(Json.parse(query.argument())))
+        .findFirst();
   }
 
   @Override

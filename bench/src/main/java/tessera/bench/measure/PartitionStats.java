@@ -14,7 +14,8 @@ final class PartitionStats {
 
   /**
    * Counts one node of each partition: its builder, or another if that does not answer. The count
-   * of segments and the dead share are those of the mean partition.
+   * of segments and the dead share are those of the mean partition, and the merge debt is the
+   * worst.
    */
   static Stats of(List<Stats> servers, List<Place> places) {
     Map<Integer, Stats> byPartition = new TreeMap<>();
@@ -38,7 +39,12 @@ final class PartitionStats {
         sum(all, Stats::listings),
         sum(all, Stats::deadShare) / all.size(),
         sum(all, Stats::indexBytes),
-        sum(all, Stats::fileBytes));
+        sum(all, Stats::fileBytes),
+        all.stream()
+            .mapToDouble(Stats::mergeDebt)
+            .filter(debt -> debt >= 0)
+            .max()
+            .orElse(Double.NaN));
   }
 
   private static boolean answered(Stats server) {

@@ -14,6 +14,12 @@ import tools.jackson.databind.node.ObjectNode;
 record Probe(String word) {
   private static final int ANSWER_TIMEOUT_SECONDS = 60;
 
+  /** No workload's id begins like these. */
+  static boolean isOne(String id) {
+    return id.length() > 6
+        && (id.startsWith("probe") || id.startsWith("loaded") || id.startsWith("resumed"));
+  }
+
   Update put() {
     return Update.put("{\"id\":\"" + word + "\",\"title\":\"" + word + "\"}");
   }

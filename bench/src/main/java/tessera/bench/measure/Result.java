@@ -22,7 +22,16 @@ public record Result(
     int checkedInPart,
     int differByFixes,
     List<String> faults,
-    Map<String, Long> digests) {
+    Map<String, Long> digests,
+    Inspection inspection) {
+  /**
+   * What was seen while the traffic ran.
+   *
+   * @param answers how many had their hits checked
+   * @param incidentsCsv the gaps in the acknowledgements, and the failures of each second
+   */
+  public record Inspection(long answers, String incidentsCsv) {}
+
   /** This, with its answers compared to those of another engine that had the same catalogue. */
   public Result checkedAgainst(Result other) {
     if (other.seed != seed) {
@@ -41,6 +50,7 @@ public record Result(
         checkedInPart,
         differByFixes,
         all,
-        digests);
+        digests,
+        inspection);
   }
 }

@@ -75,6 +75,7 @@ public final class Run {
 
   private final Tour tour;
   private Map<String, Long> digests = Map.of();
+  private final Audit audit;
 
   public Run(Engine engine, Load load, long seed, Consumer<String> progress) {
     this(engine, load, Loading.ALONE, seed, progress);
@@ -91,6 +92,7 @@ public final class Run {
     feed = new Feed(scenario, load.slice(), load.slices());
 
     Schema schema = engine.inForce(load.catalogue().schema());
+    audit = new Audit(engine, schema, feed, progress);
     boolean isShop = load.catalogue().mix() == Mix.SHOP;
     fullCheck =
         isShop && earlier.isEmpty()
@@ -102,7 +104,10 @@ public final class Run {
             schema,
             scenario,
             scenario.alsoWatched(),
-            (batch, seq) -> fullCheck.ifPresent(check -> check.saved(batch, seq)));
+            (batch, seq) -> {
+              fullCheck.ifPresent(check -> check.saved(batch, seq));
+              audit.saved(batch, seq);
+            });
     tour = new Tour(engine, load.features(), scenario, sample);
     if (!load.queryClass().isEmpty() && !scenario.classes().contains(load.queryClass())) {
       throw new IllegalArgumentException("the classes of search are " + scenario.classes());
@@ -116,6 +121,10 @@ public final class Run {
   }
 
   public Result run() throws InterruptedException {
+    // An encore or a feature may change the schema or the synonyms.
+    if (load.features().names().pattern().isEmpty()) {
+      audit.enable();
+    }
     return run(_ -> Map.of());
   }
 
@@ -156,13 +165,15 @@ public final class Run {
     int differByFixes = 0;
     if (load.slice() == 0 && hearsOfEveryWrite()) {
       checks.addAll(checkWatched());
+      audit.readBack();
       for (var verdict : fullCheck.map(check -> check.verdicts(progress)).orElse(List.of())) {
         checks.add(verdict.fault());
         differByFixes += verdict.differsByFixes() ? 1 : 0;
       }
     }
     writeLedger();
-    List<String> faults = checks.stream().flatMap(Optional::stream).toList();
+    List<String> faults =
+        Stream.concat(audit.faults(), checks.stream().flatMap(Optional::stream)).toList();
     return new Result(
         seed,
         figures,
@@ -171,7 +182,8 @@ public final class Run {
         (int) sample.checkedInPart(),
         differByFixes,
         faults,
-        digests);
+        digests,
+        audit.inspection());
   }
 
   /** Adds figures of its own after the searches have stopped, while the updates go on. */
@@ -182,7 +194,8 @@ public final class Run {
   private Spell spell(Load sent, Afterwards afterwards) throws InterruptedException {
     long startNanos = System.nanoTime() + sent.warmUp().toNanos();
     var window = new Timings.Window(startNanos, startNanos + sent.duration().toNanos());
-    try (var traffic = new Traffic(engine, sent, feed, sample, fullCheck, window)) {
+    try (var traffic =
+        new Traffic(engine, sent, feed, sample, fullCheck, audit.newInspector(), window)) {
       var jit = new JitTime(engine.readers().getFirst());
       var jitSeconds = new DoubleSummaryStatistics();
       List<Moment> timeline =
@@ -195,6 +208,7 @@ public final class Run {
       var later = new Figures(measured);
       afterwards.addTo(later);
       traffic.finishWrites();
+      audit.ended(traffic.incidents);
       var figures = new Figures(measured);
       if (sent.updatesPerSecond() > 0) {
         figures.addWrites(traffic);
@@ -220,7 +234,8 @@ public final class Run {
   }
 
   private void writeLedger() {
-    loading.ledger.ifPresent(file -> sample.ledger(feed.position()).write(file));
+    loading.ledger.ifPresent(
+        file -> sample.ledger(feed.position(), audit.savedHistory()).write(file));
   }
 
   /** A run that was cut short has written more than its ledger says, which must not be replayed. */
@@ -228,6 +243,7 @@ public final class Run {
     sample.goOnFrom(ledger);
     long unheard = 0;
     if (load.slice() == 0) {
+      Optional.ofNullable(ledger.history()).ifPresent(audit::followFrom);
       var probe = new Probe("resumed" + System.currentTimeMillis());
       unheard = save(probe.put(), probe.word()).seq() - 1 - ledger.lastSeq();
     }
@@ -267,7 +283,10 @@ public final class Run {
     List<Ledger.Saved> watched = isAlone || load.slice() > 0 ? List.of() : watchedOfAllLoaders();
     long seq = save(loadedBy(load.slice()).put(), loadedBy(load.slice()).word()).seq();
     if (!isAlone) {
-      sample.goOnFrom(new Ledger(feed.position(), seq, seq, watched));
+      sample.goOnFrom(new Ledger(feed.position(), seq, seq, watched, null));
+    }
+    if (load.slice() == 0) {
+      audit.followFrom(new WriteHistory.Saved(seq, List.of()));
     }
     return load.slice() == 0 ? (double) listings / seconds : Double.NaN;
   }
@@ -437,6 +456,7 @@ public final class Run {
         "checking answers against %,d watched listings".formatted(sample.watchedListings()));
 
     List<Optional<String>> checks = new ArrayList<>(sample.checkKeptReads());
+    progress.accept("checked against the oracle: " + sample.checkedByClass());
     if (fullCheck.isPresent()) {
       return checks;
     }

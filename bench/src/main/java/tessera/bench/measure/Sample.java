@@ -1,22 +1,28 @@
 package tessera.bench.measure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.bench.engine.Engine;
 import tessera.bench.engine.Engine.Ack;
 import tessera.bench.engine.Engine.Answer;
@@ -26,6 +32,7 @@ import tessera.bench.engine.Update;
 import tessera.index.schema.Schema;
 import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
+import tessera.verify.oracle.Unheld;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.MissingNode;
@@ -36,8 +43,13 @@ import tools.jackson.databind.node.ObjectNode;
  * those can give the exact answer to any read that can touch no others.
  */
 final class Sample {
-  private static final int MAX_READS = 5_000;
-  private static final int MAX_EXPORTS = 6;
+  private static final int MAX_READS = 60_000;
+  private static final int MAX_EXPORTS = 24;
+
+  // An answer costs the oracle up to 0.5 s, and a cluster stands idle meanwhile.
+  private static final int READS_ALWAYS_CHECKED = 5_000;
+  private static final int READS_CHECKED_AT_ONCE = 128;
+  private static final Duration TIME_FOR_MORE_READS = Duration.ofSeconds(90);
 
   /** A longer page would be a heavy search. */
   private static final int MAX_OTHERS = 200;
@@ -66,6 +78,7 @@ final class Sample {
   private final Reservoir<Export> exports = new Reservoir<>(MAX_EXPORTS);
   private final Map<String, Batch> inDoubt = new ConcurrentHashMap<>();
   private final AtomicLong checkedInPart = new AtomicLong();
+  private final Map<String, Integer> checkedByClass = new HashMap<>();
   private JsonNode synonyms = Json.object().arrayNode();
   private long synonymsSince;
   private long events;
@@ -131,7 +144,7 @@ final class Sample {
     }
   }
 
-  synchronized Ledger ledger(Feed.Position position) {
+  synchronized Ledger ledger(Feed.Position position, WriteHistory.@Nullable Saved history) {
     return new Ledger(
         position,
         savedBatches,
@@ -139,7 +152,12 @@ final class Sample {
         written.stream()
             .filter(batch -> batch.ack.saved())
             .map(batch -> new Ledger.Saved(batch.ack.seq(), batch.updates))
-            .toList());
+            .toList(),
+        history);
+  }
+
+  List<String> watchedIds() {
+    return List.copyOf(watchedIds);
   }
 
   int watchedListings() {
@@ -237,10 +255,37 @@ final class Sample {
   }
 
   synchronized List<Optional<String>> checkKeptReads() {
-    return Stream.concat(
-            reads.stream().toList().parallelStream().map(this::fault),
-            exports.stream().toList().parallelStream().map(this::fault))
-        .toList();
+    List<Read> kept = new ArrayList<>(reads.stream().toList());
+    Collections.shuffle(kept);
+    Map<String, List<Read>> unchecked =
+        kept.stream().collect(groupingBy(read -> read.query.kind(), HashMap::new, toList()));
+    Map<String, Long> spentNanos = new HashMap<>();
+    long endNanos = System.nanoTime() + TIME_FOR_MORE_READS.toNanos();
+    List<Optional<String>> checks = new ArrayList<>();
+    while (!unchecked.isEmpty()
+        && (checks.size() < READS_ALWAYS_CHECKED || System.nanoTime() - endNanos < 0)) {
+      // Some classes cost a hundred times as much as others, so each gets the same time.
+      String kind =
+          Collections.min(
+              unchecked.keySet(), Comparator.comparing(it -> spentNanos.getOrDefault(it, 0L)));
+      List<Read> rest = Objects.requireNonNull(unchecked.remove(kind));
+      int count = Math.min(rest.size(), READS_CHECKED_AT_ONCE);
+      long startNanos = System.nanoTime();
+      checks.addAll(rest.subList(0, count).parallelStream().map(this::fault).toList());
+      spentNanos.merge(kind, System.nanoTime() - startNanos, Long::sum);
+      checkedByClass.merge(kind, count, Integer::sum);
+      if (count < rest.size()) {
+        unchecked.put(kind, rest.subList(count, rest.size()));
+      }
+    }
+    checks.addAll(exports.stream().toList().parallelStream().map(this::fault).toList());
+    exports.stream().forEach(_ -> checkedByClass.merge("export", 1, Integer::sum));
+    return checks;
+  }
+
+  /** Of the reads that were kept. */
+  synchronized Map<String, Integer> checkedByClass() {
+    return new TreeMap<>(checkedByClass);
   }
 
   /** Says what is wrong with an export of whole listings, if anything. */
@@ -291,6 +336,15 @@ final class Sample {
     if (query.isGets()) {
       return difference(query, oracle.gets(snapshot, request), actual);
     }
+    if (watch.isolates(request)) {
+      Optional<String> fault =
+          Pages.askedFor(
+                  request, oracle.pages(snapshot, request, Unheld.NONE, Oracle.Guessing.ALWAYS))
+              .differenceFrom(actual);
+      if (fault.isEmpty() || oracle.unknownWords(snapshot, request).isEmpty()) {
+        return fault.map(it -> "%s at %d: %s".formatted(request, snapshot, it));
+      }
+    }
     var search = new SampledSearch(oracle, watch, snapshot, request);
     Optional<SampledSearch> whole = withOthers(search, read);
     if (whole.isPresent()) {
@@ -338,9 +392,7 @@ final class Sample {
                         .put("limit", MAX_OTHERS)
                         .put("count_up_to", 0)
                         .put("at", snapshot))
-            .map(
-                body ->
-                    engine.read(engine.readers().getFirst(), new Query("search", body.toString())))
+            .map(body -> engine.read(anyReader(), new Query("search", body.toString())))
             .toList();
   }
 
@@ -392,8 +444,11 @@ final class Sample {
     gets.putArray("ids")
         .addAll(body.path("hits").valueStream().map(hit -> hit.path("id")).toList());
     gets.set("at", body.required("snapshot"));
-    return Optional.of(
-        engine.read(engine.readers().getFirst(), new Query("gets", gets.toString())));
+    return Optional.of(engine.read(anyReader(), new Query("gets", gets.toString())));
+  }
+
+  private Engine.Server anyReader() {
+    return engine.forShopper(engine.readers().getFirst());
   }
 
   private boolean isWatched(JsonNode hit) {

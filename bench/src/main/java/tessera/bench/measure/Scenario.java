@@ -1,9 +1,11 @@
 package tessera.bench.measure;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.DoubleUnaryOperator;
 import tessera.bench.engine.Query;
 import tessera.bench.engine.Update;
+import tessera.bench.workload.Market;
 
 /** A workload as the driver sends it. All is a pure function of the seed and a number. */
 public abstract sealed class Scenario implements Watch permits MarketScenario, ReferenceScenario {
@@ -23,6 +25,20 @@ public abstract sealed class Scenario implements Watch permits MarketScenario, R
   public abstract Query query(long n, String kind);
 
   public abstract List<String> classes();
+
+  /** Present if every listing can be made again from its id and its updates' numbers. */
+  Optional<Market> market() {
+    return Optional.empty();
+  }
+
+  /**
+   * The n-th search whose answer the watched listings settle. The classes take turns.
+   *
+   * @param watchedIds some of them, for shoppers to be after
+   */
+  Optional<Query> checkable(long n, List<String> watchedIds) {
+    return Optional.empty();
+  }
 
   /** How many updates the n-th batch holds, unless the run says otherwise. */
   abstract int batchSize(long n, boolean flatOut);

@@ -121,6 +121,7 @@ final class Tour {
                   new Exporters(
                       engine,
                       sample,
+                      Optional.empty(),
                       request,
                       1,
                       Double.POSITIVE_INFINITY,

@@ -2,14 +2,17 @@ package tessera.bench.measure;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import tessera.bench.engine.Engine;
 import tessera.bench.engine.Engine.Ack;
+import tessera.bench.engine.Engine.Answer;
 import tessera.bench.engine.Engine.Server;
 import tessera.bench.engine.Query;
 import tessera.bench.load.Arrivals;
@@ -36,6 +39,8 @@ final class Traffic implements AutoCloseable {
   /** Each probe is a search on every replica, of every partition, so a large cluster gets fewer. */
   private static final double MOST_PROBE_SEARCHES_PER_SECOND = 3_100;
 
+  private static final long SLOW_NANOS = MILLISECONDS.toNanos(1_000);
+
   private static final int READS_PER_THREAD_SECOND = 25_000;
   private static final int BATCHES_FOR_A_MEAN = 100_000;
 
@@ -51,6 +56,7 @@ final class Traffic implements AutoCloseable {
   final Timings heavy;
   final Freshness freshness;
   final Exporters exporters;
+  final Incidents incidents;
 
   /** How long after its due time a request left, which is the driver's own share of the rest. */
   final Timings lateness;
@@ -61,6 +67,8 @@ final class Traffic implements AutoCloseable {
   private final Scenario scenario;
   private final Sample sample;
   private final Optional<FullCheck> fullCheck;
+  private final Optional<Inspector> inspector;
+  private final Pages checkablePages = new Pages();
   private final Timings.Window window;
   private final List<Sender> writers;
   private final List<Sender> readers;
@@ -72,7 +80,10 @@ final class Traffic implements AutoCloseable {
       Feed feed,
       Sample sample,
       Optional<FullCheck> fullCheck,
+      Optional<Inspector> inspector,
       Timings.Window window) {
+    this.inspector = inspector;
+    incidents = new Incidents(engine.partitions(), window);
     this.engine = engine;
     this.load = load;
     this.feed = feed;
@@ -97,11 +108,17 @@ final class Traffic implements AutoCloseable {
             Long.MAX_VALUE);
     Load.Besides besides = load.besides();
     exporters =
-        new Exporters(engine, sample, "{}", besides.exports(), besides.exportRate(), window);
+        new Exporters(
+            engine, sample, inspector, "{}", besides.exports(), besides.exportRate(), window);
     writers =
         List.of(
             new Flow(writePace(), this::batch), new Flow(probes, 1, _ -> probe(feed.nextProbe())));
-    readers = List.of(shoppers(), new Circuit(besides.heavySearches(), this::heavyRead), exporters);
+    readers =
+        List.of(
+            shoppers(),
+            new Circuit(besides.heavySearches(), this::heavyRead),
+            exporters,
+            checkableSearches());
   }
 
   /** The times of all the seconds that have been taken since the last call. */
@@ -115,11 +132,13 @@ final class Traffic implements AutoCloseable {
   /** Sends no more reads, and waits for the answers to those that were sent. */
   void finishReads() throws InterruptedException {
     finish(readers);
+    finish(List.copyOf(inspector.stream().toList()));
     searches.all().addUnsent(readers.getFirst().unsent(window));
   }
 
   void finishWrites() throws InterruptedException {
     finish(writers);
+    incidents.finish(System.nanoTime());
     acks.addUnsent(writers.getFirst().unsent(window));
   }
 
@@ -127,6 +146,7 @@ final class Traffic implements AutoCloseable {
   public void close() {
     readers.forEach(Sender::close);
     writers.forEach(Sender::close);
+    inspector.ifPresent(Inspector::close);
     freshness.close();
   }
 
@@ -176,14 +196,21 @@ final class Traffic implements AutoCloseable {
   private Flow.Ready batch(long n) {
     Batch batch = feed.nextBatch(batchSize(n));
     int size = batch.updates().size();
+    BitSet partitions = incidents.partitionsOf(batch.updates());
     return dueNanos -> {
       lateness.record(dueNanos, true);
-      return sample.write(batch).thenCompose(ack -> answered(ack, size, dueNanos));
+      incidents.sent(partitions, System.nanoTime());
+      return sample.write(batch).thenCompose(ack -> answered(ack, size, partitions, dueNanos));
     };
   }
 
   /** Flat out, a refused batch keeps its place awhile, or refusing would be all the server did. */
-  private CompletableFuture<Ack> answered(Ack ack, int size, long dueNanos) {
+  private CompletableFuture<Ack> answered(Ack ack, int size, BitSet partitions, long dueNanos) {
+    if (ack.saved()) {
+      incidents.acknowledged(partitions, ack.seq(), System.nanoTime());
+    } else {
+      incidents.failed("batches", ack.cause(), dueNanos);
+    }
     savedUpdates.add(ack.saved() ? size : 0);
     acks.record(dueNanos, ack.saved());
     return ack.saved() || Double.isFinite(load.updatesPerSecond())
@@ -225,6 +252,7 @@ final class Traffic implements AutoCloseable {
                 searches.record(query.kind(), dueNanos, answer.served());
                 ofReplica.record(dueNanos, answer.served());
                 feed.pages().answered(query, answer);
+                inspect(replica, query, answer, dueNanos);
                 if (!answer.served() || !window.holds(dueNanos)) {
                   return;
                 }
@@ -235,6 +263,48 @@ final class Traffic implements AutoCloseable {
                 }
               });
     };
+  }
+
+  private void inspect(Server replica, Query query, Answer answer, long dueNanos) {
+    if (!answer.served()) {
+      incidents.failed("searches", answer.cause(), dueNanos);
+      return;
+    }
+    if (System.nanoTime() - dueNanos > SLOW_NANOS) {
+      incidents.failed("searches", "served after more than a second", dueNanos);
+    }
+    if (!query.isGet()) {
+      inspector.ifPresent(it -> it.offer(replica, query, answer));
+    }
+  }
+
+  /** In a large catalogue, hardly any of the timed searches are confined to watched listings. */
+  private Sender checkableSearches() {
+    double perSecond = load.besides().checkedPerSecond();
+    List<String> watchedIds = perSecond > 0 ? sample.watchedIds() : List.of();
+    long first = feed.place();
+    return new Flow(
+        new Flow.Pace(Arrivals.even(perSecond), MAX_READS_IN_FLIGHT_PER_REPLICA, Long.MAX_VALUE),
+        1,
+        n ->
+            scenario
+                .checkable(first + n, watchedIds)
+                .map(query -> checkableRead(checkablePages.orSecondPage(query)))
+                .orElse(_ -> CompletableFuture.allOf()));
+  }
+
+  private Flow.Ready checkableRead(Query query) {
+    Server replica = engine.forShopper(replica(ThreadLocalRandom.current().nextInt(1 << 30)));
+    return _ ->
+        engine
+            .read(replica, query)
+            .thenAccept(
+                answer -> {
+                  checkablePages.answered(query, answer);
+                  if (answer.served()) {
+                    sample.keep(query, answer);
+                  }
+                });
   }
 
   private Flow.Ready heavyRead(long n) {

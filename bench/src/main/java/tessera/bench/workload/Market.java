@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -31,6 +32,10 @@ public final class Market implements Searches {
           "shop",
           PAGED,
           "count");
+
+  /** The members of a listing that no update changes. */
+  public static final Set<String> LASTING =
+      Set.of("id", "brand", "category", "seller", "condition", "created", "free_shipping", "specs");
 
   public static final int MIN_LISTINGS = 2;
 
@@ -75,6 +80,49 @@ public final class Market implements Searches {
     var queries = new ShopQueries(chance, listings, corpus.queries());
     shopSearches =
         new ShopSearches(chance, vocabulary, listings, queries, variants.contains(Variant.SPECS));
+  }
+
+  private Market(Market other, MarketListings listings) {
+    this.listings = listings;
+    traits = other.traits;
+    vocabulary = other.vocabulary;
+    watchlist = other.watchlist;
+    writes = other.writes.of(listings);
+    searches = other.searches;
+    shopSearches = other.shopSearches;
+  }
+
+  /** The same, but other members may be left out of listings and updates, to save time. */
+  public Market withOnly(Predicate<String> members) {
+    return new Market(this, listings.withOnly(members));
+  }
+
+  /** How many products there are. Each has one listing at a time. */
+  public long size() {
+    return listings.count;
+  }
+
+  /** The number of the product that has or had this id, or a negative one if none can. */
+  public long productOf(String id) {
+    long serial = listings.serial(id);
+    return serial < 0 ? serial : serial % listings.count;
+  }
+
+  /** That of the listing which the n-th update writes. */
+  public long productOfWrite(long n) {
+    return writes.product(n);
+  }
+
+  /** Whether a product's id is the one that it has in the first load. */
+  public boolean wasLoaded(String id) {
+    return listings.serial(id) < listings.count;
+  }
+
+  /** As the first load has it. Of a later listing, only the {@link #LASTING} members are right. */
+  public String firstListing(String id) {
+    long serial = listings.serial(id);
+    Product product = listings.product(serial % listings.count);
+    return listings.json(product, serial / listings.count, 0, product.usualCents(), 0);
   }
 
   /** The n-th listing of the first load, as JSON. */
@@ -139,6 +187,11 @@ public final class Market implements Searches {
   @Override
   public Search search(long n, String kind) {
     return searches.search(n, kind);
+  }
+
+  @Override
+  public Search searchFor(long product, long n, String kind) {
+    return searches.search(n, kind, _ -> product);
   }
 
   /** A search's body with the cursor that its first page gave. */

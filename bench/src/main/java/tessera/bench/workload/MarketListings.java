@@ -5,10 +5,12 @@ import static tessera.bench.workload.Chance.oneOf;
 import static tessera.bench.workload.Chance.zipf;
 import static tessera.bench.workload.Workload.money;
 
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 
 /**
  * The market's catalogue. It has a fixed number of products, and one listing of each at a time.
@@ -30,7 +32,12 @@ final class MarketListings {
   /** Six characters, which last 400M products for five generations. */
   private static final long TINY_ID_MASK = (1L << 31) - 1;
 
+  private static final long SCRAMBLER = 0x9E3779B97F4A7C15L;
+  private static final long UNSCRAMBLER =
+      BigInteger.valueOf(SCRAMBLER).modInverse(BigInteger.ONE.shiftLeft(Long.SIZE)).longValue();
+
   private static final double TINY_NO_BRAND = 0.75;
+  private static final long MAX_GENERATIONS = 100_000_000;
   private static final int TAGS = 2_000;
   private static final int ATTRIBUTES = 2_000;
 
@@ -65,6 +72,7 @@ final class MarketListings {
   private final Set<Variant> variants;
   private final boolean tiny;
   private final boolean brief;
+  private final Predicate<String> isWanted;
   private final ListingText text;
 
   MarketListings(
@@ -81,11 +89,30 @@ final class MarketListings {
     this.watchlist = watchlist;
     this.count = count;
     this.variants = variants;
+    isWanted = _ -> true;
     tiny = variants.contains(Variant.TINY);
     brief = tiny || variants.contains(Variant.SHORT);
     text =
         rows.isEmpty() ? new InventedText(traits, vocabulary, tiny, brief) : new CorpusText(rows);
     hotCount = Math.max(1, (long) ((double) count * traits.hotListings));
+  }
+
+  private MarketListings(MarketListings other, Predicate<String> isWanted) {
+    this.isWanted = isWanted;
+    count = other.count;
+    hotCount = other.hotCount;
+    chance = other.chance;
+    traits = other.traits;
+    vocabulary = other.vocabulary;
+    watchlist = other.watchlist;
+    variants = other.variants;
+    tiny = other.tiny;
+    brief = other.brief;
+    text = other.text;
+  }
+
+  MarketListings withOnly(Predicate<String> members) {
+    return new MarketListings(this, members);
   }
 
   Product product(long number) {
@@ -121,13 +148,29 @@ final class MarketListings {
   }
 
   String id(Product product, long generation) {
-    long scrambled = (generation * count + product.number + 1) * 0x9E3779B97F4A7C15L;
+    long scrambled = (generation * count + product.number + 1) * SCRAMBLER;
     // The multiplier is odd, so the low bits alone are distinct too.
     String id =
         tiny
             ? Long.toString(scrambled & TINY_ID_MASK, 36)
             : "L" + Long.toUnsignedString(scrambled, 36);
     return product.watched ? id + Watchlist.ID_MARK : id;
+  }
+
+  /** Undoes {@link #id}: the generation times the count, plus the product. Negative for no id. */
+  long serial(String id) {
+    int end = id.length() - (watchlist.hasId(id) ? Watchlist.ID_MARK.length() : 0);
+    try {
+      long plain = Long.parseUnsignedLong(id, Math.min(tiny ? 0 : 1, end), end, 36) * UNSCRAMBLER;
+      long serial = (tiny ? plain & TINY_ID_MASK : plain) - 1;
+      return serial / count > MAX_GENERATIONS ? -1 : serial;
+    } catch (NumberFormatException notOne) {
+      return -1;
+    }
+  }
+
+  String anyWatchedWord(SplittableRandom r) {
+    return vocabulary.anyWatched(r);
   }
 
   /**
@@ -137,29 +180,28 @@ final class MarketListings {
    * @param now the number of the update that writes it
    */
   String json(Product product, long generation, long revision, long cents, long now) {
-    SplittableRandom r = chance.of(12, product.number, now);
-    StringBuilder json = new StringBuilder(640);
-    json.append("{\"id\":\"").append(id(product, generation));
-    json.append("\",\"title\":\"").append(String.join(" ", title(product, revision)));
-    if (!product.brand.isEmpty()) {
-      json.append("\",\"brand\":\"").append(product.brand);
+    StringBuilder json = new StringBuilder(has("description") ? 640 : 256);
+    json.append("{\"id\":\"").append(id(product, generation)).append('"');
+    if (has("title")) {
+      json.append(",\"title\":\"").append(String.join(" ", title(product, revision))).append('"');
     }
-    if (!brief) {
-      json.append("\",\"description\":\"");
-      appendDescription(json, product, revision);
+    if (!product.brand.isEmpty() && has("brand")) {
+      json.append(",\"brand\":\"").append(product.brand).append('"');
     }
-    json.append("\",\"category\":");
-    if (product.secondCategory < 0) {
-      json.append("\"c").append(product.category).append('"');
-    } else {
-      json.append("[\"c").append(product.category);
-      json.append("\",\"c").append(product.secondCategory).append("\"]");
+    if (!brief && has("description")) {
+      appendDescription(json.append(",\"description\":\""), product, revision);
+      json.append('"');
     }
-    json.append(",\"seller\":\"s").append(product.seller).append('"');
-    if (!tiny) {
+    if (has("category")) {
+      appendCategories(json, product);
+    }
+    if (has("seller")) {
+      json.append(",\"seller\":\"s").append(product.seller).append('"');
+    }
+    if (!tiny && has("condition")) {
       json.append(",\"condition\":\"").append(product.condition).append('"');
     }
-    if (!brief) {
+    if (!brief && has("tags")) {
       json.append(",\"tags\":").append(tags(chance.of(13, product.number, revision)));
     }
     if (variants.contains(Variant.SPECS)) {
@@ -168,12 +210,26 @@ final class MarketListings {
     if (product.priced) {
       json.append(",\"price\":").append(price(cents));
     }
-    json.append(",\"stock\":").append(stock(r));
-    if (!tiny) {
+    json.append(",\"stock\":").append(stock(chance.of(12, product.number, now)));
+    if (!tiny && has("created")) {
       json.append(",\"created\":\"").append(created(product, generation)).append('"');
     }
     json.append(",\"popularity\":").append((long) product.usualPopularity);
     return json.append(updatedAt(now)).append('}').toString();
+  }
+
+  private static void appendCategories(StringBuilder json, Product product) {
+    json.append(",\"category\":");
+    if (product.secondCategory < 0) {
+      json.append("\"c").append(product.category).append('"');
+    } else {
+      json.append("[\"c").append(product.category);
+      json.append("\",\"c").append(product.secondCategory).append("\"]");
+    }
+  }
+
+  private boolean has(String member) {
+    return isWanted.test(member);
   }
 
   /** A revision changes one word and adds another. */
@@ -209,7 +265,7 @@ final class MarketListings {
 
   /** The member that every write ends with, after its comma. */
   String updatedAt(long now) {
-    if (tiny) {
+    if (tiny || !has("updated_at")) {
       return "";
     }
     return ",\"updated_at\":\""

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import tessera.bench.workload.Market.Search;
 import tessera.bench.workload.MarketListings.Product;
 
@@ -85,10 +86,14 @@ final class MarketSearches {
 
   Search search(long n) {
     SplittableRandom r = chance.of(30, n, 0);
-    return make(shape(r), r);
+    return make(shape(r), r.nextLong(listings.count), r);
   }
 
   Search search(long n, String kind) {
+    return search(n, kind, r -> r.nextLong(listings.count));
+  }
+
+  Search search(long n, String kind, ToLongFunction<SplittableRandom> product) {
     if (!Market.CLASSES.contains(kind)) {
       throw new IllegalArgumentException("no search is of class " + kind);
     }
@@ -97,7 +102,7 @@ final class MarketSearches {
     while (!shape.kind().equals(kind)) {
       shape = shape(r);
     }
-    return make(shape, r);
+    return make(shape, product.applyAsLong(r), r);
   }
 
   /** The traits are shares of all searches, but a search box has no sidebar and no second page. */
@@ -125,8 +130,8 @@ final class MarketSearches {
         happens(r, traits.severalValues / rest));
   }
 
-  private Search make(Shape shape, SplittableRandom r) {
-    Product wanted = listings.product(r.nextLong(listings.count));
+  private Search make(Shape shape, long product, SplittableRandom r) {
+    Product wanted = listings.product(product);
     StringBuilder body = new StringBuilder(256).append('{');
     switch (shape.page) {
       case RESULTS ->

@@ -18,6 +18,8 @@ final class MarketWrites {
   /** A bulk job and the ordinary traffic alternate in runs of so many updates. */
   private static final int RUN = 1_000;
 
+  private static final String ID = "\"id\":\"";
+
   private final Chance chance;
   private final Traits traits;
   private final MarketListings listings;
@@ -33,6 +35,11 @@ final class MarketWrites {
             .filter(variants::contains)
             .toList();
     coldCount = listings.count - listings.hotCount;
+  }
+
+  /** The same updates, of these listings. */
+  MarketWrites of(MarketListings others) {
+    return new MarketWrites(chance, traits, others, Set.copyOf(jobs));
   }
 
   String write(long n) {
@@ -53,6 +60,16 @@ final class MarketWrites {
     };
   }
 
+  /** The number of the product that it writes. Without bulk jobs the line need not be made. */
+  long product(long n) {
+    if (jobs.isEmpty()) {
+      return new Write(n, n, chance.of(20, n, 0)).ordinaryProduct();
+    }
+    String line = write(n);
+    int start = line.indexOf(ID) + ID.length();
+    return listings.serial(line.substring(start, line.indexOf('"', start))) % listings.count;
+  }
+
   /** This is not the order of the first load, nor of ids. */
   private Product inTurn(long step) {
     return listings.product(step % listings.count);
@@ -70,19 +87,29 @@ final class MarketWrites {
       this.r = r;
     }
 
-    String ordinary() {
-      long phase = ordinaryBefore % traits.turnoverPeriod;
-      if (phase == 0 || phase == traits.turnoverPeriod / 2) {
-        long turn = ordinaryBefore / traits.turnoverPeriod;
-        Product product = listings.product(listings.hotCount + turn % coldCount);
-        long generation = turn / coldCount;
-        return phase == 0 ? delete(product, generation) : put(product, generation + 1, 0);
+    long ordinaryProduct() {
+      if (isTurnover()) {
+        return listings.hotCount + ordinaryBefore / traits.turnoverPeriod % coldCount;
       }
-      Product product =
-          listings.product(
-              happens(r, traits.hotWrites)
-                  ? zipf(r, listings.hotCount, 0.8)
-                  : listings.hotCount + r.nextLong(coldCount));
+      return happens(r, traits.hotWrites)
+          ? zipf(r, listings.hotCount, 0.8)
+          : listings.hotCount + r.nextLong(coldCount);
+    }
+
+    private long phase() {
+      return ordinaryBefore % traits.turnoverPeriod;
+    }
+
+    private boolean isTurnover() {
+      return phase() == 0 || phase() == traits.turnoverPeriod / 2;
+    }
+
+    String ordinary() {
+      Product product = listings.product(ordinaryProduct());
+      if (isTurnover()) {
+        long generation = ordinaryBefore / traits.turnoverPeriod / coldCount;
+        return phase() == 0 ? delete(product, generation) : put(product, generation + 1, 0);
+      }
       double patches = traits.offerPatches + traits.popularityPatches + traits.textPatches;
       double kind = r.nextDouble(patches + traits.puts);
       if (kind < traits.offerPatches) {

@@ -11,4 +11,7 @@ public interface Searches {
 
   /** A search of one of the {@link #classes}, drawn as the mix's are. */
   Market.Search search(long n, String kind);
+
+  /** One of a class, by a shopper who is after a watched listing. */
+  Market.Search searchFor(long product, long n, String kind);
 }

@@ -47,6 +47,23 @@ final class ShopQueries {
     return new Intent(asTyped(Json.parse('"' + escaped + '"').asString(), r), wanted, !fromFile);
   }
 
+  /** Words that only watched listings have, if its title has any, and otherwise any words. */
+  Intent ofWatchedWords(Product wanted, SplittableRandom r) {
+    List<String> words =
+        new ArrayList<>(
+            listings.title(wanted, 0).stream()
+                .filter(Watchlist::isolatesWord)
+                .limit(MarketSearches.wordCount(r))
+                .toList());
+    if (words.isEmpty()) {
+      return new Intent(draw(r).text(), wanted, false);
+    }
+    while (happens(r, 0.25)) {
+      words.add(listings.anyWatchedWord(r));
+    }
+    return new Intent(asTyped(String.join(" ", words), r), wanted, true);
+  }
+
   /** The text as it stands after some keystroke. */
   static String unfinished(String text, SplittableRandom r) {
     int letters = text.codePointCount(0, text.length());

@@ -112,8 +112,18 @@ final class ShopSearches implements Searches {
     return search(CLASSES.indexOf(kind), chance.of(43, n, kind.hashCode()));
   }
 
+  @Override
+  public Search searchFor(long product, long n, String kind) {
+    SplittableRandom r = chance.of(44, n, kind.hashCode());
+    return search(CLASSES.indexOf(kind), queries.ofWatchedWords(listings.product(product), r), r);
+  }
+
   private Search search(int kind, SplittableRandom r) {
-    return new Search(CLASSES.get(kind), new Request(r).of(Kind.values()[kind]).toString());
+    return search(kind, queries.draw(r), r);
+  }
+
+  private Search search(int kind, Intent intent, SplittableRandom r) {
+    return new Search(CLASSES.get(kind), new Request(intent, r).of(Kind.values()[kind]).toString());
   }
 
   private static List<JsonNode> choices(String singlyQuoted) {
@@ -126,9 +136,9 @@ final class ShopSearches implements Searches {
     private final Product wanted;
     private final ObjectNode body = Json.object();
 
-    Request(SplittableRandom r) {
+    Request(Intent intent, SplittableRandom r) {
       this.r = r;
-      intent = queries.draw(r);
+      this.intent = intent;
       wanted = intent.wanted();
     }
 

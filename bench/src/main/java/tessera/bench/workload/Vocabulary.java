@@ -14,6 +14,8 @@ final class Vocabulary {
   /** Only the words of {@linkplain Watchlist watched} listings have these. */
   static final String WATCHED_LETTERS = "qz";
 
+  static final String WATCHED_START = "qaz";
+
   private static final String CONSONANTS = "bbcccdddffgghhjkllllmmmnnnnppprrrrrsssstttttvwxy";
   private static final String VOWELS = "aaaeeeeiiiooou";
   private static final String LAST_CONSONANTS = "ddgklllmprrttt";
@@ -37,7 +39,7 @@ final class Vocabulary {
   Vocabulary(Chance chance, Traits traits) {
     sharedRanks = new PowerLaw(traits.words / FLATTENED_RANKS, traits.wordSkew);
     shared = spellAll(chance, 1, traits.words, "");
-    watched = spellAll(chance, 2, WATCHED_WORDS, "qaz");
+    watched = spellAll(chance, 2, WATCHED_WORDS, WATCHED_START);
     brands = spellAll(chance, 3, BRANDS, "");
   }
 

@@ -1,6 +1,9 @@
 package tessera.bench.workload;
 
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The few listings of a {@link Market} that an oracle need hold to know the whole answer to some of
@@ -58,6 +61,37 @@ public final class Watchlist {
       }
     }
     return false;
+  }
+
+  /**
+   * Whether no other listing bears on a shop's search in any way: on its typos, on the words that
+   * it gives up, on its scores or on a facet.
+   */
+  public boolean isolates(JsonNode search) {
+    if (search.has("pinned") || search.has("explain")) {
+      return false;
+    }
+    if (search.has("q")) {
+      return Stream.of(search.path("q").asString().strip().split(" ", -1))
+          .allMatch(Watchlist::isolatesWord);
+    }
+    return Stream.of("category", "seller")
+        .filter(name -> search.path("filter").path(name).isString())
+        .filter(name -> has(Long.parseLong(search.at("/filter/" + name).asString().substring(1))))
+        .anyMatch(
+            name ->
+                search
+                    .path("facets")
+                    .valueStream()
+                    .noneMatch(
+                        facet ->
+                            facet.path("field").asString("").equals(name)
+                                && facet.path("ignore_own_filter").asBoolean(false)));
+  }
+
+  /** Whether it keeps a watched letter through any typos. */
+  static boolean isolatesWord(String word) {
+    return word.toLowerCase(Locale.ROOT).startsWith(Vocabulary.WATCHED_START) && word.length() < 9;
   }
 
   /** How many of a word's letters may be other ones in a listing that it matches. */

@@ -116,7 +116,7 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
     return number == null ? List.of() : List.of(number.stripTrailingZeros());
   }
 
-  private Comparator<Match> by(String key) {
+  Comparator<Match> by(String key) {
     if (key.equals("best_match") || key.equals("relevance")) {
       return Comparator.comparing(Match::nearness, Nearness.BEST_FIRST);
     }
