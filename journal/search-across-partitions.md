@@ -94,7 +94,7 @@ The small segments cost about a third more, though the two stores did not run by
 We left that. With 14 GB of index on a disk of 24, retiring a quarter of it at once would pass the limit and end running exports. Segments of 6 GiB need 48 GiB free.
 
 The first record of patches to a loaded partition faults in its tables' huge pages, on the loop. Alone, at 25M, that took 101 ms in a cold JVM and then 18, 17, 14 and 14. At 65M it took 849 and 32.
-The slow one was probably the kernel compacting memory, which we did not confirm. It is not mended: touching the tables beforehand would take 12 bytes a listing from catalogues that never patch.
+The slow one was probably the kernel compacting memory, which we did not confirm. It was [mended later](first-patches.md).
 
 ## Where partitions and one index differ
 

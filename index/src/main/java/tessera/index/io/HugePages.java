@@ -4,12 +4,19 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Memory for large structures that are read at random. An arena's own is written through at once,
@@ -46,9 +53,50 @@ public final class HugePages {
       return Linux.POOL.allocate(sizeBytes, arena);
     }
     MemorySegment mapped = Linux.map(sizeBytes + HUGE_PAGE_BYTES, arena);
-    MemorySegment aligned = mapped.asSlice(-mapped.address() & (HUGE_PAGE_BYTES - 1), sizeBytes);
+    MemorySegment aligned = alignedIn(mapped, sizeBytes);
     Linux.advise(aligned, Linux.HUGE_PAGES);
     return aligned;
+  }
+
+  /**
+   * As {@link #allocate}, for a table that a thread which must not stall writes at random. Its
+   * first few writes would each have a huge page cleared. So it starts in small pages, and another
+   * thread soon moves it to huge ones.
+   */
+  public static MemorySegment allocateGradually(long sizeBytes, Arena arena) {
+    return !IS_LINUX || sizeBytes < HUGE_PAGE_BYTES
+        ? allocate(sizeBytes, arena)
+        : allocateGradually(sizeBytes, arena, Linux.PROMOTER);
+  }
+
+  static MemorySegment allocateGradually(long sizeBytes, Arena arena, Executor promoter) {
+    long wholeBytes = Math.ceilDiv(sizeBytes, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
+    if (arena instanceof CountedArena counted) {
+      counted.taken().accept(wholeBytes);
+    }
+    MemorySegment mapped = Linux.map(wholeBytes + HUGE_PAGE_BYTES);
+    Linux.advise(mapped, Linux.NO_HUGE_PAGES);
+    MemorySegment aligned = alignedIn(mapped, wholeBytes);
+    PagePromotion promotion = new PagePromotion(aligned);
+    MemorySegment table =
+        aligned.reinterpret(sizeBytes, arena, _ -> promotion.cancelThen(() -> Linux.unmap(mapped)));
+    promoter.execute(promotion);
+    return table;
+  }
+
+  /**
+   * Before Linux 6.1, a page that is partly in use is left for the kernel to move in its own time.
+   */
+  static void promote(MemorySegment page) {
+    if (Linux.HAS_HUGE_PAGES) {
+      Linux.advise(page, Linux.HUGE_PAGES);
+      populate(page.asSlice(0, Linux.PAGE_BYTES));
+      Linux.advise(page, Linux.COLLAPSE);
+    }
+  }
+
+  private static MemorySegment alignedIn(MemorySegment mapped, long sizeBytes) {
+    return mapped.asSlice(-mapped.address() & (HUGE_PAGE_BYTES - 1), sizeBytes);
   }
 
   /** Zeroed memory that, where Linux allows, never comes from the C library's heap. */
@@ -94,6 +142,7 @@ public final class HugePages {
     private static final int HUGE_PAGES = 14;
     private static final int NO_HUGE_PAGES = 15;
     private static final int ABOUT_TO_BE_WRITTEN = 23;
+    private static final int COLLAPSE = 25;
     private static final long FAILED = -1;
 
     private static final MethodHandle MMAP =
@@ -105,7 +154,32 @@ public final class HugePages {
 
     static final PagePool POOL = new PagePool(Arena.global());
 
+    static final boolean HAS_HUGE_PAGES = hasHugePages();
+
+    /** It waits a moment, since a move holds up the mapping of the tables that come next. */
+    static final Executor PROMOTER =
+        CompletableFuture.delayedExecutor(
+            200,
+            TimeUnit.MILLISECONDS,
+            Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("page-promoter").daemon().factory()));
+
+    /** {@link #COLLAPSE} would overrule an operator who has turned them off. */
+    private static boolean hasHugePages() {
+      try {
+        return !Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
+            .contains("[never]");
+      } catch (IOException unsupported) {
+        return false;
+      }
+    }
+
     static MemorySegment map(long sizeBytes, Arena arena) {
+      MemorySegment mapped = map(sizeBytes);
+      return mapped.reinterpret(arena, _ -> unmap(mapped));
+    }
+
+    static MemorySegment map(long sizeBytes) {
       var start =
           (MemorySegment)
               call(
@@ -119,11 +193,11 @@ public final class HugePages {
       if (start.address() == FAILED) {
         throw new OutOfMemoryError("cannot map " + sizeBytes + " bytes");
       }
-      return start.reinterpret(sizeBytes, arena, _ -> unmap(start, sizeBytes));
+      return start.reinterpret(sizeBytes);
     }
 
-    private static void unmap(MemorySegment start, long sizeBytes) {
-      Unmapper.inSteps(start.reinterpret(sizeBytes), step -> call(MUNMAP, step, step.byteSize()));
+    static void unmap(MemorySegment mapped) {
+      Unmapper.inSteps(mapped, step -> call(MUNMAP, step, step.byteSize()));
     }
 
     /** A kernel may refuse advice, and the memory is then as good. */

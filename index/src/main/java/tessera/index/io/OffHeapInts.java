@@ -13,9 +13,9 @@ public record OffHeapInts(MemorySegment memory) {
     return new OffHeapInts(arena.allocate(ValueLayout.JAVA_INT, length));
   }
 
-  /** For an array that searches read at random. */
-  public static OffHeapInts allocateHuge(long length, Arena arena) {
-    return new OffHeapInts(HugePages.allocate(length * Integer.BYTES, arena));
+  /** See {@link HugePages#allocateGradually}. */
+  public static OffHeapInts allocateGradually(long length, Arena arena) {
+    return new OffHeapInts(HugePages.allocateGradually(length * Integer.BYTES, arena));
   }
 
   public int get(long index) {

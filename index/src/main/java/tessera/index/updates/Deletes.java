@@ -27,7 +27,7 @@ public final class Deletes {
   private Deletes(int segmentSize, Arena arena) {
     this.segmentSize = segmentSize;
     journal = OffHeapInts.allocate(segmentSize, arena);
-    stamps = OffHeapInts.allocate(segmentSize, arena);
+    stamps = OffHeapInts.allocateGradually(segmentSize, arena);
     stamped = new StampedBits(segmentSize, arena);
   }
 

@@ -6,6 +6,7 @@ import java.lang.invoke.VarHandle;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.HugePages;
 import tessera.index.io.OffHeapInts;
 import tessera.index.io.OffHeapLongs;
 
@@ -45,7 +46,7 @@ public final class PatchedColumn {
     log = new ValueLog(arena);
     this.segmentSize = segmentSize;
     this.arena = arena;
-    cells = OffHeapInts.allocateHuge(segmentSize, arena);
+    cells = OffHeapInts.allocateGradually(segmentSize, arena);
   }
 
   public int cell(int doc) {
@@ -115,7 +116,7 @@ public final class PatchedColumn {
     }
     OffHeapLongs wide = wideValues;
     if (wide == null) {
-      wide = OffHeapLongs.allocateHuge(segmentSize, arena);
+      wide = new OffHeapLongs(HugePages.allocateGradually((long) segmentSize * Long.BYTES, arena));
       wideValues = wide;
     }
     wide.set(doc, value);

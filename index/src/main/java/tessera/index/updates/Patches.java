@@ -206,7 +206,7 @@ public final class Patches {
 
     OffHeapInts all = heads;
     if (all == null) {
-      all = OffHeapInts.allocateHuge(segmentSize, arena);
+      all = OffHeapInts.allocateGradually(segmentSize, arena);
       heads = all;
     }
     int entry = journal.append(doc, head(doc), overlay);
