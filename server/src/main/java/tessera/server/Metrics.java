@@ -112,6 +112,7 @@ final class Metrics {
             "segment_bytes",
             "The size of those segments",
             storage.segments().stream().mapToLong(StorageReport.Segment::bytes).sum()),
+        gauge("merge_debt", "Segments that a leader's merges are behind by", store.mergeDebt()),
         gauge("disk_bytes", "Segments and log on disk", store.diskBytes()),
         gauge("pinned_bytes", "What only older snapshots need", store.pinnedBytes()),
         gauge("version_bytes", "What versions and remembered deletes take", store.versionBytes()),

@@ -737,7 +737,8 @@ public final class Store implements AutoCloseable {
         context.space().freeBytes(),
         isShortOfDisk(),
         newest.versionBytes(),
-        newest.isReadable() ? newest.config().limits().floor().value() : 0);
+        newest.isReadable() ? newest.config().limits().floor().value() : 0,
+        writer == null ? 0 : writer.mergeDebt());
   }
 
   public StorageReport storage() {

@@ -6,6 +6,7 @@ package tessera.store;
  * @param merges installed since this process started
  * @param pinnedBytes files that only older snapshots need, or that wait for a checkpoint
  * @param shortOfDisk whether it would take only deletes, as a primary
+ * @param mergeDebt the parts that merges are behind by, if it leads its group
  */
 public record StoreStats(
     long snapshot,
@@ -18,4 +19,5 @@ public record StoreStats(
     long freeBytes,
     boolean shortOfDisk,
     long versionBytes,
-    long versionFloor) {}
+    long versionFloor,
+    int mergeDebt) {}

@@ -15,23 +15,26 @@ final class MergeBackpressure {
 
   private final long maxDebt;
   private boolean excused;
-  private boolean tooHigh;
+  private int debt;
 
   MergeBackpressure(int width) {
     maxDebt = (long) MAX_DEBT_IN_WIDTHS * width;
   }
 
   void judge(List<Family> families, boolean bulk) {
-    int debt = families.stream().mapToInt(each -> each.policy.debt(each.parts)).sum();
+    debt = families.stream().mapToInt(each -> each.policy.debt(each.parts)).sum();
     // With some margin, or the next few flushes would take it past the limit again.
     excused = bulk || (excused && debt > maxDebt / 2);
     if (excused) {
       debt = families.stream().mapToInt(each -> each.policy.forBulkLoad().debt(each.parts)).sum();
     }
-    tooHigh = debt > maxDebt;
+  }
+
+  int debt() {
+    return debt;
   }
 
   boolean areTooHigh() {
-    return tooHigh;
+    return debt > maxDebt;
   }
 }

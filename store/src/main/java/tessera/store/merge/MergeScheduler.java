@@ -132,6 +132,11 @@ public final class MergeScheduler {
         || merges.stream().anyMatch(merge -> merge.holdsUpWrites(tail.staged()));
   }
 
+  /** How many more parts there are than merges that had kept up would leave. */
+  public int debt() {
+    return backpressure.debt();
+  }
+
   /** It is done if that state is, which is the staged or the committed one. */
   public ReindexReport reindexReport(Manifest judged) {
     Manifest staged = tail.staged();

@@ -160,6 +160,10 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
     return tail.staged().reclaimed().position();
   }
 
+  public int mergeDebt() {
+    return isOpen() ? merges.debt() : 0;
+  }
+
   /** The parts that are being merged. */
   public Set<PartId> merging() {
     return merges.inputs();
