@@ -253,7 +253,7 @@ final class FakeService implements Service {
 
   @Override
   public CompletableFuture<NodeStatus> status() {
-    var store = new StoreStats(1042, 1000, 5, 6, 7, 8000, 900, 70_000, false, 400, 12);
+    var store = new StoreStats(1042, 1000, 5, 6, 7, 8000, 900, 70_000, false, 400, 12, 3);
     var storage =
         new StorageReport(
             List.of(new StorageReport.Segment("segment-3-1", 5, 2, 700, false, true)),

@@ -45,15 +45,17 @@ public final class WriteAdmission {
   private final Supplier<Optional<Primary>> primary;
   private final BatchParser parser;
   private final LateRequestFilter lateRequests;
-  private final WriteBudget budget = new WriteBudget();
+  private final WriteBudget budget;
 
   /** Batches with a filter may wait for minutes, so once parsed they take no room from the rest. */
-  private final WriteBudget bulkBudget = new WriteBudget();
+  private final WriteBudget bulkBudget = new WriteBudget(() -> 1);
 
-  private final WriteBacklog backlog = new WriteBacklog();
+  private final WriteBacklog backlog;
 
   public WriteAdmission(LocalNode self, Supplier<Optional<Primary>> primary) {
     this.self = self;
+    this.budget = new WriteBudget(() -> self.group().partitions());
+    this.backlog = new WriteBacklog(() -> self.group().partitions());
     this.parser = new BatchParser(self.loop());
     this.lateRequests = new LateRequestFilter(self);
     this.primary = primary;

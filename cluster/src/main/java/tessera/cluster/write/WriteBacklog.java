@@ -3,6 +3,7 @@ package tessera.cluster.write;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.IntSupplier;
 import tessera.store.env.DecayingSum;
 
 /**
@@ -18,6 +19,12 @@ final class WriteBacklog {
    * refused, and one slow batch or a short stall then turns nobody away.
    */
   private static final long ALWAYS_ALLOWED_BYTES = 4 << 20;
+
+  /**
+   * And so much for each further partition. A round waits for the slowest of them however little it
+   * holds, so only large rounds keep them busy.
+   */
+  private static final long ALLOWED_BYTES_PER_PARTITION = 6 << 20;
 
   // A short patch can have a long listing indexed again, so that work has bounds of its own.
   private static final long SMALL_REWRITE_BYTES = 256 << 10;
@@ -41,7 +48,12 @@ final class WriteBacklog {
   private long costBytes;
   private long rewriteBytes;
   private final DecayingSum answeredBytes = new DecayingSum(MAX_WAIT);
+  private final IntSupplier partitions;
   private long calmNanos = Long.MIN_VALUE;
+
+  WriteBacklog(IntSupplier partitions) {
+    this.partitions = partitions;
+  }
 
   /**
    * Whether to refuse a batch now. A burst is let in until its oldest batch has waited too long.
@@ -50,7 +62,8 @@ final class WriteBacklog {
    */
   boolean sheds(long nowNanos) {
     long behindBytes = entries.isEmpty() ? 0 : costBytes - entries.getFirst().costBytes;
-    if (behindBytes <= ALWAYS_ALLOWED_BYTES) {
+    if (behindBytes
+        <= ALWAYS_ALLOWED_BYTES + (partitions.getAsInt() - 1) * ALLOWED_BYTES_PER_PARTITION) {
       return false;
     }
     boolean stale = nowNanos - entries.getFirst().arrivedNanos > MAX_WAIT.toNanos();

@@ -2,6 +2,7 @@ package tessera.cluster.write;
 
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import tessera.index.Refusal.Code;
 import tessera.store.config.SizeLimits;
 import tessera.store.write.WriteOutcome;
@@ -15,6 +16,20 @@ final class WriteBudget {
   private static final long OVERHEAD_BYTES = 1024;
 
   private final AtomicLong takenBytes = new AtomicLong();
+  private final IntSupplier partitions;
+
+  WriteBudget(IntSupplier partitions) {
+    this.partitions = partitions;
+  }
+
+  /** Whether it holds more than a connection to another node would queue. */
+  boolean isTooMuchToForward() {
+    return Math.min(takenBytes.get(), limitBytes()) > SizeLimits.UNANSWERED_BATCH_BYTES;
+  }
+
+  private long limitBytes() {
+    return SizeLimits.unansweredBytesOnPrimary(partitions.getAsInt());
+  }
 
   static long costBytes(byte[] body) {
     return body.length + OVERHEAD_BYTES;
@@ -23,7 +38,7 @@ final class WriteBudget {
   /** Nothing, if there is no room for this batch. */
   Optional<Share> tryTake(byte[] body) {
     var share = new Share(costBytes(body));
-    if (takenBytes.addAndGet(costBytes(body)) > SizeLimits.UNANSWERED_BATCH_BYTES) {
+    if (takenBytes.addAndGet(costBytes(body)) > limitBytes()) {
       share.giveBack();
       return Optional.empty();
     }

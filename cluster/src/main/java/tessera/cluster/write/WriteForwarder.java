@@ -102,7 +102,7 @@ public final class WriteForwarder {
   private final Freshness freshness;
   private final WriteAdmission admission;
   private final PrimaryRoute route;
-  private final WriteBudget budget = new WriteBudget();
+  private final WriteBudget budget;
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
   private List<Write> held = new ArrayList<>();
   private @Nullable Member bouncedBy;
@@ -124,6 +124,7 @@ public final class WriteForwarder {
   public WriteForwarder(
       LocalNode self, Freshness freshness, WriteAdmission admission, PrimaryRoute route) {
     this.self = self;
+    this.budget = new WriteBudget(() -> self.group().partitions());
     this.freshness = freshness;
     this.admission = admission;
     this.route = route;
@@ -372,6 +373,10 @@ public final class WriteForwarder {
     if (primary.isEmpty()
         || (primary.get().equals(bouncedBy) && !self.passed(AFTER_BOUNCE, bouncedAt))) {
       hold(write);
+      return;
+    }
+    if (!primary.get().name().equals(self.name()) && budget.isTooMuchToForward()) {
+      finish(write, WriteBudget.SPENT);
       return;
     }
     long id = self.nextId();

@@ -10,7 +10,18 @@ import org.junit.jupiter.api.Test;
 class WriteBacklogTest {
   private static final long MILLISECOND = 1_000_000;
 
-  private final WriteBacklog backlog = new WriteBacklog();
+  private final WriteBacklog backlog = new WriteBacklog(() -> 1);
+
+  @Test
+  void oneSlowRoundOfManyPartitionsShedsNoLoad() {
+    WriteBacklog ofTwenty = new WriteBacklog(() -> 20);
+    byte[] batch = new byte[1 << 20];
+    int taken = 0;
+    for (; !ofTwenty.sheds(600 * MILLISECOND); taken++) {
+      ofTwenty.add(batch, 0);
+    }
+    assertThat(taken).isBetween(100, 140);
+  }
 
   @Test
   void aBurstIsLetInUntilItsOldestHasWaited() {

@@ -44,5 +44,15 @@ public final class SizeLimits {
   /** No further batch is logged while this much awaits a standby. */
   public static final long UNCOMMITTED_BYTES = 256 << 20;
 
+  private static final long UNANSWERED_BYTES_PER_PARTITION = 8 << 20;
+
   private SizeLimits() {}
+
+  /** As {@link #UNANSWERED_BATCH_BYTES}, on the primary, which must keep every builder busy. */
+  public static long unansweredBytesOnPrimary(int partitions) {
+    return Math.clamp(
+        partitions * UNANSWERED_BYTES_PER_PARTITION,
+        UNANSWERED_BATCH_BYTES,
+        4 * UNANSWERED_BATCH_BYTES);
+  }
 }

@@ -1,5 +1,6 @@
 package tessera.store.log;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import tessera.store.context.StoreContext;
 import tessera.store.env.Loop.Lane;
+import tessera.store.env.SlowSteps;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
 import tessera.store.id.Epoch;
@@ -26,7 +28,10 @@ public final class Log {
 
   private static final int MAX_CACHED_RECORDS = 1024;
 
+  private static final Duration SLOW_SYNC = Duration.ofMillis(50);
+
   private final StoreContext context;
+  private final SlowSteps slowSyncs;
   private final long diskId;
 
   /** Told, on the thread that synced it, the number of the newest file that has a record. */
@@ -53,6 +58,7 @@ public final class Log {
       LongConsumer onSynced) {
     this.onSynced = onSynced;
     this.context = context;
+    this.slowSyncs = new SlowSteps("syncs of the log", SLOW_SYNC, context.jobs()::nanos);
     this.diskId = diskId;
     this.nextFileNumber = nextFileNumber;
     this.retainedAfter = checkpoint.position();
@@ -264,6 +270,7 @@ public final class Log {
     List<Runnable> served = awaitingSync;
     awaitingSync = new ArrayList<>();
     Sync sync = planSync();
+    SlowSteps.Step timing = slowSyncs.start();
     syncing = true;
     context
         .jobs()
@@ -272,6 +279,7 @@ public final class Log {
             sync.files.stream().map(LogFile::file).toList(),
             () -> sync.run(context, onSynced),
             () -> {
+              timing.endAfter(sync.directory ? "a new file" : "the file");
               syncing = false;
               finish(sync);
               if (!awaitingSync.isEmpty()) {

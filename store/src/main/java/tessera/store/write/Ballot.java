@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
+import tessera.store.env.SlowSteps;
 import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
 import tessera.store.log.RecordTooLargeException;
@@ -31,6 +32,7 @@ final class Ballot {
   private final Proposal proposal;
   private final Consumer<Vote> onVote;
   private final Runnable onGap;
+  private final SlowSteps.Step timing;
   private final List<Batch> batches = new ArrayList<>();
   private boolean prepares;
   private @Nullable FlushRun running;
@@ -47,6 +49,7 @@ final class Ballot {
       LogTail tail,
       BulkVoter bulk,
       Proposal proposal,
+      SlowSteps.Step timing,
       Consumer<Vote> onVote,
       Runnable onGap) {
     this.context = context;
@@ -55,6 +58,7 @@ final class Ballot {
     this.proposal = proposal;
     this.onVote = onVote;
     this.onGap = onGap;
+    this.timing = timing;
   }
 
   Proposal proposal() {
@@ -63,6 +67,7 @@ final class Ballot {
 
   /** Takes a batch for each entry. */
   void start(List<Batch> admitted) {
+    timing.passed("parsing");
     batches.addAll(admitted);
     // The verdicts of a predecessor's PREPARE went with it, so the primary must try anew.
     Prepared pending = tail.staged().prepared();
@@ -86,6 +91,7 @@ final class Ballot {
     Vote due = vote;
     if (due != null && !isCast && !votesAt.isAfter(tail.committed().position())) {
       isCast = true;
+      timing.endAfter("committing");
       context.jobs().later(() -> onVote.accept(due));
     }
   }
@@ -117,6 +123,7 @@ final class Ballot {
 
   /** With a batch deferred another attempt is likely, so nothing is built. */
   private void judged(FlushRun run) {
+    timing.passed("judging");
     List<Verdict> verdicts =
         IntStream.range(0, proposal.entries().size())
             .mapToObj(i -> verdictOn(i, run.flush))
@@ -157,6 +164,7 @@ final class Ballot {
   }
 
   private void prepare(Edit.Commit commit, List<byte[]> parts, List<Verdict> verdicts) {
+    timing.passed("building");
     if (!tail.isSound()) {
       refuseAll("found damaged data");
       return;
@@ -170,6 +178,7 @@ final class Ballot {
       fail(tooLarge);
       return;
     }
+    timing.passed("logging");
     votesAt = tail.staged().position();
     finish(new Vote(proposal.attempt(), /* prepared= */ true, verdicts));
   }

@@ -19,7 +19,7 @@ import tessera.store.round.ReindexReport;
 
 /** The primary's writer. It admits requests, and gives each its turn at the log. */
 public final class EpochWriter extends LogWriter {
-  private final WriteQueue queue = new WriteQueue();
+  private final WriteQueue queue;
   private final PendingAnswers answers;
   private final Builders builders;
   private final BatchLogger flusher;
@@ -44,6 +44,7 @@ public final class EpochWriter extends LogWriter {
       Builders builders) {
     super(context, tail, kept, blobs, /* partitions= */ 1);
     this.builders = builders;
+    this.queue = new WriteQueue(builders.all().size());
     this.servedMillis = tail.staged().servedMillis();
     this.answers = new PendingAnswers(context, tail, clusterId);
     answers.rememberRefusalsBy(this::addRefused);

@@ -19,6 +19,7 @@ import tessera.store.blob.BlobStore;
 import tessera.store.config.ConfigChange;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
+import tessera.store.env.SlowSteps;
 import tessera.store.id.GroupId;
 import tessera.store.log.Edit;
 import tessera.store.manifest.LogTail;
@@ -48,6 +49,8 @@ public final class PartitionWriter extends LogWriter {
 
   private final int partition;
   private final ParsedShares shares;
+  private final SlowSteps slowVotes =
+      new SlowSteps("votes", RoundRunner.SLOW, context.jobs()::nanos);
   private final BulkVoter bulk = new BulkVoter(bulkFlusher);
 
   /** The latest attempt at the next round. */
@@ -89,7 +92,8 @@ public final class PartitionWriter extends LogWriter {
     bulk.onProposal(proposal);
     noteRequest();
     proposedNanos = context.jobs().nanos();
-    Ballot next = new Ballot(context, tail, bulk, proposal, onVote, this::advance);
+    Ballot next =
+        new Ballot(context, tail, bulk, proposal, slowVotes.start(), onVote, this::advance);
     ballot = next;
     shares.read(
         proposal,

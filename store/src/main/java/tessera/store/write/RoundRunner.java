@@ -23,6 +23,7 @@ import tessera.store.config.Config;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop.Lane;
+import tessera.store.env.SlowSteps;
 import tessera.store.keys.IdempotencyKey;
 import tessera.store.keys.Receipt;
 import tessera.store.log.Edit;
@@ -51,6 +52,9 @@ final class RoundRunner implements BatchLogger {
   /** For a builder that keeps saying that it is at work. The largest batch takes far less. */
   private static final Duration LONGEST_VOTE = Duration.ofSeconds(60);
 
+  /** A round or a vote that takes longer puts an answer within 100 ms out of reach. */
+  static final Duration SLOW = Duration.ofMillis(50);
+
   /** So many unsettled batches may wait. Each costs every later round its passes. */
   private static final int MOST_CONTENDED = 256;
 
@@ -63,6 +67,7 @@ final class RoundRunner implements BatchLogger {
   private final RoundLog log;
   private final RoundIntake intake;
   private final FlushTimer timer;
+  private final SlowSteps slowRounds;
   private @Nullable Run running;
   private boolean lastWasAlone = true;
   private boolean lastWasEmpty;
@@ -89,6 +94,7 @@ final class RoundRunner implements BatchLogger {
     log = new RoundLog(tail, builders, servedMillis);
     intake = new RoundIntake(context.jobs(), queue, answers, builders);
     timer = new FlushTimer(context, onGap);
+    slowRounds = new SlowSteps("rounds", SLOW, context.jobs()::nanos);
     windowOpenNanos = context.jobs().nanos();
     builders.listen(this::onNews);
   }
@@ -199,6 +205,8 @@ final class RoundRunner implements BatchLogger {
     private final RoundPasses passes;
     private final Consumer<List<RoundEntry>> onEnd;
     private final long openedNanos = context.jobs().nanos();
+    private final SlowSteps.Step timing = slowRounds.start();
+    private int lastAwaited = -1;
     private @Nullable Attempt attempt;
     private long proposedNanos;
 
@@ -219,6 +227,7 @@ final class RoundRunner implements BatchLogger {
               () -> base.receipts(keys),
               known -> {
                 if (this.equals(running)) {
+                  timing.passed("looking up keys");
                   dropRepeats(known);
                   propose();
                 }
@@ -266,6 +275,7 @@ final class RoundRunner implements BatchLogger {
       for (int partition : partitions) {
         Optional<Vote> vote = builders.all().get(partition).vote();
         vote.ifPresent(cast -> votes.put(partition, cast));
+        lastAwaited = vote.isEmpty() ? partition : lastAwaited;
         givesUp |= vote.isEmpty() && giveUpIfOverdue(partition);
       }
       if (givesUp) {
@@ -302,6 +312,8 @@ final class RoundRunner implements BatchLogger {
     }
 
     private void decide(Attempt latest) {
+      timing.passed(
+          lastAwaited < 0 ? "votes" : "votes, of which partition " + lastAwaited + "'s was last,");
       long seq = tail.staged().seq();
       SortedMap<IdempotencyKey, Receipt> remembered = new TreeMap<>();
       List<Runnable> replies = new ArrayList<>();
@@ -326,6 +338,7 @@ final class RoundRunner implements BatchLogger {
       } else {
         refuse(_ -> true, UNAVAILABLE, "the primary's disk is full");
       }
+      timing.endAfter("logging");
       end();
       onGap.run();
     }

@@ -19,8 +19,7 @@ import tessera.store.keys.IdempotencyKey;
  * place, and must have its client seen again to get another.
  */
 final class WriteQueue {
-  private static final int MAX_LINES = 100_000;
-  private static final long MAX_BYTES = SizeLimits.UNANSWERED_BATCH_BYTES;
+  private static final int USUAL_MAX_LINES = 100_000;
 
   sealed interface Entry {}
 
@@ -37,9 +36,16 @@ final class WriteQueue {
       implements Entry {}
 
   private final Deque<Entry> entries = new ArrayDeque<>();
+  private final long maxBytes;
+  private final long maxLines;
   private int plainCount;
   private long plainLines;
   private long plainBytes;
+
+  WriteQueue(int partitions) {
+    maxBytes = SizeLimits.unansweredBytesOnPrimary(partitions);
+    maxLines = USUAL_MAX_LINES * maxBytes / SizeLimits.UNANSWERED_BATCH_BYTES;
+  }
 
   void add(Entry entry) {
     entries.addLast(entry);
@@ -88,7 +94,7 @@ final class WriteQueue {
   }
 
   boolean isFull() {
-    return plainLines >= MAX_LINES || plainBytes >= MAX_BYTES;
+    return plainLines >= maxLines || plainBytes >= maxBytes;
   }
 
   boolean isAllPlain() {
