@@ -14,6 +14,7 @@
     <module>cluster</module>
     <module>server</module>
     <module>client</module>
+    <module>kafka</module>
     <module>cli</module>
     <module>release</module>
     <module>verify</module>
@@ -28,6 +29,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
+    <aws.version>2.61.10</aws.version>
+    <kafka.version>4.4.0</kafka.version>
     <lucene.version>10.6.0</lucene.version>
     <prometheus.version>1.10.0</prometheus.version>
     <slf4j.version>2.0.20</slf4j.version>

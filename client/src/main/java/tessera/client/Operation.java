@@ -215,7 +215,8 @@ public final class Operation {
     return id.isEmpty() && new String(verbAndListing, UTF_8).matches("(?s)\\{\"[a-z]+_where\".*");
   }
 
-  int sizeBytes() {
+  /** What it takes of a batch, which may have up to 32 MiB. */
+  public int sizeBytes() {
     return verbAndListing.length + ending.length + 1;
   }
 

@@ -1,0 +1,123 @@
+package tessera.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import org.apache.kafka.connect.data.Field;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.header.Header;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+import tessera.client.Operation;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Turns records into operations, each with a version. */
+final class RecordConverter {
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .addModule(new SimpleModule().addSerializer(Struct.class, new StructSerializer()))
+          .build();
+
+  private final SinkConfig config;
+
+  RecordConverter(SinkConfig config) {
+    this.config = config;
+  }
+
+  /** Throws a {@link DataException} that says what is wrong with a bad record. */
+  Operation convert(SinkRecord record) {
+    try {
+      String id = text(record.key(), "the key");
+      ObjectNode listing = record.value() == null ? null : listing(id, record.value());
+      long version = Math.addExact(config.versionBase(), version(record, listing));
+      Operation operation = operation(id, listing);
+      return config.orEqual() ? operation.versionOrEqual(version) : operation.version(version);
+    } catch (JacksonException | IllegalArgumentException | ArithmeticException bad) {
+      throw new DataException(bad.getMessage(), bad);
+    }
+  }
+
+  private Operation operation(String id, @Nullable ObjectNode listing) {
+    if (listing == null) {
+      return Operation.delete(id);
+    }
+    return config.patches() ? Operation.patch(id, listing) : Operation.put(listing);
+  }
+
+  private static ObjectNode listing(String id, Object value) {
+    JsonNode json =
+        value instanceof String || value instanceof byte[]
+            ? JSON.readTree(text(value, "the value"))
+            : JSON.valueToTree(value);
+    if (!(json instanceof ObjectNode listing)) {
+      throw new DataException("the value must be a JSON object, a map or a struct");
+    }
+    if (listing.hasNonNull("id") && !listing.get("id").asString("").equals(id)) {
+      throw new DataException("the value's id must agree with the key");
+    }
+    return listing.put("id", id);
+  }
+
+  /** A delete without one would, when delivered again, remove a listing that was put since. */
+  private long version(SinkRecord record, @Nullable ObjectNode listing) {
+    String name = config.versionField();
+    if (name == null) {
+      return record.originalKafkaOffset();
+    }
+    Header header = record.headers().lastWithName(name);
+    String digits = "";
+    if (listing != null && listing.hasNonNull(name)) {
+      digits = listing.get(name).asString("");
+    } else if (header != null) {
+      digits = text(header.value(), "the header " + name);
+    }
+    if (digits.isEmpty() || !digits.chars().allMatch(c -> c >= '0' && c <= '9')) {
+      throw new DataException(
+          "the field or header " + name + " must have the version, an integer from 0 up");
+    }
+    return Long.parseLong(digits);
+  }
+
+  private static String text(@Nullable Object value, String what) {
+    if (value instanceof byte[] bytes) {
+      try {
+        return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+      } catch (CharacterCodingException malformed) {
+        throw new DataException(what + " is not valid UTF-8", malformed);
+      }
+    }
+    if (value instanceof String
+        || value instanceof Long
+        || value instanceof Integer
+        || value instanceof Short
+        || value instanceof Byte) {
+      return value.toString();
+    }
+    throw new DataException(what + " must be a string or an integer");
+  }
+
+  private static final class StructSerializer extends ValueSerializer<Struct> {
+    @Override
+    public void serialize(Struct struct, JsonGenerator out, SerializationContext context) {
+      out.writeStartObject();
+      for (Field field : struct.schema().fields()) {
+        // A column that was set to null must not read as its default.
+        context.defaultSerializeProperty(field.name(), struct.getWithoutDefault(field.name()), out);
+      }
+      out.writeEndObject();
+    }
+  }
+}
