@@ -24,6 +24,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,15 +58,7 @@ class KafkaIT {
             new Testbed(directory.resolve("tessera"), partitions, 2, Testbed.limits(15, 300, 0));
         Admin admin = Admin.create(kafka.client());
         Tessera tessera = Tessera.connect(bed.addresses())) {
-      admin.createTopics(List.of(new NewTopic(TOPIC, 4, (short) 1))).all().get();
-      produce(kafka);
-      produceAndAbort(kafka);
-      kafka.awaitWorker();
-      Manual.run(
-          "kafka.md",
-          "Starting a sink",
-          directory,
-          Map.of("CONNECT", kafka.connect(), "NODES", String.join(",", bed.addresses())));
+      startSink(kafka, admin, bed, directory);
 
       // The worker dies with records that no primary has acknowledged.
       String primary = bed.primary();
@@ -89,17 +82,53 @@ class KafkaIT {
       bed.kill(primary);
       Await.until("the sink to catch up", PATIENCE, () -> isAllCommitted(admin));
 
-      try (ExportStream export = tessera.export(Query.all().fresh())) {
-        Map<String, JsonNode> found =
-            export.stream().collect(toMap(Listing::id, each -> Json.parse(each.toString())));
-        assertThat(found.keySet()).isEqualTo(expected.keySet());
-        found.forEach(
-            (id, listing) ->
-                assertThat(listing)
-                    .isEqualTo(Json.parse(expected.get(id)).asObject().put("id", id)));
-      }
-      assertThat(deadLetters(kafka)).isNotEmpty().isEqualTo(badValues);
+      assertEqualToTheTopic(tessera, kafka);
     }
+  }
+
+  /** A measurement: {@code -Drecords=3000000 -Dit.test='KafkaIT#aBacklog*'}. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  @EnabledIfSystemProperty(named = "records", matches = ".+")
+  void aBacklogIsWorkedOff(int partitions, @TempDir(cleanup = ON_SUCCESS) Path directory)
+      throws Exception {
+    try (Kafka kafka = new Kafka(directory.resolve("kafka"));
+        Testbed bed =
+            new Testbed(directory.resolve("tessera"), partitions, 1, Testbed.limits(15, 300, 0));
+        Admin admin = Admin.create(kafka.client());
+        Tessera tessera = Tessera.connect(bed.addresses())) {
+      startSink(kafka, admin, bed, directory);
+      long startNanos = System.nanoTime();
+      Await.until("the sink to catch up", Duration.ofMinutes(5), () -> isAllCommitted(admin));
+      System.out.printf(
+          "%d partitions: %.0f records/s%n",
+          partitions, RECORDS_EACH_PHASE * 1e9 / (System.nanoTime() - startNanos));
+      assertEqualToTheTopic(tessera, kafka);
+    }
+  }
+
+  private void startSink(Kafka kafka, Admin admin, Testbed bed, Path directory) throws Exception {
+    admin.createTopics(List.of(new NewTopic(TOPIC, 4, (short) 1))).all().get();
+    produce(kafka);
+    produceAndAbort(kafka);
+    kafka.awaitWorker();
+    Manual.run(
+        "kafka.md",
+        "Starting a sink",
+        directory,
+        Map.of("CONNECT", kafka.connect(), "NODES", String.join(",", bed.addresses())));
+  }
+
+  private void assertEqualToTheTopic(Tessera tessera, Kafka kafka) {
+    try (ExportStream export = tessera.export(Query.all().fresh())) {
+      Map<String, JsonNode> found =
+          export.stream().collect(toMap(Listing::id, each -> Json.parse(each.toString())));
+      assertThat(found.keySet()).isEqualTo(expected.keySet());
+      found.forEach(
+          (id, listing) ->
+              assertThat(listing).isEqualTo(Json.parse(expected.get(id)).asObject().put("id", id)));
+    }
+    assertThat(deadLetters(kafka)).isNotEmpty().isEqualTo(badValues);
   }
 
   private void produce(Kafka kafka) {
