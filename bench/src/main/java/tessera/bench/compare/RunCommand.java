@@ -36,6 +36,9 @@ public final class RunCommand implements Callable<Integer> {
   @Option(names = "--home", paramLabel = "DIR", description = "The checkout or release to start.")
   Path home = Rig.HOME;
 
+  @Option(names = "--write-anywhere", description = "Without --to: send writes to all the nodes.")
+  boolean writesAnywhere;
+
   @Option(names = "--runs")
   int rounds = 1;
 
@@ -85,7 +88,7 @@ public final class RunCommand implements Callable<Integer> {
     }
     if (node == null) {
       var tessera = rig.tessera(NAME, home, rig.javaOptions, load.catalogue());
-      Runs runs = rig.alternate(List.of(tessera), rounds, traffic.describe(), Rig.Trial.of(load));
+      Runs runs = rig.alternate(List.of(tessera), rounds, traffic.describe(), trial(load));
       return rig.report(runs, Table.brief(runs));
     }
     try (var http = new Http(rig.secrets.security())) {
@@ -96,6 +99,15 @@ public final class RunCommand implements Callable<Integer> {
         return drive(fleet, load);
       }
     }
+  }
+
+  private Rig.Trial trial(Load load) {
+    return (engine, seed, progress) ->
+        Rig.Trial.of(load)
+            .run(
+                writesAnywhere ? ((TesseraEngine) engine).writingAnywhere() : engine,
+                seed,
+                progress);
   }
 
   private int drive(Engine engine, Load load) throws IOException, InterruptedException {

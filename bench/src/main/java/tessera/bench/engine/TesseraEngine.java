@@ -13,6 +13,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import tessera.bench.http.Http;
 import tessera.bench.http.Request;
@@ -31,7 +32,8 @@ public record TesseraEngine(
     boolean hasSnapshots,
     int saturatingUpdates,
     List<Server> readers,
-    List<Place> places)
+    List<Place> places,
+    List<Server> writers)
     implements Engine {
 
   private static final int STATS_TIMEOUT_SECONDS = 5;
@@ -39,8 +41,10 @@ public record TesseraEngine(
   /** An acknowledgement waits for a flush, so several flushes' worth must be on their way. */
   private static final int SATURATING_UPDATES = 32_000;
 
-  /** With partitions each needs as many, but the primary queues hardly more than this. */
-  private static final int MOST_SATURATING_UPDATES = 96_000;
+  /** With partitions each needs as many, but the primary of a few queues hardly more than this. */
+  private static final int QUEUED_UPDATES = 96_000;
+
+  private static final int QUEUED_UPDATES_PER_PARTITION = 10_000;
 
   /** One that has no partitions. */
   public TesseraEngine(
@@ -56,7 +60,8 @@ public record TesseraEngine(
         hasSnapshots,
         saturatingUpdates,
         replicas.isEmpty() ? List.of(primary) : replicas,
-        List.of());
+        List.of(),
+        List.of(primary));
   }
 
   /** Finds all the nodes of a running cluster by asking one. */
@@ -100,9 +105,25 @@ public record TesseraEngine(
     }
     List<Place> places = nodes.stream().map(TesseraEngine::placeOf).toList();
     int holders = (int) places.stream().filter(place -> place.partition().isPresent()).count();
-    int saturating = Math.min(SATURATING_UPDATES * partitions, MOST_SATURATING_UPDATES);
+    int queued =
+        Math.clamp(
+            (long) QUEUED_UPDATES_PER_PARTITION * partitions, QUEUED_UPDATES, 4 * QUEUED_UPDATES);
+    int saturating = Math.min(SATURATING_UPDATES * partitions, queued);
     return new TesseraEngine(
-        http, all.getFirst(), replicas, true, saturating, replicas.subList(0, holders), places);
+        http,
+        all.getFirst(),
+        replicas,
+        true,
+        saturating,
+        replicas.subList(0, holders),
+        places,
+        all.subList(0, 1));
+  }
+
+  /** The same, but it sends each write to any node. */
+  public TesseraEngine writingAnywhere() {
+    return new TesseraEngine(
+        http, primary, replicas, hasSnapshots, saturatingUpdates, readers, places, servers());
   }
 
   private static boolean hasRole(JsonNode node, String role) {
@@ -152,7 +173,8 @@ public record TesseraEngine(
     } else {
       request = new Request("POST", "/v1/writes", Update.ndjson(updates), idempotencyKey);
     }
-    return http.send(primary.http(), request).thenApply(TesseraEngine::ack);
+    Server writer = writers.get(ThreadLocalRandom.current().nextInt(writers.size()));
+    return http.send(writer.http(), request).thenApply(TesseraEngine::ack);
   }
 
   @Override

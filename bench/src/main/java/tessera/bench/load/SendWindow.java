@@ -12,7 +12,7 @@ public final class SendWindow {
   private static final double GROWTH_PER_SUCCESS = 0.125;
   private static final double KEPT_AT_FAILURE = 0.7;
 
-  private final int most;
+  private double most;
   private double size;
   private int inFlight;
   private long shrinks;
@@ -34,6 +34,11 @@ public final class SendWindow {
     }
   }
 
+  /** From the next answer on, it is no larger than this. */
+  public synchronized void limitTo(double requests) {
+    most = Math.max(1, requests);
+  }
+
   public synchronized int size() {
     return (int) size;
   }
@@ -43,6 +48,7 @@ public final class SendWindow {
       wait();
     }
     inFlight++;
+    wakeNextIfRoom();
     return shrinks;
   }
 
@@ -55,6 +61,12 @@ public final class SendWindow {
       shrinks++;
       size = Math.min(most, Math.max(LEAST, size * KEPT_AT_FAILURE));
     }
-    notifyAll();
+    wakeNextIfRoom();
+  }
+
+  private void wakeNextIfRoom() {
+    if (inFlight < size()) {
+      notify();
+    }
   }
 }

@@ -5,8 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
+import tessera.bench.engine.Engine.Ack;
 import tessera.bench.engine.Update;
 import tessera.bench.load.Arrivals;
 import tessera.bench.load.Flow;
@@ -17,10 +18,12 @@ final class Loader {
   static final int BATCH_SIZE = 1_000;
 
   private static final int RETRY_MILLIS = 50;
+  private static final int LEAD_PER_PLACE = 8;
   private static final int MAX_TRIES = 1_200;
   private static final long REPORT_NANOS = SECONDS.toNanos(20);
 
-  private final Predicate<Batch> trySave;
+  private final Function<Batch, Ack> trySave;
+  private final int drivers;
   private final Consumer<String> progress;
   private final int mostBatches;
   private final SendWindow window;
@@ -34,9 +37,14 @@ final class Loader {
   private long failures;
   private long waitedNanos;
 
-  /** {@code trySave} blocks until it knows whether the batch was saved. */
-  Loader(Predicate<Batch> trySave, int mostUpdatesInFlight, Consumer<String> progress) {
+  /** So many {@code drivers} load at once, and share the updates in flight. */
+  Loader(
+      Function<Batch, Ack> trySave,
+      int mostUpdatesInFlight,
+      int drivers,
+      Consumer<String> progress) {
     this.trySave = trySave;
+    this.drivers = drivers;
     this.progress = progress;
     mostBatches = Math.ceilDiv(mostUpdatesInFlight, BATCH_SIZE);
     window = new SendWindow(mostBatches);
@@ -69,13 +77,25 @@ final class Loader {
 
   private boolean tryAndCount(Batch batch) {
     long sentNanos = System.nanoTime();
-    boolean isSaved = trySave.test(batch);
+    Ack ack = trySave.apply(batch);
+    boolean isSaved = ack.saved();
     count(isSaved ? batch.updates().size() : 0, sentNanos);
-    if (!isSaved) {
+    if (isSaved && drivers > 1) {
+      keepLevel(ack.seq());
+    } else if (!isSaved) {
       // It keeps its place meanwhile, or the next batch would be refused at once.
       LockSupport.parkNanos(MILLISECONDS.toNanos(RETRY_MILLIS));
     }
     return isSaved;
+  }
+
+  /**
+   * Seqs count the batches of all the drivers. One that is ahead of the mean leaves room to those
+   * that are behind, so that the last does not end alone with a part of the window.
+   */
+  private synchronized void keepLevel(long seq) {
+    double leadBatches = (double) saved / BATCH_SIZE - (double) seq / drivers;
+    window.limitTo((double) mostBatches / drivers - leadBatches / LEAD_PER_PLACE);
   }
 
   private synchronized void count(int savedUpdates, long sentNanos) {

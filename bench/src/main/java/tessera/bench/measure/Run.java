@@ -310,9 +310,7 @@ public final class Run {
   /** One of so many drivers that write at once. */
   private Loader loader(int drivers) {
     return new Loader(
-        batch -> sample.write(batch).join().saved(),
-        engine.saturatingUpdates() / drivers,
-        progress);
+        batch -> sample.write(batch).join(), engine.saturatingUpdates(), drivers, progress);
   }
 
   private Ack save(Update update, String key) {

@@ -21,10 +21,10 @@ public final class SlowSteps {
   private final String kind;
   private final Duration slow;
   private final LongSupplier nanos;
+  private final Map<String, Long> totalNanosByStage = new LinkedHashMap<>();
   private long sinceNanos;
   private int count;
   private int slowCount;
-  private long totalNanos;
   private @Nullable Step slowest;
 
   /** {@code kind} is a plural. */
@@ -41,7 +41,7 @@ public final class SlowSteps {
 
   private void add(Step step) {
     count++;
-    totalNanos += step.tookNanos();
+    step.nanosByStage.forEach((stage, took) -> totalNanosByStage.merge(stage, took, Long::sum));
     if (step.tookNanos() > slow.toNanos()) {
       slowCount++;
       slowest = slowest != null && slowest.tookNanos() > step.tookNanos() ? slowest : step;
@@ -55,18 +55,26 @@ public final class SlowSteps {
   private void report() {
     if (slowest != null) {
       LOG.info(
-          "{} of {} {} took over {} ms. The mean was {} ms, and the slowest {}",
+          "{} of {} {} took over {} ms. The mean was {}, and the slowest {}",
           slowCount,
           count,
           kind,
           slow.toMillis(),
-          totalNanos / count / 1_000_000,
-          slowest.describe());
+          describe(totalNanosByStage, count),
+          describe(slowest.nanosByStage, 1) + slowest.remark);
     }
     count = 0;
     slowCount = 0;
-    totalNanos = 0;
+    totalNanosByStage.clear();
     slowest = null;
+  }
+
+  private static String describe(Map<String, Long> nanosByStage, int steps) {
+    double divisor = 1e6 * steps;
+    long allNanos = nanosByStage.values().stream().mapToLong(Long::longValue).sum();
+    return nanosByStage.entrySet().stream()
+        .map(stage -> stage.getKey() + " " + Math.round(stage.getValue() / divisor))
+        .collect(joining(", ", Math.round(allNanos / divisor) + " (", ")"));
   }
 
   /** One that never ends is not counted. */
@@ -74,6 +82,12 @@ public final class SlowSteps {
     private final Map<String, Long> nanosByStage = new LinkedHashMap<>();
     private final long startNanos = nanos.getAsLong();
     private long lastNanos = startNanos;
+    private String remark = "";
+
+    /** What to add if it is the slowest. */
+    public void remark(String text) {
+      remark = "; " + text;
+    }
 
     /** The time since the last call was spent on this. */
     public void passed(String stage) {
@@ -89,12 +103,6 @@ public final class SlowSteps {
 
     private long tookNanos() {
       return lastNanos - startNanos;
-    }
-
-    private String describe() {
-      return nanosByStage.entrySet().stream()
-          .map(stage -> stage.getKey() + " " + stage.getValue() / 1_000_000)
-          .collect(joining(", ", tookNanos() / 1_000_000 + " (", ")"));
     }
   }
 }

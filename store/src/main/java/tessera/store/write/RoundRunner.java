@@ -312,8 +312,10 @@ final class RoundRunner implements BatchLogger {
     }
 
     private void decide(Attempt latest) {
-      timing.passed(
-          lastAwaited < 0 ? "votes" : "votes, of which partition " + lastAwaited + "'s was last,");
+      timing.passed("voting");
+      if (lastAwaited >= 0) {
+        timing.remark("partition " + lastAwaited + " voted last");
+      }
       long seq = tail.staged().seq();
       SortedMap<IdempotencyKey, Receipt> remembered = new TreeMap<>();
       List<Runnable> replies = new ArrayList<>();
