@@ -3,6 +3,8 @@ package tessera.client;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -130,6 +132,41 @@ public final class Query {
                 .createObjectNode()
                 .put("points", points)
                 .set("filter", Reply.JSON.valueToTree(filter))));
+  }
+
+  /**
+   * Adds a share of the points to a listing's score, by how far its number or time has come from
+   * one value to another.
+   */
+  public Query ramp(String field, Object from, Object to, int points) {
+    return withMore(
+        "boosts",
+        List.of(new TreeMap<>(Map.of("field", field, "from", from, "to", to, "points", points))));
+  }
+
+  /**
+   * Has {@link #byRelevance} also score the first matches in an order such as {@code created:desc}.
+   */
+  public Query candidates(String sort, int limit) {
+    return withMore(
+        "candidates", List.of(Reply.JSON.createObjectNode().put("sort", sort).put("limit", limit)));
+  }
+
+  /**
+   * Counts the listings with these ids as matches if they pass the filters, and adds to their
+   * scores.
+   */
+  public Query also(Map<String, Integer> pointsById) {
+    return withMore(
+        "also",
+        pointsById.entrySet().stream()
+            .map(
+                each ->
+                    Reply.JSON
+                        .createObjectNode()
+                        .put("id", each.getKey())
+                        .put("points", each.getValue()))
+            .toList());
   }
 
   /** Sets what one part of the score, such as {@code rank}, is multiplied by. */

@@ -41,6 +41,7 @@ paths:
         - {name: typos, in: query, schema: {type: boolean}}
         - {name: match, in: query, schema: {type: string, enum: [all, most]}}
         - {name: synonyms, in: query, schema: {type: boolean}}
+        - {name: scope, in: query, description: As JSON., schema: {type: string}}
         - {name: filter, in: query, description: As JSON., schema: {type: string}}
         - {name: exclude, in: query, description: As JSON., schema: {type: string}}
         - {name: sort, in: query, description: One key or several with commas between them., schema: {type: string}}
@@ -49,6 +50,8 @@ paths:
         - {name: window, in: query, schema: {type: integer, minimum: 1, maximum: 1000}}
         - {name: weights, in: query, description: As JSON., schema: {type: string}}
         - {name: boosts, in: query, description: As JSON., schema: {type: string}}
+        - {name: candidates, in: query, description: As JSON., schema: {type: string}}
+        - {name: also, in: query, description: As JSON., schema: {type: string}}
         - {name: scores, in: query, schema: {type: boolean}}
         - {name: pinned, in: query, explode: false, schema: {type: array, items: {type: string}}}
         - {name: highlight, in: query, explode: false, schema: {type: array, items: {type: string}}}
@@ -927,6 +930,8 @@ components:
             properties:
               all: {type: array, items: {$ref: "#/components/schemas/Condition"}}
           - {type: object, required: [exists], properties: {exists: {type: boolean}}}
+          - {type: object, required: [words], properties: {words: {type: string, maxLength: 200}}}
+          - {type: object, required: [phrase], properties: {phrase: {type: string, maxLength: 200}}}
     Selection:
       type: object
       description: What a search and an export have in common.
@@ -941,6 +946,9 @@ components:
             With `most`, words are given up until ten listings have the rest. Filters apply after
             that, so they never add a match.
         synonyms: {type: boolean, description: "Use the cluster's synonyms. Default: true."}
+        scope:
+          $ref: "#/components/schemas/Conditions"
+          description: The answer is what it would be if there were only the listings that pass this.
         filter: {$ref: "#/components/schemas/Conditions"}
         exclude: {$ref: "#/components/schemas/Conditions"}
         fields: {$ref: "#/components/schemas/FieldNames"}
@@ -985,7 +993,7 @@ components:
               enum: [shopper]
               description: >-
                 Stands for `"match": "most", "typos": true, "sort": "relevance"`. A member that is given
-                overrides it.
+                overrides it. `q` may then have `"a phrase"` and `-unwanted` words.
             sort:
               description: >-
                 `best_match`, which is the default, `relevance`, `FIELD:asc` or `FIELD:desc`. In a list, each
@@ -1000,6 +1008,26 @@ components:
               description: "How many matches `relevance` scores. Default: 100, or 300 if any lacks a word."
             weights: {$ref: "#/components/schemas/Weights"}
             boosts: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Boost"}}
+            candidates:
+              type: array
+              maxItems: 4
+              description: Further matches that `relevance` scores. The limits may add up to 1,000.
+              items:
+                type: object
+                properties:
+                  sort: {oneOf: [{type: string}, {type: array, items: {type: string}}]}
+                  filter: {$ref: "#/components/schemas/Conditions"}
+                  limit: {type: integer, minimum: 1, maximum: 1000, description: "Default: 100."}
+            also:
+              type: array
+              maxItems: 1000
+              description: Listings that match if they pass the filters, whatever their words are.
+              items:
+                type: object
+                required: [id]
+                properties:
+                  id: {type: [string, integer]}
+                  points: {type: integer, minimum: -1000, maximum: 1000}
             scores: {type: boolean, description: "With `relevance`, give each hit's score and its parts."}
             pinned:
               $ref: "#/components/schemas/Ids"
@@ -1040,8 +1068,12 @@ components:
         rank: {$ref: "#/components/schemas/Weight"}
     Boost:
       type: object
-      required: [filter, points]
+      description: It has `filter`, or is a ramp with `field`, `from` and `to`.
+      required: [points]
       properties:
+        field: {type: string}
+        from: {$ref: "#/components/schemas/Value"}
+        to: {$ref: "#/components/schemas/Value"}
         filter: {$ref: "#/components/schemas/Conditions"}
         points: {type: integer, minimum: -1000, maximum: 1000}
     Score:
@@ -1057,7 +1089,7 @@ components:
         adjacent: {type: number}
         title_share: {type: number}
         rank: {type: number}
-        boosts: {type: integer}
+        boosts: {type: number}
     Highlight:
       type: object
       description: For each field asked for, its values as escaped HTML, with the words in `<mark>`.

@@ -118,7 +118,7 @@ public final class Arguments {
         yield text.isEmpty() ? nodes.nullNode() : namesIn(text);
       }
       case "fields", "highlight" -> text.isEmpty() ? nodes.nullNode() : namesIn(text);
-      case "scope", "filter", "exclude", "part", "weights", "boosts" ->
+      case "scope", "filter", "exclude", "part", "weights", "boosts", "candidates", "also" ->
           text.isBlank() ? nodes.nullNode() : parse(name, text.getBytes(UTF_8));
       case "at",
           "wait_ms",

@@ -14,6 +14,9 @@ record Nearness(
     boolean guessed) {
   static final Nearness PERFECT = new Nearness(0, false, 0, 0, false, false, false);
 
+  /** That of a listing that matches only because {@code also} names it. */
+  static final Nearness NAMED = new Nearness(Integer.MAX_VALUE, false, 0, 0, false, false, false);
+
   static final Comparator<Nearness> BEST_FIRST =
       Comparator.comparingInt(Nearness::wordsLacked)
           .thenComparing(Nearness::typo)
@@ -52,6 +55,10 @@ record Nearness(
         held.size() == words.size()
             && held.stream()
                 .anyMatch(word -> !word.isExactlyIn(searched) && word.isGuessedIn(searched)));
+  }
+
+  boolean fellBack() {
+    return wordsLacked > 0 && !equals(NAMED);
   }
 
   boolean isExact() {

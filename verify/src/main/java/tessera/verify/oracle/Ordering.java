@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
@@ -28,7 +29,7 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
                 Comparator.nullsLast(
                     Comparator.comparing(
                         (JsonNode score) -> score.get("score").decimalValue().negate())))
-            .thenComparing(Placed::match, bySort());
+            .thenComparing(Placed::match, bySort(request));
     return Comparator.comparingInt(Placed::pin)
         .thenComparing(
             (a, b) ->
@@ -42,10 +43,10 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
     return distinct(withPins(scored(matches)));
   }
 
-  private Comparator<Match> bySort() {
-    List<String> keys = Json.values(request.path("sort")).stream().map(JsonNode::asString).toList();
+  private Comparator<Match> bySort(JsonNode sorted) {
+    List<String> keys = Json.values(sorted.path("sort")).stream().map(JsonNode::asString).toList();
     Comparator<Match> order = (_, _) -> 0;
-    for (String key : request.has("sort") ? keys : List.of("best_match")) {
+    for (String key : sorted.has("sort") ? keys : List.of("best_match")) {
       order = order.thenComparing(by(key));
     }
     return order.thenComparing(Match.RANK_ORDER);
@@ -55,10 +56,21 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
     if (!Scoring.isAskedFor(request)) {
       return matches.stream().map(Placed::new).toList();
     }
-    boolean fellBack = matches.stream().anyMatch(match -> match.nearness().wordsLacked() > 0);
-    List<Match> window =
-        Search.first(Scoring.window(request, fellBack), bySort(), matches.stream());
-    Set<Match> inWindow = Set.copyOf(window);
+    boolean fellBack = matches.stream().anyMatch(match -> match.nearness().fellBack());
+    Set<Match> inWindow =
+        new HashSet<>(
+            Search.first(Scoring.window(request, fellBack), bySort(request), matches.stream()));
+    for (JsonNode list : request.path("candidates")) {
+      Predicate<Item> passes = new Filters(schema).of(list.path("filter"));
+      inWindow.addAll(
+          Search.first(
+              list.path("limit").asInt(100),
+              bySort(list),
+              matches.stream().filter(match -> passes.test(match.item()))));
+    }
+    Set<String> named = Set.copyOf(request.path("also").findValuesAsString("id"));
+    matches.stream().filter(match -> named.contains(match.item().id())).forEach(inWindow::add);
+    List<Match> window = List.copyOf(inWindow);
     boolean hasGuess = window.stream().anyMatch(match -> match.nearness().guessed());
     Scoring scoring = new Scoring(request, schema);
     return matches.stream()

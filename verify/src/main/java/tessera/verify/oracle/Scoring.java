@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
@@ -66,7 +67,7 @@ final class Scoring {
   ObjectNode score(Match match, List<Match> window) {
     ObjectNode parts = Json.object();
     DEFAULT_WEIGHTS.keySet().forEach(name -> parts.put(name, BigDecimal.ZERO));
-    if (wordCount > 0) {
+    if (wordCount > 0 && !match.nearness().equals(Nearness.NAMED)) {
       addNearness(match.nearness(), parts);
     }
     if (!words.isEmpty()) {
@@ -77,17 +78,49 @@ final class Scoring {
     long lesser = window.stream().filter(other -> rankOf(other).compareTo(rank) < 0).count();
     parts.put("rank", share(lesser, window.size() - 1L));
 
-    int boosts = 0;
+    BigDecimal boosts =
+        request
+            .path("also")
+            .valueStream()
+            .filter(entry -> entry.path("id").asString().equals(match.item().id()))
+            .map(entry -> entry.path("points").decimalValue(BigDecimal.ZERO))
+            .findFirst()
+            .orElse(BigDecimal.ZERO);
     for (JsonNode boost : request.path("boosts")) {
-      boolean holds = new Filters(schema).of(boost.path("filter")).test(match.item());
-      boosts += holds ? boost.path("points").intValue() : 0;
+      boosts =
+          boosts.add(earned(boost, match.item()).multiply(boost.path("points").decimalValue()));
     }
-    BigDecimal total = BigDecimal.valueOf(boosts);
+    BigDecimal total = boosts;
     for (Map.Entry<String, Integer> usual : DEFAULT_WEIGHTS.entrySet()) {
       int weight = request.path("weights").path(usual.getKey()).asInt(usual.getValue());
       total = total.add(parts.get(usual.getKey()).decimalValue().multiply(new BigDecimal(weight)));
     }
     return parts.put("boosts", boosts).put("score", total);
+  }
+
+  /** A listing's share of a boost's points. */
+  private BigDecimal earned(JsonNode boost, Item item) {
+    if (!boost.has("field")) {
+      return new Filters(schema).of(boost.path("filter")).test(item)
+          ? BigDecimal.ONE
+          : BigDecimal.ZERO;
+    }
+    Field field = schema.field(boost.path("field").stringValue()).orElseThrow();
+    BigDecimal value = item.number(field);
+    if (value == null) {
+      return BigDecimal.ZERO;
+    }
+    UnaryOperator<BigDecimal> written =
+        number ->
+            field.type() == FieldType.NUMBER ? BigDecimal.valueOf(number.doubleValue()) : number;
+    BigDecimal from = written.apply(Vocabulary.number(field, boost.path("from")));
+    BigDecimal to = written.apply(Vocabulary.number(field, boost.path("to")));
+    return written
+        .apply(value)
+        .subtract(from)
+        .divide(to.subtract(from), 3, RoundingMode.DOWN)
+        .max(BigDecimal.ZERO)
+        .min(BigDecimal.ONE);
   }
 
   private BigDecimal rankOf(Match match) {

@@ -78,8 +78,7 @@ record Search(
   private ObjectNode counts(List<Match> matches) {
     ObjectNode answer = Json.object().set("total", total(matches));
     if (request.path("match").asString("all").equals("most")) {
-      answer.put(
-          "fallback", matches.stream().anyMatch(match -> match.nearness().wordsLacked() > 0));
+      answer.put("fallback", matches.stream().anyMatch(match -> match.nearness().fellBack()));
     }
     if (request.has("explain")) {
       ArrayNode all = answer.putArray("explanations");

@@ -23,6 +23,8 @@ final class Selection {
 
   private final Vocabulary vocabulary;
   private final Listings listings;
+  private final Set<String> named;
+  private final boolean isWordless;
   private final List<Field> searchedFields;
   private final List<Field> headlineFields;
   private final Wording wording;
@@ -80,10 +82,8 @@ final class Selection {
     analysis = schema.analysis();
     candidates =
         Math.max(ENOUGH_MATCHES, Scoring.isAskedFor(request) ? Scoring.window(request, true) : 0);
-    if (words.isEmpty() && !query.isBlank()) {
-      conditions.add(_ -> false);
-      required.add(List.of());
-    }
+    isWordless = words.isEmpty() && !query.isBlank();
+    named = Set.copyOf(request.path("also").findValuesAsString("id"));
 
     Filters filters = new Filters(schema);
     for (Map.Entry<String, JsonNode> entry : request.path("filter").properties()) {
@@ -142,6 +142,20 @@ final class Selection {
 
   /** In no set order. */
   List<Match> matches() {
+    List<Match> matches = new ArrayList<>(isWordless ? List.of() : byWords());
+    if (!named.isEmpty()) {
+      Set<String> others = new HashSet<>(named);
+      matches.forEach(match -> others.remove(match.item().id()));
+      List<Term> ids = others.stream().flatMap(id -> listings.termOfId(id).stream()).toList();
+      listings
+          .holding(List.of(ids), List.of(), 0)
+          .filter(item -> others.contains(item.id()) && holdsForAll(item))
+          .forEach(item -> matches.add(new Match(item, Nearness.NAMED)));
+    }
+    return matches;
+  }
+
+  private List<Match> byWords() {
     int mayLack = most ? asTyped.get().wordsGivenUp() : 0;
     return listings
         .holding(required, Wanted.cluesOfEach(words), mayLack)

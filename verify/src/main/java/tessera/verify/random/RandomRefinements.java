@@ -27,11 +27,25 @@ public final class RandomRefinements {
   /** The body of a search for a first page. */
   public ObjectNode search() {
     ObjectNode search = narrow(requests.page());
+    if (values.oneIn(5)) {
+      search.put("sort", "relevance").put("window", 1 + random.nextInt(20)).put("scores", true);
+    }
     if (values.oneIn(4)) {
       addOperators(search);
     }
     for (JsonNode boost : search.path("boosts")) {
       boost.asObject().set("filter", filter());
+    }
+    if (search.path("sort").asString(search.has("preset") ? "relevance" : "").equals("relevance")
+        && !search.path("sort").isArray()) {
+      addRanking(search);
+    }
+    for (int i = values.oneIn(3) ? random.nextInt(values.oneIn(8) ? 1_001 : 30) : 0; i > 0; i--) {
+      search
+          .withArrayProperty("also")
+          .addObject()
+          .put("points", random.nextInt(-20, 200))
+          .set("id", values.idValue());
     }
     return search;
   }
@@ -90,5 +104,31 @@ public final class RandomRefinements {
       q = values.oneIn(2) ? operator + " " + q : q + " " + operator;
     }
     search.put("preset", "shopper").put("q", q);
+  }
+
+  private void addRanking(ObjectNode search) {
+    for (int i = random.nextInt(3); i > 0; i--) {
+      String field = values.pick(Values.NUMERIC_FIELDS);
+      // No listing has this value, so the two ends differ.
+      JsonNode other = Json.parse(field.equals("created") ? "\"2030-01-01T00:00:00Z\"" : "57");
+      boolean rises = values.oneIn(2);
+      ObjectNode ramp = search.withArrayProperty("boosts").addObject().put("field", field);
+      ramp.put("points", random.nextInt(-100, 300))
+          .set(rises ? "from" : "to", values.number(field))
+          .set(rises ? "to" : "from", other);
+    }
+    for (int i = random.nextInt(3); i > 0; i--) {
+      ObjectNode list = search.withArrayProperty("candidates").addObject();
+      JsonNode sort = requests.page().path("sort");
+      if (!sort.isMissingNode() && !sort.toString().contains("relevance")) {
+        list.set("sort", sort);
+      }
+      if (values.oneIn(3)) {
+        list.set("filter", filter());
+      }
+      if (!values.oneIn(4)) {
+        list.put("limit", 1 + random.nextInt(12));
+      }
+    }
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.search.plan.DocBatch;
@@ -50,6 +51,11 @@ public final class MatchTiers {
   private @Nullable List<Near> near;
   private boolean fellBack;
 
+  /** Shared by the matches under other filters. Null if the query names no further listing. */
+  private @Nullable AlsoMatches named;
+
+  private @Nullable List<Matches> also;
+
   /** There are at least so many exact matches. */
   private long exactCount;
 
@@ -75,7 +81,11 @@ public final class MatchTiers {
       DocBatch batch,
       SearchContext context) {
     QueryExpansion expansion = new QueryExpansion(view, query, ofCursor, census, batch, context);
-    return new MatchTiers(view, query, expansion, batch, context);
+    MatchTiers tiers = new MatchTiers(view, query, expansion, batch, context);
+    if (query.also().isPresent()) {
+      tiers.named = new AlsoMatches(view, query.also().get(), batch, context);
+    }
+    return tiers;
   }
 
   private MatchTiers(
@@ -110,6 +120,7 @@ public final class MatchTiers {
   public MatchTiers under(Query other) {
     MatchTiers under = new MatchTiers(view, other, queryExpansion, batch, context);
     under.requested = view.countsWithinFilters() ? under : requested;
+    under.named = named;
     return under;
   }
 
@@ -122,7 +133,7 @@ public final class MatchTiers {
 
   /** Whether the matches are just those of {@link Planner#plans}. */
   public boolean isLiteral() {
-    return queryExpansion.isLiteral() && near().isEmpty();
+    return named == null && queryExpansion.isLiteral() && near().isEmpty();
   }
 
   public List<Matches> exact() {
@@ -145,7 +156,21 @@ public final class MatchTiers {
     return near;
   }
 
+  /** Those that match only because the query names them. */
+  public List<Matches> also() {
+    if (also == null) {
+      also = named == null ? List.of() : named.beyond(byWords(), query);
+    }
+    return also;
+  }
+
   public List<Matches> all() {
+    return also().isEmpty()
+        ? byWords()
+        : Stream.concat(byWords().stream(), also().stream()).toList();
+  }
+
+  private List<Matches> byWords() {
     if (near().isEmpty()) {
       return exact();
     }
@@ -156,6 +181,11 @@ public final class MatchTiers {
 
   /** The number of matches, or any number past the budget if there are more than that. */
   public long count(long budget) {
+    long count = countByWords(budget);
+    return count > budget ? count : count + count(also(), budget - count);
+  }
+
+  private long countByWords(long budget) {
     long count = count(exact, budget);
     exactCount = Math.max(exactCount, count);
     if (count > budget || near().isEmpty()) {

@@ -42,6 +42,7 @@ final class MergedHits implements HitSource<RemoteHit> {
     final ArrayList<RemoteHit> hits = new ArrayList<>();
 
     final SortedMap<Integer, RemoteHit> pinned = new TreeMap<>();
+    List<RemoteCandidate> candidates = List.of();
     boolean mayHaveMore;
     boolean fellBack;
     SearchAsk.Hits ask = SearchAsk.Hits.NONE;
@@ -88,6 +89,7 @@ final class MergedHits implements HitSource<RemoteHit> {
       lane.pinned.put(
           reply.smallCount(pinCount - 1), RemoteHit.read(reply, request, false, partition));
     }
+    lane.candidates = RemoteCandidate.readAll(reply, request, partition);
   }
 
   /** What a partition must send before the call that threw {@link NeedsMore} can go further. */
@@ -141,6 +143,12 @@ final class MergedHits implements HitSource<RemoteHit> {
   @Override
   public List<BytesRef> valuesOf(List<SortedHit<RemoteHit>> hits, int index) {
     return hits.get(index).hit().values();
+  }
+
+  @Override
+  public List<SortedHit<RemoteHit>> candidates() {
+    return RemoteCandidate.merge(
+        Arrays.stream(lanes).flatMap(lane -> lane.candidates.stream()).toList(), request);
   }
 
   private void moveTo(@Nullable SearchAfter after) {

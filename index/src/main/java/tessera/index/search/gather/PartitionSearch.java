@@ -73,6 +73,7 @@ final class PartitionSearch {
     if (ask.isOpening()) {
       out.flag(source.fellBack());
       writePinned(out);
+      RemoteCandidate.writeAll(source, request, out);
       search.reasons().forEach(reasons -> out.optional(reasons, out::bytes));
     }
     if (ask.wantsSynonyms()) {

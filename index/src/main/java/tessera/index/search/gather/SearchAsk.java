@@ -7,6 +7,8 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.facet.FacetPart;
 import tessera.index.search.page.SkippedValues;
+import tessera.index.search.request.Also;
+import tessera.index.search.request.Candidates;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
 
@@ -39,8 +41,9 @@ record SearchAsk(
     static final Hits NONE = new Hits(0, null, SkippedValues.NONE, false, 0);
   }
 
-  /** With room for the pinned listings, which a page may have to pass over. */
-  private static final int MAX_HITS = SearchRequest.MAX_HITS + 200;
+  /** With room for the pinned listings and the candidates, which a page may have to pass over. */
+  private static final int MAX_HITS =
+      SearchRequest.MAX_HITS + 200 + Candidates.MAX_HITS + Also.MAX_IDS;
 
   boolean isEmpty() {
     return counts.isEmpty() && hits.count == 0 && fetched.isEmpty();

@@ -2,12 +2,14 @@ package tessera.index.search.page;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.search.collect.GradedPage;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.RankOrder;
 import tessera.index.search.collect.RankedPage;
+import tessera.index.search.fuzzy.AlsoMatches;
 import tessera.index.search.fuzzy.MatchTiers;
 import tessera.index.search.fuzzy.WholeMatches;
 import tessera.index.search.plan.DocBatch;
@@ -44,10 +46,27 @@ public final class Collectors {
           new SortedPage(byValue, count, batch, values, context)
               .collect(tiers.all(), matches.query(), after);
       case Order.BestMatch _ when !matches.query().words().isEmpty() ->
-          bestMatches(count, tiers, after, needsKeys);
+          bestMatchesAndAlso(count, tiers, after, needsKeys);
       case Order.BestMatch _, Order.ByRank _ ->
           new RankedPage(ranked, tiers.all(), count, batch).inOneTier(after);
     };
+  }
+
+  private List<Hit> bestMatchesAndAlso(
+      int count, MatchTiers tiers, @Nullable SearchAfter after, boolean needsKeys) {
+    if (after != null && after.key() == AlsoMatches.KEY) {
+      return also(count, tiers, after).toList();
+    }
+    List<Hit> hits = bestMatches(count, tiers, after, needsKeys);
+    return hits.size() == count || tiers.also().isEmpty()
+        ? hits
+        : Stream.concat(hits.stream(), also(count - hits.size(), tiers, null)).toList();
+  }
+
+  private Stream<Hit> also(int count, MatchTiers tiers, @Nullable SearchAfter after) {
+    return new RankedPage(ranked, tiers.also(), count, batch)
+        .inOneTier(after).stream()
+            .map(hit -> new Hit(AlsoMatches.KEY, false, hit.live(), hit.doc()));
   }
 
   private List<Hit> bestMatches(

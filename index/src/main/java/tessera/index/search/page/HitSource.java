@@ -14,6 +14,11 @@ public interface HitSource<H extends Ranked> extends HitSequence<H> {
   /** The pinned listings that pass the filters, by their places in the request. */
   SortedMap<Integer, H> pinned();
 
+  /**
+   * The matches of all the {@code candidates} of relevance, in any order and perhaps with repeats.
+   */
+  List<SortedHit<H>> candidates();
+
   /** Whether some match lacks a word. */
   boolean fellBack();
 

@@ -1,5 +1,6 @@
 package tessera.index.search.page;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -10,10 +11,13 @@ import tessera.index.search.fuzzy.MatchTiers;
 import tessera.index.search.plan.ListingMatcher;
 import tessera.index.search.relevance.Score;
 import tessera.index.search.relevance.Scorer;
+import tessera.index.search.request.Candidates;
+import tessera.index.search.request.Condition;
 import tessera.index.search.request.Order;
 import tessera.index.search.request.PinnedIds;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
+import tessera.index.search.request.SortKey;
 import tessera.index.segment.IdFinder;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
@@ -92,6 +96,41 @@ public final class IndexHits implements HitSource<Hit> {
   public List<BytesRef> valuesOf(List<SortedHit<Hit>> hits, int index) {
     reader = reader == null ? new ValueReader(request.distinct.orElseThrow()) : reader;
     return reader.valuesOf(hits, index);
+  }
+
+  @Override
+  public List<SortedHit<Hit>> candidates() {
+    List<SortedHit<Hit>> all = new ArrayList<>();
+    for (Candidates list : request.relevance.orElseThrow().candidates) {
+      all.addAll(withOwnKeys(list, firstOf(list)));
+    }
+    return all;
+  }
+
+  /** In the list's order, and with its keys. */
+  public List<SortedHit<Hit>> firstOf(Candidates list) {
+    MatchSet some =
+        list.filter().equals(new Condition.All(List.of())) ? matches : matches.and(list.filter());
+    return sort(list.sort(), false).first(list.limit(), some, null);
+  }
+
+  /** What {@link #firstOf} gave, with the keys of the request's {@code sort} instead. */
+  public List<SortedHit<Hit>> withOwnKeys(Candidates list, List<SortedHit<Hit>> first) {
+    if (list.sort().equals(request.sort)) {
+      return first;
+    }
+    List<Hit> hits = first.stream().map(SortedHit::hit).toList();
+    List<List<SortKey>> keys = sort.keysOf(hits, matches);
+    List<SortedHit<Hit>> keyed = new ArrayList<>(hits.size());
+    for (int i = 0; i < hits.size(); i++) {
+      // A score reads from the hit itself how well it matches.
+      SortKey key = keys.get(i).getFirst();
+      keyed.add(
+          new SortedHit<>(
+              keys.get(i),
+              new Hit(key.value(), key.lowerTier(), hits.get(i).live(), hits.get(i).doc())));
+    }
+    return keyed;
   }
 
   private Sort sort(List<Order> keys, boolean isWhole) {

@@ -3,7 +3,12 @@ package tessera.index.search.page;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.collect.Ranked;
 import tessera.index.search.relevance.Score;
@@ -13,9 +18,9 @@ import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SortKey;
 
 /**
- * A window of the first hits of {@code best_match} in order of score, and then the rest as they
- * were. Every page works out the same window, whatever its size and place, so each match is on
- * exactly one side of the window's edge.
+ * A window of the first hits of {@code best_match}, with any further candidates, in order of score,
+ * and then the rest as they were. Every page works out the same window, whatever its size and
+ * place, so each match is on exactly one side of the window's edge.
  */
 final class RerankedSequence<H extends Ranked> implements HitSequence<H> {
   private final HitSource<H> source;
@@ -23,6 +28,9 @@ final class RerankedSequence<H extends Ranked> implements HitSequence<H> {
   // Of the window, in the source's order.
   private final List<H> hits = new ArrayList<>();
   private List<Score> scores = List.of();
+
+  /** The ids of the candidates that lie beyond the edge. */
+  private final Set<BytesRef> raised = new HashSet<>();
 
   private @Nullable List<SortedHit<H>> window;
 
@@ -42,8 +50,10 @@ final class RerankedSequence<H extends Ranked> implements HitSequence<H> {
     if (page.size() < count && edge != null) {
       SearchAfter resumed = SearchAfter.among(SortKey.LAST, after);
       SearchAfter from = resumed != null && resumed.compareTo(edge) > 0 ? resumed : edge;
-      for (SortedHit<H> entry : source.first(count - page.size(), skipped, from)) {
-        page.add(entry.under(SortKey.LAST));
+      for (SortedHit<H> entry : source.first(count - page.size() + raised.size(), skipped, from)) {
+        if (page.size() < count && (raised.isEmpty() || !raised.contains(entry.hit().id()))) {
+          page.add(entry.under(SortKey.LAST));
+        }
       }
     }
     return page;
@@ -62,8 +72,10 @@ final class RerankedSequence<H extends Ranked> implements HitSequence<H> {
 
   private List<SortedHit<H>> rerank() {
     int size = relevance.window(source.fellBack());
-    List<SortedHit<H>> best = source.first(size, SkippedValues.NONE, null);
-    edge = best.size() < size ? null : best.getLast().place();
+    List<SortedHit<H>> first = source.first(size, SkippedValues.NONE, null);
+    edge = first.size() < size ? null : first.getLast().place();
+    List<SortedHit<H>> best =
+        edge == null || relevance.candidates.isEmpty() ? first : withCandidates(first, edge);
     for (int i = 0; i < best.size(); i++) {
       hits.add(best.get(i).hit());
     }
@@ -87,5 +99,19 @@ final class RerankedSequence<H extends Ranked> implements HitSequence<H> {
         return keys.length;
       }
     };
+  }
+
+  private List<SortedHit<H>> withCandidates(List<SortedHit<H>> first, SearchAfter last) {
+    NavigableMap<SearchAfter, SortedHit<H>> byPlace = new TreeMap<>();
+    source.candidates().forEach(entry -> byPlace.put(entry.place(), entry));
+    List<SortedHit<H>> all = new ArrayList<>(first);
+    byPlace
+        .tailMap(last, false)
+        .forEach(
+            (place, entry) -> {
+              raised.add(place.id());
+              all.add(entry);
+            });
+    return all;
   }
 }

@@ -16,7 +16,7 @@ public final class Score {
   private static final Signal[] SIGNALS = Signal.values();
 
   private final int[] shares = new int[SIGNALS.length];
-  private int boostPoints;
+  private int boosts;
   private boolean isExact = true;
   private boolean isGuessed;
 
@@ -26,7 +26,7 @@ public final class Score {
     for (int i = 0; i < score.shares.length; i++) {
       score.shares[i] = in.getAsInt();
     }
-    score.boostPoints = in.getAsInt();
+    score.boosts = in.getAsInt();
     score.isExact = in.getAsInt() != 0;
     score.isGuessed = in.getAsInt() != 0;
     return score;
@@ -37,7 +37,7 @@ public final class Score {
     for (int share : shares) {
       out.accept(share);
     }
-    out.accept(boostPoints);
+    out.accept(boosts);
     out.accept(isExact ? 1 : 0);
     out.accept(isGuessed ? 1 : 0);
   }
@@ -69,7 +69,11 @@ public final class Score {
   }
 
   void boost(int points) {
-    boostPoints += points;
+    boosts += ONE * points;
+  }
+
+  void boostByThousandths(int thousandths) {
+    boosts += thousandths;
   }
 
   /** By the ordinal of each signal. */
@@ -82,7 +86,7 @@ public final class Score {
   }
 
   private long total(int[] weights) {
-    long total = (long) ONE * boostPoints;
+    long total = boosts;
     for (int i = 0; i < shares.length; i++) {
       total += (long) weights[i] * shares[i];
     }
@@ -95,7 +99,9 @@ public final class Score {
     for (Signal signal : SIGNALS) {
       out.raw(",\"").raw(signal.jsonName).raw("\":").raw(decimal(shares[signal.ordinal()]));
     }
-    out.raw(",\"boosts\":").number(boostPoints).raw("}");
+    out.raw(",\"boosts\":")
+        .raw(boosts % ONE == 0 ? Integer.toString(boosts / ONE) : decimal(boosts))
+        .raw("}");
   }
 
   private static String decimal(long thousandths) {

@@ -3,17 +3,21 @@ package tessera.index.search.relevance;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import org.apache.lucene.util.IntsRefBuilder;
 import tessera.index.SearchContext;
 import tessera.index.listing.StoredText;
 import tessera.index.schema.Field;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.Ranked;
+import tessera.index.search.fuzzy.AlsoMatches;
 import tessera.index.search.fuzzy.MatchQuality;
 import tessera.index.search.fuzzy.QueryTerms;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.ListingMatcher;
+import tessera.index.search.request.Also;
 import tessera.index.search.request.Query;
+import tessera.index.search.request.Ramp;
 import tessera.index.search.request.Relevance;
 import tessera.index.search.request.Signal;
 import tessera.index.segment.IndexView;
@@ -44,6 +48,8 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
         }
       }
     }
+    relevance.ramps.forEach(ramp -> addRamp(window, ramp, scores));
+    query.also().ifPresent(also -> addPoints(window, also, scores));
     return scores;
   }
 
@@ -63,10 +69,30 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
     return keys;
   }
 
+  private static void addRamp(List<Hit> window, Ramp ramp, List<Score> scores) {
+    for (int i = 0; i < window.size(); i++) {
+      Hit hit = window.get(i);
+      OptionalLong value = hit.live().numbers(ramp.field()).value(hit.doc());
+      if (value.isPresent()) {
+        scores.get(i).boostByThousandths(ramp.thousandthsFor(value.getAsLong()));
+      }
+    }
+  }
+
+  private static void addPoints(List<Hit> window, Also also, List<Score> scores) {
+    for (int i = 0; i < window.size(); i++) {
+      scores.get(i).boost(also.points().getOrDefault(window.get(i).id(), 0));
+    }
+  }
+
   /** It counts in half words, since that is what any typos cost. */
   private static void addNearness(List<Hit> window, QueryTerms sought, List<Score> scores) {
     for (int i = 0; i < window.size(); i++) {
       Hit hit = window.get(i);
+      if (hit.key() == AlsoMatches.KEY) {
+        scores.get(i).setNear(false);
+        continue;
+      }
       MatchQuality quality = MatchQuality.of(hit.key(), hit.lowerTier());
       int halves = 2 * (sought.count() - quality.wordsLacked()) - (quality.hasTypo() ? 1 : 0);
       scores.get(i).set(Signal.WORDS, halves, 2L * sought.count());

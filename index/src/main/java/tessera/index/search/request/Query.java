@@ -5,6 +5,7 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.Json;
 import tessera.index.schema.Field;
@@ -27,6 +28,7 @@ public final class Query {
   private final boolean wordless;
   private final Filter filter;
   private final Slice part;
+  private final Optional<Also> also;
 
   Query(RequestBody body, Schema schema, Slice part) {
     String typed = body.read("q", Query::readText).orElse("");
@@ -53,6 +55,7 @@ public final class Query {
             body.read("filter", entries -> FilterReader.read(entries, schema)).orElse(List.of()),
             body.read("exclude", entries -> FilterReader.read(entries, schema)).orElse(List.of()));
     this.part = part;
+    also = Also.read(body, schema);
     matchOptions.requireFewEnough(parsed, words.size());
   }
 
@@ -66,6 +69,7 @@ public final class Query {
     wordless = other.wordless;
     this.filter = filter;
     part = other.part;
+    also = other.also;
   }
 
   /** One with no words. */
@@ -159,6 +163,10 @@ public final class Query {
     return filter.excluded;
   }
 
+  public Optional<Also> also() {
+    return also;
+  }
+
   public Slice part() {
     return part;
   }
@@ -172,6 +180,7 @@ public final class Query {
   int valueCount() {
     return words.size()
         + parsed.alternatives().size()
+        + also.map(further -> further.points().size()).orElse(0)
         + Condition.valueCountOf(filter())
         + Condition.valueCountOf(exclude());
   }
@@ -208,6 +217,7 @@ public final class Query {
     if (isScoped()) {
       fingerprint.addConditions(filter.scope());
     }
+    also.ifPresent(further -> further.addTo(fingerprint));
     fingerprint.add(part.index());
     fingerprint.add(part.count());
     fingerprint.add(order.code());

@@ -16,7 +16,8 @@ import tools.jackson.databind.JsonNode;
 /** How a search with {@code "sort": "relevance"} scores its best matches. Immutable. */
 public final class Relevance {
   static final String SORT = "relevance";
-  private static final List<String> MEMBERS = List.of("window", "weights", "boosts", "scores");
+  private static final List<String> MEMBERS =
+      List.of("window", "weights", "boosts", "candidates", "scores");
 
   private static final int DEFAULT_WINDOW = 100;
 
@@ -32,7 +33,12 @@ public final class Relevance {
   /** Points for the listings that match a query, which has a filter and no words. */
   public record Boost(Query holders, int points) {}
 
-  public final List<Boost> boosts;
+  public final List<Boost> boosts = new ArrayList<>();
+
+  public final List<Ramp> ramps = new ArrayList<>();
+
+  /** The further matches that are scored, with those of the query's {@link Also}. */
+  public final List<Candidates> candidates = new ArrayList<>();
 
   /** Whether the answer is to have each hit's score and its parts. */
   public final boolean showsScores;
@@ -40,9 +46,11 @@ public final class Relevance {
   private final Optional<Integer> window;
   private final Map<Signal, Integer> weights = new EnumMap<>(Signal.class);
 
-  private Relevance(RequestBody body, Schema schema) {
+  private Relevance(RequestBody body, Query query, Schema schema) {
     window = readWindow(body);
-    boosts = body.read("boosts", list -> readBoosts(list, schema)).orElse(List.of());
+    var _ = body.read("boosts", list -> addBoosts(list, schema));
+    body.read("candidates", list -> Candidates.readAll(list, schema)).ifPresent(candidates::addAll);
+    query.also().map(Also::asCandidates).ifPresent(candidates::add);
     showsScores = body.read("scores", RequestBody::flag).orElse(false);
     for (Signal signal : Signal.values()) {
       body.read("weights", given -> readWeight(given, signal))
@@ -58,9 +66,9 @@ public final class Relevance {
    * default order. Turn it on for long queries that are after one product. See
    * journal/relevance.md.
    */
-  static Optional<Relevance> read(RequestBody body, Schema schema) {
+  static Optional<Relevance> read(RequestBody body, Query query, Schema schema) {
     if (isAskedFor(body)) {
-      return Optional.of(new Relevance(body, schema));
+      return Optional.of(new Relevance(body, query, schema));
     }
     for (String member : MEMBERS) {
       if (body.read(member, value -> value).isPresent()) {
@@ -89,7 +97,20 @@ public final class Relevance {
   }
 
   int valueCount() {
-    return boosts.stream().mapToInt(boost -> boost.holders.valueCount()).sum();
+    return boosts.stream().mapToInt(boost -> boost.holders.valueCount()).sum()
+        + candidates.stream().mapToInt(list -> list.filter().valueCount()).sum();
+  }
+
+  int candidateCount() {
+    int count = 0;
+    for (Candidates list : candidates) {
+      count += list.limit();
+    }
+    return count;
+  }
+
+  static int points(JsonNode value) {
+    return RequestBody.integer(value, -MAX_POINTS, MAX_POINTS);
   }
 
   void addTo(Fingerprint fingerprint) {
@@ -101,6 +122,8 @@ public final class Relevance {
       fingerprint.add(boost.holders.fingerprint(new Order.ByRank()));
       fingerprint.add(boost.points);
     }
+    ramps.forEach(ramp -> ramp.addTo(fingerprint));
+    candidates.forEach(list -> list.addTo(fingerprint));
   }
 
   private static Optional<Integer> readWindow(RequestBody body) {
@@ -124,20 +147,24 @@ public final class Relevance {
         .orElse(signal.defaultWeight);
   }
 
-  private static List<Boost> readBoosts(JsonNode list, Schema schema) {
+  /** Returns how many there are. */
+  private int addBoosts(JsonNode list, Schema schema) {
     RequestBody.require(list.isArray(), "must be a list");
     if (list.size() > MAX_BOOSTS) {
       throw TOO_LARGE.because("may hold up to " + MAX_BOOSTS);
     }
-    List<Boost> boosts = new ArrayList<>(list.size());
     for (JsonNode boost : list) {
       try {
-        boosts.add(readBoost(boost, schema));
+        if (boost.has("field")) {
+          ramps.add(Ramp.read(boost, schema));
+        } else {
+          boosts.add(readBoost(boost, schema));
+        }
       } catch (Refusal refusal) {
-        throw refusal.at("boost " + (boosts.size() + 1));
+        throw refusal.at("boost " + (boosts.size() + ramps.size() + 1));
       }
     }
-    return boosts;
+    return list.size();
   }
 
   private static Boost readBoost(JsonNode boost, Schema schema) {
@@ -146,8 +173,6 @@ public final class Relevance {
         "must be an object with filter and points");
     RequestBody body = new RequestBody(boost, List.of("filter", "points"));
     return new Boost(
-        new Query(body, schema, Slice.WHOLE),
-        body.read("points", value -> RequestBody.integer(value, -MAX_POINTS, MAX_POINTS))
-            .orElseThrow());
+        new Query(body, schema, Slice.WHOLE), body.read("points", Relevance::points).orElseThrow());
   }
 }

@@ -114,10 +114,14 @@ final class RequestBody {
     }
     List<String> ids = new ArrayList<>(list.size());
     for (JsonNode id : list) {
-      require(id.isString() || id.isIntegralNumber(), "an id must be a string or an integer");
-      ids.add(id.isString() ? string(id) : id.asString());
+      ids.add(id(id));
     }
     return ids;
+  }
+
+  static String id(JsonNode id) {
+    require(id.isString() || id.isIntegralNumber(), "an id must be a string or an integer");
+    return id.isString() ? string(id) : id.asString();
   }
 
   static Field field(String name, Schema schema) {

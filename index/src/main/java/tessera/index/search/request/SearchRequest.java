@@ -25,6 +25,7 @@ public final class SearchRequest {
           "typos",
           "match",
           "synonyms",
+          "also",
           "scope",
           "filter",
           "exclude",
@@ -32,6 +33,7 @@ public final class SearchRequest {
           "window",
           "weights",
           "boosts",
+          "candidates",
           "scores",
           "pinned",
           "distinct",
@@ -95,7 +97,7 @@ public final class SearchRequest {
 
   private SearchRequest(RequestBody body, Schema schema) {
     query = new Query(body, schema, Slice.WHOLE);
-    relevance = Relevance.read(body, schema);
+    relevance = Relevance.read(body, query, schema);
     sort =
         relevance.isPresent()
             ? BEST_MATCH
@@ -138,7 +140,9 @@ public final class SearchRequest {
   public boolean isHeavy() {
     return limit > LIGHT_LIMIT
         || offset > LIGHT_OFFSET
-        || relevance.filter(scoring -> scoring.window(false) > LIGHT_WINDOW).isPresent()
+        || relevance
+            .filter(scoring -> scoring.window(false) + scoring.candidateCount() > LIGHT_WINDOW)
+            .isPresent()
         || query.valueCount() + relevance.map(Relevance::valueCount).orElse(0) > LIGHT_VALUES
         || (query.matchOptions().admitsNear() && query.words().size() > LIGHT_NEAR_WORDS);
   }

@@ -1,0 +1,76 @@
+package tessera.index.search.gather;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import tessera.index.search.collect.Hit;
+import tessera.index.search.page.IndexHits;
+import tessera.index.search.page.SortedHit;
+import tessera.index.search.relevance.Score;
+import tessera.index.search.request.Candidates;
+import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.SearchRequest;
+import tessera.index.search.request.SortKey;
+
+/**
+ * A hit among a partition's first for one list of {@link Candidates}. It is scored.
+ *
+ * @param list that list's index
+ * @param place in that list's order
+ */
+record RemoteCandidate(int list, SearchAfter place, RemoteHit hit) {
+  /** Writes those of every list. Any of them may be among the first of all partitions. */
+  static void writeAll(IndexHits source, SearchRequest request, MessageWriter out) {
+    for (Candidates list : listsOf(request)) {
+      List<SortedHit<Hit>> first = source.firstOf(list);
+      List<SortedHit<Hit>> hits = source.withOwnKeys(list, first);
+      List<Score> scores = source.scores(hits.stream().map(SortedHit::hit).toList());
+      out.count(hits.size());
+      for (int i = 0; i < hits.size(); i++) {
+        RemoteHit.write(
+            hits.get(i).place(0),
+            scores.get(i),
+            request.distinct.isEmpty() ? List.of() : source.valuesOf(hits, i),
+            out);
+        first.get(i).keys().forEach(key -> out.signed(key.value()).flag(key.lowerTier()));
+      }
+    }
+  }
+
+  static List<RemoteCandidate> readAll(MessageReader in, SearchRequest request, int partition) {
+    List<Candidates> lists = listsOf(request);
+    List<RemoteCandidate> all = new ArrayList<>();
+    for (int list = 0; list < lists.size(); list++) {
+      for (int left = in.length(); left > 0; left--) {
+        RemoteHit hit = RemoteHit.read(in, request, true, partition);
+        List<SortKey> keys = new ArrayList<>();
+        lists.get(list).sort().forEach(_ -> keys.add(new SortKey(in.signed(), in.flag())));
+        all.add(new RemoteCandidate(list, new SearchAfter(0, keys, hit.rank(), hit.id()), hit));
+      }
+    }
+    return all;
+  }
+
+  /** The first of each list, given those of all partitions. */
+  static List<SortedHit<RemoteHit>> merge(List<RemoteCandidate> all, SearchRequest request) {
+    List<Candidates> lists = listsOf(request);
+    return IntStream.range(0, lists.size())
+        .boxed()
+        .flatMap(
+            list ->
+                all.stream()
+                    .filter(each -> each.list == list)
+                    .sorted(Comparator.comparing(RemoteCandidate::place))
+                    .limit(lists.get(list).limit()))
+        .map(each -> new SortedHit<>(each.hit.place().keys(), each.hit))
+        .toList();
+  }
+
+  private static List<Candidates> listsOf(SearchRequest request) {
+    boolean readsHits = request.limit > 0 || request.countHitsUpTo.isPresent();
+    return readsHits && request.relevance.isPresent()
+        ? request.relevance.get().candidates
+        : List.of();
+  }
+}
