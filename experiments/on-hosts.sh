@@ -10,7 +10,8 @@
 #   drive OPTION...     starts a driver, with the options of 'tessera-bench run'. The first sends
 #                       UPDATES (60000), EXPORTS (2) and CHECKED (50) searches for the oracle.
 #                       The first run loads, and later ones go on.
-#   wait                waits for the driver, and prints its table and its minutes
+#   wait                waits for the driver, and prints its table and its minutes. It copies the
+#                       small results to OUT. Those of each node and second stay in DATA.
 #   kill|pause|resume   signals the node
 #   wipe                kills it, and empties its disk
 #   stop                kills all that was started here
@@ -28,6 +29,7 @@ data=$DATA/host-$index out=$OUT/host-$index run=${RUN:-run}
 ensemble=${hosts[0]}:7500,${hosts[1]}:7500,${hosts[2]}:7500
 listen=${LISTEN:-$host}
 mkdir -p "$data" "$out"
+ulimit -n 200000 2>/dev/null || ulimit -n "$(ulimit -Hn)"
 
 is_running() {
   [[ -f $out/$1.pid ]] && grep -qsa tessera "/proc/$(<"$out/$1.pid")/cmdline"
@@ -53,13 +55,14 @@ await_end() {
 start_node() {
   read -r -a options <<<"${NODE_OPTS:-}"
   TESSERA_JAVA_OPTS=${NODE_JAVA_OPTS:--Xms4g -Xmx4g -XX:+AlwaysPreTouch} launch node \
-    "$bin/tessera" node --name "node-$index" --data "$data/node" --coordinators "$ensemble" \
+    "$bin/tessera" node --name "$(printf node-%03d "$index")" --data "$data/node" --coordinators "$ensemble" \
     --http "$listen:7400" --peer "$listen:7401" --advertise "$host" --partition "$1" --insecure \
     "${options[@]}"
 }
 
 case $verb in
   start)
+    launch noise "$bin/../experiments/tessera-noise.sh" "${hosts[(index + 1) % 3]}:7400"
     if ((index < 3)); then
       new=()
       [[ -d $data/coordinator ]] || new=(--new)
@@ -85,13 +88,17 @@ case $verb in
       done
       TESSERA_JAVA_OPTS=${DRIVER_JAVA_OPTS:--Xms16g -Xmx16g} launch "$run" "$bin/tessera-bench" run \
         --to "${hosts[0]}:7400" --slices "$drivers" --slice "$slice" --loaders "$drivers" \
-        --ledger "$data/ledger.json" --out "$out/$run" "${writes[@]}" "$@"
+        --ledger "$data/ledger.json" --out "$data/$run" --ramp "${writes[@]}" "$@"
     fi
     ;;
   wait)
     if [[ -f $out/$run.pid ]]; then
       await_end "$run"
-      tail -n 60 "$out/$run.log" | grep -v ' s: '
+      mkdir -p "$out/$run"
+      for file in "$data/$run"/*[0-9].csv "$data/$run"/{table.txt,*-minutes.csv,*-incidents.csv}; do
+        [[ ! -f $file ]] || cp "$file" "$out/$run"
+      done
+      grep -vE ' s: |tessera: sent ' "$out/$run.log" | tail -n 100 | cut -c -600
       cat "$out/$run"/*-minutes.csv
     fi
     ;;

@@ -52,6 +52,7 @@ class BenchmarkIT {
     assertThat(result.checked()).isGreaterThan(50);
     assertThat(result.checkedInPart()).isZero();
     assertThat(result.differByFixes()).isZero();
+    assertThat(result.inspection().answers()).isGreaterThan(50);
   }
 
   private static Result run(Mix mix, int batchSize, Load.Features features, Path directory)
@@ -64,6 +65,7 @@ class BenchmarkIT {
             0,
             50,
             "",
+            false,
             false,
             new Load.Besides(1, 5_000, 1, 10),
             features,

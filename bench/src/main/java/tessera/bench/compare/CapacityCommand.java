@@ -92,6 +92,7 @@ public final class CapacityCommand implements Callable<Integer> {
             0,
             queryClass,
             true,
+            false,
             new Load.Besides(exports, 20_000, 0, 0),
             Load.Features.NONE,
             Duration.ZERO,

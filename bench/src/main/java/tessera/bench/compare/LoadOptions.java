@@ -50,6 +50,11 @@ final class LoadOptions {
   @Option(names = "--steady", description = "Leave out the market's swells and rushes.")
   boolean steady;
 
+  @Option(
+      names = "--ramp",
+      description = "Raise the market's rates over two thirds of the warm-up.")
+  boolean ramps;
+
   @Option(names = "--exports", description = "Running at once over all replicas, for 30 s each.")
   int exports;
 
@@ -104,6 +109,7 @@ final class LoadOptions {
         searchesPerSecond,
         queryClass,
         steady,
+        ramps,
         new Load.Besides(exports, exportRate, heavySearches, checkedSearches),
         new Load.Features(features, each),
         Duration.ofSeconds(warmUp.toSeconds()),

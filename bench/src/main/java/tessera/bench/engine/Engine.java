@@ -52,6 +52,9 @@ public interface Engine {
 
   /** The answer to a read. Its body, in Tessera's form, is parsed only if someone looks. */
   record Answer(boolean served, Supplier<JsonNode> body, String cause) {
+    /** The cause when the connection failed. */
+    public static final String NONE = "no answer";
+
     public Answer(boolean served, Supplier<JsonNode> body) {
       this(served, body, served ? "" : "refused");
     }

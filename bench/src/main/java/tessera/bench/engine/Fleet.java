@@ -6,17 +6,22 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import tessera.bench.http.Http;
 import tessera.bench.http.Request;
 import tessera.client.Reply;
 import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /**
  * A running cluster whose nodes may die, used as its clients would use it.
@@ -27,9 +32,10 @@ import tessera.index.schema.Schema;
  * not ready.
  */
 public final class Fleet implements Engine, AutoCloseable {
-  private static final int WRITE_TIMEOUT_SECONDS = 2;
+  private static final int SLOW_WRITE_SECONDS = 1;
   private static final int WRITE_PATIENCE_SECONDS = 60;
   private static final int ASK_TIMEOUT_SECONDS = 1;
+  private static final int STATUS_TIMEOUT_MILLIS = 200;
   private static final int STATS_TIMEOUT_MILLIS = 900;
   private static final Executor AFTER_PAUSE =
       delayedExecutor(25, MILLISECONDS, Thread::startVirtualThread);
@@ -39,6 +45,7 @@ public final class Fleet implements Engine, AutoCloseable {
   private final Balancer balancer;
   private final Set<Server> suspected = ConcurrentHashMap.newKeySet();
   private final Set<Server> gone = ConcurrentHashMap.newKeySet();
+  private final Map<Server, CompletableFuture<Reply>> statuses = new ConcurrentHashMap<>();
   private CompletableFuture<Boolean> seeking = completedFuture(false);
   private volatile Engine writer;
 
@@ -98,7 +105,7 @@ public final class Fleet implements Engine, AutoCloseable {
   @Override
   public CompletableFuture<Ack> write(List<Update> updates, String idempotencyKey) {
     long deadlineNanos = System.nanoTime() + SECONDS.toNanos(WRITE_PATIENCE_SECONDS);
-    return attempt(updates, idempotencyKey)
+    return attempt(updates, idempotencyKey, deadlineNanos)
         .thenCompose(
             ack ->
                 ack.outcome() == Outcome.UNKNOWN
@@ -138,10 +145,30 @@ public final class Fleet implements Engine, AutoCloseable {
         .join();
   }
 
-  private CompletableFuture<Ack> attempt(List<Update> updates, String key) {
-    return writer
-        .write(updates, key)
-        .completeOnTimeout(Ack.of(Outcome.UNKNOWN), WRITE_TIMEOUT_SECONDS, SECONDS);
+  private CompletableFuture<Ack> attempt(List<Update> updates, String key, long deadlineNanos) {
+    Engine asked = writer;
+    return await(asked.write(updates, key), asked.primary(), deadlineNanos);
+  }
+
+  /** To send a batch again to a primary that is only slow would feed its backlog. */
+  private CompletableFuture<Ack> await(
+      CompletableFuture<Ack> answer, Server asked, long deadlineNanos) {
+    var outcome = new CompletableFuture<Ack>();
+    var _ = answer.thenAccept(outcome::complete);
+    var _ =
+        outcome
+            .thenApply(_ -> true)
+            .completeOnTimeout(false, SLOW_WRITE_SECONDS, SECONDS)
+            .thenRun(() -> endIfReplaced(outcome, asked, deadlineNanos));
+    return outcome;
+  }
+
+  private void endIfReplaced(CompletableFuture<Ack> outcome, Server asked, long deadlineNanos) {
+    if (!writer.primary().equals(asked) || System.nanoTime() - deadlineNanos > 0) {
+      outcome.complete(Ack.of(Outcome.UNKNOWN));
+    } else if (!outcome.isDone()) {
+      var _ = seekPrimary().thenRun(() -> endIfReplaced(outcome, asked, deadlineNanos));
+    }
   }
 
   /** A refusal speaks only for its own try, so nothing but success ends this early. */
@@ -151,7 +178,10 @@ public final class Fleet implements Engine, AutoCloseable {
     }
     return seekPrimary()
         .thenCompose(
-            seen -> seen ? attempt(updates, key) : completedFuture(Ack.of(Outcome.UNKNOWN)))
+            seen ->
+                seen
+                    ? attempt(updates, key, deadlineNanos)
+                    : completedFuture(Ack.of(Outcome.UNKNOWN)))
         .thenCompose(
             ack -> ack.saved() ? completedFuture(ack) : repeat(updates, key, deadlineNanos));
   }
@@ -159,21 +189,48 @@ public final class Fleet implements Engine, AutoCloseable {
   /** Looks for the primary after a pause, once for all the writes that are waiting. */
   private synchronized CompletableFuture<Boolean> seekPrimary() {
     if (seeking.isDone()) {
-      seeking =
-          CompletableFuture.supplyAsync(this::lookForPrimary, AFTER_PAUSE)
-              .completeOnTimeout(false, WRITE_TIMEOUT_SECONDS, SECONDS);
+      seeking = CompletableFuture.supplyAsync(this::lookForPrimary, AFTER_PAUSE);
     }
     return seeking;
   }
 
+  /** A survey of the cluster would wait for the silent nodes, and so lengthen the gap it times. */
   private boolean lookForPrimary() {
-    Server asked = readers().get(ThreadLocalRandom.current().nextInt(readers().size()));
-    try {
-      writer = TesseraEngine.find(http, orStandIn(forShopper(asked)).http());
-      return true;
-    } catch (IllegalStateException | CompletionException noPrimaryYet) {
-      return false;
-    }
+    record Claim(Server node, JsonNode status) {}
+    List<CompletableFuture<Claim>> asked =
+        IntStream.range(0, servers().size())
+            .filter(n -> places().isEmpty() || places().get(n).partition().isEmpty())
+            .mapToObj(servers()::get)
+            .map(node -> statusOf(node).thenApply(status -> new Claim(node, status)))
+            .toList();
+    Optional<Server> primary =
+        asked.stream()
+            .map(CompletableFuture::join)
+            .filter(claim -> claim.status.path("role").asString("").equals("primary"))
+            .max(Comparator.comparingLong(claim -> claim.status.path("epoch").asLong(0)))
+            .map(Claim::node);
+    primary
+        .filter(node -> !node.equals(writer.primary()))
+        .ifPresent(node -> writer = TesseraEngine.of(http, List.of(node), 1));
+    return primary.isPresent();
+  }
+
+  /** An answer that comes too late for one call serves the next. */
+  private CompletableFuture<JsonNode> statusOf(Server node) {
+    CompletableFuture<Reply> asked =
+        statuses.computeIfAbsent(
+            node,
+            _ ->
+                http.send(node.http(), Request.get("/v1/status"))
+                    .completeOnTimeout(Http.NO_ANSWER, 5L * ASK_TIMEOUT_SECONDS, SECONDS));
+    return asked
+        .thenApply(Optional::of)
+        .completeOnTimeout(Optional.empty(), STATUS_TIMEOUT_MILLIS, MILLISECONDS)
+        .thenApply(
+            reply -> {
+              reply.ifPresent(_ -> statuses.remove(node, asked));
+              return reply.filter(Reply::isOk).map(Reply::json).orElse(MissingNode.getInstance());
+            });
   }
 
   private void check(Server node) {

@@ -27,16 +27,20 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
+import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingDeque;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.bench.cluster.Security;
 import tessera.client.Reply;
 
-/** Opens as many connections to a server as it has requests in flight, which callers bound. */
+/**
+ * Opens a connection for each request in flight, and keeps them. Past a bound, requests wait their
+ * turn. Writes, GETs and searches never wait for each other.
+ */
 public final class Http implements AutoCloseable {
   /** What a request gets when its connection fails. It may have been carried out. */
   public static final Reply NO_ANSWER = new Reply(0, new byte[0]);
@@ -47,10 +51,10 @@ public final class Http implements AutoCloseable {
   /** A machine that loses power closes nothing, and a request on it would wait for ever. */
   private static final int SILENT_SECONDS = 5;
 
-  // A slow server draws all the requests in flight to itself. If each kept those connections, a
-  // few slow moments would use up the driver's file descriptors.
-  private static final int MOST_IDLE = 6_000;
-  private static final int LEAST_IDLE_EACH = 16;
+  // Shared among the servers that a kind of request goes to. A backlog would otherwise use up the
+  // driver's cores and file descriptors in connecting.
+  private static final int CONNECTIONS_PER_KIND = 8_000;
+  private static final int LEAST_CONNECTIONS_EACH = 64;
 
   /** The driver has better uses for its time than checking each character of each header. */
   private static final HttpDecoderConfig UNVALIDATED =
@@ -58,13 +62,21 @@ public final class Http implements AutoCloseable {
 
   private final Security security;
   private final EventLoopGroup loops;
-  private final Map<String, Deque<Connection>> idleByAddress = new ConcurrentHashMap<>();
+  private final int connectionsPerKind;
+  private final Map<String, Pool> writePools = new ConcurrentHashMap<>();
+  private final Map<String, Pool> getPools = new ConcurrentHashMap<>();
+  private final Map<String, Pool> otherPools = new ConcurrentHashMap<>();
 
   public Http() {
     this(Security.NONE);
   }
 
   public Http(Security security) {
+    this(security, CONNECTIONS_PER_KIND);
+  }
+
+  Http(Security security, int connectionsPerKind) {
+    this.connectionsPerKind = connectionsPerKind;
     this.security = security;
     int threads = Runtime.getRuntime().availableProcessors();
     loops =
@@ -78,18 +90,13 @@ public final class Http implements AutoCloseable {
 
   /** Sends to HOST:PORT. The future never fails, and has no time limit. */
   public CompletableFuture<Reply> send(String address, Request request) {
-    Deque<Connection> idle =
-        idleByAddress.computeIfAbsent(address, _ -> new LinkedBlockingDeque<>());
-    FullHttpRequest encoded = request.encode(address);
-    security
-        .credentials()
-        .authorization()
-        .ifPresent(key -> encoded.headers().add("Authorization", key));
-    Connection connection = idle.pollFirst();
-    while (connection != null && !connection.connected.channel().isActive()) {
-      connection = idle.pollFirst();
-    }
-    return (connection == null ? new Connection(address, idle) : connection).send(encoded);
+    Map<String, Pool> ofKind =
+        request.idempotencyKey() != null
+            ? writePools
+            : request.method().equals("GET") ? getPools : otherPools;
+    var call = new Call(request, new CompletableFuture<>());
+    ofKind.computeIfAbsent(address, _ -> new Pool(address, ofKind::size)).submit(call);
+    return call.reply;
   }
 
   /** Waits for the answer, and throws unless it is a success. */
@@ -106,18 +113,82 @@ public final class Http implements AutoCloseable {
     loops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
   }
 
-  private boolean hasRoom(Deque<Connection> idle) {
-    return idle.size() < Math.max(LEAST_IDLE_EACH, MOST_IDLE / idleByAddress.size());
+  private record Call(Request request, CompletableFuture<Reply> reply) {}
+
+  /** The connections to one server for one kind of request, and the calls that wait for one. */
+  private final class Pool {
+    private final String address;
+    private final IntSupplier servers;
+    private final Deque<Connection> idle = new ArrayDeque<>();
+    private final Deque<Call> waiting = new ArrayDeque<>();
+    private int busy;
+
+    Pool(String address, IntSupplier servers) {
+      this.address = address;
+      this.servers = servers;
+    }
+
+    void submit(Call call) {
+      synchronized (this) {
+        if (busy >= Math.max(LEAST_CONNECTIONS_EACH, connectionsPerKind / servers.getAsInt())) {
+          waiting.add(call);
+          return;
+        }
+        busy++;
+      }
+      start(call);
+    }
+
+    synchronized void keep(Connection connection) {
+      idle.addFirst(connection);
+    }
+
+    private void start(Call call) {
+      FullHttpRequest encoded = call.request.encode(address);
+      security
+          .credentials()
+          .authorization()
+          .ifPresent(key -> encoded.headers().add("Authorization", key));
+      Connection kept = takeIdle();
+      var _ =
+          (kept == null ? new Connection(this) : kept)
+              .send(encoded)
+              .thenAccept(
+                  reply -> {
+                    passOn();
+                    call.reply.complete(reply);
+                  });
+    }
+
+    private synchronized @Nullable Connection takeIdle() {
+      Connection connection = idle.pollFirst();
+      while (connection != null && !connection.connected.channel().isActive()) {
+        connection = idle.pollFirst();
+      }
+      return connection;
+    }
+
+    /** A call whose caller has given it up is never sent. */
+    private synchronized void passOn() {
+      while (!waiting.isEmpty()) {
+        Call next = waiting.remove();
+        if (!next.reply.isDone() && !loops.isShuttingDown()) {
+          loops.execute(() -> start(next));
+          return;
+        }
+      }
+      busy--;
+    }
   }
 
   private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
-    private final Deque<Connection> idle;
+    private final Pool pool;
     private final ChannelFuture connected;
     private volatile @Nullable CompletableFuture<Reply> awaited;
 
-    Connection(String address, Deque<Connection> idle) {
-      this.idle = idle;
-      URI server = URI.create("http://" + address);
+    Connection(Pool pool) {
+      this.pool = pool;
+      URI server = URI.create("http://" + pool.address);
       connected =
           new Bootstrap()
               .group(loops)
@@ -174,8 +245,8 @@ public final class Http implements AutoCloseable {
     protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
       CompletableFuture<Reply> reply = awaited;
       awaited = null;
-      if (HttpUtil.isKeepAlive(response) && hasRoom(idle)) {
-        idle.addFirst(this);
+      if (HttpUtil.isKeepAlive(response)) {
+        pool.keep(this);
       } else {
         var _ = context.close();
       }

@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
  * @param updatesInFlight when flat out; 0 for the engine's own choice
  * @param queryClass the only class of query to send, or an empty string for all
  * @param steady whether the workload's swells and rushes are left out
+ * @param ramps whether the market's rates rise from nothing over two thirds of the warm-up
  * @param besides what runs beside the searches
  * @param features what is timed afterwards, while the updates go on
  * @param slice which of the drivers this is, from 0. The first loads the catalogue.
@@ -22,6 +23,7 @@ public record Load(
     double searchesPerSecond,
     String queryClass,
     boolean steady,
+    boolean ramps,
     Besides besides,
     Features features,
     Duration warmUp,
@@ -52,6 +54,7 @@ public record Load(
         searches,
         queryClass,
         steady,
+        ramps,
         searches > 0 ? besides : new Besides(0, besides.exportRate, 0, 0),
         features,
         newWarmUp,

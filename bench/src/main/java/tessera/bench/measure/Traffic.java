@@ -177,8 +177,16 @@ final class Traffic implements AutoCloseable {
 
   private Arrivals arrivals(double perSecond, DoubleUnaryOperator swell, long seed) {
     return scenario.arrivesAtRandom()
-        ? Arrivals.atRandom(perSecond, load.steady() ? _ -> 1 : swell, seed)
+        ? Arrivals.atRandom(
+            perSecond,
+            seconds -> ramp(seconds) * (load.steady() ? 1 : swell.applyAsDouble(seconds)),
+            seed)
         : Arrivals.even(perSecond);
+  }
+
+  private double ramp(double seconds) {
+    double rampSeconds = load.ramps() ? 2.0 / 3 * (double) load.warmUp().toSeconds() : 0;
+    return seconds < rampSeconds ? Math.max(0.02, seconds / rampSeconds) : 1;
   }
 
   private Sender shoppers() {
@@ -247,6 +255,7 @@ final class Traffic implements AutoCloseable {
       lateness.record(dueNanos, true);
       return engine
           .read(replica, query)
+          .thenCompose(first -> orSecondTry(first, replica, query, dueNanos))
           .thenAccept(
               answer -> {
                 searches.record(query.kind(), dueNanos, answer.served());
@@ -263,6 +272,16 @@ final class Traffic implements AutoCloseable {
                 }
               });
     };
+  }
+
+  /** Clients and load balancers go to another node when a connection fails. */
+  private CompletableFuture<Answer> orSecondTry(
+      Answer first, Server asked, Query query, long dueNanos) {
+    if (!first.cause().equals(Answer.NONE)) {
+      return CompletableFuture.completedFuture(first);
+    }
+    incidents.failed("first tries of searches", first.cause(), dueNanos);
+    return engine.read(engine.forShopper(replica(engine.readers().indexOf(asked) + 1L)), query);
   }
 
   private void inspect(Server replica, Query query, Answer answer, long dueNanos) {
