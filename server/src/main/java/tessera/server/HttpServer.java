@@ -19,6 +19,7 @@ import tessera.server.http.HttpListener;
 import tessera.server.read.AskHandler;
 import tessera.server.read.ExportHandler;
 import tessera.server.read.HeavyWorkLimiter;
+import tessera.server.read.OwnPartitionClient;
 import tessera.server.read.ReadLimits;
 import tessera.server.read.SearchHandler;
 import tessera.server.read.SearchMemory;
@@ -85,7 +86,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   void warm(Warmup.Limits limits) {
-    warmup.start(limits, () -> new LoopbackClient(routes));
+    warmup.start(limits, () -> OwnPartitionClient.open(service, asks, () -> new LoopbackClient(routes)));
   }
 
   /** How much requests hold now, of each thing that is bounded. An idle server holds none. */

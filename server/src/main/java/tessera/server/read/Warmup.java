@@ -131,11 +131,11 @@ public final class Warmup implements AutoCloseable {
     return listings >= limits.fewestListings() && !growing && !(admitted && mayBePrimary());
   }
 
-  /** A rehearsal takes half of the cores, which a primary that is ready needs for its writes. */
+  /** A rehearsal takes half of the cores, which a primary that is ready needs for its writes. A builder has only a share of those, and its row waits for its answers. */
   private boolean mayBePrimary() {
     return service
         .status()
-        .handle((status, failure) -> failure != null || status.role() == Role.PRIMARY)
+        .handle((status, failure) -> failure != null || (status.role() == Role.PRIMARY && status.group().ordersWrites()))
         .completeOnTimeout(true, ACT_NANOS, NANOSECONDS)
         .join();
   }
