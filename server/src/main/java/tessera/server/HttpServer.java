@@ -86,7 +86,8 @@ public final class HttpServer implements AutoCloseable {
   }
 
   void warm(Warmup.Limits limits) {
-    warmup.start(limits, () -> OwnPartitionClient.open(service, asks, () -> new LoopbackClient(routes)));
+    warmup.start(
+        limits, () -> OwnPartitionClient.open(service, asks, () -> new LoopbackClient(routes)));
   }
 
   /** How much requests hold now, of each thing that is bounded. An idle server holds none. */

@@ -58,6 +58,11 @@ public final class Freshness implements ReadPoint {
     return !fenced && lagNanos() <= maxLagNanos;
   }
 
+  /** Any thread. How much of the lag limit has been used up. */
+  public double shareOfLimit() {
+    return (double) lagNanos() / (double) maxLagNanos;
+  }
+
   /** Any thread. {@link Long#MAX_VALUE} until the node has been fresh. */
   public long lagNanos() {
     Mark mark = reached;

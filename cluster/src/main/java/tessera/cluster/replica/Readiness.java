@@ -38,6 +38,9 @@ public final class Readiness {
   /** The strain below which a node is fit. It may leave at 1. */
   private static final double EASY = 0.5;
 
+  /** Of the lag limit. The rest is for balancers to notice, before any shopper is refused. */
+  private static final double NEARLY_LAGGING = 2.0 / 3;
+
   private static final int MOST_ASKED = 8;
   private static final Duration BETWEEN_POLLS = Duration.ofMillis(400);
   private static final Duration LONGEST_POLL = Duration.ofSeconds(3);
@@ -58,6 +61,7 @@ public final class Readiness {
   private final IntervalTimer polling;
   private volatile ServerHealth serverHealth = ServerHealth.NONE;
   private volatile @Nullable String leftBecause;
+  private volatile boolean hearsNobody;
 
   /** A node serves from half the lag limit on, when it still has seconds of log to replay. */
   private volatile boolean catchingUp = true;
@@ -94,6 +98,9 @@ public final class Readiness {
   public Optional<String> unready() {
     if (!serverHealth.isWarm()) {
       return Optional.of("is warming, and answers reads slowly");
+    }
+    if (hearsNobody && freshness.shareOfLimit() > NEARLY_LAGGING) {
+      return Optional.of("hears no other node, and will soon refuse reads");
     }
     return catchingUp && load.ofLag() >= EASY
         ? Optional.of("is catching up")
@@ -167,7 +174,8 @@ public final class Readiness {
             .filter(entry -> !entry.getKey().name().equals(self.name()))
             .map(Map.Entry::getValue)
             .toList();
-    if (others.isEmpty()) {
+    hearsNobody = others.isEmpty();
+    if (hearsNobody) {
       // Its own link may be the trouble, and make the answers late.
       patience = Collections.min(List.of(patience.multipliedBy(2), LONGEST_POLL));
       return;

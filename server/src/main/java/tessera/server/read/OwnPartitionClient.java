@@ -19,10 +19,10 @@ import tessera.index.SearchContext;
 import tessera.index.search.gather.Gather;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
-import tools.jackson.databind.JsonNode;
 import tessera.store.id.GroupId;
 import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Keeps a rehearsal's searches on this node's partition. A gathered search is work for a warm node

@@ -11,6 +11,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -26,6 +27,7 @@ import tessera.index.schema.Field;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.store.read.Snapshot;
+import tessera.store.write.DryRun;
 
 /**
  * Whether a node is fit for a full share of searches: its segments are in memory, and the JVM has
@@ -49,6 +51,11 @@ public final class Warmup implements AutoCloseable {
   /** The compilers have finished when they work for less than this in one act. */
   private static final long SETTLED_MILLIS = 200;
 
+  /** Enough to get the code for writes out of the interpreter, in case the node takes over. */
+  private static final int BATCHES = 200;
+
+  private static final int SEARCHES_PER_BATCH = 50;
+
   /** A catalogue is being loaded while it grows by one part in so many between two looks. */
   private static final int LOADING_PART = 200;
 
@@ -63,6 +70,7 @@ public final class Warmup implements AutoCloseable {
   }
 
   private final Service service;
+  private final AtomicInteger batchesLeft = new AtomicInteger(BATCHES);
   private volatile Limits limits = Limits.DEFAULT;
   private volatile @Nullable Thread thread;
   private volatile boolean admitted;
@@ -131,11 +139,16 @@ public final class Warmup implements AutoCloseable {
     return listings >= limits.fewestListings() && !growing && !(admitted && mayBePrimary());
   }
 
-  /** A rehearsal takes half of the cores, which a primary that is ready needs for its writes. A builder has only a share of those, and its row waits for its answers. */
+  /**
+   * A rehearsal takes half of the cores, which a primary that is ready needs for its writes. A
+   * builder has only a share of those, and its row waits for its answers.
+   */
   private boolean mayBePrimary() {
     return service
         .status()
-        .handle((status, failure) -> failure != null || (status.role() == Role.PRIMARY && status.group().ordersWrites()))
+        .handle(
+            (status, failure) ->
+                failure != null || (status.role() == Role.PRIMARY && status.group().ordersWrites()))
         .completeOnTimeout(true, ACT_NANOS, NANOSECONDS)
         .join();
   }
@@ -166,12 +179,22 @@ public final class Warmup implements AutoCloseable {
     try {
       for (long end = System.nanoTime() + ACT_NANOS; System.nanoTime() - end < 0 && !closed; ) {
         shopper.runOne();
-        searches++;
+        if (searches++ % SEARCHES_PER_BATCH == 0) {
+          rehearseWrite(shopper);
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return searches;
+  }
+
+  private void rehearseWrite(WarmupSearches shopper) {
+    if (batchesLeft.getAndDecrement() > 0) {
+      try (Snapshot snapshot = newest()) {
+        var _ = shopper.batch().flatMap(batch -> DryRun.of(batch, snapshot));
+      }
+    }
   }
 
   private static long compiledMillis() {

@@ -56,6 +56,13 @@ final class WarmupSearches {
     }
   }
 
+  /** A batch that would change some of the listings that it has found, once there are any. */
+  Optional<byte[]> batch() {
+    return listings.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new WarmupWrites(listings, fields, random).batch());
+  }
+
   private void remember(JsonNode listing) {
     if (listings.size() < MOST_LISTINGS) {
       listings.add(listing);

@@ -33,6 +33,19 @@ class RotationTest extends Scenario {
   }
 
   @Test
+  void aNodeThatIsCutOffLeavesBeforeItRefusesReads() {
+    settle();
+    var cut = drop(sentTo(r).or(sentBy(r)));
+    writeFor(ofMillis(3600));
+    assertThat(r.isServing()).isTrue();
+    assertThat(unready()).containsExactly(r);
+
+    cut.lift();
+    writeFor(ofSeconds(4));
+    assertThat(unready()).isEmpty();
+  }
+
+  @Test
   void aNodeWhoseWholeLinkIsSlowLeaves() {
     settle();
     cluster.network().slow(sentTo(r), ofMillis(1300));

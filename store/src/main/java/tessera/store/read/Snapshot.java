@@ -1,10 +1,12 @@
 package tessera.store.read;
 
 import java.util.List;
+import java.util.Optional;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.store.config.Config;
 import tessera.store.id.Token;
+import tessera.store.manifest.Manifest;
 
 /**
  * One reader's pin on one committed state. Its memory stays mapped until it is closed. Any thread.
@@ -19,6 +21,11 @@ public interface Snapshot extends AutoCloseable {
   }
 
   IndexView index();
+
+  /** The whole state, if this is a store's snapshot. */
+  default Optional<Manifest> manifest() {
+    return Optional.empty();
+  }
 
   /**
    * The segments that hold the listings' versions and the remembered deletes, a row for each id.

@@ -508,6 +508,11 @@ public final class SnapshotRegistry implements Snapshots {
     }
 
     @Override
+    public Optional<Manifest> manifest() {
+      return Optional.of(state.manifest());
+    }
+
+    @Override
     public Config config() {
       return state.manifest().config();
     }

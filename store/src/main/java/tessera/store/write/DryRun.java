@@ -20,7 +20,10 @@ public final class DryRun {
 
   /** The commit that the batch would make, unless it would be refused. */
   public static Optional<Edit.Commit> of(byte[] ndjson, Snapshot snapshot) {
-    Manifest base = snapshot.manifest();
+    return snapshot.manifest().flatMap(base -> of(ndjson, base));
+  }
+
+  private static Optional<Edit.Commit> of(byte[] ndjson, Manifest base) {
     try (HeapPool.Account heap = HeapPool.OF_THIS_JVM.open()) {
       Batch batch = Batch.parse(ndjson, null, base.schema());
       var flush = new Flush(base, List.of(batch), _ -> false, heap);
