@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.api.Ask;
+import tessera.cluster.api.Partitions;
 import tessera.cluster.api.Role;
 import tessera.index.Json;
+import tessera.index.Refusal;
 import tessera.server.read.Warmup;
+import tessera.store.id.Token;
+import tessera.store.read.Snapshot;
 
 class WarmingTest extends ServerFixture {
   private static final int LARGE = 100;
@@ -90,6 +96,24 @@ class WarmingTest extends ServerFixture {
   }
 
   @Test
+  void aBuilderRehearsesAfterALoadAndAsksLittleOfOtherPartitions() throws IOException {
+    var others = new BusyPartitions();
+    service.partitions = others;
+    service.role = Role.PRIMARY;
+    stock(LARGE - 1, 0);
+    server.warm(new Warmup.Limits(LARGE, Duration.ofMinutes(1)));
+    await("a first look", () -> looks.get() > 0);
+    stock(2 * LARGE, 0);
+    await("a rehearsal", () -> searches.get() > 0);
+
+    long startNanos = System.nanoTime();
+    int before = others.waves.get();
+    await("searches of its own partition", () -> searches.get() > 100);
+    assertThat(others.waves.get() - before)
+        .isLessThanOrEqualTo(5 + (int) ((System.nanoTime() - startNanos) / 100_000_000));
+  }
+
+  @Test
   void rehearsedSearchesCountInNoMetric() throws IOException {
     stock(LARGE, 0);
     server.warm(new Warmup.Limits(LARGE, Duration.ofSeconds(1)));
@@ -108,6 +132,35 @@ class WarmingTest extends ServerFixture {
       assertThat(own.search(Json.MAPPER.createObjectNode())).isPresent();
       assertThat(stranger.send(Wire.request("GET /v1/search", "")).answer().reply().status())
           .isEqualTo(401);
+    }
+  }
+
+  private final class BusyPartitions implements Partitions {
+    final AtomicInteger waves = new AtomicInteger();
+
+    @Override
+    public int count() {
+      return 100;
+    }
+
+    @Override
+    public CompletableFuture<byte[][]> ask(
+        Ask.Kind kind, Token snapshot, boolean isNamedByClient, byte[][] bodies) {
+      waves.incrementAndGet();
+      return CompletableFuture.failedFuture(Refusal.Code.OVERLOADED.because("they are busy"));
+    }
+
+    @Override
+    public void answerWith(Ask.Answerer answerer) {}
+
+    @Override
+    public CompletableFuture<Snapshot> pin(Ask ask) {
+      return CompletableFuture.completedFuture(service.pin(ask.snapshot().seq()));
+    }
+
+    @Override
+    public long secondAsks() {
+      return 0;
     }
   }
 

@@ -24,8 +24,8 @@ record WarmupWrites(List<JsonNode> listings, List<Field> fields, RandomGenerator
 
   private JsonNode line() {
     ObjectNode line = Json.MAPPER.createObjectNode();
-    String id = oneOf(listings).required("id").asString();
-    ObjectNode other = (ObjectNode) oneOf(listings);
+    String id = anyListing().required("id").asString();
+    ObjectNode other = (ObjectNode) anyListing();
     switch (random.nextInt(8)) {
       case 0 -> line.putObject("delete").put("id", id);
       case 1, 2 -> line.putObject("put").setAll(other).put("id", id);
@@ -39,5 +39,9 @@ record WarmupWrites(List<JsonNode> listings, List<Field> fields, RandomGenerator
       }
     }
     return line;
+  }
+
+  private JsonNode anyListing() {
+    return listings.get(random.nextInt(listings.size()));
   }
 }
