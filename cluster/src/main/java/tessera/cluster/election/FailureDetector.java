@@ -86,7 +86,7 @@ public final class FailureDetector {
   }
 
   public void tick() {
-    if (!isSuspect()) {
+    if (!isSilent()) {
       deferringSince = OptionalLong.empty();
       patience = POLL;
       quietSince = self.now();
@@ -156,16 +156,7 @@ public final class FailureDetector {
   }
 
   private boolean isSilent() {
-    return isSilentFor(silence());
-  }
-
-  /** A poll waits its whole time for a silent primary, so it begins before the silence is over. */
-  private boolean isSuspect() {
-    return isSilent() || isSilentFor(SILENCE.minus(POLL));
-  }
-
-  private boolean isSilentFor(Duration time) {
-    Duration limit = self.roster().lists(self.name()) ? time : time.plus(OUTSIDER_DELAY);
+    Duration limit = self.roster().lists(self.name()) ? silence() : silence().plus(OUTSIDER_DELAY);
     return context.freshness().silentNanos() >= limit.toNanos();
   }
 

@@ -1,5 +1,9 @@
 package tessera.server.read;
 
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Callable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -26,18 +30,21 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Keeps a rehearsal's searches on this node's partition. A gathered search is work for a warm node
- * of every other partition, so only a trickle of them goes through HTTP.
+ * of every other partition, so only a trickle of them also goes through HTTP.
  */
 public final class OwnPartitionClient implements SelfClient {
   /** A whole row that rehearses sends the others one read in this time. */
   private static final long ROW_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
+  private static final int MOST_OPEN_READS = 5;
   private static final int SEARCHES_PER_SECOND_PAGE = 8;
 
   private final Service service;
   private final GroupId group;
   private final Ask.Answerer own;
   private final SelfClient gathered;
+  private final ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
+  private final Semaphore openReads = new Semaphore(MOST_OPEN_READS);
   private final AtomicLong nextGatheredNanos = new AtomicLong(System.nanoTime());
 
   private OwnPartitionClient(
@@ -57,11 +64,8 @@ public final class OwnPartitionClient implements SelfClient {
   }
 
   @Override
-  public Optional<JsonNode> search(JsonNode search) throws IOException {
-    // Only a gathered answer has a cursor.
-    if (search.has("after") || mayGather()) {
-      return gathered.search(search);
-    }
+  public Optional<JsonNode> search(JsonNode search) {
+    gatherIfDue(() -> gathered.search(search));
     try (Snapshot snapshot = service.read(ReadConsistency.NEWEST).join()) {
       SearchRequest request = SearchRequest.parse(search, snapshot.index().schema());
       var json = new BytesRefBuilder();
@@ -78,14 +82,13 @@ public final class OwnPartitionClient implements SelfClient {
   }
 
   @Override
-  public void get(String id) throws IOException {
-    if (mayGather()) {
-      gathered.get(id);
-    }
+  public void get(String id) {
+    gatherIfDue(() -> { gathered.get(id); return id; });
   }
 
   @Override
   public void close() {
+    senders.close();
     gathered.close();
   }
 
@@ -100,7 +103,14 @@ public final class OwnPartitionClient implements SelfClient {
     return gather;
   }
 
-  private boolean mayGather() {
+  /** Nobody waits for it, or the network would set the rehearsal's pace. */
+  private void gatherIfDue(Callable<?> read) {
+    if (isDue() && openReads.tryAcquire()) {
+      var _ = senders.submit(() -> { try { return read.call(); } finally { openReads.release(); } });
+    }
+  }
+
+  private boolean isDue() {
     long nowNanos = System.nanoTime();
     long dueNanos = nextGatheredNanos.get();
     return nowNanos - dueNanos >= 0

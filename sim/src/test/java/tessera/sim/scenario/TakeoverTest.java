@@ -64,18 +64,6 @@ class TakeoverTest extends GroupOfThreeScenario {
   }
 
   @InBothGroups
-  void aSilentPrimaryIsWaitedForOnlyOnce() {
-    start(3);
-    cluster.runFor(ofSeconds(2));
-    Epoch epoch = roster().epoch();
-    p.pause();
-    cluster.runFor(ofMillis(1250));
-    assertThat(roster().epoch()).isEqualTo(epoch);
-    cluster.runFor(ofMillis(350));
-    assertThat(roster().epoch()).isEqualTo(epoch.next());
-  }
-
-  @InBothGroups
   void aNodeThatIsCutOffClaimsNothing() {
     start(3);
     Epoch epoch = roster().epoch();
