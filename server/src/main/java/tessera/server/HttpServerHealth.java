@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import tessera.cluster.api.ServerHealth;
+import tessera.cluster.api.Service;
 import tessera.index.Refusal;
 import tessera.server.read.SearchHandler;
 import tessera.server.read.Warmup;
@@ -15,18 +16,22 @@ import tessera.server.read.Warmup;
 final class HttpServerHealth implements ServerHealth {
   private static final Set<String> READ_ROUTES = Set.of("search", "searches", "get", "gets");
 
+  private final Service service;
   private final Warmup warmup;
   private final SearchHandler searches;
   private final LongAdder reads = new LongAdder();
   private final LongAdder shed = new LongAdder();
 
-  HttpServerHealth(Warmup warmup, SearchHandler searches) {
+  HttpServerHealth(Service service, Warmup warmup, SearchHandler searches) {
+    this.service = service;
     this.searches = searches;
     this.warmup = warmup;
   }
 
+  /** With partitions only asks count, or one busy node would take its whole row out. */
   void record(String route, String code) {
-    if (READ_ROUTES.contains(route)) {
+    boolean gathers = service.partitions().filter(all -> all.count() > 1).isPresent();
+    if (gathers ? route.equals("ask") : READ_ROUTES.contains(route)) {
       reads.increment();
       if (code.equals(Refusal.Code.OVERLOADED.wireName())) {
         shed.increment();

@@ -47,7 +47,7 @@ final class Routes implements Application {
       AccessPolicy accessPolicy) {
     this.metrics = metrics;
     this.accessPolicy = new ClusterIdGuard(service::clusterId, accessPolicy);
-    this.front = new HttpServerHealth(warmup, searches);
+    this.front = new HttpServerHealth(service, warmup, searches);
     service.watch(front);
     var gets = searches.newGets();
     var writes = new WriteHandler(service);

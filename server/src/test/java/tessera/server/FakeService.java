@@ -260,7 +260,16 @@ final class FakeService implements Service {
             List.of(new StorageReport.Pin(1000, Duration.ofSeconds(2), 900, 1)),
             new MemoryUse(9000, 2048, 1024, 512, 256, 128, 3000, 96, 32));
     return completedFuture(
-        new NodeStatus("n1", GroupId.SOLE, role, EPOCH, serving, lagMillis, store, storage, true));
+        new NodeStatus(
+            "n1",
+            new GroupId(0, partitions().map(Partitions::count).orElse(1)),
+            role,
+            EPOCH,
+            serving,
+            lagMillis,
+            store,
+            storage,
+            true));
   }
 
   @Override

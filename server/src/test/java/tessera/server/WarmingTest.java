@@ -114,6 +114,14 @@ class WarmingTest extends ServerFixture {
   }
 
   @Test
+  void anotherPartitionsRefusalDoesNotCountAgainstThisNodesReadiness() throws IOException {
+    stock(1, 0);
+    service.partitions = new BusyPartitions();
+    assertProblem(client.search("{}"), 429, "overloaded", "they are busy");
+    assertThat(service.serverHealth.reads().shed()).isZero();
+  }
+
+  @Test
   void rehearsedSearchesCountInNoMetric() throws IOException {
     stock(LARGE, 0);
     server.warm(new Warmup.Limits(LARGE, Duration.ofSeconds(1)));

@@ -1,15 +1,15 @@
 package tessera.server.read;
 
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Callable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -83,7 +83,11 @@ public final class OwnPartitionClient implements SelfClient {
 
   @Override
   public void get(String id) {
-    gatherIfDue(() -> { gathered.get(id); return id; });
+    gatherIfDue(
+        () -> {
+          gathered.get(id);
+          return id;
+        });
   }
 
   @Override
@@ -96,9 +100,11 @@ public final class OwnPartitionClient implements SelfClient {
       JsonNode search, SearchRequest request, @Nullable SearchAfter after, Token snapshot) {
     Ask.Kind kind = request.isHeavy() ? Ask.Kind.HEAVY_SEARCH : Ask.Kind.SEARCH;
     var gather = Gather.search(search, request, after, 1);
-    for (List<Gather.Ask> asks; !(asks = gather.nextAsks(SearchContext.UNLIMITED)).isEmpty(); ) {
+    List<Gather.Ask> asks = gather.nextAsks(SearchContext.UNLIMITED);
+    while (!asks.isEmpty()) {
       var ask = new Ask(kind, group.partition(), snapshot, asks.getFirst().bytes());
       gather.accept(0, own.answer(ask).join());
+      asks = gather.nextAsks(SearchContext.UNLIMITED);
     }
     return gather;
   }
@@ -106,7 +112,15 @@ public final class OwnPartitionClient implements SelfClient {
   /** Nobody waits for it, or the network would set the rehearsal's pace. */
   private void gatherIfDue(Callable<?> read) {
     if (isDue() && openReads.tryAcquire()) {
-      var _ = senders.submit(() -> { try { return read.call(); } finally { openReads.release(); } });
+      var _ =
+          senders.submit(
+              () -> {
+                try {
+                  return read.call();
+                } finally {
+                  openReads.release();
+                }
+              });
     }
   }
 
