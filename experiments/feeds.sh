@@ -37,7 +37,8 @@ fi
 feed=${1:?usage: feeds.sh FEED [--OPTION=VALUE]...}
 shift
 usual=(--listings=4000000 --replicas=3 --primary-cores=8 --replica-cores=5 --driver-cores=9
-  --updates=60000 --searches=6000 --steady --warm-up=45s --duration=45s)
+  --updates=60000 --searches=6000 --steady --warm-up=45s --duration=45s
+  "--out=bench-results/$feed-$(date +%s)")
 case $feed in
   market) own=() ;;
   relist) own=(--variant=relist) ;;
@@ -80,4 +81,8 @@ if [[ -n $LINK_MB ]]; then
     nft add rule ip feeds out meta skgid $capped_group meta priority set 1:1
     exec \"\$@\"" capped)
 fi
-"${apart[@]}" "$root/bin/tessera-bench" run --home="$scratch" --scratch="$scratch" "${options[@]}"
+status=0
+"${apart[@]}" "$root/bin/tessera-bench" run --home="$scratch" --scratch="$scratch" \
+  "${options[@]}" >/dev/null || status=$?
+cat "${options[--out]#*=}/table.txt"
+exit $status

@@ -499,7 +499,7 @@ public sealed interface Message {
   /** Rounds that the primary has committed, in order. */
   record Deliver(List<Round> rounds) implements Message {}
 
-  record SendAhead(LinesAhead lines) implements Message {}
+  record SendAhead(List<LinesAhead> lines) implements Message {}
 
   record Propose(Proposal proposal) implements Message {}
 

@@ -136,8 +136,18 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
       if (envelope.message() instanceof Forward || envelope.message() instanceof Forwarded) {
         flushWithOthers(channel);
       } else {
-        channel.flush();
+        flushAfterQueued(channel);
       }
+    }
+  }
+
+  /** Messages that were sent together share a packet, and wake their receiver once. */
+  private void flushAfterQueued(Channel channel) {
+    if (unencoded.get() == 0 || !channel.isWritable()) {
+      channel.flush();
+    } else {
+      // The last of them flushes, unless it is dropped or lingers.
+      PeerNetwork.runUnlessClosed(thread, channel::flush);
     }
   }
 

@@ -102,9 +102,9 @@ final class BuilderLink implements Builders.Builder {
   }
 
   @Override
-  public void sendAhead(LinesAhead lines) {
+  public void sendAhead(List<LinesAhead> lines) {
     if (isAvailable()) {
-      knownUntilRound.put(lines.batchId(), lines.lastRound());
+      lines.forEach(each -> knownUntilRound.put(each.batchId(), each.lastRound()));
       send(new Message.SendAhead(lines));
     }
   }

@@ -59,7 +59,7 @@ final class RoundVoter {
         writer.setOutrunningAStandby(leader.isOutrunningAStandby());
         writer.propose(proposal, cast);
       }
-      case Message.SendAhead(LinesAhead lines) -> writer.parseAhead(lines);
+      case Message.SendAhead(List<LinesAhead> lines) -> writer.parseAhead(lines);
       case Message.AskProgress ask -> {
         Optional.ofNullable(ask.awaited()).flatMap(writer::voteOn).ifPresent(cast);
         Optional.ofNullable(ask.kept()).ifPresent(writer::keepOnly);

@@ -52,7 +52,8 @@ public final class SimulatedNetwork {
       return switch (message()) {
         case Message.Append append -> append.dataBytes();
         case Message.Forward batch -> batch.body().length;
-        case Message.SendAhead(var ahead) -> ahead.lines().ndjson().length;
+        case Message.SendAhead(var ahead) ->
+            ahead.stream().mapToInt(each -> each.lines().ndjson().length).sum();
         case Message.Propose(var proposal) ->
             proposal.entries().stream()
                 .mapToLong(entry -> entry.lines() == null ? 0 : entry.lines().ndjson().length)

@@ -265,6 +265,32 @@ class RoundRunnerTest extends PartitionScenario {
     assertStock(1, 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void smallBatchesTravelTogetherWhileTheRoundBeforeThemCommits(boolean isLost) {
+    start();
+    var votes = holdARoundOpen();
+    List<Packet> ahead = watch(carrying(Message.SendAhead.class));
+    drop(carrying(Message.SendAhead.class).and(_ -> isLost));
+    var first = queued(write(put(A, 1), put(B, 1)));
+    var second = queued(write(put(A, 2), put(B, 3)));
+    assertThat(ahead).isEmpty();
+    var acks = hold(sentTo(p).and(carrying(Message.Ack.class)));
+    votes.lift();
+    cluster.runFor(ofMillis(100));
+    assertThat(ahead).hasSize(2);
+    List<Packet> withLines =
+        watch(
+            packet ->
+                packet.message() instanceof Propose(var proposal)
+                    && proposal.entries().stream().anyMatch(entry -> entry.lines() != null));
+    acks.lift();
+
+    assertThat(seqOf(first)).isLessThan(seqOf(second));
+    assertThat(withLines).hasSize(isLost ? 2 : 0);
+    assertStock(2, 3);
+  }
+
   /** Until the rule is lifted, later batches gather in the queue. */
   private SimulatedNetwork.Rule holdARoundOpen() {
     var votes = hold(carrying(Voted.class));

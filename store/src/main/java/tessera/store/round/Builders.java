@@ -24,7 +24,7 @@ public interface Builders {
     long publishedRound();
 
     /** Sends them once, if the builder is available. */
-    void sendAhead(LinesAhead lines);
+    void sendAhead(List<LinesAhead> lines);
 
     /** Sends a proposal, again if need be, until it has a vote. The builder must be available. */
     void propose(Proposal proposal);

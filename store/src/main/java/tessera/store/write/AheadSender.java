@@ -1,8 +1,12 @@
 package tessera.store.write;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.BatchShare;
 import tessera.index.listing.SplitBatch;
@@ -11,8 +15,8 @@ import tessera.store.round.Builders;
 import tessera.store.round.LinesAhead;
 
 /**
- * Sends large batches to their builders while they are still queued. The primary's link and the
- * builders' parsers would otherwise stand idle while a round is built and committed.
+ * Sends batches to their builders while they are still queued. The primary's link and the builders'
+ * parsers would otherwise stand idle while a round is built and committed.
  */
 final class AheadSender {
   /** Smaller shares are not worth a message each. */
@@ -32,22 +36,37 @@ final class AheadSender {
     sentBytes = new long[builders.all().size()];
   }
 
-  boolean takes(SplitBatch split) {
-    return split.sizeBytes() >= LEAST_SHARE_BYTES * split.shares().size()
-        && split.shares().stream()
-            .allMatch(share -> sentBytes[share.partition()] + share.ndjson().length <= MOST_BYTES);
+  static boolean isWorthAMessage(SplitBatch split) {
+    return split.sizeBytes() >= LEAST_SHARE_BYTES * split.shares().size();
   }
 
-  void send(RoundEntry entry, Manifest staged) {
-    sent.put(entry.request, entry);
-    for (BatchShare share : entry.shares()) {
-      sentBytes[share.partition()] += share.ndjson().length;
-      builders
-          .all()
-          .get(share.partition())
-          .sendAhead(
-              new LinesAhead(staged.id().epoch(), entry.id, staged.round() + KEPT_ROUNDS, share));
+  /**
+   * Sends each builder one message, with those of these that are unsent and that there is room for.
+   */
+  void send(
+      List<WriteRequest> queued, Function<WriteRequest, RoundEntry> newEntry, Manifest staged) {
+    Map<Integer, List<LinesAhead>> byPartition = new TreeMap<>();
+    for (WriteRequest request : queued) {
+      SplitBatch split = request.batch().split;
+      if (split == null || sent.containsKey(request) || !hasRoomFor(split)) {
+        continue;
+      }
+      RoundEntry entry = newEntry.apply(request);
+      sent.put(request, entry);
+      for (BatchShare share : split.shares()) {
+        sentBytes[share.partition()] += share.ndjson().length;
+        byPartition
+            .computeIfAbsent(share.partition(), _ -> new ArrayList<>())
+            .add(
+                new LinesAhead(staged.id().epoch(), entry.id, staged.round() + KEPT_ROUNDS, share));
+      }
     }
+    byPartition.forEach((partition, lines) -> builders.all().get(partition).sendAhead(lines));
+  }
+
+  private boolean hasRoomFor(SplitBatch split) {
+    return split.shares().stream()
+        .allMatch(share -> sentBytes[share.partition()] + share.ndjson().length <= MOST_BYTES);
   }
 
   /** The entry of a request that is leaving the queue, if it was sent. */

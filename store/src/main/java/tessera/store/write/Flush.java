@@ -114,6 +114,11 @@ final class Flush {
     listings = new ListingChanges(base, lines, idHashes(), memory);
   }
 
+  /** Whether its look-ups are too short to be worth waking a thread for each. */
+  boolean isSmall() {
+    return lines.size() <= LINES_PER_LOOK_UP;
+  }
+
   /** The jobs that find where each line's id is live and which keys are known. They may overlap. */
   List<Callable<Found>> lookUps() {
     List<Callable<Found>> jobs = new ArrayList<>();

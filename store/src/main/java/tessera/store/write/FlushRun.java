@@ -1,5 +1,6 @@
 package tessera.store.write;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
@@ -41,7 +42,20 @@ final class FlushRun {
 
   /** Goes on once the flush has its verdicts. */
   void resolve(Runnable next) {
-    steps(flush.lookUps(), found -> steps(List.of(() -> flush.resolve(found)), _ -> next.run()));
+    List<Callable<Flush.Found>> lookUps = flush.lookUps();
+    if (flush.isSmall()) {
+      steps(List.of(() -> flush.resolve(callEach(lookUps))), _ -> next.run());
+    } else {
+      steps(lookUps, found -> steps(List.of(() -> flush.resolve(found)), _ -> next.run()));
+    }
+  }
+
+  private static <T> List<T> callEach(List<Callable<T>> jobs) throws Exception {
+    List<T> results = new ArrayList<>();
+    for (Callable<T> job : jobs) {
+      results.add(job.call());
+    }
+    return results;
   }
 
   /** Goes on with the commit, and the bytes of its parts. */

@@ -59,14 +59,18 @@ final class ParsedShares {
     this.jobs = jobs;
   }
 
-  void readAhead(LinesAhead ahead, Schema schema) {
-    Key key = new Key(ahead.primary(), ahead.batchId());
-    if (!shares.containsKey(key)) {
-      Share share = new Share(ahead.lines(), schema);
-      share.lastRound = ahead.lastRound();
-      shares.put(key, share);
-      startJobs(List.of(share));
+  void readAhead(List<LinesAhead> lines, Schema schema) {
+    List<Share> unread = new ArrayList<>();
+    for (LinesAhead ahead : lines) {
+      Key key = new Key(ahead.primary(), ahead.batchId());
+      if (!shares.containsKey(key)) {
+        Share share = new Share(ahead.lines(), schema);
+        share.lastRound = ahead.lastRound();
+        shares.put(key, share);
+        unread.add(share);
+      }
     }
+    startJobs(unread);
   }
 
   /** Whether it has those that the proposal leaves out. */

@@ -104,7 +104,7 @@ public final class PartitionWriter extends LogWriter {
         });
   }
 
-  public void parseAhead(LinesAhead lines) {
+  public void parseAhead(List<LinesAhead> lines) {
     if (phase == Phase.SERVING) {
       proposedNanos = context.jobs().nanos();
       shares.readAhead(lines, tail.staged().schema());

@@ -58,8 +58,20 @@ final class RoundIntake {
   /** Takes the request that is last in the queue. */
   void sendAhead(WriteRequest request, Manifest staged) {
     SplitBatch split = request.batch().split;
-    if (split != null && queue.isAllPlain() && ahead.takes(split)) {
-      ahead.send(newEntry(request), staged);
+    if (split != null && queue.isAllPlain() && AheadSender.isWorthAMessage(split)) {
+      ahead.send(List.of(request), this::newEntry, staged);
+    }
+  }
+
+  /** Sends the smaller ones too, together. */
+  void sendAllAhead(Manifest staged) {
+    if (queue.isAllPlain()) {
+      List<WriteRequest> untried =
+          queue.all(WriteQueue.Plain.class).stream()
+              .map(WriteQueue.Plain::request)
+              .filter(request -> !returned.containsKey(request))
+              .toList();
+      ahead.send(untried, this::newEntry, staged);
     }
   }
 

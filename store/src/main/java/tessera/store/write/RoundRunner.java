@@ -174,6 +174,13 @@ final class RoundRunner implements BatchLogger {
     intake.refuseReturned(why);
   }
 
+  /** The next round's lines can travel and be parsed before it may open. */
+  private void sendAheadWhileCommitting() {
+    if (running == null) {
+      intake.sendAllAhead(tail.staged());
+    }
+  }
+
   private void onNews() {
     if (running == null) {
       onGap.run();
@@ -342,6 +349,7 @@ final class RoundRunner implements BatchLogger {
       }
       timing.endAfter("logging");
       end();
+      context.jobs().later(RoundRunner.this::sendAheadWhileCommitting);
       onGap.run();
     }
 
