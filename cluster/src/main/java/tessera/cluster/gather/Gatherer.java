@@ -34,6 +34,7 @@ public final class Gatherer implements Partitions {
   private final Watchers watchers;
   private final Row row;
   private final Wave.Shared waves;
+ private final WaveBatcher batcher;
   private final Ask.Answerer local = new Local();
   private volatile Ask.@Nullable Answerer answerer;
 
@@ -58,7 +59,8 @@ public final class Gatherer implements Partitions {
             () -> answerer != null && isReady.getAsBoolean(),
             local::load);
     this.row = new Row(self, this::routeTo, this::onReached);
-    this.waves = new Wave.Shared(self.loop(), network, row::nodesOf, new HedgePolicy());
+    this.waves = new Wave.Shared(self.loop(), network, row, new HedgePolicy());
+ this.batcher = new WaveBatcher(self.loop(), network);
   }
 
   /** Has other nodes' asks answered from now on. */
@@ -99,7 +101,13 @@ public final class Gatherer implements Partitions {
         asks.add(new Ask(kind, partition, snapshot, bodies[partition]));
       }
     }
-    return new Wave(waves, bodies.length, asks, isNamedByClient).start();
+    var wave = new Wave(waves, bodies.length, asks, isNamedByClient);
+    if (kind == Ask.Kind.SEARCH && asks.size() > 1) {
+      batcher.startSoon(wave, asks.size() - 1, row.load().asksPerSecond());
+    } else {
+      batcher.startAlone(wave);
+    }
+    return wave.result();
   }
 
   @Override

@@ -32,6 +32,7 @@ final class Peer {
   private final Runnable onNews;
   private final boolean isSelf;
   private final Deque<Watch> watches = new ArrayDeque<>();
+  private final Latency latency = new Latency();
   private Progress progress = Progress.UNKNOWN;
   private long watchedAt = -PACE.toNanos();
   private long heardAt;
@@ -52,6 +53,10 @@ final class Peer {
 
   Member member() {
     return member;
+  }
+
+  Latency latency() {
+    return latency;
   }
 
   /** A cold node is warmed by its own searches, so it is always ready for those. */

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import tessera.cluster.api.Load;
 
 /**
- * The reply to a watch: {@code seq:i64 ready:i8 light:f32 heavy:f32 asks_per_second:f32}.
+ * The reply to a watch: {@code seq:i64 ready:i8 light:f32 heavy:f32 asks_per_second:f32 standing:i8}.
  *
  * @param seq the node's newest
  * @param isReady false if shoppers should go elsewhere, as when it is cold or stopping
@@ -15,16 +15,17 @@ record Progress(long seq, boolean isReady, Load load) {
   static Progress decode(byte[] reply) {
     ByteBuffer in = ByteBuffer.wrap(reply);
     return new Progress(
-        in.getLong(), in.get() != 0, new Load(in.getFloat(), in.getFloat(), in.getFloat()));
+        in.getLong(), in.get() != 0, new Load(in.getFloat(), in.getFloat(), in.getFloat(), in.get() != 0));
   }
 
   byte[] encode() {
-    return ByteBuffer.allocate(Long.BYTES + 1 + 3 * Float.BYTES)
+    return ByteBuffer.allocate(Long.BYTES + 2 + 3 * Float.BYTES)
         .putLong(seq)
         .put((byte) (isReady ? 1 : 0))
         .putFloat(load.light())
         .putFloat(load.heavy())
         .putFloat(load.asksPerSecond())
+        .put((byte) (load.isQueueStanding() ? 1 : 0))
         .array();
   }
 }

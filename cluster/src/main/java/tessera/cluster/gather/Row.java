@@ -3,6 +3,7 @@ package tessera.cluster.gather;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -28,6 +29,8 @@ final class Row {
 
   private record OwnSeq(long seq, long at) {}
 
+  private record Choice(List<Peer> usual, List<Peer> diverted, double divertedShare) {}
+
   private final LocalNode self;
   private final Function<Member, Ask.Answerer> routes;
   private final LongConsumer onReached;
@@ -50,9 +53,14 @@ final class Row {
     this.onReached = onReached;
   }
 
-  /** Any thread. A partition's nodes, the best first. */
-  List<Peer> nodesOf(int partition) {
-    return columns.get(partition).ranked;
+  /**
+   * Any thread. A partition's nodes, in the order in which to ask them.
+   *
+   * @param draw from 0 to 1, evenly spread over the waves
+   */
+  List<Peer> nodesOf(int partition, double draw) {
+    Choice choice = columns.get(partition).choice;
+    return draw < choice.divertedShare ? choice.diverted : choice.usual;
   }
 
   /** Any thread. The most that any of the chosen nodes has. */
@@ -73,7 +81,22 @@ final class Row {
     boolean hasMoved = !ownGroup.equals(before);
     columns.forEach(column -> column.tick(hasMoved));
     load = columns.stream().map(Column::load).reduce(Load.NONE, Load::max);
+    fadeLatencies();
     update();
+  }
+
+  private void fadeLatencies() {
+    long[] chosen =
+        columns.stream()
+            .flatMap(column -> column.ranked.stream().limit(1))
+            .filter(peer -> !peer.member().equals(self.member()))
+            .mapToLong(peer -> peer.latency().meanNanos())
+            .sorted()
+            .toArray();
+    if (chosen.length > 0) {
+      long medianNanos = chosen[(chosen.length - 1) / 2];
+      columns.forEach(column -> column.ranked.forEach(peer -> peer.latency().fadeTo(medianNanos)));
+    }
   }
 
   /** Call it after each commit. */
@@ -105,16 +128,20 @@ final class Row {
   /** One partition's nodes. */
   private final class Column {
     private final GroupId group;
+    private final Diversion diversion = new Diversion();
     private List<Member> members = List.of();
     private List<Peer> preferred = List.of();
-    private volatile List<Peer> ranked = List.of();
+    private List<Peer> ranked = List.of();
+    private volatile Choice choice = new Choice(ranked, ranked, 0);
 
     Column(GroupId group) {
       this.group = group;
     }
 
     long seq() {
-      return ranked.isEmpty() ? Progress.UNKNOWN.seq() : ranked.getFirst().progress().seq();
+      return ranked.isEmpty()
+          ? Progress.UNKNOWN.seq()
+          : Math.min(ranked.getFirst().progress().seq(), choice.diverted.getFirst().progress().seq());
     }
 
     Load load() {
@@ -135,12 +162,27 @@ final class Row {
       }
       preferred.forEach(Peer::tick);
       ranked = preferred.stream().sorted(bestFirst).toList();
+      choice = choose();
       watchChosen();
       int well = 0;
       for (int i = 0; i < preferred.size() && well < WATCHED_IF_WELL; i++) {
         preferred.get(i).watch(/* closely= */ false);
         well += isWell(preferred.get(i)) ? 1 : 0;
       }
+    }
+
+    private Choice choose() {
+      if (ranked.size() > 1 && isWell(ranked.get(1)) && choice.usual.indexOf(ranked.getFirst()) == 0) {
+        diversion.tick(ranked.getFirst(), ranked.get(1));
+      } else {
+        diversion.end();
+      }
+      if (diversion.share() == 0) {
+        return new Choice(ranked, ranked, 0);
+      }
+      List<Peer> spareFirst = new ArrayList<>(ranked);
+      Collections.swap(spareFirst, 0, 1);
+      return new Choice(ranked, spareFirst, diversion.share());
     }
 
     private boolean isWell(Peer peer) {
@@ -151,6 +193,7 @@ final class Row {
     private void watchChosen() {
       if (!ranked.isEmpty()) {
         ranked.getFirst().watch(/* closely= */ true);
+        choice.diverted.getFirst().watch(/* closely= */ true);
       }
     }
 

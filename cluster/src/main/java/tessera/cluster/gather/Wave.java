@@ -10,7 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntFunction;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Ask;
@@ -28,10 +28,10 @@ import tessera.store.env.Loop;
  */
 final class Wave {
   /** What all the waves of a node share. */
-  record Shared(Loop loop, AskNetwork network, IntFunction<List<Peer>> nodes, HedgePolicy hedges) {}
+  record Shared(Loop loop, AskNetwork network, Row row, HedgePolicy hedges) {}
 
   private static final int MOST_TRIES = 4;
-  private static final long UNCOUNTED_BYTES = 256 << 10;
+  private static final long UNCOUNTED_BYTES = 16 << 10;
   private static final long LONGEST_CHECK_NANOS = MILLISECONDS.toNanos(100);
   private static final long SHORTEST_CHECK_NANOS = MILLISECONDS.toNanos(1);
 
@@ -52,7 +52,12 @@ final class Wave {
   private final Queue<Runnable> steps = new ConcurrentLinkedQueue<>();
   private final AtomicInteger unfinishedSteps = new AtomicInteger();
   private final HeapPool.Account heap;
-  private final long startNanos;
+
+  /** How its timer finds it. It is emptied at the end, or the timer would keep the replies. */
+  private final AtomicReference<@Nullable Wave> unended = new AtomicReference<>();
+
+  private long startNanos;
+  private double draw;
   private int answered;
 
   /** How long it took until half of the partitions had answered. */
@@ -68,16 +73,24 @@ final class Wave {
     this.isNamedByClient = isNamedByClient;
     this.replies = new byte[partitions][];
     this.heap = shared.loop.heap().open(UNCOUNTED_BYTES);
-    this.startNanos = shared.loop.nanos();
     asks.forEach(ask -> legs.add(new Leg(ask)));
   }
 
-  CompletableFuture<byte[][]> start() {
+  CompletableFuture<byte[][]> result() {
+    return result;
+  }
+
+  /**
+   * @param draw see {@link Row#nodesOf}
+   */
+  void start(double draw) {
+    this.draw = draw;
+    startNanos = shared.loop.nanos();
+    unended.set(this);
     shared.hedges.earn(legs.size());
     var _ = result.handle((_, _) -> inTurn(this::end));
     legs.forEach(leg -> inTurn(() -> begin(leg)));
     checkAfter(isHeavy ? LONGEST_CHECK_NANOS : shared.hedges.usualNanos());
-    return result;
   }
 
   /** Runs a step now, or leaves it to the thread that is running one and returns false. */
@@ -105,12 +118,22 @@ final class Wave {
   private void end() {
     legs.forEach(Leg::withdraw);
     heap.close();
+    unended.set(null);
   }
 
   private void checkAfter(long nanos) {
     if (!result.isDone()) {
-      shared.network.schedule(Duration.ofNanos(nanos), () -> inTurn(this::check));
+      shared.network.schedule(Duration.ofNanos(nanos), checkOf(unended));
     }
+  }
+
+  private static Runnable checkOf(AtomicReference<@Nullable Wave> unended) {
+    return () -> {
+      Wave wave = unended.get();
+      if (wave != null) {
+        wave.inTurn(wave::check);
+      }
+    };
   }
 
   private void check() {
@@ -165,7 +188,7 @@ final class Wave {
     }
 
     private boolean tryFirst(Predicate<Peer> isSuitable) {
-      for (Peer peer : shared.nodes.apply(ask.partition())) {
+      for (Peer peer : shared.row.nodesOf(ask.partition(), draw)) {
         if (tried.size() < MOST_TRIES && !tried.contains(peer) && isSuitable.test(peer)) {
           var sent = new Try(peer, shared.loop.nanos(), peer.ask(ask));
           tried.add(peer);
@@ -196,13 +219,22 @@ final class Wave {
     private void onReply(Try winner, byte[] reply) {
       long nowNanos = shared.loop.nanos();
       winner.peer.replied(nowNanos);
+      time(winner, nowNanos);
       for (Try loser : open) {
         if (loser.askedNanos - winner.askedNanos < 0) {
           loser.peer.overtaken(loser.askedNanos);
+          time(loser, nowNanos);
         }
       }
       withdraw();
       take(ask.partition(), reply, nowNanos);
+    }
+
+    /** Later rounds and second asks are of the costlier searches, and would not compare. */
+    private void time(Try sent, long nowNanos) {
+      if (ask.kind() == Ask.Kind.SEARCH && sent.peer.equals(tried.getFirst())) {
+        sent.peer.latency().askTook(nowNanos - sent.askedNanos);
+      }
     }
 
     private void onRefusal(Refusal refusal) {

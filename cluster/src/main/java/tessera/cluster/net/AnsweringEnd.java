@@ -1,5 +1,6 @@
 package tessera.cluster.net;
 
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -7,13 +8,20 @@ import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Ask;
 import tessera.index.Refusal;
 import tessera.index.memory.HeapPool;
 
-/** A partition's end of a connection: it has asks answered, in any order, or cancelled. */
+/**
+ * A partition's end of a connection: it has asks answered, in any order, or cancelled. The replies
+ * to searches that came together wait briefly for each other, to go back in one packet.
+ */
 final class AnsweringEnd extends AskConnection {
+  private static final long REPLY_PATIENCE_NANOS = 1_500_000;
+
   private final Ask.Answerer answerer;
   private final HeapPool.Account bodies;
   private final Map<Long, CompletableFuture<byte[]>> open = new ConcurrentHashMap<>();
@@ -22,6 +30,9 @@ final class AnsweringEnd extends AskConnection {
   private final Queue<Long> unrefused = new ArrayDeque<>();
 
   private @Nullable Runnable onFirstFrame;
+
+  /** The unanswered searches of those that are being read from the socket now. */
+  private AtomicInteger arriving = new AtomicInteger();
 
   AnsweringEnd(EventLoop thread, HeapPool heap, Ask.Answerer answerer, Runnable onFirstFrame) {
     super(thread, heap);
@@ -54,6 +65,7 @@ final class AnsweringEnd extends AskConnection {
       onNoRoom(id);
       return;
     }
+    LongSupplier patienceNanos = patienceFor(ask.kind());
     CompletableFuture<byte[]> answer = answerer.answer(ask);
     open.put(id, answer);
     var _ =
@@ -61,12 +73,33 @@ final class AnsweringEnd extends AskConnection {
             (reply, failure) -> {
               open.remove(id);
               var _ = bodies.add(-bodyBytes);
+              long mayWaitNanos = patienceNanos.getAsLong();
               if (!(failure instanceof CancellationException)
-                  && !send(frameOf(id, reply, failure))) {
+                  && !send(frameOf(id, reply, failure), mayWaitNanos)) {
                 PeerNetwork.runUnlessClosed(thread, () -> onNoRoom(id));
               }
               return id;
             });
+  }
+
+  /** Call the result once, when the ask has ended. */
+  private LongSupplier patienceFor(Ask.Kind kind) {
+    if (kind == Ask.Kind.WATCH) {
+      return this::watchPatienceNanos;
+    }
+    countAsk();
+    if (kind != Ask.Kind.SEARCH) {
+      return () -> 0;
+    }
+    AtomicInteger unanswered = arriving;
+    unanswered.incrementAndGet();
+    return () -> unanswered.decrementAndGet() > 0 ? REPLY_PATIENCE_NANOS : 0;
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    arriving = new AtomicInteger();
+    super.channelReadComplete(context);
   }
 
   private static AskFrame frameOf(long id, byte[] reply, @Nullable Throwable failure) {

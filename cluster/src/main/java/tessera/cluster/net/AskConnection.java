@@ -1,6 +1,7 @@
 package tessera.cluster.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,12 @@ abstract class AskConnection extends ByteToMessageDecoder {
   /** So much may wait without the heap's leave, so that refusals and signs of life always pass. */
   static final int UNCOUNTED_BYTES = 64 << 10;
 
+  private static final long WATCH_PATIENCE_NANOS = MILLISECONDS.toNanos(5);
+
+  /** With so many, a watch is likely to find one within its patience. */
+  private static final long BUSY_ASKS_IN_BEAT =
+      MILLISECONDS.toNanos(OutboundConnection.BEAT_MILLIS) / WATCH_PATIENCE_NANOS;
+
   /** A frame that is arriving. Without a payload it is being skipped, for lack of room. */
   private record Partial(FrameHeader header, byte[] prefix, byte @Nullable [] payload) {}
 
@@ -47,11 +55,14 @@ abstract class AskConnection extends ByteToMessageDecoder {
   private final Queue<AskFrame> unwritten = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isWriteDue = new AtomicBoolean();
   private final AtomicLong unsentBytes = new AtomicLong();
+  private final AtomicLong asksInBeat = new AtomicLong();
+  private @Nullable ScheduledFuture<?> lateWrite;
   private @Nullable Channel channel;
   private @Nullable Partial partial;
   private int missingBytes;
   private int silentBeats;
   private boolean hasWrittenLately;
+  private volatile boolean isBusy;
   private volatile boolean hasEnded;
 
   AskConnection(EventLoop thread, HeapPool heap) {
@@ -75,16 +86,47 @@ abstract class AskConnection extends ByteToMessageDecoder {
 
   /** Any thread. Returns false if there is no room for it. */
   final boolean send(AskFrame frame) {
+    return send(frame, 0);
+  }
+
+  /** The same, for a frame that may wait so long to share the write of a later one. */
+  final boolean send(AskFrame frame, long patienceNanos) {
     long beforeBytes = unsentBytes.getAndAdd(frame.wireBytes());
     if (beforeBytes > MAX_UNSENT_BYTES || !sending.add(frame.wireBytes())) {
       unsentBytes.addAndGet(-frame.wireBytes());
       return false;
     }
     unwritten.add(frame);
-    if (!isWriteDue.getAndSet(true)) {
+    if (patienceNanos > 0) {
+      PeerNetwork.runUnlessClosed(thread, () -> writeWithin(patienceNanos));
+    } else if (!isWriteDue.getAndSet(true)) {
       PeerNetwork.runUnlessClosed(thread, this::writeAll);
     }
     return true;
+  }
+
+  /** Any thread. Hears of each ask but a watch. */
+  final void countAsk() {
+    asksInBeat.incrementAndGet();
+  }
+
+  /** Any thread. On a busy connection, a watch and its reply go with the next asks or replies. */
+  final long watchPatienceNanos() {
+    return isBusy ? WATCH_PATIENCE_NANOS : 0;
+  }
+
+  private void writeWithin(long nanos) {
+    if (!unwritten.isEmpty() && (lateWrite == null || lateWrite.getDelay(NANOSECONDS) > nanos)) {
+      cancelLateWrite();
+      lateWrite = thread.schedule(this::writeAll, nanos, NANOSECONDS);
+    }
+  }
+
+  private void cancelLateWrite() {
+    if (lateWrite != null) {
+      lateWrite.cancel(false);
+      lateWrite = null;
+    }
   }
 
   /** Runs when what was sent has left, so that there may be room for more. */
@@ -95,6 +137,7 @@ abstract class AskConnection extends ByteToMessageDecoder {
       return;
     }
     isWriteDue.set(false);
+    cancelLateWrite();
     List<AskFrame> frames = new ArrayList<>();
     int bytes = 0;
     for (AskFrame frame; (frame = unwritten.poll()) != null; bytes += frame.wireBytes()) {
@@ -142,6 +185,7 @@ abstract class AskConnection extends ByteToMessageDecoder {
       var _ = send(AskFrame.BEAT);
     }
     hasWrittenLately = false;
+    isBusy = asksInBeat.getAndSet(0) >= BUSY_ASKS_IN_BEAT;
     onBeat();
   }
 

@@ -42,7 +42,13 @@ final class AskingEnd extends AskConnection {
   CompletableFuture<byte[]> ask(Ask ask) {
     var call = new Call();
     open.put(call.id, call);
-    boolean isSent = open.size() <= MAX_OPEN_ASKS && send(AskFrame.of(call.id, ask));
+    long patienceNanos = 0;
+    if (ask.kind() == Ask.Kind.WATCH) {
+      patienceNanos = watchPatienceNanos();
+    } else {
+      countAsk();
+    }
+    boolean isSent = open.size() <= MAX_OPEN_ASKS && send(AskFrame.of(call.id, ask), patienceNanos);
     // After it is listed, so that either this or the end sees it.
     if (hasEnded()) {
       fail(call.id, broken);

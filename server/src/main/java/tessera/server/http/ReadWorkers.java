@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import tessera.cluster.api.Load;
 import tessera.index.io.BackgroundWork;
 
@@ -24,15 +25,18 @@ public final class ReadWorkers implements AutoCloseable {
   /** The time over which the load is averaged. */
   private static final double MEAN_NANOS = MILLISECONDS.toNanos(50);
 
+  private static final long STANDING_NANOS = MILLISECONDS.toNanos(150);
+
   private final int cores = Runtime.getRuntime().availableProcessors();
   private final ExecutorService threads =
-      Executors.newFixedThreadPool(cores, Thread.ofPlatform().name("asks-", 1).daemon().factory());
+      Executors.newFixedThreadPool(cores, yieldingThreads());
   private final Deque<Runnable> queued = new ArrayDeque<>();
 
   /** Queued or running. */
   private int held;
 
   private boolean hasBacklog;
+  private long backlogSinceNanos;
   private double meanHeld;
   private double recentReads;
   private long countedNanos = System.nanoTime();
@@ -73,7 +77,18 @@ public final class ReadWorkers implements AutoCloseable {
     return new Load(
         (float) (meanHeld / cores),
         (float) longSearches / cores,
-        (float) (recentReads * 1e9 / MEAN_NANOS));
+        (float) (recentReads * 1e9 / MEAN_NANOS), hasBacklog && countedNanos - backlogSinceNanos > STANDING_NANOS);
+  }
+
+  /** They can fill every core, and the threads of the log and the sockets must not wait for that. */
+  private static ThreadFactory yieldingThreads() {
+    ThreadFactory named = Thread.ofPlatform().name("asks-", 1).daemon().factory();
+    return work ->
+        named.newThread(
+            () -> {
+              LongSlice.requestForThisThread();
+              work.run();
+            });
   }
 
   private void answerNext() {
@@ -97,6 +112,7 @@ public final class ReadWorkers implements AutoCloseable {
     held += change;
     if (hasBacklog != held > cores) {
       hasBacklog = !hasBacklog;
+backlogSinceNanos = nowNanos;
       BackgroundWork.setBacklog(hasBacklog);
     }
   }

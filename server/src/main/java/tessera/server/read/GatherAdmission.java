@@ -27,6 +27,9 @@ final class GatherAdmission {
   /** Under this pressure the row is far from full, and the window grows by a part too. */
   private static final double SLACK = 0.25;
 
+  /** So it does when the row has not been full for this long. */
+  private static final long CALM_NANOS = SECONDS.toNanos(2);
+
   private static final double GROWTH_WITH_SLACK = 1.25;
 
   /** A window grows past this only while it is used, which bounds the start of a flood. */
@@ -46,6 +49,7 @@ final class GatherAdmission {
   private int out;
   private int mostOutInStep;
   private long stepNanos;
+  private long shrunkNanos;
   private boolean isAdmitting;
 
   /**
@@ -55,6 +59,7 @@ final class GatherAdmission {
     this.pressure = pressure;
     this.clock = clock;
     this.stepNanos = clock.getAsLong();
+    this.shrunkNanos = stepNanos;
   }
 
   /** For a request that has so many searches out at a time. */
@@ -89,10 +94,13 @@ final class GatherAdmission {
     }
     double now = pressure.getAsDouble();
     if (now <= 1) {
-      double grown = (window + steps) * (now < SLACK ? GROWTH_WITH_SLACK : 1);
-      window = Math.min(grown, Math.clamp(2L * mostOutInStep, UNUSED_WINDOW, LARGEST_WINDOW));
+      boolean hasSlack = now < SLACK || nowNanos - shrunkNanos > CALM_NANOS;
+      double grown = (window + steps) * (hasSlack ? GROWTH_WITH_SLACK : 1);
+      double used = Math.max(2 * mostOutInStep, window - steps);
+      window = Math.min(grown, Math.clamp(used, UNUSED_WINDOW, LARGEST_WINDOW));
     } else if (now > DRAINING * lastPressure) {
       window = Math.max(1, Math.min(window, mostOutInStep) * SHRINK);
+shrunkNanos = nowNanos;
     }
     lastPressure = now;
     stepNanos = nowNanos;

@@ -19,7 +19,6 @@ import tessera.cluster.api.Load;
 class GatherAdmissionTest {
   private static final int CORES = 8;
   private static final int NEWS_MILLIS = 120;
-  private static final int ROUND_TRIP_MILLIS = 5;
 
   private record Request(GatherAdmission.Turn turn, long arrivedMillis, long sentMillis) {}
 
@@ -31,6 +30,8 @@ class GatherAdmissionTest {
   private final List<Long> tookMillis = new ArrayList<>();
   private List<GatherAdmission> gatherers = gatherers(20);
   private long nowMillis;
+  private long unqueuedMillis;
+  private int roundTripMillis = 5;
   private int shed;
 
   @ParameterizedTest
@@ -51,7 +52,17 @@ class GatherAdmissionTest {
     run(200, 7, 0);
     run(2000, 7, 10);
     assertThat(shed).isZero();
-    assertThat(tookMillis.getLast()).isLessThan(2 * ROUND_TRIP_MILLIS);
+    assertThat(tookMillis.getLast()).isLessThan(2L * roundTripMillis);
+  }
+
+  @Test
+  void aSlowNetworkAndManyShortStallsShedNothing() {
+    for (int i = 0; i < 60; i++) {
+      roundTripMillis = 30 + random.nextInt(70);
+      run(130, 12, 18);
+      run(30, 12, 0);
+    }
+    assertThat(shed).isZero();
   }
 
   @Test
@@ -94,11 +105,12 @@ class GatherAdmissionTest {
         arrive(nowMillis);
       }
       while (!travelling.isEmpty()
-          && nowMillis - travelling.element().sentMillis >= ROUND_TRIP_MILLIS) {
+          && nowMillis - travelling.element().sentMillis >= roundTripMillis) {
         atNode.add(travelling.remove());
       }
+      unqueuedMillis = atNode.size() > capacity + CORES ? unqueuedMillis : nowMillis;
       news.remove();
-      news.add(new Load((float) atNode.size() / CORES, 0, 0));
+      news.add(new Load((float) atNode.size() / CORES, 0, 0, nowMillis - unqueuedMillis > 150));
       for (int i = 0; i < capacity && !atNode.isEmpty(); i++) {
         Request answered = atNode.remove();
         tookMillis.add(nowMillis - answered.arrivedMillis);

@@ -14,6 +14,7 @@ import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Ask;
+import tessera.cluster.api.Load;
 import tessera.cluster.api.Partitions;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.Message;
@@ -249,6 +251,85 @@ class GathererTest extends Scenario {
     }
     assertThat(cluster.partition(1).machines())
         .allSatisfy(node -> assertThat(asked).filteredOn(node::equals).hasSizeBetween(40, 44));
+  }
+
+  @Test
+  void asksLeaveABusyNodeAndComeBack() {
+    start();
+    List<Machine> asked = answerInPartitionOne(_ -> completedFuture(new byte[0]));
+    askAll(gatherer, Ask.Kind.HEAVY_SEARCH);
+    Machine chosen = asked.getFirst();
+    for (Load load : List.of(new Load(4, 0, 0, false), Load.NONE)) {
+      answerWithLoad(chosen, load, () -> asked.add(chosen));
+      cluster.runFor(ofSeconds(20));
+      asked.clear();
+      for (int i = 0; i < 50; i++) {
+        askAll(gatherer, Ask.Kind.HEAVY_SEARCH);
+      }
+      assertThat(Collections.frequency(asked, chosen))
+          .as("its asks under %s", load)
+          .isIn(load.equals(Load.NONE) ? List.of(50) : List.of(0, 1, 2));
+    }
+  }
+
+  @Test
+  void asksLeaveANodeThatIsIdleButSlow() {
+    start();
+    List<Machine> slow = new ArrayList<>();
+    List<Machine> asked =
+        answerInPartitionOne(
+            node -> {
+              var reply = new CompletableFuture<byte[]>();
+              node.loop()
+                  .schedule(ofMillis(slow.contains(node) ? 30 : 0), () -> reply.complete(new byte[0]));
+              return reply;
+            });
+    askAll(gatherer, Ask.Kind.HEAVY_SEARCH);
+    slow.add(asked.getFirst());
+    for (int i = 0; i < 1100; i++) {
+      if (i == 1000) {
+        asked.clear();
+      }
+      askAll(gatherer, Ask.Kind.SEARCH);
+      cluster.runFor(ofMillis(i < 1000 ? 15 : 130));
+    }
+    assertThat(Collections.frequency(asked, slow.getFirst())).isLessThan(50);
+  }
+
+  @Test
+  void onlyABusyRowsWavesWaitForEachOther() {
+    start();
+    answerInPartitionOne(_ -> completedFuture(new byte[0]));
+    List<Long> begun = new ArrayList<>();
+    for (int asksPerSecond : List.of(1000, 10_000)) {
+      answerWithLoad(gatherer, new Load(0, 0, asksPerSecond, false), () -> begun.add(world.nanos()));
+      cluster.runFor(ofSeconds(1));
+      begun.clear();
+      Token newest = gatherer.store().snapshots().newestToken().orElseThrow();
+      for (int i = 0; i < 3; i++) {
+        var _ = partitionsOf(gatherer).ask(Ask.Kind.SEARCH, newest, false, new byte[PARTITIONS][0]);
+      }
+      assertThat(begun).hasSize(asksPerSecond == 1000 ? 3 : 0);
+      cluster.runFor(ofMillis(5));
+      assertThat(begun).hasSize(3).containsOnly(begun.getFirst());
+    }
+  }
+
+  private static void answerWithLoad(Machine node, Load load, Runnable onAsk) {
+    partitionsOf(node)
+        .answerWith(
+            new Ask.Answerer() {
+              @Override
+              public CompletableFuture<byte[]> answer(Ask ask) {
+                onAsk.run();
+                return completedFuture(new byte[0]);
+              }
+
+              @Override
+              public Load load() {
+                return load;
+              }
+            });
   }
 
   @Test
