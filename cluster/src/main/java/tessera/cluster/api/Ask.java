@@ -15,7 +15,13 @@ public record Ask(Kind kind, int partition, Token snapshot, byte[] body) {
     /** Asks what the configuration says of the listings. */
     CENSUS,
     /** A later round of a light search. That has waited once, so this passes the queues. */
-    FOLLOW_UP;
+    FOLLOW_UP,
+    /** A light search that counts so far that only trying it shows its cost. */
+    FAR_COUNT;
+
+    public boolean mayBeCostly() {
+      return this == FAR_COUNT || isHeavy();
+    }
 
     /** Such asks have connections and threads of their own, so that no shopper waits behind one. */
     public boolean isHeavy() {

@@ -29,6 +29,7 @@ public record Load(float light, float heavy, float asksPerSecond, boolean isQueu
     return new Load(
         fuller.light,
         Math.max(heavy, other.heavy),
-        Math.max(asksPerSecond, other.asksPerSecond), fuller.isQueueStanding);
+        Math.max(asksPerSecond, other.asksPerSecond),
+        fuller.isQueueStanding);
   }
 }

@@ -34,7 +34,7 @@ public final class Gatherer implements Partitions {
   private final Watchers watchers;
   private final Row row;
   private final Wave.Shared waves;
- private final WaveBatcher batcher;
+  private final WaveBatcher batcher;
   private final Ask.Answerer local = new Local();
   private volatile Ask.@Nullable Answerer answerer;
 
@@ -60,7 +60,7 @@ public final class Gatherer implements Partitions {
             local::load);
     this.row = new Row(self, this::routeTo, this::onReached);
     this.waves = new Wave.Shared(self.loop(), network, row, new HedgePolicy());
- this.batcher = new WaveBatcher(self.loop(), network);
+    this.batcher = new WaveBatcher(self.loop(), network);
   }
 
   /** Has other nodes' asks answered from now on. */
@@ -102,7 +102,7 @@ public final class Gatherer implements Partitions {
       }
     }
     var wave = new Wave(waves, bodies.length, asks, isNamedByClient);
-    if (kind == Ask.Kind.SEARCH && asks.size() > 1) {
+    if ((kind == Ask.Kind.SEARCH || kind == Ask.Kind.FAR_COUNT) && asks.size() > 1) {
       batcher.startSoon(wave, asks.size() - 1, row.load().asksPerSecond());
     } else {
       batcher.startAlone(wave);

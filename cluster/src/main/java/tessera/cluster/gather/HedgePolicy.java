@@ -25,16 +25,16 @@ final class HedgePolicy {
   /** An update that is lost in a race does no harm. */
   private volatile long usualNanos = LEAST_NANOS;
 
-  /** About the time within which nine in ten waves have all their replies. */
+  /** About the time within which 97 in 100 asks are answered. */
   long usualNanos() {
     return usualNanos;
   }
 
-  void waveTook(long nanos) {
+  void askTook(long nanos) {
     long before = usualNanos;
-    long step = before / 1024;
+    long step = before / 8192;
     usualNanos =
-        Math.clamp(nanos > before ? before + 9 * step : before - step, LEAST_NANOS, MOST_NANOS);
+        Math.clamp(nanos > before ? before + 32 * step : before - step, LEAST_NANOS, MOST_NANOS);
   }
 
   void earn(int asks) {

@@ -4,7 +4,8 @@ import java.nio.ByteBuffer;
 import tessera.cluster.api.Load;
 
 /**
- * The reply to a watch: {@code seq:i64 ready:i8 light:f32 heavy:f32 asks_per_second:f32 standing:i8}.
+ * The reply to a watch: {@code seq:i64 ready:i8 light:f32 heavy:f32 asks_per_second:f32
+ * standing:i8}.
  *
  * @param seq the node's newest
  * @param isReady false if shoppers should go elsewhere, as when it is cold or stopping
@@ -15,7 +16,9 @@ record Progress(long seq, boolean isReady, Load load) {
   static Progress decode(byte[] reply) {
     ByteBuffer in = ByteBuffer.wrap(reply);
     return new Progress(
-        in.getLong(), in.get() != 0, new Load(in.getFloat(), in.getFloat(), in.getFloat(), in.get() != 0));
+        in.getLong(),
+        in.get() != 0,
+        new Load(in.getFloat(), in.getFloat(), in.getFloat(), in.get() != 0));
   }
 
   byte[] encode() {

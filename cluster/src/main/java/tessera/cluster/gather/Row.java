@@ -141,7 +141,8 @@ final class Row {
     long seq() {
       return ranked.isEmpty()
           ? Progress.UNKNOWN.seq()
-          : Math.min(ranked.getFirst().progress().seq(), choice.diverted.getFirst().progress().seq());
+          : Math.min(
+              ranked.getFirst().progress().seq(), choice.diverted.getFirst().progress().seq());
     }
 
     Load load() {
@@ -172,7 +173,9 @@ final class Row {
     }
 
     private Choice choose() {
-      if (ranked.size() > 1 && isWell(ranked.get(1)) && choice.usual.indexOf(ranked.getFirst()) == 0) {
+      if (ranked.size() > 1
+          && isWell(ranked.get(1))
+          && choice.usual.indexOf(ranked.getFirst()) == 0) {
         diversion.tick(ranked.getFirst(), ranked.get(1));
       } else {
         diversion.end();

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Ask;
+import tessera.cluster.api.Load;
 import tessera.cluster.env.AskNetwork;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
@@ -160,9 +161,6 @@ final class Wave {
     if (!heap.add(reply.length)) {
       fail(Code.OVERLOADED.because("this node has too little memory free for so large a read"));
     } else if (answered == legs.size()) {
-      if (!isHeavy) {
-        shared.hedges.waveTook(nowNanos - startNanos);
-      }
       result.complete(replies);
     }
   }
@@ -201,8 +199,11 @@ final class Wave {
     }
 
     private boolean tryWithinBudget() {
-      return tryFirst(
-          peer -> peer.isPrompt() && peer.load().lightPressure() < 1 && shared.hedges.trySpend());
+      return tryFirst(peer -> peer.isPrompt() && hasRoom(peer.load()) && shared.hedges.trySpend());
+    }
+
+    private boolean hasRoom(Load load) {
+      return (ask.kind().mayBeCostly() ? load.pressure() : load.lightPressure()) < 1;
     }
 
     private void onEnd(Try ended, byte[] reply, @Nullable Throwable failure) {
@@ -234,6 +235,7 @@ final class Wave {
     private void time(Try sent, long nowNanos) {
       if (ask.kind() == Ask.Kind.SEARCH && sent.peer.equals(tried.getFirst())) {
         sent.peer.latency().askTook(nowNanos - sent.askedNanos);
+        shared.hedges.askTook(nowNanos - sent.askedNanos);
       }
     }
 

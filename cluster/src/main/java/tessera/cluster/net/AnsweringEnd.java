@@ -88,10 +88,10 @@ final class AnsweringEnd extends AskConnection {
       return this::watchPatienceNanos;
     }
     countAsk();
-    if (kind != Ask.Kind.SEARCH) {
-      return () -> 0;
-    }
     AtomicInteger unanswered = arriving;
+    if (kind != Ask.Kind.SEARCH) {
+      return () -> kind == Ask.Kind.FAR_COUNT && unanswered.get() > 0 ? REPLY_PATIENCE_NANOS : 0;
+    }
     unanswered.incrementAndGet();
     return () -> unanswered.decrementAndGet() > 0 ? REPLY_PATIENCE_NANOS : 0;
   }

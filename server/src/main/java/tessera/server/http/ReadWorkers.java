@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
+import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Load;
 import tessera.index.io.BackgroundWork;
 
@@ -28,13 +29,22 @@ public final class ReadWorkers implements AutoCloseable {
   private static final long STANDING_NANOS = MILLISECONDS.toNanos(150);
 
   private final int cores = Runtime.getRuntime().availableProcessors();
-  private final ExecutorService threads =
-      Executors.newFixedThreadPool(cores, yieldingThreads());
+
+  /**
+   * This kind of pool wakes the thread that ran last, and wakes it directly. In a fixed pool each
+   * wakes the next, so one whose core is slow to wake holds up the others.
+   */
+  private final ExecutorService threads = Executors.newCachedThreadPool(yieldingThreads());
+
   private final Deque<Runnable> queued = new ArrayDeque<>();
 
   /** Queued or running. */
   private int held;
 
+  /** The threads that are working or waking. */
+  private int called;
+
+  private boolean isClosed;
   private boolean hasBacklog;
   private long backlogSinceNanos;
   private double meanHeld;
@@ -47,28 +57,36 @@ public final class ReadWorkers implements AutoCloseable {
    * @param isUrgent whether it passes those that wait
    */
   public boolean enqueue(Runnable read, boolean isUrgent) {
-    synchronized (this) {
-      if (held == MOST_HELD || threads.isShutdown()) {
-        return false;
-      }
-      if (isUrgent) {
-        queued.addFirst(read);
-      } else {
-        queued.addLast(read);
-      }
-      count(1);
-    }
-    return execute(this::answerNext);
+    return add(read, isUrgent, MOST_HELD);
   }
 
   /** Runs a later step of a read; false once this is closed. */
   public boolean execute(Runnable task) {
-    try {
-      threads.execute(task);
-      return true;
-    } catch (RejectedExecutionException closed) {
-      return false;
+    return add(task, /* isUrgent= */ true, Integer.MAX_VALUE);
+  }
+
+  private boolean add(Runnable task, boolean isUrgent, int mostHeld) {
+    synchronized (this) {
+      if (isClosed || held >= mostHeld) {
+        return false;
+      }
+      if (isUrgent) {
+        queued.addFirst(task);
+      } else {
+        queued.addLast(task);
+      }
+      count(1);
+      if (called == cores) {
+        return true;
+      }
+      called++;
     }
+    try {
+      threads.execute(this::work);
+    } catch (RejectedExecutionException justClosed) {
+      work();
+    }
+    return true;
   }
 
   /** The node's load, given how many long searches other threads have. */
@@ -77,10 +95,13 @@ public final class ReadWorkers implements AutoCloseable {
     return new Load(
         (float) (meanHeld / cores),
         (float) longSearches / cores,
-        (float) (recentReads * 1e9 / MEAN_NANOS), hasBacklog && countedNanos - backlogSinceNanos > STANDING_NANOS);
+        (float) (recentReads * 1e9 / MEAN_NANOS),
+        hasBacklog && countedNanos - backlogSinceNanos > STANDING_NANOS);
   }
 
-  /** They can fill every core, and the threads of the log and the sockets must not wait for that. */
+  /**
+   * They can fill every core, and the threads of the log and the sockets must not wait for that.
+   */
   private static ThreadFactory yieldingThreads() {
     ThreadFactory named = Thread.ofPlatform().name("asks-", 1).daemon().factory();
     return work ->
@@ -91,16 +112,23 @@ public final class ReadWorkers implements AutoCloseable {
             });
   }
 
-  private void answerNext() {
-    try {
-      next().run();
-    } finally {
-      count(-1);
+  private void work() {
+    for (Runnable task = next(0); task != null; task = next(1)) {
+      try {
+        task.run();
+      } catch (Throwable failure) {
+        Thread self = Thread.currentThread();
+        self.getUncaughtExceptionHandler().uncaughtException(self, failure);
+      }
     }
   }
 
-  private synchronized Runnable next() {
-    return queued.remove();
+  private synchronized @Nullable Runnable next(int finished) {
+    count(-finished);
+    if (queued.isEmpty()) {
+      called--;
+    }
+    return queued.poll();
   }
 
   private synchronized void count(int change) {
@@ -112,16 +140,17 @@ public final class ReadWorkers implements AutoCloseable {
     held += change;
     if (hasBacklog != held > cores) {
       hasBacklog = !hasBacklog;
-backlogSinceNanos = nowNanos;
+      backlogSinceNanos = nowNanos;
       BackgroundWork.setBacklog(hasBacklog);
     }
   }
 
+  /** Lets what is queued run, since it may hold pins. */
   @Override
   public void close() {
-    threads.close();
     synchronized (this) {
-      count(-held);
+      isClosed = true;
     }
+    threads.close();
   }
 }

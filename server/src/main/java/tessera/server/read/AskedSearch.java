@@ -18,6 +18,17 @@ record AskedSearch(Ask ask) implements ReadWork {
   }
 
   @Override
+  public boolean mayBeCostly() {
+    return ask.kind().mayBeCostly();
+  }
+
+  /** It holds up no socket, and all the other partitions would wait while it started again. */
+  @Override
+  public int leastSlices() {
+    return 6;
+  }
+
+  @Override
   public boolean needDisk(IndexView view) {
     return !view.isSearchedInMemory();
   }

@@ -100,7 +100,7 @@ final class GatherAdmission {
       window = Math.min(grown, Math.clamp(used, UNUSED_WINDOW, LARGEST_WINDOW));
     } else if (now > DRAINING * lastPressure) {
       window = Math.max(1, Math.min(window, mostOutInStep) * SHRINK);
-shrunkNanos = nowNanos;
+      shrunkNanos = nowNanos;
     }
     lastPressure = now;
     stepNanos = nowNanos;

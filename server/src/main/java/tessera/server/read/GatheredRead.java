@@ -178,10 +178,16 @@ final class GatheredRead implements SearchContext {
     List<Gather.Ask> asks = gather.nextAsks(this);
     if (!asks.isEmpty()) {
       byte[][] bodies = Partitions.bodiesOf(asks, read.partitionCount());
-      waves.add(
-          new Wave(gather, read.ask(work.isHeavy() ? Ask.Kind.HEAVY_SEARCH : ifLight, bodies)));
+      waves.add(new Wave(gather, read.ask(kindOr(ifLight), bodies)));
       var _ = waves.getLast().replies.thenAccept(this::hold);
     }
+  }
+
+  private Ask.Kind kindOr(Ask.Kind ifLight) {
+    if (work.isHeavy()) {
+      return Ask.Kind.HEAVY_SEARCH;
+    }
+    return work.mayBeCostly() ? Ask.Kind.FAR_COUNT : ifLight;
   }
 
   /** Any thread. A wave counts its replies only until it ends, and the read keeps them longer. */

@@ -13,6 +13,14 @@ interface ReadWork {
 
   boolean isHeavy();
 
+  /** See {@link GatheredWork#mayBeCostly}. */
+  boolean mayBeCostly();
+
+  /** How many times {@link ReadLimits#loopSlice} it may always run where it began. */
+  default int leastSlices() {
+    return 1;
+  }
+
   /** Whether a thread that does it may have to wait for the disk, other than for the hits. */
   boolean needDisk(IndexView view);
 

@@ -38,7 +38,11 @@ final class SearchScheduler implements AutoCloseable {
   /** Too short a time in which to allocate much. */
   private static final long METER_NANOS = 100_000;
 
+  /** With so many long searches for each of their threads, there is a flood of them. */
+  private static final int FLOOD_PER_THREAD = 3;
+
   private final long leastSliceNanos;
+  private final int floodCount;
   private final HeavyWorkLimiter share;
   private final SearchMemory memory;
   private final ReadDeadlines deadlines;
@@ -56,6 +60,7 @@ final class SearchScheduler implements AutoCloseable {
       DiskReadPool disk,
       Supplier<Load> rowLoad) {
     this.leastSliceNanos = limits.loopSlice().toNanos();
+    this.floodCount = FLOOD_PER_THREAD * limits.threads();
     this.share = share;
     this.memory = memory;
     this.deadlines = deadlines;
@@ -103,8 +108,14 @@ final class SearchScheduler implements AutoCloseable {
   }
 
   private void tryOnLoop(PinnedRead read, ReadWork work, long startNanos) {
+    if (work.mayBeCostly() && longCount() >= floodCount) {
+      tryBriefly(read, work, startNanos);
+      return;
+    }
     TimeSlice slice = Workspace.ofThisThread().slice();
-    long sliceNanos = slice.nanos(leastSliceNanos) * Math.ceilDiv(work.count(), SEARCHES_PER_SLICE);
+    long sliceNanos =
+        slice.nanos(leastSliceNanos * work.leastSlices())
+            * Math.ceilDiv(work.count(), SEARCHES_PER_SLICE);
     boolean answered =
         answerWhile(read, work, /* leavesGaps= */ true, now -> now - startNanos <= sliceNanos);
     long heldNanos = Math.min(sliceNanos, System.nanoTime() - startNanos);
@@ -112,6 +123,14 @@ final class SearchScheduler implements AutoCloseable {
     share.recordShopper(heldNanos);
     if (!answered) {
       new LongSearch(overrun, read, work, startNanos, LIGHT_NANOS).submit(0);
+    }
+  }
+
+  /** In a flood, most such tries are wasted. Those that fail must not fill the shoppers' pool. */
+  private void tryBriefly(PinnedRead read, ReadWork work, long startNanos) {
+    long endNanos = startNanos + leastSliceNanos / 2;
+    if (!answerWhile(read, work, /* leavesGaps= */ true, now -> now - endNanos < 0)) {
+      new LongSearch(heavy, read, work, startNanos, 0).submit(0);
     }
   }
 

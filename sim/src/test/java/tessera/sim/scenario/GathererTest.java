@@ -281,7 +281,8 @@ class GathererTest extends Scenario {
             node -> {
               var reply = new CompletableFuture<byte[]>();
               node.loop()
-                  .schedule(ofMillis(slow.contains(node) ? 30 : 0), () -> reply.complete(new byte[0]));
+                  .schedule(
+                      ofMillis(slow.contains(node) ? 30 : 0), () -> reply.complete(new byte[0]));
               return reply;
             });
     askAll(gatherer, Ask.Kind.HEAVY_SEARCH);
@@ -302,7 +303,8 @@ class GathererTest extends Scenario {
     answerInPartitionOne(_ -> completedFuture(new byte[0]));
     List<Long> begun = new ArrayList<>();
     for (int asksPerSecond : List.of(1000, 10_000)) {
-      answerWithLoad(gatherer, new Load(0, 0, asksPerSecond, false), () -> begun.add(world.nanos()));
+      answerWithLoad(
+          gatherer, new Load(0, 0, asksPerSecond, false), () -> begun.add(world.nanos()));
       cluster.runFor(ofSeconds(1));
       begun.clear();
       Token newest = gatherer.store().snapshots().newestToken().orElseThrow();
