@@ -27,13 +27,19 @@ public final class SparsePostings extends ListedPostings {
   /** A long that is read from any bit on has at least so many. */
   private static final int BITS_PER_READ = Long.SIZE - Byte.SIZE;
 
-  private static final int DOUBT = Integer.MIN_VALUE;
+  private static final int MIN_SIFTED = 2;
+
+  // From so many probes on, with at most so many buckets to each, a BucketCopy pays.
+  private static final int MIN_PROBES_OF_COPY = 48;
+  private static final int BUCKETS_PER_PROBE_OF_COPY = 2;
 
   /** A list of up to so many cache lines is prefetched whole. */
   private static final int HEAD_LINES = 4;
 
   /** Probes that lie no more buckets apart than this, on average, read the list through. */
   private static final int BUCKETS_READ_THROUGH = 6;
+
+  private static final int MIN_LOADED_AHEAD = 64;
 
   /** By then the processor is fetching ahead by itself. */
   private static final int MAX_LINES_AHEAD = 256;
@@ -104,8 +110,14 @@ public final class SparsePostings extends ListedPostings {
 
   @Override
   public int decode(int from, int to, int[] batch, int limit) {
+    int least = bucketStart(Math.min(from, segmentSize - 1) >>> shift);
+    int most = to >= segmentSize ? size : bucketStart(to >>> shift);
+    if (!wide && most - least > MIN_LOADED_AHEAD) {
+      long start = membersOffset + 2L * least;
+      PrefetchBatch.keep(loadLines(start, start + 2L * Math.min(most - least, limit)));
+    }
     int first = countBelow(from);
-    int count = Math.clamp(countBelow(to) - first, 0, limit);
+    int count = most - first >= limit ? limit : Math.clamp(countBelow(to) - first, 0, limit);
     read(from, first, batch, count);
     return count;
   }
@@ -222,12 +234,33 @@ public final class SparsePostings extends ListedPostings {
 
   @Override
   int filter(int[] batch, int count, int invert) {
-    loadBuckets(batch, count);
     if (wide || invert == 1) {
+      loadBuckets(batch, count);
       return filterExactly(batch, count, invert);
     }
-    int kept = siftNarrow(batch, count);
-    return kept >= 0 ? kept : settle(batch, ~kept);
+    return filterExactly(batch, count < MIN_SIFTED ? count : sift(batch, count), 0);
+  }
+
+  /** Keeps the members, and a few others. */
+  private int sift(int[] batch, int count) {
+    if (count >= MIN_PROBES_OF_COPY) {
+      int least = batch[0];
+      int most = batch[0];
+      for (int i = 0; i < count; i++) {
+        least = Math.min(least, batch[i]);
+        most = Math.max(most, batch[i]);
+      }
+      int first = least >>> shift;
+      int buckets = (most >>> shift) + 1 - first;
+      BucketCopy copy = BucketCopy.ofThisThread();
+      long entry = offset + (long) first * Integer.BYTES;
+      if (buckets <= BUCKETS_PER_PROBE_OF_COPY * count
+          && copy.fill(bytes.memory(), entry, buckets, membersOffset)) {
+        return copy.sift(batch, count, shift, first);
+      }
+    }
+    loadBuckets(batch, count);
+    return siftInPlace(batch, count);
   }
 
   private int filterExactly(int[] batch, int count, int invert) {
@@ -241,36 +274,18 @@ public final class SparsePostings extends ListedPostings {
   }
 
   /**
-   * The loop in which large searches spend most of their time, and so one without a call. The
-   * searches that run it for long are those that find little, so it branches on a find. It keeps,
-   * marked, a doc whose bucket is too long for a probe, and then returns the count inverted.
+   * Keeps the docs that a probe finds anywhere, and those whose bucket is too long for one. The
+   * searches that run it for long find little. Settling the finds within it halves its speed.
    */
-  private int siftNarrow(int[] batch, int count) {
+  private int siftInPlace(int[] batch, int count) {
     MemorySegment memory = bytes.memory();
     int kept = 0;
-    int anyDoubt = 0;
     for (int i = 0; i < count; i++) {
       int doc = batch[i];
       long bounds = memory.get(CheckedBytes.U64, offset + (long) (doc >>> shift) * Integer.BYTES);
       int length = (int) (bounds >>> Integer.SIZE) - (int) bounds;
-      long bucket = membersOffset + 2L * (int) bounds;
-      if (length > VectorProbe.SHORTS) {
-        batch[kept++] = doc | DOUBT;
-        anyDoubt = DOUBT;
-      } else if (VectorProbe.hasShort(memory, bucket, (short) doc)) {
-        long equal = VectorProbe.findShort(memory, bucket, (short) doc);
-        batch[kept] = doc;
-        kept += (Long.numberOfTrailingZeros(equal) - length) >>> (Integer.SIZE - 1);
-      }
-    }
-    return anyDoubt == 0 ? kept : ~kept;
-  }
-
-  private int settle(int[] batch, int count) {
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      int doc = batch[i] & ~DOUBT;
-      if (batch[i] >= 0 || indexOf(doc) >= 0) {
+      if (length > VectorProbe.SHORTS
+          || VectorProbe.hasShort(memory, membersOffset + 2L * (int) bounds, (short) doc)) {
         batch[kept++] = doc;
       }
     }
@@ -310,12 +325,19 @@ public final class SparsePostings extends ListedPostings {
       return;
     }
     long start = membersOffset + (long) first * Short.BYTES;
-    int i = 0;
-    for (int window = from >>> WINDOW_SHIFT; i < count; window++) {
-      int base = window << WINDOW_SHIFT;
-      int end = Math.min(count, countBelowWindow(window + 1) - first);
-      VectorProbe.widen(bytes.memory(), start, base, batch, i, end);
-      i = end;
+    int window = from >>> WINDOW_SHIFT;
+    MemorySegment memory = bytes.memory();
+    // Most windows have few members, and a loop for each would be mispredicted as it ended.
+    for (int i = 0; i < count; ) {
+      int end = countBelowWindow(window + 1) - first;
+      if (i + VectorProbe.SHORTS <= batch.length) {
+        VectorProbe.widen(memory, start + 2L * i, window << WINDOW_SHIFT, batch, i);
+        i = Math.min(end, i + VectorProbe.SHORTS);
+      } else {
+        batch[i] = (window << WINDOW_SHIFT) | member(first + i);
+        i = Math.min(end, i + 1);
+      }
+      window += ~(i - end) >>> (Integer.SIZE - 1);
     }
   }
 
@@ -384,6 +406,10 @@ public final class SparsePostings extends ListedPostings {
     }
     int low = bucketStart(doc >>> shift);
     int high = doc >>> shift << shift == doc ? low : bucketStart((doc >>> shift) + 1);
+    if (!wide && low < high && high - low <= VectorProbe.SHORTS) {
+      long bucket = membersOffset + 2L * low;
+      return Math.min(high, low + VectorProbe.countShortsBelow(bytes.memory(), bucket, (short) doc));
+    }
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (member(middle) < asMember(doc)) {

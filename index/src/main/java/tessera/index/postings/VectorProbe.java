@@ -32,9 +32,6 @@ final class VectorProbe {
       SHORT_SPECIES.withShape(
           VectorShape.forBitSize(Math.max(Long.SIZE, SHORT_SPECIES.vectorBitSize() / 2)));
 
-  private static final ValueLayout.OfChar U16 =
-      ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-
   private VectorProbe() {}
 
   /** Whether any of the {@link #SHORTS} lanes holds the value. Cheaper than finding which. */
@@ -46,6 +43,14 @@ final class VectorProbe {
     return equal.anyTrue();
   }
 
+  static boolean hasShort(short[] array, int index, short value) {
+    VectorMask<Short> equal = ShortVector.fromArray(SHORT_SPECIES, array, index).eq(value);
+    for (int lane = SHORT_SPECIES.length(); lane < SHORTS; lane += SHORT_SPECIES.length()) {
+      equal = equal.or(ShortVector.fromArray(SHORT_SPECIES, array, index + lane).eq(value));
+    }
+    return equal.anyTrue();
+  }
+
   /** A bit for each of the {@link #SHORTS} lanes that holds the value. */
   static long findShort(MemorySegment memory, long offset, short value) {
     long equal = 0;
@@ -53,6 +58,16 @@ final class VectorProbe {
       equal |= shorts(memory, offset + (long) lane * Short.BYTES).eq(value).toLong() << lane;
     }
     return equal;
+  }
+
+  /** How many of the {@link #SHORTS} lanes come before the first that is not below an u16. */
+  static int countShortsBelow(MemorySegment memory, long offset, short value) {
+    long below = 0;
+    for (int lane = 0; lane < SHORTS; lane += SHORT_SPECIES.length()) {
+      ShortVector lanes = shorts(memory, offset + (long) lane * Short.BYTES);
+      below |= lanes.compare(VectorOperators.ULT, value).toLong() << lane;
+    }
+    return Long.numberOfTrailingZeros(~below);
   }
 
   /** A bit for each of the {@link #INTS} lanes that holds the value. */
@@ -67,23 +82,15 @@ final class VectorProbe {
     return equal;
   }
 
-  /**
-   * Sets {@code into[i]}, for i in [from, to), to the base plus the i-th u16 at the offset. It may
-   * overwrite what follows in the array.
-   */
-  static void widen(MemorySegment memory, long offset, int base, int[] into, int from, int to) {
-    int i = from;
-    int end = Math.min(to, into.length - INT_SPECIES.length());
-    for (; i < end; i += INT_SPECIES.length()) {
-      long at = offset + (long) i * Short.BYTES;
+  /** Writes the base plus each of {@link #SHORTS} u16, from an index on. */
+  static void widen(MemorySegment memory, long offset, int base, int[] into, int index) {
+    for (int lane = 0; lane < SHORTS; lane += INT_SPECIES.length()) {
+      long at = offset + (long) lane * Short.BYTES;
       ShortVector.fromMemorySegment(HALF_SPECIES, memory, at, ByteOrder.LITTLE_ENDIAN)
           .convertShape(VectorOperators.ZERO_EXTEND_S2I, INT_SPECIES, 0)
           .reinterpretAsInts()
           .or(base)
-          .intoArray(into, i);
-    }
-    for (; i < to; i++) {
-      into[i] = base | memory.get(U16, offset + (long) i * Short.BYTES);
+          .intoArray(into, index + lane);
     }
   }
 
