@@ -27,6 +27,11 @@ public final class UnionPostings implements Clause {
   /** With more lists than this, their misses overlap without the help of other segments. */
   private static final int MAX_LOADED = 4;
 
+  private static final long MEMBERS_PER_VISIT = 4;
+
+  /** Members that a second union is to test, which will leave few of them. */
+  private static final long CANDIDATES_PER_VISIT = 24;
+
   private static final int MAX_LINES_AHEAD = 32;
 
   private static final int FEW_CANDIDATES = 32;
@@ -263,10 +268,14 @@ public final class UnionPostings implements Clause {
       return to;
     }
     // Visiting a list has a cost of its own, so ask for a few members of each.
-    long expected = Math.max(want * 7L / 8, Math.min(4L * sources.size(), DocBatch.CAPACITY / 2));
+    long least =
+        filter instanceof UnionPostings second
+            ? CANDIDATES_PER_VISIT * (sources.size() + second.sources.size())
+            : MEMBERS_PER_VISIT * sources.size();
+    long expected = Math.max(want * 7L / 8, Math.min(least, DocBatch.CAPACITY / 2));
     int end =
         (int) Math.min(to, from + Math.clamp(expected * segmentSize / size(), 1, DocWindow.SPAN));
-    prefetch(from, end);
+    prefetch(from, end, segmentSize);
     DocWindow window = scratch.takeWindow();
     window.start(from, end, filter);
     window.addPostings(pool);
@@ -363,14 +372,28 @@ public final class UnionPostings implements Clause {
     return sources.size() == 1 && pool.length == 0;
   }
 
-  /** The first read of each list takes two cache misses, and these can overlap. */
-  private void prefetch(int from, int to) {
+  /** The first read of each list up to a size takes two cache misses, and these can overlap. */
+  private void prefetch(int from, int to, long longest) {
     int sum = 0;
     for (int i = 0; i < sources.size(); i++) {
-      sum += sources.get(i).list().loadFrom(from, 0) + sources.get(i).list().loadFrom(to - 1, 0);
+      Postings list = sources.get(i).list();
+      sum += list.size() > longest ? 0 : list.loadFrom(from, 0) + list.loadFrom(to - 1, 0);
     }
     for (int i = 0; i < sources.size(); i++) {
-      sum += sources.get(i).list().loadRange(from, to, MAX_LINES_AHEAD);
+      Postings list = sources.get(i).list();
+      sum += list.size() > longest ? 0 : list.loadRange(from, to, MAX_LINES_AHEAD);
+    }
+    PrefetchBatch.keep(sum);
+  }
+
+  /** The same for a few probes of the lists past a size. */
+  private void prefetchProbes(int[] docs, int count, long shorter) {
+    int sum = 0;
+    for (int link = 0; link < 2; link++) {
+      for (int i = 0; i < sources.size(); i++) {
+        Postings list = sources.get(i).list();
+        sum += list.size() > shorter ? list.load(docs, count, link, false) : 0;
+      }
     }
     PrefetchBatch.keep(sum);
   }
@@ -393,8 +416,11 @@ public final class UnionPostings implements Clause {
       first = Math.min(first, docs[i]);
       last = Math.max(last, docs[i]);
     }
-    prefetch(first, last + 1);
     long longestRead = READS_PER_PROBE * count * segmentSize / (last + 1 - first);
+    if (count <= FEW_CANDIDATES) {
+      prefetchProbes(docs, count, longestRead);
+    }
+    prefetch(first, last + 1, count <= FEW_CANDIDATES ? longestRead : segmentSize);
     scratch.candidates.reset(docs, count);
     scratch.found.clear();
     findInPool(inHeadline);
