@@ -43,8 +43,12 @@ public final class GradedPage {
     long leastKey = Math.max(part.leastGrade(), start.key());
     int[] grades = batch.aside().scores;
     best.startRun(plan.live());
+    Hit last = part.matches().isComplete() ? null : best.lastIfOfGrade(leastKey);
     int want = firstWant;
     for (int next = plan.start(); next < plan.end() && leastKey <= best.worst(); ) {
+      if (last != null && last.compareTo(new Hit(leastKey, false, plan.live(), next)) < 0) {
+        return;
+      }
       next = part.wording().readGraded(part.matches(), part.missing(), next, want, best.worst());
       want = DocBatch.nextWant(want);
       for (int i = 0; i < batch.count; i++) {

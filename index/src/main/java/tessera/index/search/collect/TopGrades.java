@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.search.fuzzy.Grade;
 import tessera.index.segment.LiveSegment;
@@ -15,6 +16,9 @@ import tessera.index.segment.Segment;
  */
 final class TopGrades {
   private static final int[] NONE = {};
+
+  /** Putting a longer page in order for each run would cost more than it saves. */
+  private static final int MAX_BOUNDED = 32;
 
   /** The docs of one grade. */
   private static final class Group {
@@ -76,6 +80,13 @@ final class TopGrades {
     groups.get(at).add(segments.size() - 1, doc);
     count++;
     trim();
+  }
+
+  /** The last of a short page that is full, if it has this grade. */
+  @Nullable Hit lastIfOfGrade(long grade) {
+    return limit <= MAX_BOUNDED && count >= limit && grades[groups.size() - 1] == grade
+        ? inOrder().getLast()
+        : null;
   }
 
   List<Hit> inOrder() {
