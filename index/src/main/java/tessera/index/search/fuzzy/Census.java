@@ -1,5 +1,7 @@
 package tessera.index.search.fuzzy;
 
+import java.util.function.DoubleSupplier;
+
 /**
  * Says whether the whole catalogue has so many listings of some kind. These answers are all that
  * one listing's match may take from the others, so they are all that partitions must agree on.
@@ -35,4 +37,13 @@ public interface Census {
   }
 
   boolean hasAtLeast(Question question, Counter own);
+
+  /**
+   * The same, with a hint for a partition that has to assume the answer.
+   *
+   * @param byChance how many the index at hand would have if words were independent
+   */
+  default boolean hasAtLeast(Question question, Counter own, DoubleSupplier byChance) {
+    return hasAtLeast(question, own);
+  }
 }

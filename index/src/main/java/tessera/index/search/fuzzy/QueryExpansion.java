@@ -234,8 +234,23 @@ final class QueryExpansion {
     return !query.links().isEmpty() && mayGuess() && !areMatched.test(1);
   }
 
+  /** For questions about the matches. */
   Census census() {
-    return census;
+    return (question, own) ->
+        census.hasAtLeast(question, own, () -> withoutSynonyms().matchesByChance());
+  }
+
+  /** Goes by the largest segment. */
+  private double matchesByChance() {
+    double matches = 0;
+    for (LiveSegment live : view.segments()) {
+      matches += live.liveCount();
+    }
+    List<SegmentTerms> all = segments();
+    for (int word = 0; word < distinct.size() && matches > 0; word++) {
+      matches *= (double) all.getFirst().exact(word).size() / all.getFirst().live.segment().size();
+    }
+    return matches;
   }
 
   QuerySynonyms synonyms() {

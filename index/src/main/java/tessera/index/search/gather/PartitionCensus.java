@@ -2,6 +2,7 @@ package tessera.index.search.gather;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 import tessera.index.search.fuzzy.Census;
 
 /**
@@ -12,6 +13,8 @@ import tessera.index.search.fuzzy.Census;
 final class PartitionCensus implements Census {
   /** Counting to fewer would save nothing. */
   private static final int FEW = 10;
+
+  private static final double DEVIATIONS = 2.5;
 
   /**
    * @param isAll false if it stopped counting
@@ -41,6 +44,11 @@ final class PartitionCensus implements Census {
 
   @Override
   public boolean hasAtLeast(Question question, Counter own) {
+    return hasAtLeast(question, own, () -> 0);
+  }
+
+  @Override
+  public boolean hasAtLeast(Question question, Counter own, DoubleSupplier byChance) {
     Boolean answer = known.get(question);
     if (answer != null) {
       return answer;
@@ -49,10 +57,21 @@ final class PartitionCensus implements Census {
     int enough = countsFully || wanted <= FEW ? wanted : (int) share.atMost(wanted);
     int count = (int) Math.min(enough, own.count(enough));
     // A lone listing is more often the only one than one of many.
-    boolean assumed = count == enough || (count - 1L) * share.partitions() >= wanted;
+    boolean assumed =
+        count == enough
+            || (count - 1L) * share.partitions() >= wanted
+            || likelyInAll(count, byChance.getAsDouble()) >= wanted;
     tallies.add(new Tally(question, count, count < enough, assumed));
     known.put(question, assumed);
     return assumed;
+  }
+
+  /**
+   * The words' shares say more than a count of none or one, unless that is far too few for them.
+   */
+  private double likelyInAll(int count, double byChance) {
+    boolean areApart = count < byChance - DEVIATIONS * Math.sqrt(byChance);
+    return areApart ? count : count + (share.partitions() - 1) * byChance;
   }
 
   Share share() {
