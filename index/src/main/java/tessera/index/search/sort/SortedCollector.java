@@ -243,10 +243,20 @@ final class SortedCollector {
 
   private void scan(int want) {
     int from = scanned;
-    scanned = matches.read(from, end, want, DocFilter.ALL, batch);
+    scanned = matches.read(from, end, want, withinReach(), batch);
     offerBatch(false);
     // A lead may turn out to be shorter than it first said.
     scanCost = Math.min(scanCost, (long) want * (end - scanned) / (scanned - from));
+  }
+
+  /** Once the page is full, few docs have a good enough value, so that is the first test. */
+  private DocFilter withinReach() {
+    long bar = best.worstKey();
+    if (bar == Long.MAX_VALUE) {
+      return DocFilter.ALL;
+    }
+    return (docs, count) ->
+        column.keepInRange(docs, count, flip == 0 ? leastKey : ~bar, flip == 0 ? bar : ~leastKey);
   }
 
   /** Whether nothing that is still to be offered can get onto the page. */
