@@ -129,6 +129,15 @@ public final class KeywordColumn {
     return sum;
   }
 
+  /** As {@link #load}, for what {@link #ordinals} reads at some places. */
+  public int loadOrdinals(long[] places, int count) {
+    int sum = 0;
+    for (int i = 0; starts != null && i < count; i++) {
+      sum += entries.load((int) places[i]);
+    }
+    return sum;
+  }
+
   /** Replaces the builder's content with the {@linkplain Term#key key} of an ordinal's value. */
   public void key(int ordinal, BytesRefBuilder into) {
     dictionary.key(termNumber(ordinal), into);

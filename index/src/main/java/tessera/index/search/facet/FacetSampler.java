@@ -9,6 +9,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import tessera.index.SearchContext;
+import tessera.index.columns.KeywordColumn;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Matches;
@@ -74,6 +75,9 @@ final class FacetSampler {
     slots.grow(size);
     List<BytesRef> distinct = new ArrayList<>();
     Map<Integer, Integer> slotsById = HashMap.newHashMap(Math.min(size, DocBatch.CAPACITY));
+    if (facet.ranges().isEmpty() && size <= DocBatch.CAPACITY) {
+      loadValues(facet);
+    }
     for (Run run : runs) {
       context.check();
       if (!facet.ranges().isEmpty()) {
@@ -105,6 +109,20 @@ final class FacetSampler {
       }
       lengths.append(slots.length() - before);
     }
+  }
+
+  /** Most runs have a few docs, and their cache misses overlap only across runs. */
+  private void loadValues(Facet facet) {
+    int sum = 0;
+    for (Run run : runs) {
+      sum += run.live.segment().keywords(facet.field()).load(run.docs, run.docs.length);
+    }
+    for (Run run : runs) {
+      KeywordColumn column = run.live.segment().keywords(facet.field());
+      column.locate(run.docs, 0, run.docs.length, values);
+      sum += column.loadOrdinals(values, run.docs.length);
+    }
+    PrefetchBatch.keep(sum);
   }
 
   /** Takes one link of every id's chain of cache misses. */

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.schema.Schema;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.request.Condition;
@@ -23,9 +24,15 @@ import tessera.index.search.request.SortKey;
  */
 record SingleKeySort(Order order, Schema schema, Collectors collectors, boolean isWhole)
     implements Sort {
+  /** More hits are a window to be scored, and few of those are asked for their ids. */
+  private static final int MAX_LOADED = 64;
+
   @Override
   public List<SortedHit<Hit>> first(int count, MatchSet matches, @Nullable SearchAfter after) {
     List<Hit> hits = collectors.first(count, order, matches, after, !isWhole);
+    if (!isWhole && count <= MAX_LOADED) {
+      loadPlaces(hits);
+    }
     List<SortedHit<Hit>> entries = new ArrayList<>(hits.size());
     for (Hit hit : hits) {
       entries.add(new SortedHit<>(List.of(new SortKey(hit.key(), hit.lowerTier())), hit));
@@ -47,6 +54,18 @@ record SingleKeySort(Order order, Schema schema, Collectors collectors, boolean 
       first(ids.size(), just, null).forEach(entry -> keys.put(entry.hit().id(), entry.keys()));
     }
     return ids.stream().map(id -> Objects.requireNonNull(keys.get(id))).toList();
+  }
+
+  /** What is built on these hits reads their ranks and ids, whose cache misses can overlap. */
+  private static void loadPlaces(List<Hit> hits) {
+    int sum = 0;
+    for (Hit hit : hits) {
+      sum += hit.segment().loadRank(hit.doc()) + hit.segment().loadId(hit.doc(), 0);
+    }
+    for (Hit hit : hits) {
+      sum += hit.segment().loadId(hit.doc(), 1);
+    }
+    PrefetchBatch.keep(sum);
   }
 
   static SortKey keyOf(Hit hit, Order.ByValue order) {
