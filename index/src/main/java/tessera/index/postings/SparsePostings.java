@@ -408,7 +408,8 @@ public final class SparsePostings extends ListedPostings {
     int high = doc >>> shift << shift == doc ? low : bucketStart((doc >>> shift) + 1);
     if (!wide && low < high && high - low <= VectorProbe.SHORTS) {
       long bucket = membersOffset + 2L * low;
-      return Math.min(high, low + VectorProbe.countShortsBelow(bytes.memory(), bucket, (short) doc));
+      return Math.min(
+          high, low + VectorProbe.countShortsBelow(bytes.memory(), bucket, (short) doc));
     }
     while (low < high) {
       int middle = (low + high) >>> 1;

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import jdk.incubator.vector.ShortVector;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -46,16 +44,24 @@ class VectorProbeTest {
   }
 
   @Test
-  void wideningFillsAnyRangeOfAnArrayAndLeavesWhatIsBefore() {
+  void membersAreCountedAsUnsigned() {
+    for (int lane = 0; lane < MEMBERS; lane++) {
+      assertThat(VectorProbe.countShortsBelow(memory, ODD_OFFSET, (short) (FIRST + lane)))
+          .isEqualTo(Math.min(lane, VectorProbe.SHORTS));
+    }
+  }
+
+  @Test
+  void wideningFillsItsLanesFromAnyIndexAndLeavesTheRest() {
     int base = 5 << Short.SIZE;
-    for (int from = 0; from <= 40; from++) {
-      for (int to = from; to <= 70; to++) {
-        int[] into = new int[70];
-        VectorProbe.widen(memory, ODD_OFFSET, base, into, from, to);
-        assertThat(Arrays.copyOf(into, from)).containsExactly(new int[from]);
-        assertThat(Arrays.copyOfRange(into, from, to))
-            .containsExactly(IntStream.range(base + FIRST + from, base + FIRST + to).toArray());
+    for (int from = 0; from + VectorProbe.SHORTS <= 70; from++) {
+      int[] expected = new int[70];
+      for (int lane = 0; lane < VectorProbe.SHORTS; lane++) {
+        expected[from + lane] = base + FIRST + lane;
       }
+      int[] into = new int[70];
+      VectorProbe.widen(memory, ODD_OFFSET, base, into, from);
+      assertThat(into).containsExactly(expected);
     }
   }
 }
