@@ -249,7 +249,7 @@ class BackupIT {
     }
   }
 
-  private static List<String> addresses(Path cluster) throws IOException {
+  static List<String> addresses(Path cluster) throws IOException {
     JsonNode file = Json.parse(Files.readAllBytes(cluster.resolve("cluster.json")));
     return file.path("nodes").findValuesAsString("http");
   }

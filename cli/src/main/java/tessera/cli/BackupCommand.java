@@ -2,7 +2,6 @@ package tessera.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +40,8 @@ final class BackupCommand {
         names = "--dir",
         required = true,
         paramLabel = "DIR",
-        description = "Where this cluster's backups are kept.")
-    Path directory;
+        description = "Where this cluster's backups are kept: a directory, or s3://BUCKET/PREFIX.")
+    BackupRepository repository;
 
     @Option(
         names = "--keep",
@@ -71,7 +70,7 @@ final class BackupCommand {
         BackupDownload.Node node =
             (path, json) -> target.require(client, _ -> client.send("POST", path, json));
         long bytesPerSecond = maxRate == null ? Long.MAX_VALUE : maxRate.bytes();
-        try (var download = new BackupDownload(directory, node, bytesPerSecond)) {
+        try (var download = new BackupDownload(repository, node, bytesPerSecond)) {
           BackupDescription backup = download.take();
           download.keepNewest(backup, keep);
           spec.commandLine()
@@ -79,7 +78,7 @@ final class BackupCommand {
               .printf(
                   "Backed up %s, of which %s had to be copied.%n",
                   describe(backup), Units.roughly(download.fetchedBytes()));
-          BackupRepository.Contents contents = new BackupRepository(directory).contents();
+          BackupRepository.Contents contents = repository.contents();
           for (BackupRepository.Entry entry : contents.readable()) {
             if (keep != Integer.MAX_VALUE && !download.supersedes(backup, entry.backup())) {
               spec.commandLine()
@@ -109,17 +108,16 @@ final class BackupCommand {
         required = true,
         paramLabel = "DIR",
         description = "As given to 'backup take'.")
-    Path directory;
+    BackupRepository repository;
 
     @Spec CommandSpec spec;
 
     @Override
     public Integer call() throws IOException {
       PrintWriter out = spec.commandLine().getOut();
-      var repository = new BackupRepository(directory);
       BackupRepository.Contents contents = repository.contents();
       if (contents.damaged().isEmpty() && contents.readable().isEmpty()) {
-        throw new CommandFailure(directory + " holds no backup");
+        throw new CommandFailure(repository + " holds no backup");
       }
       boolean shared =
           contents.readable().stream().map(entry -> entry.backup().clusterId()).distinct().count()
@@ -144,7 +142,7 @@ final class BackupCommand {
       }
       contents.damaged().forEach(name -> out.println(name + ": damaged, or describes no backup"));
       if (sound.containsValue(false) || !contents.damaged().isEmpty()) {
-        throw new CommandFailure("not every backup in " + directory + " can be restored");
+        throw new CommandFailure("not every backup in " + repository + " can be restored");
       }
       return 0;
     }

@@ -2,6 +2,7 @@ package tessera.cli;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.net.URL;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
@@ -18,6 +19,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
+import tessera.cli.backup.BackupRepository;
 import tessera.cli.local.ParentWatchdog;
 import tessera.cluster.net.Address;
 
@@ -106,6 +108,7 @@ public final class Main {
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(32)
         .registerConverter(Path.class, converter(Main::localPath))
+        .registerConverter(BackupRepository.class, converter(Main::repository))
         .registerConverter(Address.class, converter(Address::parse))
         .registerConverter(Duration.class, converter(Units::parseDuration))
         .registerConverter(Units.Size.class, converter(Units::parseSize))
@@ -135,6 +138,12 @@ public final class Main {
         throw new TypeConversionException(e.getMessage());
       }
     };
+  }
+
+  private static BackupRepository repository(String text) {
+    return text.startsWith("s3://")
+        ? BackupRepository.inS3(text)
+        : new BackupRepository(localPath(text));
   }
 
   /**

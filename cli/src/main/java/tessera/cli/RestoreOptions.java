@@ -23,8 +23,9 @@ final class RestoreOptions {
       names = "--from",
       required = true,
       paramLabel = "DIR",
-      description = "Start from a backup in this directory, with its schema and limits.")
-  Path from;
+      description =
+          "Start from a backup in this directory or s3:// URL, with its schema and limits.")
+  BackupRepository from;
 
   @Option(
       names = "--snapshot",
@@ -49,7 +50,7 @@ final class RestoreOptions {
   /** The same every time, though the directory may get a newer one. */
   BackupDescription backup() throws IOException {
     if (chosen == null) {
-      chosen = new BackupRepository(from).find(snapshot, ofCluster);
+      chosen = from.find(snapshot, ofCluster);
     }
     return chosen;
   }
@@ -69,7 +70,7 @@ final class RestoreOptions {
     String forWhom = plan.group().isPartitioned() ? ", for " + plan.group() : "";
     out.println("Restoring " + BackupCommand.describe(backup()) + forWhom);
     try {
-      new BackupRepository(from).copyTo(data, backup(), plan.files());
+      from.copyTo(data, backup(), plan.files());
       return BackupRestore.install(data, plan, nodeName);
     } catch (IOException | InterruptedException | RuntimeException e) {
       for (Path made : entriesOf(data)) {

@@ -62,7 +62,7 @@ class MainTest {
         "coordinator --id 2 --ensemble 127.0.0.1:1 --data DIR/c | 1 | id must be from 1 to 1",
         "coordinator --id 1 --ensemble 127.0.0.1:1,127.0.0.1:2 --data DIR/c | 1 | 3 apart",
         "node --name a/b --data DIR/a --coordinators 127.0.0.1:1 | 1 | name is 1 to 64",
-        "backup take --dir s3://bucket/shop --to 127.0.0.1:1 | 2 | is a URL",
+        "backup take --dir gs://bucket/shop --to 127.0.0.1:1 | 2 | is a URL",
         "backup take --dir me@store:shop --to 127.0.0.1:1 | 2 | names another machine",
         "backup take --dir=~/shop --to 127.0.0.1:1 | 2 | has not expanded the ~",
         "backup take --dir= --to 127.0.0.1:1 | 2 | the path is empty",

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.cli.backup.BackupRepository;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 import tessera.store.id.Token;
@@ -18,10 +19,11 @@ class RestoreOptionsTest {
   @Test
   void aFailedRestoreLeavesALinkToANewDiskAsItWas(@TempDir Path directory) throws IOException {
     var options = new RestoreOptions();
-    options.from = Files.createDirectory(directory.resolve("backups"));
-    Files.writeString(options.from.resolve("image-1-1.00000001"), "rot");
+    Path shelf = Files.createDirectory(directory.resolve("backups"));
+    options.from = new BackupRepository(shelf);
+    Files.writeString(shelf.resolve("image-1-1.00000001"), "rot");
     Files.writeString(
-        options.from.resolve("backup-1.json"),
+        shelf.resolve("backup-1.json"),
         """
         {"format": 1, "taken": "2027-01-05T00:00:00Z", "snapshot": 1, "token": "%s", "listings": 0,
          "epoch": 1, "position": 1, "files": [{"name": "image-1-1", "bytes": 3, "crc32c": 1}]}

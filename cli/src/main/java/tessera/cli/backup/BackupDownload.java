@@ -1,24 +1,18 @@
 package tessera.cli.backup;
 
 import java.io.IOException;
-import java.io.OutputStream;
-import java.lang.foreign.MemorySegment;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import tessera.client.Reply;
 import tessera.store.checkpoint.GroupImages;
-import tessera.store.env.Disk;
-import tessera.store.env.FileDisk;
 import tessera.store.id.GroupId;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -36,16 +30,21 @@ public final class BackupDownload implements AutoCloseable {
   }
 
   private final BackupRepository repository;
-  private final FileDisk files;
+  private final BackupStorage.Writer files;
   private final Node node;
   private final long bytesPerSecond;
   private long fetchedBytes;
   private JsonNode givenUp = BackupRepository.JSON.missingNode();
 
-  /** Holds the directory against other downloads until it is closed. */
-  public BackupDownload(Path directory, Node node, long bytesPerSecond) {
-    this.repository = new BackupRepository(directory);
-    this.files = FileDisk.open(directory);
+  public BackupDownload(Path directory, Node node, long bytesPerSecond) throws IOException {
+    this(new BackupRepository(directory), node, bytesPerSecond);
+  }
+
+  /** Holds the repository against other downloads until it is closed. */
+  public BackupDownload(BackupRepository repository, Node node, long bytesPerSecond)
+      throws IOException {
+    this.repository = repository;
+    this.files = repository.storage().lock();
     this.node = node;
     this.bytesPerSecond = bytesPerSecond;
   }
@@ -55,31 +54,33 @@ public final class BackupDownload implements AutoCloseable {
     Optional<BackupDescription> last = repository.backups().reversed().stream().findFirst();
     Set<BackupDescription.File> sound = new HashSet<>();
     for (BackupDescription.File file : last.map(BackupDescription::files).orElse(List.of())) {
-      if (repository.isSound(file)) {
+      if (files.has(file, () -> {})) {
         sound.add(file);
       }
     }
     ObjectNode started = (ObjectNode) node.post("/v1/backup", "").json();
     givenUp = started.path("given_up");
     BackupDescription backup;
-    Map<BackupDescription.File, Long> resumedBytes = new LinkedHashMap<>();
+    List<BackupStorage.Fetched> fetched = new ArrayList<>();
     try (var remote = new RemoteBackup(node, started, RENEWAL, bytesPerSecond)) {
       backup = describe(started);
       if (last.isPresent()) {
         backup = backup.in(generationAfter(last.get(), backup));
       }
       for (BackupDescription.File file : backup.files()) {
-        if (!sound.contains(file) && !repository.isSound(file, remote::noteProgress)) {
-          resumedBytes.put(file, fetch(remote, file));
+        if (!sound.contains(file) && !files.has(file, remote::noteProgress)) {
+          long before = remote.receivedBytes();
+          fetched.add(files.fetch(file, remote));
+          fetchedBytes += remote.receivedBytes() - before;
         } else {
           requireSame(remote, file);
         }
       }
     }
-    for (var fetched : resumedBytes.entrySet()) {
-      shelve(fetched.getKey(), fetched.getValue());
+    for (BackupStorage.Fetched file : fetched) {
+      file.finish();
     }
-    publish(backup);
+    files.publish(nameFor(backup), backup);
     return backup;
   }
 
@@ -104,7 +105,7 @@ public final class BackupDownload implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     files.close();
   }
 
@@ -129,7 +130,7 @@ public final class BackupDownload implements AutoCloseable {
     if (backup.snapshot() < newest.snapshot()) {
       throw new IOException(
           "%s holds a backup of snapshot %d, and this cluster is only at %d, so that one is of a restore or recovery which this cluster has not been through; use another directory, or move away the later backup-*.json"
-              .formatted(repository.directory(), newest.snapshot(), backup.snapshot()));
+              .formatted(repository, newest.snapshot(), backup.snapshot()));
     }
     return newest.generation();
   }
@@ -138,18 +139,21 @@ public final class BackupDownload implements AutoCloseable {
   private void requireToReplace(BackupDescription newest, BackupDescription backup)
       throws IOException {
     if (Collections.disjoint(newest.lineage(), backup.lineage())) {
-      throw new IOException(repository.directory() + " holds the backups of another cluster");
+      throw new IOException(repository + " holds the backups of another cluster");
     }
     if (repository.backups().stream()
         .anyMatch(each -> each.lineage().contains(backup.clusterId()))) {
       throw new IOException(
           "%s has passed to cluster %d, which came after this one; use another directory, or move away the later backup-g*.json"
-              .formatted(repository.directory(), newest.clusterId()));
+              .formatted(repository, newest.clusterId()));
     }
   }
 
   private void requireSame(RemoteBackup remote, BackupDescription.File file) throws IOException {
-    switch (remote.compare(file, repository.directory().resolve(file.nameInRepository()))) {
+    if (files.isSame(file, remote)) {
+      return;
+    }
+    switch (remote.compare(file, repository.storage())) {
       case SAME -> {}
       case DAMAGED_ON_THE_NODE ->
           throw new IOException(
@@ -158,42 +162,8 @@ public final class BackupDownload implements AutoCloseable {
       case OF_ANOTHER_HISTORY ->
           throw new IOException(
               "%s in %s is not this cluster's file of that name, so the backups there are of another history; use a new directory"
-                  .formatted(file.nameInRepository(), repository.directory()));
+                  .formatted(file.nameInRepository(), repository));
     }
-  }
-
-  /** Gives how much of the file an earlier download had left. */
-  private long fetch(RemoteBackup remote, BackupDescription.File file) throws IOException {
-    String partial = file.nameInRepository() + PARTIAL;
-    Path path = repository.directory().resolve(partial);
-    if (Files.exists(path)
-        && !(BackupRepository.isReadable(path, remote::noteProgress)
-            && remote.startsAs(file, path))) {
-      files.delete(partial);
-    }
-    try (Disk.File to = files.open(partial).orElseGet(() -> files.create(partial))) {
-      long resumedBytes = to.length();
-      for (long offset; (offset = to.length()) < file.bytes(); ) {
-        byte[] chunk = remote.read(file, offset);
-        to.write(offset, MemorySegment.ofArray(chunk));
-        fetchedBytes += chunk.length;
-      }
-      return resumedBytes;
-    }
-  }
-
-  private void shelve(BackupDescription.File file, long resumedBytes) throws IOException {
-    String partial = file.nameInRepository() + PARTIAL;
-    try (Disk.File whole = files.open(partial).orElseThrow()) {
-      whole.writeAgain(0, resumedBytes);
-      whole.sync();
-    }
-    if (!BackupRepository.copy(
-        repository.directory().resolve(partial), file, OutputStream.nullOutputStream())) {
-      files.delete(partial);
-      throw new IOException(file.name() + " arrived damaged; try again, or from another node");
-    }
-    files.rename(partial, file.nameInRepository());
   }
 
   /** A backup replaces only one that differs from it in nothing but the time. */
@@ -213,16 +183,5 @@ public final class BackupDownload implements AutoCloseable {
             .max()
             .orElse(0);
     return new DescriptionFile(backup.generation(), backup.snapshot(), last + 1).name();
-  }
-
-  private void publish(BackupDescription backup) throws IOException {
-    files.syncDirectory();
-    String name = nameFor(backup);
-    try (Disk.File to = files.create(name + PARTIAL)) {
-      to.write(0, MemorySegment.ofArray(DescriptionFile.encode(backup)));
-      to.sync();
-    }
-    files.rename(name + PARTIAL, name);
-    files.syncDirectory();
   }
 }

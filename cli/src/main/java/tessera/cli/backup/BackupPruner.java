@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import tessera.store.env.FileDisk;
 
 /** Removes the backups that are not to be kept, and their files. It removes nothing else. */
 final class BackupPruner {
@@ -20,7 +19,7 @@ final class BackupPruner {
    */
   static void keep(
       BackupRepository repository,
-      FileDisk files,
+      BackupStorage.Writer files,
       BackupDescription taken,
       int count,
       Predicate<BackupDescription> superseded)
@@ -36,17 +35,17 @@ final class BackupPruner {
             .skip(count)
             .toList();
     // Descriptions first, so that a crash leaves none without its files.
-    unwanted.forEach(entry -> files.delete(entry.name()));
-    files.syncDirectory();
+    files.delete(unwanted.stream().map(BackupRepository.Entry::name).toList());
     if (contents.damaged().isEmpty()) {
       Set<String> used = new HashSet<>();
       newestFirst.stream()
           .filter(entry -> !unwanted.contains(entry))
           .forEach(
               entry -> entry.backup().files().forEach(file -> used.add(file.nameInRepository())));
-      files.list().stream()
-          .filter(name -> isOurs(name) && !used.contains(name))
-          .forEach(files::delete);
+      files.delete(
+          repository.storage().list().stream()
+              .filter(name -> isOurs(name) && !used.contains(name))
+              .toList());
     }
   }
 

@@ -8,13 +8,13 @@ import java.io.OutputStream;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +23,8 @@ import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * A directory of the backups of one cluster, and of those that it has replaced. It is only read
- * here.
+ * A directory, or a prefix in a bucket, with the backups of one cluster, and of those that it has
+ * replaced. It is only read here.
  *
  * <pre>
  * backup-SNAPSHOT.json   a {@link BackupDescription}
@@ -34,7 +34,7 @@ import tools.jackson.databind.json.JsonMapper;
  * NAME.CRC32C.part       the start of one, which the next backup goes on with
  * </pre>
  */
-public record BackupRepository(Path directory) {
+public record BackupRepository(BackupStorage storage) {
   static final JsonMapper JSON =
       JsonMapper.builder()
           .enable(SerializationFeature.INDENT_OUTPUT)
@@ -53,11 +53,25 @@ public record BackupRepository(Path directory) {
    */
   public record Contents(List<Entry> readable, List<String> damaged) {}
 
+  public BackupRepository(Path directory) {
+    this(new DirectoryStorage(directory));
+  }
+
+  /** The one at {@code s3://BUCKET/PREFIX}. Nothing is asked of the store until it is used. */
+  public static BackupRepository inS3(String url) {
+    return new BackupRepository(new S3Storage(url));
+  }
+
+  @Override
+  public String toString() {
+    return storage.toString();
+  }
+
   public Contents contents() throws IOException {
     List<Entry> readable = new ArrayList<>();
     List<String> damaged = new ArrayList<>();
     for (DescriptionFile file : descriptionFiles()) {
-      file.read(directory)
+      file.read(storage)
           .ifPresentOrElse(
               backup -> readable.add(new Entry(file.name(), backup)),
               () -> damaged.add(file.name()));
@@ -74,15 +88,13 @@ public record BackupRepository(Path directory) {
   }
 
   List<DescriptionFile> descriptionFiles() throws IOException {
-    try (Stream<Path> entries = Files.list(directory)) {
-      return entries
-          .flatMap(entry -> DescriptionFile.named(entry.getFileName().toString()).stream())
-          .sorted(
-              Comparator.comparingInt(DescriptionFile::generation)
-                  .thenComparingLong(DescriptionFile::snapshot)
-                  .thenComparingInt(DescriptionFile::number))
-          .toList();
-    }
+    return storage.list().stream()
+        .flatMap(name -> DescriptionFile.named(name).stream())
+        .sorted(
+            Comparator.comparingInt(DescriptionFile::generation)
+                .thenComparingLong(DescriptionFile::snapshot)
+                .thenComparingInt(DescriptionFile::number))
+        .toList();
   }
 
   public BackupDescription find(@Nullable Long snapshot) throws IOException {
@@ -115,7 +127,7 @@ public record BackupRepository(Path directory) {
     if (clusters.size() > 1) {
       throw new IOException(
           "%s holds such a backup of each of the clusters %s; choose one with --of-cluster"
-              .formatted(directory, clusters));
+              .formatted(storage, clusters));
     }
     for (DescriptionFile file : descriptionFiles().reversed()) {
       if (found.isPresent() && found.get().name().equals(file.name())) {
@@ -124,16 +136,16 @@ public record BackupRepository(Path directory) {
       if (contents.damaged().contains(file.name())
           && (snapshot == null || file.snapshot() == snapshot)) {
         throw new IOException(
-            directory.resolve(file.name())
+            storage
+                + "/"
+                + file.name()
                 + " is damaged or describes no backup; move it away, or give another --snapshot");
       }
     }
     String wanted =
         (snapshot == null ? "" : " of snapshot " + snapshot)
             + (clusterId == null ? "" : " of cluster " + clusterId);
-    return found
-        .orElseThrow(() -> new IOException(directory + " holds no backup" + wanted))
-        .backup();
+    return found.orElseThrow(() -> new IOException(storage + " holds no backup" + wanted)).backup();
   }
 
   /** Whether a file is here, whole and unchanged. */
@@ -142,9 +154,10 @@ public record BackupRepository(Path directory) {
   }
 
   boolean isSound(BackupDescription.File file, Runnable onProgress) throws IOException {
-    Path path = directory.resolve(file.nameInRepository());
     try {
-      return Files.exists(path) && copy(path, file, discarding(onProgress));
+      return copy(storage.open(file.nameInRepository()), file, discarding(onProgress));
+    } catch (NoSuchFileException missing) {
+      return false;
     } catch (IOException failure) {
       requireDamage(failure);
       return false;
@@ -190,20 +203,20 @@ public record BackupRepository(Path directory) {
       if (name == null) {
         continue;
       }
-      Path from = directory.resolve(file.nameInRepository());
+      String from = file.nameInRepository();
       try (OutputStream to = Files.newOutputStream(data.resolve(name), CREATE_NEW)) {
-        if (!copy(from, file, to)) {
-          throw new IOException(from + " fails its checksum");
+        if (!copy(storage.open(from), file, to)) {
+          throw new IOException(storage + "/" + from + " fails its checksum");
         }
       }
     }
   }
 
-  /** Returns whether what it copied was the file expected. */
-  static boolean copy(Path from, BackupDescription.File expected, OutputStream to)
+  /** Returns whether what it copied was the file expected. It closes its input. */
+  static boolean copy(InputStream from, BackupDescription.File expected, OutputStream to)
       throws IOException {
     CRC32C crc = new CRC32C();
-    try (InputStream in = new CheckedInputStream(Files.newInputStream(from), crc)) {
+    try (InputStream in = new CheckedInputStream(from, crc)) {
       return in.transferTo(to) == expected.bytes() && crc.getValue() == expected.crc32c();
     }
   }

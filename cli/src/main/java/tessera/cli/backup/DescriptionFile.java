@@ -3,8 +3,7 @@ package tessera.cli.backup;
 import static tools.jackson.databind.SerializationFeature.INDENT_OUTPUT;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.io.InputStream;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Optional;
@@ -56,9 +55,9 @@ record DescriptionFile(int generation, long snapshot, int number) {
   }
 
   /** Gives nothing if the file is damaged, or is no backup's. */
-  Optional<BackupDescription> read(Path directory) throws IOException {
-    try {
-      JsonNode json = BackupRepository.JSON.readTree(Files.readAllBytes(directory.resolve(name())));
+  Optional<BackupDescription> read(BackupStorage storage) throws IOException {
+    try (InputStream in = storage.open(name())) {
+      JsonNode json = BackupRepository.JSON.readTree(in.readAllBytes());
       BackupDescription backup = BackupDescription.of(json.asObject());
       return Optional.of(backup)
           .filter(_ -> !json.has(CHECKSUM) || json.get(CHECKSUM).asLong() == checksumOf(backup))

@@ -1,7 +1,9 @@
 package tessera.cli.backup;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,7 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The files of a backup, which a node holds until this is closed. */
 final class RemoteBackup implements AutoCloseable {
-  private static final int CHUNK_BYTES = 4 << 20;
+  static final int CHUNK_BYTES = 4 << 20;
 
   /** After so many without progress the command's own disk hangs, and the node may let go. */
   static final int MOST_IDLE_RENEWALS = 40;
@@ -27,6 +29,7 @@ final class RemoteBackup implements AutoCloseable {
   private final RateLimiter pace;
   private final int readBytes;
   private final AtomicInteger idlePeriods = new AtomicInteger();
+  private long receivedBytes;
 
   /** How a file in the repository relates to the node's of the same name, length and CRC32C. */
   enum Likeness {
@@ -74,24 +77,48 @@ final class RemoteBackup implements AutoCloseable {
     return read(file, offset, readBytes);
   }
 
+  /** The same, but all of one chunk. */
+  byte[] readChunk(BackupDescription.File file, long offset) throws IOException {
+    ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(CHUNK_BYTES, file.bytes() - offset));
+    while (chunk.hasRemaining()) {
+      chunk.put(read(file, offset + chunk.position(), Math.min(readBytes, chunk.remaining())));
+    }
+    return chunk.array();
+  }
+
   private byte[] read(BackupDescription.File file, long offset, int length) throws IOException {
     byte[] chunk =
         post(
             "/v1/backup/read",
             Map.of("id", id, "file", file.name(), "offset", offset, "length", length));
     noteProgress();
+    receivedBytes += chunk.length;
     pace.pause(chunk.length);
     return chunk;
   }
 
-  /** Where they differ the whole is read once more, since the node may be mending it. */
-  Likeness compare(BackupDescription.File file, Path sound) throws IOException {
-    if (startsAs(file, sound)) {
-      return Likeness.SAME;
+  long receivedBytes() {
+    return receivedBytes;
+  }
+
+  static IOException arrivedDamaged(BackupDescription.File file) {
+    return new IOException(file.name() + " arrived damaged; try again, or from another node");
+  }
+
+  /** The SHA-256 of each chunk of the node's file, one after another. */
+  byte[] digests(BackupDescription.File file) throws IOException {
+    var all = new ByteArrayOutputStream();
+    for (long offset = 0; offset < file.bytes(); offset += CHUNK_BYTES) {
+      all.writeBytes(digest(file, offset, (int) Math.min(CHUNK_BYTES, file.bytes() - offset)));
     }
+    return all.toByteArray();
+  }
+
+  /** Where digests differ the whole is read once more, since the node may be mending it. */
+  Likeness compare(BackupDescription.File file, BackupStorage storage) throws IOException {
     var crc = new CRC32C();
     boolean isSame = true;
-    try (InputStream in = Files.newInputStream(sound)) {
+    try (InputStream in = storage.open(file.nameInRepository())) {
       for (long offset = 0; offset < file.bytes(); ) {
         byte[] chunk = read(file, offset);
         crc.update(chunk);

@@ -49,7 +49,7 @@ class BackupDownloadTest {
     BackupDescription last = take(1, 12, 5, "kettle", ALL);
 
     assertThat(repository().backups()).containsExactly(first, last);
-    assertThat(new DescriptionFile(0, 5, 1).read(directory)).contains(first);
+    assertThat(new DescriptionFile(0, 5, 1).read(new DirectoryStorage(directory))).contains(first);
     assertThat(repository().find(5L)).isEqualTo(last);
     assertAllSound();
   }

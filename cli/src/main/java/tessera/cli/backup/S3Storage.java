@@ -1,0 +1,125 @@
+package tessera.cli.backup;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URL;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.SdkSystemSetting;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+
+/** The objects just under one prefix of a bucket. AWS's usual settings say where, and as whom. */
+final class S3Storage implements BackupStorage {
+  private static final Pattern URL =
+      Pattern.compile("s3://([\\w.-]+)((?:/(?!\\.\\.?(?:/|$))[^/]+)*)/?");
+
+  final String bucket;
+
+  /** Empty, or ends in a slash. */
+  final String prefix;
+
+  private final String url;
+  private @Nullable S3Client client;
+
+  S3Storage(String text) {
+    Matcher parts = URL.matcher(text);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException(text + " is not s3://BUCKET or s3://BUCKET/PREFIX");
+    }
+    bucket = parts.group(1);
+    prefix = (parts.group(2) + "/").substring(1);
+    url = "s3://" + bucket + parts.group(2);
+  }
+
+  @Override
+  public List<String> list() throws IOException {
+    return call(
+        "",
+        s3 ->
+            s3
+                .listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix).delimiter("/"))
+                .contents()
+                .stream()
+                .map(object -> object.key().substring(prefix.length()))
+                .toList());
+  }
+
+  @Override
+  public InputStream open(String name) throws IOException {
+    return new S3Input(
+        this, name, head(name).orElseThrow(() -> new NoSuchFileException(url + "/" + name)));
+  }
+
+  @Override
+  public BackupStorage.Writer lock() throws IOException {
+    return new S3Writer(this, S3Lock.acquire(this));
+  }
+
+  @Override
+  public String toString() {
+    return url;
+  }
+
+  Optional<HeadObjectResponse> head(String name) throws IOException {
+    return call(
+        name,
+        s3 -> {
+          try {
+            return Optional.of(s3.headObject(head -> head.bucket(bucket).key(prefix + name)));
+          } catch (NoSuchKeyException absent) {
+            return Optional.empty();
+          }
+        });
+  }
+
+  /** Makes a request about one object. Any thread may. */
+  <T> T call(String name, Function<S3Client, T> request) throws IOException {
+    try {
+      return request.apply(client());
+    } catch (SdkException | UncheckedIOException cause) {
+      throw failure(name, cause);
+    }
+  }
+
+  IOException failure(String name, Exception cause) {
+    var failure = new FileSystemException(url + "/" + name);
+    failure.initCause(cause);
+    return failure;
+  }
+
+  private synchronized S3Client client() {
+    if (client == null) {
+      // An instance's role is taken on request, and not because a key was forgotten.
+      SdkSystemSetting noMetadata = SdkSystemSetting.AWS_EC2_METADATA_DISABLED;
+      if (System.getenv(noMetadata.environmentVariable()) == null) {
+        System.getProperties().putIfAbsent(noMetadata.property(), "true");
+      }
+      client =
+          S3Client.builder()
+              .httpClientBuilder(UrlConnectionHttpClient.builder())
+              // Other stores than AWS's may have no host name for each bucket, nor its newer
+              // checksums.
+              .forcePathStyle(
+                  Stream.of("AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3")
+                      .anyMatch(System.getenv()::containsKey))
+              .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+              .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+              .build();
+    }
+    return client;
+  }
+}

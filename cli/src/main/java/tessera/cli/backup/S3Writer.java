@@ -1,0 +1,251 @@
+package tessera.cli.backup;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.zip.CRC32C;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.UploadPartRequest;
+import software.amazon.awssdk.utils.Md5Utils;
+import tessera.store.file.Checksums;
+
+/**
+ * Streams a node's files into objects. An object appears only once its bytes have passed their
+ * checksums, and it carries their digest, so a later backup need not read it.
+ */
+record S3Writer(S3Storage storage, S3Lock lock) implements BackupStorage.Writer {
+  /** The SHA-256 of {@link RemoteBackup#digests}, in hex. */
+  private static final String DIGEST = "tessera-digest";
+
+  private static final int MAX_PARTS = 10_000;
+  private static final int MIN_PART_BYTES = 2 * RemoteBackup.CHUNK_BYTES;
+  private static final int PARTS_IN_FLIGHT = 4;
+
+  @Override
+  public boolean has(BackupDescription.File file, Runnable onProgress) throws IOException {
+    onProgress.run();
+    return storedDigest(file).isPresent();
+  }
+
+  @Override
+  public boolean isSame(BackupDescription.File file, RemoteBackup remote) throws IOException {
+    return storedDigest(file).equals(Optional.of(digestOf(remote.digests(file))));
+  }
+
+  @Override
+  public BackupStorage.Fetched fetch(BackupDescription.File file, RemoteBackup remote)
+      throws IOException {
+    String name = file.nameInRepository();
+    var parts = new Parts(file, remote);
+    Map<String, String> metadata = Map.of(DIGEST, digestOf(parts.expectedDigests));
+    if (file.bytes() <= MIN_PART_BYTES) {
+      byte[] whole = parts.next();
+      lock.confirm();
+      storage.call(
+          name,
+          s3 ->
+              s3.putObject(
+                  put(name, whole).metadata(metadata).build(), RequestBody.fromBytes(whole)));
+    } else {
+      upload(name, parts, metadata);
+    }
+    return () -> {};
+  }
+
+  @Override
+  public void publish(String name, BackupDescription backup) throws IOException {
+    abortUnfinishedUploads();
+    Set<String> present = Set.copyOf(storage.list());
+    for (BackupDescription.File file : backup.files()) {
+      if (!present.contains(file.nameInRepository())) {
+        throw new IOException(
+            file.nameInRepository() + " has gone from " + storage + "; try again");
+      }
+    }
+    byte[] json = DescriptionFile.encode(backup);
+    lock.confirm();
+    storage.call(
+        name,
+        s3 ->
+            s3.putObject(
+                put(name, json).overrideConfiguration(S3Writer::withinLease).build(),
+                RequestBody.fromBytes(json)));
+  }
+
+  @Override
+  public void delete(List<String> names) throws IOException {
+    for (String name : names) {
+      lock.confirm();
+      storage.call(
+          name,
+          s3 ->
+              s3.deleteObject(
+                  delete ->
+                      delete
+                          .bucket(storage.bucket)
+                          .key(storage.prefix + name)
+                          .overrideConfiguration(S3Writer::withinLease)));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private static void withinLease(AwsRequestOverrideConfiguration.Builder call) {
+    call.apiCallTimeout(S3Lock.CHANGE_TIMEOUT);
+  }
+
+  private Optional<String> storedDigest(BackupDescription.File file) throws IOException {
+    return storage
+        .head(file.nameInRepository())
+        .filter(object -> object.contentLength() == file.bytes())
+        .flatMap(object -> object.sdkHttpResponse().firstMatchingHeader("x-amz-meta-" + DIGEST));
+  }
+
+  private PutObjectRequest.Builder put(String name, byte[] bytes) {
+    return PutObjectRequest.builder()
+        .bucket(storage.bucket)
+        .key(storage.prefix + name)
+        .contentMD5(Md5Utils.md5AsBase64(bytes));
+  }
+
+  private void upload(String name, Parts parts, Map<String, String> metadata) throws IOException {
+    String key = storage.prefix + name;
+    String id =
+        storage
+            .call(
+                name,
+                s3 ->
+                    s3.createMultipartUpload(
+                        start -> start.bucket(storage.bucket).key(key).metadata(metadata)))
+            .uploadId();
+    List<CompletedPart> done = new ArrayList<>();
+    Queue<Future<CompletedPart>> inFlight = new ArrayDeque<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      while (parts.hasNext() || !inFlight.isEmpty()) {
+        if (parts.hasNext() && inFlight.size() < PARTS_IN_FLIGHT) {
+          int number = done.size() + inFlight.size() + 1;
+          byte[] bytes = parts.next();
+          inFlight.add(threads.submit(() -> uploadPart(name, id, number, bytes)));
+        } else {
+          done.add(inFlight.remove().get());
+        }
+      }
+    } catch (ExecutionException | InterruptedException failure) {
+      throw new IOException(
+          "cannot upload " + name, Objects.requireNonNullElse(failure.getCause(), failure));
+    }
+    lock.confirm();
+    storage.call(
+        name,
+        s3 ->
+            s3.completeMultipartUpload(
+                end ->
+                    end.bucket(storage.bucket)
+                        .key(key)
+                        .uploadId(id)
+                        .multipartUpload(all -> all.parts(done))));
+  }
+
+  private CompletedPart uploadPart(String name, String id, int number, byte[] bytes)
+      throws IOException {
+    UploadPartRequest part =
+        UploadPartRequest.builder()
+            .bucket(storage.bucket)
+            .key(storage.prefix + name)
+            .uploadId(id)
+            .partNumber(number)
+            .contentMD5(Md5Utils.md5AsBase64(bytes))
+            .build();
+    String tag = storage.call(name, s3 -> s3.uploadPart(part, RequestBody.fromBytes(bytes))).eTag();
+    return CompletedPart.builder().partNumber(number).eTag(tag).build();
+  }
+
+  /** Those of backups that were cut off take room, though no listing shows them. */
+  private void abortUnfinishedUploads() throws IOException {
+    List<MultipartUpload> uploads =
+        storage
+            .call(
+                "",
+                s3 ->
+                    s3.listMultipartUploads(
+                        list -> list.bucket(storage.bucket).prefix(storage.prefix)))
+            .uploads();
+    for (MultipartUpload upload : uploads) {
+      String name = upload.key().substring(storage.prefix.length());
+      if (BackupDescription.File.isNameInRepository(name)) {
+        lock.confirm();
+        storage.call(
+            name,
+            s3 ->
+                s3.abortMultipartUpload(
+                    abort ->
+                        abort
+                            .bucket(storage.bucket)
+                            .key(upload.key())
+                            .uploadId(upload.uploadId())));
+      }
+    }
+  }
+
+  private static String digestOf(byte[] digests) {
+    return HexFormat.of().formatHex(Checksums.sha256(digests));
+  }
+
+  /** A node's file, part by part. The last comes only if the whole is sound. */
+  private static final class Parts {
+    final byte[] expectedDigests;
+    private final BackupDescription.File file;
+    private final RemoteBackup remote;
+    private final CRC32C crc = new CRC32C();
+    private final ByteArrayOutputStream digests = new ByteArrayOutputStream();
+    private long offset;
+
+    Parts(BackupDescription.File file, RemoteBackup remote) throws IOException {
+      this.file = file;
+      this.remote = remote;
+      this.expectedDigests = remote.digests(file);
+    }
+
+    boolean hasNext() {
+      return offset < file.bytes();
+    }
+
+    byte[] next() throws IOException {
+      long partBytes = Math.max(MIN_PART_BYTES, Math.ceilDiv(file.bytes(), MAX_PARTS));
+      var part = new ByteArrayOutputStream();
+      while (hasNext() && part.size() < partBytes) {
+        byte[] chunk = remote.readChunk(file, offset);
+        offset += chunk.length;
+        crc.update(chunk);
+        digests.writeBytes(Checksums.sha256(chunk));
+        part.writeBytes(chunk);
+      }
+      if (!hasNext()
+          && (crc.getValue() != file.crc32c()
+              || !Arrays.equals(digests.toByteArray(), expectedDigests))) {
+        throw RemoteBackup.arrivedDamaged(file);
+      }
+      return part.toByteArray();
+    }
+  }
+}
