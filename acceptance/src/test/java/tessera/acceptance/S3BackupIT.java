@@ -114,6 +114,13 @@ class S3BackupIT {
 
   /** Returns in the middle of a large file. */
   private Process startSlowly(Testbed bed) throws Exception {
+    String node = bed.cluster.addresses().getFirst().name();
+    Await.until(
+        "a large merged segment",
+        Testbed.PATIENCE,
+        () ->
+            bed.files(node).entrySet().stream()
+                .anyMatch(file -> Testbed.isSegment(file.getKey()) && file.getValue() > 9 << 20));
     ProcessBuilder command = Launcher.command(take(bed, "--max-rate=256KiB"));
     command.environment().putAll(store.variables());
     Process slow = command.start();
