@@ -36,7 +36,7 @@ When a builder has had a round logged for 250 ms and committed none, it applies 
 - Only the builder shows rounds early. Other nodes of a stalled partition refuse their own clients, and the builder takes all the partition's asks.
 - A lone builder that restarts has no evidence, as with one partition, and reads stop until the other node is back.
 - A lone primary reads the coordinators' record only every 200 ms. On real processes `fresh` reads then took 0.2 s on it, mostly 0.4 s on builders and up to 0.9 s on a standby, against under 0.1 s before.
-  With the default `wait_ms` of 250, three of five got `too_stale`. This is the known issue `lone-primary-slows-fresh`.
+  With the default `wait_ms` of 250, three of five got `too_stale`. This was the known issue `lone-primary-slows-fresh`.
 
 ## Why `fresh` reads are slow with a lone primary
 
@@ -62,9 +62,11 @@ Before the loss, the medians were 23 to 29 ms. The known issue's case got `too_s
 
 **A wrong guess** was that it takes partitions. The first two rules are enough once reads overlap: four clients of the lone primary of one partition got `too_stale` for 33 of 40 reads.
 
-No mend has been tried. Ignoring repeats would help only a single client, since other clients' questions hold a caller up in the same way.
+Ignoring repeats would help only a single client, since other clients' questions hold a caller up in the same way.
 Letting a node have several questions out, each with its own callers, should bring every node to one wait of about 200 ms. That is still close to the default `wait_ms`, so the primary should also read the record sooner when a client waits.
 Each such read now opens a session on every coordinator.
+
+**The mend** is both. A node with new callers asks again after 20 ms, whatever is out, and an answer serves all who came before its question. While any caller waits, the primary reads the record as often as every 20 ms, one read at a time.
 
 ## What checks it
 

@@ -153,4 +153,8 @@ Another model read the change that shows the invariants every committed configur
 It accepted, from their authors' descriptions alone, those to `ServesWithinLag` for a lone builder, `GathererTest` and `PartitionedAnswersIT`.
 
 `RecordLoss` failed on `cluster --seed 8510`. The whole group was killed, and the record lost, 1 ms after a claimant had listed its group. The nodes then know only of a claim, and wait for an operator, as the manual says.
-The check expected them to write the record again. It now expects that only if a member has heard of the listed group. **So it checks less:** it would excuse nodes that forgot a roster. Nobody else has reviewed this change.
+The check expected them to write the record again. It now expects that only if a member has heard of the listed group. **So it checks less:** it would excuse nodes that forgot a roster. 
+A second model found the case real and the excuse too wide. It now holds only for a roster that changed less than 500 ms before the loss.
+
+The same model reviewed two more. `PartialWindow` accepted the order of scores even where a *known* hit was a guess, which must put the exact matches first. A test showed that, and it is mended. Where only an unknown match could be the guess, both orders remain possible.
+`1c308203` only adds conditions for giving a log up, and each doubt, such as an unreadable header or a missing file, keeps the log. It needed no change.

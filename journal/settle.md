@@ -44,6 +44,15 @@ Nodes of 0.3.0 cannot settle, so there the client sends an empty batch under the
 
 ## What is left
 
-A key is kept for ten minutes. Settling a later one reports that nothing was applied, whatever happened, and a proxy that holds a request for longer needs a deadline too.
+A key is kept for ten minutes, so a proxy that holds a request for longer needs a deadline too.
+
+Settling an older key used to report that nothing was applied, whatever had happened. A key is any text, so the cluster cannot tell a forgotten one from one that never came.
+
+| option | verdict |
+| --- | --- |
+| Keep every key, or a filter of them | At 1,700 batches a second a filter grows by some 180 MB a day, without end. |
+| Require a time in the key | Released clients choose their own keys. |
+| Refuse a request that gives no age | Settling also stops late tries, which needs no age. |
+| **Claim only what is known** | Chosen. `settled` speaks of the last ten minutes and the future. `never_applied` is true only if the client gives an `age_ms` within them. |
 
 **Tests.** `SettleTest` has a batch at each stage, takeovers and full disks, and the simulator's sellers settle some of their doubts. `UnsettledWritesTest` has the client. `LateWritesIT` stops a real HAProxy.

@@ -26,6 +26,9 @@ final class WriteHandler {
   /** It delays every batch, so it covers only a proxy or a link close by. */
   private static final Duration SETTLING = Duration.ofMillis(2);
 
+  /** As promised. Keys are kept a minute longer, which covers the request's own time. */
+  private static final Duration KEY_LIFE = Duration.ofMinutes(10);
+
   private final Service service;
 
   WriteHandler(Service service) {
@@ -63,8 +66,22 @@ final class WriteHandler {
     if (key == null) {
       throw INVALID_REQUEST.because("Idempotency-Key: give the key to settle in this header");
     }
-    Arguments.of(exchange).refuseRest();
-    exchange.respondWhen(service.settle(key), WriteHandler::answer);
+    Arguments arguments = Arguments.of(exchange);
+    OptionalLong ageMillis = arguments.takeNumber("age_ms", Long.MAX_VALUE);
+    arguments.refuseRest();
+    boolean isKept = ageMillis.orElse(Long.MAX_VALUE) <= KEY_LIFE.toMillis();
+    exchange.respondWhen(service.settle(key), outcome -> settlement(outcome, isKept));
+  }
+
+  /** A forgotten key looks just like one that was never used. Only its age tells them apart. */
+  private static Response settlement(WriteOutcome outcome, boolean isKept) {
+    if (outcome instanceof WriteOutcome.Refused refused
+        && Boolean.TRUE.equals(refused.remembered())) {
+      return Problem.of(refused.code(), refused.detail())
+          .toResponse(
+              Json.MAPPER.createObjectNode().put("remembered", true).put("never_applied", isKept));
+    }
+    return answer(outcome);
   }
 
   private void submit(Exchange exchange, byte[] ndjson, OnInvalid onInvalid) {

@@ -289,6 +289,10 @@ paths:
         none, it commits the refusal `settled` under the key. Only 200, or a refusal with `remembered`, is final.
       parameters:
         - $ref: "#/components/parameters/requiredKey"
+        - name: age_ms
+          in: query
+          description: The time since the key's first use.
+          schema: {type: integer, format: int64, minimum: 0}
       responses:
         "200": {$ref: "#/components/responses/Written"}
         default: {$ref: "#/components/responses/Problem"}
@@ -1259,6 +1263,9 @@ components:
         remembered:
           type: boolean
           description: This refusal is the answer to every try under the write's Idempotency-Key.
+        never_applied:
+          type: boolean
+          description: From `settle`. False unless `age_ms` shows that no applied try can have been forgotten.
         snapshot: {$ref: "#/components/schemas/Seq"}
         token: {$ref: "#/components/schemas/Token"}
 

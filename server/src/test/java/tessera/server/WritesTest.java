@@ -62,6 +62,14 @@ class WritesTest extends ServerFixture {
     assertInvalid(call("PUT /v1/listings/" + id, "{\"id\":\"a\"}", KEY), "UTF-8");
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', false", "?age_ms=600001, false", "?age_ms=600000, true", "?age_ms=0, true"})
+  void onlyAKeyThatCannotHaveBeenForgottenIsCalledUnapplied(String query, boolean neverApplied)
+      throws IOException {
+    assertThat(call("POST /v1/writes/settle" + query, "{}", KEY).json().get("never_applied"))
+        .isEqualTo(json(Boolean.toString(neverApplied)));
+  }
+
   @Test
   void aKeyIsSettledWithItsBatchsAnswerOrARefusal() throws IOException {
     String settle = "POST /v1/writes/settle";

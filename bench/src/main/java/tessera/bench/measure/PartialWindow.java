@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -68,12 +70,30 @@ final class PartialWindow {
     var weight = new BigDecimal(search.at("/weights/rank").asInt(DEFAULT_RANK_WEIGHT));
     // A guess anywhere in the window puts the exact matches first, and it may be an unknown
     // match's.
-    return areInOrder(ranked, rivals, (hit, rival) -> mayPrecede(hit, rival, weight))
+    BiPredicate<JsonNode, JsonNode> byScore = (hit, rival) -> mayPrecede(hit, rival, weight);
+    return (areInOrder(ranked, rivals, byScore) && !showAGuess(rivals.keySet(), all, known))
         || areInOrder(
             ranked,
             rivals,
             (hit, rival) ->
                 isExact(hit) == isExact(rival) ? mayPrecede(hit, rival, weight) : isExact(hit));
+  }
+
+  /** Whether these listings, in a window of their own, are out of the order of their scores. */
+  private static boolean showAGuess(
+      Set<String> ids, ObjectNode scoring, Function<ObjectNode, JsonNode> known) {
+    ObjectNode alone = scoring.deepCopy().without("pinned");
+    ids.forEach(alone.putObject("filter").putArray("id")::add);
+    List<BigDecimal> scores =
+        known
+            .apply(alone)
+            .path("scores")
+            .valueStream()
+            .filter(score -> score.has("score"))
+            .map(score -> part(score, "score"))
+            .toList();
+    return IntStream.range(1, scores.size())
+        .anyMatch(n -> scores.get(n - 1).compareTo(scores.get(n)) < 0);
   }
 
   private static boolean areInOrder(

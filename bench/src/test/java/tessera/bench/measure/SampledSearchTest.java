@@ -132,6 +132,25 @@ class SampledSearchTest {
     assertThat(fault(scored, all -> all.get(3).asObject().put("title", "Rain"))).isPresent();
   }
 
+  @Test
+  void aKnownGuessPutsTheExactMatchesFirstWhateverTheirScores() {
+    var boosted =
+        new Query(
+            "search",
+            """
+            {"q":"rainjacket","match":"most","sort":"relevance","limit":2,\
+            "boosts":[{"filter":{"seller":"other"},"points":500}]}\
+            """);
+    put("exact", "watched", "Rainjacket");
+    put("guess", "other", "Rain jacket");
+    sample.applyWrites();
+
+    assertThat(engine.answer(boosted).path("hits").findValuesAsString("id"))
+        .containsExactly("exact", "guess");
+    assertThat(fault(boosted, _ -> {})).isEmpty();
+    assertThat(fault(boosted, all -> all.add(all.remove(0)))).isPresent();
+  }
+
   private void put(String id, String seller, String title) {
     put(id, seller, title, 0);
   }

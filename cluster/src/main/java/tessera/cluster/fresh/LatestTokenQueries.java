@@ -1,7 +1,9 @@
 package tessera.cluster.fresh;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -17,13 +19,18 @@ import tessera.cluster.env.Message.Latest;
  */
 public final class LatestTokenQueries {
   private static final Duration REPEAT = Duration.ofMillis(75);
-  private static final int MOST_WAITING = 100_000;
+  private static final int MOST_WAITING = 200_000;
+
+  /** Waiting out a slow question before the next would double the time at each hop. */
+  private static final Duration SPACING = Duration.ofMillis(20);
+
+  private record Question(long id, List<Consumer<Latest>> callers) {}
 
   private final LocalNode self;
   private final LongConsumer ask;
-  private List<Consumer<Latest>> asked = List.of();
+  private final Deque<Question> open = new ArrayDeque<>();
   private List<Consumer<Latest>> next = new ArrayList<>();
-  private long firstId;
+  private int waiting;
   private long lastId;
   private long askedAt;
 
@@ -34,39 +41,38 @@ public final class LatestTokenQueries {
 
   /** May never call back, so the caller needs a deadline of its own. */
   public void find(Consumer<Latest> done) {
-    if (next.size() < MOST_WAITING) {
+    if (waiting < MOST_WAITING) {
+      waiting++;
       next.add(done);
     }
-    askNext();
+    tick();
+  }
+
+  public boolean hasCallers() {
+    return waiting > 0;
   }
 
   public void answered(Latest answer) {
-    if (firstId <= answer.id() && answer.id() <= lastId) {
-      List<Consumer<Latest>> served = asked;
-      asked = List.of();
+    while (!open.isEmpty() && open.element().id <= answer.id() && answer.id() <= lastId) {
+      List<Consumer<Latest>> served = open.remove().callers;
+      waiting -= served.size();
       served.forEach(done -> done.accept(answer));
-      askNext();
     }
+    tick();
   }
 
   public void tick() {
-    if (!asked.isEmpty() && self.passed(REPEAT, askedAt)) {
-      send(self.nextId());
+    boolean isDue =
+        open.isEmpty() ? !next.isEmpty() : self.passed(next.isEmpty() ? REPEAT : SPACING, askedAt);
+    if (!isDue) {
+      return;
     }
-  }
-
-  private void askNext() {
-    if (asked.isEmpty() && !next.isEmpty()) {
-      asked = next;
-      next = new ArrayList<>();
-      firstId = self.nextId();
-      send(firstId);
-    }
-  }
-
-  private void send(long id) {
-    lastId = id;
+    lastId = self.nextId();
     askedAt = self.now();
-    ask.accept(id);
+    if (!next.isEmpty()) {
+      open.add(new Question(lastId, next));
+      next = new ArrayList<>();
+    }
+    ask.accept(lastId);
   }
 }

@@ -122,6 +122,7 @@ public final class Arguments {
           text.isBlank() ? nodes.nullNode() : parse(name, text.getBytes(UTF_8));
       case "at",
           "wait_ms",
+          "age_ms",
           "limit",
           "offset",
           "window",

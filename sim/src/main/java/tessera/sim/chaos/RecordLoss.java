@@ -2,9 +2,12 @@ package tessera.sim.chaos;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Roster;
 import tessera.sim.cluster.Cluster;
@@ -19,6 +22,9 @@ final class RecordLoss {
   /** Long enough for any takeover or repair that could happen. */
   private static final Duration A_WHILE = Duration.ofSeconds(20);
 
+  /** By then a group's members must have its roster on their disks. */
+  private static final Duration TO_LOG_A_ROSTER = Duration.ofMillis(500);
+
   private final Cluster cluster;
   private final Dice dice;
 
@@ -26,6 +32,8 @@ final class RecordLoss {
   private final SimulatedGroup group;
 
   private final List<Versioned> records = new ArrayList<>();
+  private final Map<SimulatedGroup, Long> changedNanos = new HashMap<>();
+  private final Set<SimulatedGroup> justChanged = new HashSet<>();
 
   /** To be made before any machine starts. */
   RecordLoss(Cluster cluster, Dice dice) {
@@ -35,6 +43,11 @@ final class RecordLoss {
     cluster
         .coordinator()
         .observe(group.id(), _ -> records.add(cluster.coordinator().current(group.id())));
+    for (SimulatedGroup each : cluster.groups()) {
+      cluster
+          .coordinator()
+          .observe(each.id(), _ -> changedNanos.put(each, cluster.world().nanos()));
+    }
   }
 
   /** Strikes a healthy cluster, and starts every machine. Gives whether the record is back. */
@@ -64,6 +77,12 @@ final class RecordLoss {
     }
     Map<SimulatedGroup, Roster> newest = new LinkedHashMap<>();
     cluster.groups().forEach(each -> newest.put(each, each.roster()));
+    changedNanos.forEach(
+        (each, nanos) -> {
+          if (cluster.world().nanos() - nanos < TO_LOG_A_ROSTER.toNanos()) {
+            justChanged.add(each);
+          }
+        });
     if (earlier.isEmpty() || dice.chance(0.3)) {
       cluster.world().coverage().count("records lost");
       cluster.coordinator().loseAll();
@@ -87,7 +106,8 @@ final class RecordLoss {
     FaultModel model = new FaultModel(cluster);
     // A claimant may die before it hears that its group is listed. All then know only of a claim.
     if (newest.primary().isPresent()
-        && newest.witnesses().stream().anyMatch(each -> cluster.machine(each).knows(newest))
+        && (!justChanged.contains(struck)
+            || newest.witnesses().stream().anyMatch(each -> cluster.machine(each).knows(newest)))
         && model.hasLeases(cluster.running())
         && newest.witnesses().stream().allMatch(model::runsWithItsDisk)) {
       throw cluster.stuck("the whole group runs with its disks, and the record is still lost");

@@ -4,7 +4,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.around;
 
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Network.Envelope;
@@ -12,16 +11,36 @@ import tessera.cluster.group.Member;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
-import tessera.sim.world.World;
 import tessera.store.config.Formats;
+import tessera.store.round.PartitionReport;
+import tessera.store.write.WriteOutcome.Saved;
 
 /** Messages that outlive the process that sent them. */
-class EarlierRunTest {
-  @AutoClose private final World world = new World(1);
+class EarlierRunTest extends Scenario {
+  @Test
+  void aBuildersAnswerToAnEarlierRunOfThePrimaryStopsNoWrites() {
+    cluster = Cluster.running(world, Layout.of(3).withPartitions(2));
+    cluster.save("first");
+    Machine builder = cluster.partition(0).leader();
+    var late =
+        new Envelope(
+            builder.store().clusterId(),
+            builder.self().orElseThrow(),
+            builder.store().promised(),
+            new Message.Progress(Long.MAX_VALUE, PartitionReport.NONE, true));
+    cluster.network().from(builder.name()).send(cluster.primary().name(), late);
+    cluster.runFor(ofSeconds(1));
+
+    for (int i = 0; i < 10; i++) {
+      assertThat(cluster.await(cluster.put(cluster.primary(), "k" + i)))
+          .as("a write after the late answer")
+          .isInstanceOf(Saved.class);
+    }
+  }
 
   @Test
   void aPrimaryThatOnlySeemedReplacedBecomesAStandby() {
-    Cluster cluster = Cluster.running(world, Layout.of(3));
+    cluster = Cluster.running(world, Layout.of(3));
     Machine former = cluster.primary();
     Member run = former.self().orElseThrow();
     var store = former.store();

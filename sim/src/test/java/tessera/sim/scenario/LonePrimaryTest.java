@@ -6,15 +6,20 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.around;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Service;
 import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.store.env.Loop.Lane;
+import tessera.store.read.Snapshot;
 
 /** A primary with no standby takes no writes, and vouches for reads by the coordinators' record. */
 class LonePrimaryTest extends Scenario {
@@ -27,6 +32,26 @@ class LonePrimaryTest extends Scenario {
     s1.cutPower();
 
     assertOnlyReadsGoOn(p);
+  }
+
+  @Test
+  void overlappingFreshReadsAreQuickOnEveryNodeOfEveryPartition() {
+    start(Layout.of(2).withPartitions(2));
+    s1.cutPower();
+    cluster.runFor(ofSeconds(3));
+    var quick = new ReadConsistency(List.of(), OptionalLong.empty(), true, ofMillis(180));
+    List<CompletableFuture<Void>> reads = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      for (Machine machine : cluster.running()) {
+        reads.add(machine.call(service -> service.read(quick)).thenAccept(Snapshot::close));
+      }
+      cluster.runFor(ofMillis(1 + i % 40));
+    }
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(reads.stream().filter(read -> read.state() != Future.State.SUCCESS).count())
+        .as("refused")
+        .isZero();
   }
 
   @Test
