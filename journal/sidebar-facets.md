@@ -1,41 +1,26 @@
-# Facets for a sidebar
+# Facets that choose their ranges, and count products
 
 ## The problem
 
-A shopper who has ticked one brand must still see the others' counts, under every other filter. And facets count only the first
-`count_up_to` matches in rank order, which is what keeps them cheap. A facet that ignores its filter has other matches than the
-search has, so it has another first 1,000.
+A price histogram took three requests: two sorted searches for the bounds, and one for the ranges. Two shirts in three sizes showed as "red (6)".
 
-## Options
+## Buckets
 
-The losers were reasoned about, not built.
-
-| option | outcome |
+| option | verdict |
 | --- | --- |
-| The client sends a search for each ticked field | Works with no change, but the client must hold them to one snapshot, and each looks up the words again. |
-| One pass that keeps the listings failing at most one filter, as Lucene's `DrillSideways` does | Best when every match is counted. But no filter could lead the plan, so a rare brand under a common word would scan the word. With a bound, it runs until the narrowest facet has its 1,000. |
-| Take the wider facets from the listings that the search happened to pass | Free, but they would depend on the plan, and so on what had been merged. |
-| **A search of its own for each such facet, in the same snapshot** | Ships (`Strata.under`). |
+| Find the bounds first, and then count ranges | Two passes, and one more round across partitions. Not built. |
+| Send every distinct value | Unbounded with `"count_up_to": "all"`. Not built. |
+| Count in 512 cells as wide as a power of ten, and widen them when a value does not fit | Chosen: one pass, 4 kB, and partitions add up. |
 
-So the meaning is one sentence, "as the same request would without that filter", and the oracle's version is just that. A facet whose
-field is not filtered shares the search's own matches. With a prefix, typos or synonyms, the words' look-ups are shared too.
+It works because widths are round. A width of 1, 2 or 5 times 10^j with at most 100 buckets spans at most 500 cells of 10^j. So no partition's cells
+are ever wider than 10^j, and each lies in one bucket. Floats have no least cell and months no fixed width, so `number` and `time` still need `ranges`.
 
-Each such facet can be cut short when the search is not, so `facet_totals` says whether it was. At first only those facets
-had an entry there, and a reader of any other had to know that `total.exact` spoke for it. Our own client and dashboard showed
-partial counts as whole. Now every facet has an entry. A flag inside `facets` would have been nearer to hand, but each facet is a
-list, which programs already read, and a flag on each value says nothing when the list is empty.
+## Distinct counts
 
-Under `match: "most"` such a facet once fell back by itself, and its counts were not what a tick gave:
-see [filters and most words](most-words.md#filters-must-have-no-say).
+A product's variants lie in any partitions, so counts cannot be added. A partition sends its pairs of a value and a group instead. Those grow with
+the matches counted, hence the limit of 10,000 on `count_up_to`. A sketch would lift it, but its counts would not be exact.
 
-## Ranges
+## Prefixes
 
-The request gives them, in the form that `filter` takes, and each comes back as given. So a click is a filter with no translation, and
-the two cannot disagree about a boundary. Buckets of the server's choosing would have had to depend on the matches. The values of a
-batch are read once, through the same patched column as a filter, and compared with each range in a loop.
-
-## Cost
-
-At 4M listings, measured as for [prefixes](prefix-lists.md), one to three words with five price ranges took 87 µs (p99 374). With two
-filters ticked, a facet ignoring each and a third for brands, it took 303 µs (p99 1,594). A quarter of that is merging the segments'
-matches to find where the first 1,000 end. Both were already over ten times OpenSearch's rate, so we left them. The counting has [since been rebuilt](facet-ids.md).
+A prefix could be a range of ordinals, as an attribute is. But each segment's caches are keyed by such ranges, and shoppers would make a new one with
+every branch of a tree. So all values are counted as before, and the prefix only chooses among those that were met.

@@ -37,7 +37,8 @@ class PublishedNamesTest {
         arguments(PartId.Kind.class, "SEGMENT KEYS VERSIONS CHANGES IMAGE"),
         arguments(Access.class, "PUBLIC SEARCH EXPORT WRITE ADMIN"),
         arguments(
-            FieldType.class, "ID TEXT KEYWORD DECIMAL INTEGER TIME NUMBER BOOLEAN ATTRIBUTES"),
+            FieldType.class,
+            "ID TEXT KEYWORD DECIMAL INTEGER TIME NUMBER BOOLEAN ATTRIBUTES POINT"),
         arguments(Signal.class, "WORDS HEADLINE WHOLE_WORD EXACT_FORM ADJACENT TITLE_SHARE RANK"),
         arguments(
             Refusal.Code.class,

@@ -51,6 +51,13 @@ public final class Filter {
     return new Filter(field, Map.of("phrase", words));
   }
 
+  /** A point field is within so many kilometres. A sort or a ramp by it goes by the distance. */
+  public static Filter near(String field, double latitude, double longitude, double km) {
+    ObjectNode circle = Reply.JSON.createObjectNode();
+    circle.putArray("near").add(latitude).add(longitude);
+    return new Filter(field, circle.put("km", km));
+  }
+
   public static Filter and(Filter... filters) {
     return new Filter("$and", filters);
   }

@@ -81,6 +81,16 @@ public final class Page {
         .orElseThrow(() -> new IllegalArgumentException("the query did not ask about " + id));
   }
 
+  /** The query with its typos mended, if it had any. See {@link Query#suggest}. */
+  public Optional<String> corrected() {
+    return json.path("corrected").stringValueOpt();
+  }
+
+  /** What this page's hits complete the query to, the commonest first. */
+  public List<String> suggestions() {
+    return json.required("suggestions").valueStream().map(JsonNode::stringValue).toList();
+  }
+
   public Total total() {
     return totalOf(json.path("total"));
   }

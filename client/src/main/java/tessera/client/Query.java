@@ -194,6 +194,11 @@ public final class Query {
     return withMore("explain", List.of(ids));
   }
 
+  /** Asks for {@link Page#corrected}, and up to so many {@link Page#suggestions}. */
+  public Query suggest(int count) {
+    return with("suggest", count);
+  }
+
   /** Shows only the first listing with each value of a field, over all pages. */
   public Query distinct(String field) {
     return once("distinct", field);
@@ -231,6 +236,38 @@ public final class Query {
   /** As {@link #facet}, as if {@link #where} did not name the field. A keyword takes no ranges. */
   public Query sidebarFacet(String field, Range... ranges) {
     return withMore("facets", List.of(facetOf(field, ranges).put("ignore_own_filter", true)));
+  }
+
+  /**
+   * Adds a {@link #sidebarFacet} of a decimal or an integer, in up to so many ranges that suit its
+   * values.
+   */
+  public Query histogram(String field, int buckets) {
+    return withMore(
+        "facets", List.of(facetOf(field).put("ignore_own_filter", true).put("buckets", buckets)));
+  }
+
+  /**
+   * Adds a {@link #sidebarFacet} of so many of the keywords that start with a prefix, which may be
+   * empty.
+   */
+  public Query prefixFacet(String field, String prefix, int limit) {
+    return withMore(
+        "facets",
+        List.of(
+            facetOf(field)
+                .put("ignore_own_filter", true)
+                .put("prefix", prefix)
+                .put("limit", limit)));
+  }
+
+  /**
+   * Adds a {@link #sidebarFacet} of keywords that counts the values of {@link #distinct}, and not
+   * listings.
+   */
+  public Query distinctFacet(String field) {
+    return withMore(
+        "facets", List.of(facetOf(field).put("ignore_own_filter", true).put("distinct", true)));
   }
 
   public Query facetLimit(int values) {

@@ -46,6 +46,16 @@ final class Shop {
           """
           {"q": "Größe 4-slot", "facets": ["brand", "tags"], "facet_limit": 2, "count_up_to": 5}""",
           """
+          {"q": "\\"red kettle\\" -oak stel", "preset": "shopper", "prefix": true, "suggest": 3, \
+          "scope": {"title": {"words": "kettle"}}, "also": [{"id": "k3", "points": 5}]}""",
+          """
+          {"sort": "relevance", "window": 1, "candidates": [{"sort": "price:asc", "limit": 2}], \
+          "boosts": [{"field": "price", "from": 50, "to": 1.5, "points": 9}], \
+          "exclude": {"description": {"phrase": "cup of tea"}}}""",
+          """
+          {"distinct": "seller", "facets": [{"field": "price", "buckets": 5}, \
+          {"field": "tags", "prefix": "g", "limit": 2, "distinct": true}]}""",
+          """
           {"filter": {"created": {"gt": "2020-01-01T00:00:00Z"}, "popularity": {"lte": 1e2}}, \
           "sort": "stock:desc", "limit": 1}""",
           """

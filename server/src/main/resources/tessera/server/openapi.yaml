@@ -55,6 +55,7 @@ paths:
         - {name: scores, in: query, schema: {type: boolean}}
         - {name: pinned, in: query, explode: false, schema: {type: array, items: {type: string}}}
         - {name: highlight, in: query, explode: false, schema: {type: array, items: {type: string}}}
+        - {name: suggest, in: query, schema: {type: integer, minimum: 0, maximum: 20}}
         - {name: explain, in: query, explode: false, schema: {type: array, items: {type: string}}}
         - {name: offset, in: query, schema: {type: integer, minimum: 0, maximum: 10000}}
         - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000}}
@@ -934,6 +935,11 @@ components:
             properties:
               all: {type: array, items: {$ref: "#/components/schemas/Condition"}}
           - {type: object, required: [exists], properties: {exists: {type: boolean}}}
+          - type: object
+            required: [near]
+            properties:
+              near: {type: array, minItems: 2, maxItems: 2, items: {type: number}, description: Latitude and longitude.}
+              km: {type: number, minimum: 0}
           - {type: object, required: [words], properties: {words: {type: string, maxLength: 200}}}
           - {type: object, required: [phrase], properties: {phrase: {type: string, maxLength: 200}}}
     Selection:
@@ -1037,6 +1043,7 @@ components:
               $ref: "#/components/schemas/Ids"
               description: Up to 100 listings that come first if they pass the filters, whatever `q` is.
             highlight: {type: array, items: {type: string}, description: Searched fields in which to mark the words.}
+            suggest: {type: integer, minimum: 0, maximum: 20, description: "Give `corrected`, and up to so many `suggestions`."}
             explain:
               $ref: "#/components/schemas/Ids"
               description: Up to 20 listings, of which to say why they do or do not match.
@@ -1120,6 +1127,14 @@ components:
               maxItems: 100
               items: {$ref: "#/components/schemas/Condition"}
               description: The ranges or values to count in a numeric or time field.
+            buckets:
+              type: integer
+              minimum: 4
+              maximum: 100
+              description: For a decimal or an integer, up to so many round ranges from its least value to its greatest.
+            prefix: {type: string, description: List only the keywords that start so.}
+            limit: {type: integer, minimum: 0, maximum: 1000, description: "Default: `facet_limit`."}
+            distinct: {type: boolean, description: Count the search's `distinct` values in place of listings.}
             ignore_own_filter:
               type: boolean
               description: Count as if `filter` did not name this field.
@@ -1143,6 +1158,8 @@ components:
         distinct_total:
           $ref: "#/components/schemas/Total"
           description: The hits of all pages, up to `count_up_to` and at most 10,000.
+        corrected: {type: string, description: "With `suggest`, `q` with its typos mended, if it had any."}
+        suggestions: {type: array, items: {type: string}, description: What the hits complete `q` to.}
         fallback:
           type: boolean
           description: "With `match: most`, whether any match lacks a word."
@@ -1287,7 +1304,7 @@ components:
       type: object
       required: [type]
       properties:
-        type: {type: string, enum: [id, text, keyword, decimal, integer, time, number, boolean, attributes]}
+        type: {type: string, enum: [id, text, keyword, decimal, integer, time, number, boolean, attributes, point]}
         searched: {type: boolean}
         headline: {type: boolean}
         places: {type: integer, minimum: 0, maximum: 18}

@@ -60,7 +60,7 @@ final class FileSurvey {
     this.wrappers = new WrapperDetector(schema, names);
     this.mixedUnits = new MixedUnitsCheck(names);
     schema.fields().stream()
-        .filter(field -> field.type().isNumeric())
+        .filter(field -> field.type().isOrdered())
         .forEach(field -> evidence.put(field, new FormatEvidence()));
   }
 

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.cli.feed.Dialect.DateStyle;
@@ -30,11 +31,15 @@ import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.BooleanNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.node.StringNode;
 
 /** Makes listings of rows, by giving their values the schema's types. Any thread may use it. */
 final class RowConverter {
+  private static final Pattern POINT =
+      Pattern.compile(
+          "\\[? *(-?(?:0|[1-9]\\d*)(?:\\.\\d+)?) *, *(-?(?:0|[1-9]\\d*)(?:\\.\\d+)?) *]?");
   private static final Pattern DIGITS = Pattern.compile("-?\\d+");
   private static final Pattern LONG_FRACTION = Pattern.compile("-?(?=.{17,24}$)\\d+\\.\\d+");
   private static final MathContext SURE_DIGITS = new MathContext(15);
@@ -89,7 +94,7 @@ final class RowConverter {
           numbersToText(attributes);
         } else if (value.isString() || value.isPojo()) {
           row.set(field.name(), typed(field, value));
-        } else if (value instanceof ArrayNode list) {
+        } else if (value instanceof ArrayNode list && field.type() != FieldType.POINT) {
           numbersToText(list);
         }
       } catch (BadRow fault) {
@@ -205,7 +210,19 @@ final class RowConverter {
       case TIME -> StringNode.valueOf(time(text, field));
       case BOOLEAN -> BooleanNode.valueOf(flag(text));
       case ATTRIBUTES -> value;
+      case POINT -> point(text);
     };
+  }
+
+  private static JsonNode point(String text) {
+    Matcher pair = POINT.matcher(text.strip());
+    if (!pair.matches()) {
+      throw BadRow.value(text, "is not a latitude and a longitude, such as 52.52,13.40");
+    }
+    return JsonNodeFactory.instance
+        .arrayNode()
+        .add(JsonValues.number(pair.group(1)))
+        .add(JsonValues.number(pair.group(2)));
   }
 
   private static boolean flag(String text) {

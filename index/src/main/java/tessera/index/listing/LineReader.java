@@ -447,7 +447,9 @@ final class LineReader implements AutoCloseable {
   }
 
   private void check(Field field) {
-    if (field.type().isNumeric()) {
+    if (field.type() == FieldType.POINT) {
+      checkPoint(field);
+    } else if (field.type().isNumeric()) {
       field.requireKind(parser.currentToken());
       field.sortable(parser.getString());
     } else if (field.type() == FieldType.ATTRIBUTES) {
@@ -455,6 +457,22 @@ final class LineReader implements AutoCloseable {
     } else {
       checkStrings(field, 0);
     }
+  }
+
+  private void checkPoint(Field field) {
+    if (!parser.hasToken(JsonToken.START_ARRAY)) {
+      throw field.wrongType();
+    }
+    var _ = field.point(nextDegrees(field), nextDegrees(field));
+    if (parser.nextToken() != JsonToken.END_ARRAY) {
+      throw field.wrongType();
+    }
+  }
+
+  private String nextDegrees(Field field) {
+    field.requireKind(parser.nextToken());
+    requireExponentInRange(field.name());
+    return parser.getString();
   }
 
   private void checkAttributes(Field field) {

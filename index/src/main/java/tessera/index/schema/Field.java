@@ -42,7 +42,7 @@ public record Field(
    * @throws Refusal if a listing may not hold that value here
    */
   public long sortable(JsonNode value) {
-    return sortable(literal(value));
+    return type == FieldType.POINT ? point(value) : sortable(literal(value));
   }
 
   /** As {@link #sortable(JsonNode)}, given the value's JSON, but a time without its quotes. */
@@ -57,10 +57,28 @@ public record Field(
         }
         yield sortable(value);
       }
+      case POINT -> {
+        int comma = literal.indexOf(',');
+        yield point(
+            literal.substring(1, comma), literal.substring(comma + 1, literal.length() - 1));
+      }
       case BOOLEAN -> Boolean.parseBoolean(literal) ? 1 : 0;
       case ID, TEXT, KEYWORD, ATTRIBUTES ->
           throw new IllegalStateException(name + " is not numeric");
     };
+  }
+
+  /** The value of this point field, given the JSON of two numbers. */
+  public long point(String latitude, String longitude) {
+    return Points.ofDegrees(Double.parseDouble(latitude), Double.parseDouble(longitude))
+        .orElseThrow(this::wrongType);
+  }
+
+  private long point(JsonNode pair) {
+    if (!pair.isArray() || pair.size() != 2 || !pair.valueStream().allMatch(JsonNode::isNumber)) {
+      throw wrongType();
+    }
+    return point(pair.get(0).asString(), pair.get(1).asString());
   }
 
   private static long sortable(double value) {
@@ -113,7 +131,8 @@ public record Field(
     return switch (type) {
       case DECIMAL, INTEGER -> units(literal);
       case NUMBER -> BigDecimal.valueOf(sortable(Double.parseDouble(literal)));
-      case TIME, BOOLEAN, ID, TEXT, KEYWORD, ATTRIBUTES -> BigDecimal.valueOf(sortable(literal));
+      case TIME, BOOLEAN, POINT, ID, TEXT, KEYWORD, ATTRIBUTES ->
+          BigDecimal.valueOf(sortable(literal));
     };
   }
 

@@ -18,13 +18,20 @@ public enum FieldType {
   /** Held as the number 0 or 1, so that a patch changes it in place. */
   BOOLEAN,
   /** An object of keywords. See {@link Attributes}. */
-  ATTRIBUTES;
+  ATTRIBUTES,
+  /** A latitude and a longitude. See {@link Points}. */
+  POINT;
 
-  /** Whether values are held as a {@code long} that sorts as they do. */
+  /** Whether values have an order, and are held as a {@code long} that sorts as they do. */
+  public boolean isOrdered() {
+    return isNumeric() && this != POINT;
+  }
+
+  /** Whether a value is held as one {@code long}. */
   public boolean isNumeric() {
     return switch (this) {
       case ID, TEXT, KEYWORD, ATTRIBUTES -> false;
-      case DECIMAL, INTEGER, TIME, NUMBER, BOOLEAN -> true;
+      case DECIMAL, INTEGER, TIME, NUMBER, BOOLEAN, POINT -> true;
     };
   }
 
@@ -45,6 +52,7 @@ public enum FieldType {
       case TEXT, KEYWORD -> "a string or a list of strings";
       case DECIMAL, NUMBER -> "a number";
       case INTEGER -> "an integer";
+      case POINT -> "[latitude, longitude], numbers from -90 to 90 and from -180 to 180";
       case BOOLEAN -> "true or false";
       case ATTRIBUTES -> "an object whose members are strings or lists of strings";
       case TIME -> "an RFC 3339 time, such as \"2026-01-31T09:30:00Z\"";

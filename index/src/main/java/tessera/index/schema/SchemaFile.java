@@ -46,7 +46,7 @@ final class SchemaFile {
         case TEXT, KEYWORD ->
             definition.put("searched", field.searched()).put("headline", field.headline());
         case DECIMAL -> definition.put("places", field.places());
-        case ID, INTEGER, TIME, NUMBER, BOOLEAN, ATTRIBUTES -> {}
+        case ID, INTEGER, TIME, NUMBER, BOOLEAN, ATTRIBUTES, POINT -> {}
       }
       if (field.language() != null) {
         definition.put("language", field.language().code());
@@ -80,7 +80,7 @@ final class SchemaFile {
         "a schema may have up to " + Schema.MAX_FIELDS + " fields");
     String rank = file.path("rank").stringValue("");
     return fields.stream()
-        .filter(field -> field.name().equals(rank) && field.type().isNumeric())
+        .filter(field -> field.name().equals(rank) && field.type().isOrdered())
         .filter(field -> field.type() != FieldType.BOOLEAN)
         .findFirst()
         .map(field -> new Schema(fields, field, analysis))
@@ -148,7 +148,7 @@ final class SchemaFile {
           case TEXT -> List.of("type", "searched", "headline", "language");
           case KEYWORD -> List.of("type", "searched", "headline");
           case DECIMAL -> List.of("type", "places");
-          case ID, INTEGER, TIME, NUMBER, BOOLEAN, ATTRIBUTES -> List.of("type");
+          case ID, INTEGER, TIME, NUMBER, BOOLEAN, ATTRIBUTES, POINT -> List.of("type");
         });
     boolean headline = flag(definition, "headline", false);
     boolean searched = flag(definition, "searched", headline || type == FieldType.TEXT);

@@ -126,6 +126,7 @@ public final class Arguments {
           "limit",
           "offset",
           "window",
+          "suggest",
           "facet_limit",
           "count_up_to",
           "if_since" -> {

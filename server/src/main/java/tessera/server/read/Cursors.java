@@ -41,7 +41,7 @@ record Cursors(Token snapshot, LongSupplier meaning, boolean differs) {
     if (cursor.meaning() != ownMeaning() && cursor.meaning() != meaning.getAsLong()) {
       throw INVALID_REQUEST.because(
           "after: is the cursor of another request, or a change of the schema has"
-              + " given this one another meaning; q, how it is matched, filter, exclude, what orders"
+              + " given this one another meaning; q, how it is matched, scope, filter, exclude, what orders"
               + " the hits, distinct, part and misfits must not change");
     }
     return cursor.place();

@@ -81,7 +81,7 @@ final class WarmupSearches {
     for (Field field : someFields(search.has("q") ? 8 : 4, WarmupSearches::isKeyword)) {
       search.withObject("filter").set(field.name(), values(field, wanted));
     }
-    for (Field field : someFields(10, f -> f.type().isNumeric() && wanted.has(f.name()))) {
+    for (Field field : someFields(10, f -> f.type().isOrdered() && wanted.has(f.name()))) {
       search
           .withObject("filter")
           .set(
@@ -91,7 +91,7 @@ final class WarmupSearches {
     for (Field field : someFields(40, WarmupSearches::isKeyword)) {
       search.withObject("exclude").set(field.name(), values(field, oneOf(listings)));
     }
-    for (Field field : someFields(20, f -> f.type().isNumeric())) {
+    for (Field field : someFields(20, f -> f.type().isOrdered())) {
       search.put("sort", field.name() + (oneIn(2) ? ":asc" : ":desc"));
     }
     for (Field field : oneIn(3) ? someFields(3, WarmupSearches::isKeyword) : List.<Field>of()) {

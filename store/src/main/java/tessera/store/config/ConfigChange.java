@@ -5,6 +5,7 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 
 /**
@@ -22,6 +23,15 @@ public sealed interface ConfigChange {
 
   /** Refuses a change that a primary of the previous release could not decode, or make safely. */
   default void requireFormats(Config config) {}
+
+  /** A schema's JSON, or a refusal if some node may not know one of its types. */
+  private static String readableByAll(Schema schema, Config config) {
+    if (config.formats().mayHavePreviousRelease()
+        && schema.fields().stream().anyMatch(field -> field.type() == FieldType.POINT)) {
+      throw Formats.needsThisRelease("a field of type point");
+    }
+    return schema.toJson();
+  }
 
   /** Moves on to formats that every node reads. No format ever goes back. */
   record RaiseFormats(Formats formats) implements ConfigChange {
@@ -41,7 +51,7 @@ public sealed interface ConfigChange {
     @Override
     public Config applyTo(Config config, long nextSeq) {
       String base = Objects.requireNonNullElse(config.nextSchema(), config.schema());
-      String wider = Schema.parse(base).with(definitions).toJson();
+      String wider = readableByAll(Schema.parse(base).with(definitions), config);
       return wider.equals(base) ? config : config.withNextSchema(wider);
     }
   }
@@ -61,7 +71,7 @@ public sealed interface ConfigChange {
       if (changed.analysis().version() > config.formats().analysis()) {
         throw Formats.needsThisRelease("analysis " + changed.analysis().version());
       }
-      String next = changed.toJson();
+      String next = readableByAll(changed, config);
       return config.withNextSchema(next.equals(config.schema()) ? null : next);
     }
   }

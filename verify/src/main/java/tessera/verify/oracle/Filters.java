@@ -73,7 +73,7 @@ record Filters(Schema schema) {
     if (wanted.has("exists")) {
       return item ->
           wanted.path("exists").booleanValue()
-              == (field.type().isNumeric()
+              == (field.type().isOrdered()
                   ? item.number(field) != null
                   : !values(item, name).isEmpty());
     }
@@ -83,6 +83,14 @@ record Filters(Schema schema) {
               List.of(field),
               wanted.values().iterator().next().stringValue(),
               wanted.has("phrase"));
+    }
+    if (wanted.has("near")) {
+      return item -> {
+        BigDecimal km = Distances.km(item, field, wanted.path("near"));
+        return km != null
+            && (!wanted.has("km")
+                || km.compareTo(Vocabulary.number(field, wanted.path("km"))) <= 0);
+      };
     }
     if (wanted.has("all")) {
       JsonNode values = wanted.path("all");

@@ -27,6 +27,11 @@ final class Fit {
           value.isNumber() && isLong(value.decimalValue().movePointRight(field.places()));
       case NUMBER -> value.isNumber() && Double.isFinite(Double.parseDouble(value.toString()));
       case TIME -> value.isString() && isTime(value.stringValue());
+      case POINT ->
+          value.isArray()
+              && value.size() == 2
+              && isWithin(90, value.get(0))
+              && isWithin(180, value.get(1));
       case BOOLEAN -> value.isBoolean();
       case ATTRIBUTES -> value.isObject() && areAttributes(value);
     };
@@ -42,6 +47,10 @@ final class Fit {
         && values.stream().allMatch(Fit::isKeyword)
         && object.propertyNames().stream()
             .allMatch(name -> !name.isEmpty() && name.getBytes(UTF_8).length <= MAX_NAME_BYTES);
+  }
+
+  private static boolean isWithin(int degrees, JsonNode value) {
+    return value.isNumber() && Math.abs(Double.parseDouble(value.toString())) <= degrees;
   }
 
   private static boolean isKeyword(JsonNode value) {

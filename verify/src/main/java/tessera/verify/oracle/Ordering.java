@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -47,7 +48,7 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
     List<String> keys = Json.values(sorted.path("sort")).stream().map(JsonNode::asString).toList();
     Comparator<Match> order = (_, _) -> 0;
     for (String key : sorted.has("sort") ? keys : List.of("best_match")) {
-      order = order.thenComparing(by(key));
+      order = order.thenComparing(by(key, sorted.path("filter")));
     }
     return order.thenComparing(Match.RANK_ORDER);
   }
@@ -119,7 +120,7 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
     return shown;
   }
 
-  private List<?> valuesOf(Item item, String name) {
+  List<?> valuesOf(Item item, String name) {
     Field field = schema.field(name).orElse(null);
     if (field == null || !field.type().isNumeric()) {
       return new Filters(schema).values(item, name);
@@ -129,14 +130,22 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
   }
 
   Comparator<Match> by(String key) {
+    return by(key, request.path("filter"));
+  }
+
+  private Comparator<Match> by(String key, JsonNode ownFilter) {
     if (key.equals("best_match") || key.equals("relevance")) {
       return Comparator.comparing(Match::nearness, Nearness.BEST_FIRST);
     }
     Field field = schema.field(key.substring(0, key.lastIndexOf(':'))).orElseThrow();
+    JsonNode centre =
+        Distances.centreIn(
+            List.of(request.path("scope"), request.path("filter"), ownFilter), field);
+    boolean isPoint = field.type() == FieldType.POINT;
     int direction = key.endsWith(":asc") ? 1 : -1;
     return (a, b) -> {
-      BigDecimal x = a.item().number(field);
-      BigDecimal y = b.item().number(field);
+      BigDecimal x = isPoint ? Distances.km(a.item(), field, centre) : a.item().number(field);
+      BigDecimal y = isPoint ? Distances.km(b.item(), field, centre) : b.item().number(field);
       if (x == null || y == null) {
         return Boolean.compare(x == null, y == null);
       }

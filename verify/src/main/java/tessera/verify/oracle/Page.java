@@ -23,6 +23,8 @@ public record Page(
             "hits",
             "scores",
             "explanations",
+            "corrected",
+            "suggestions",
             "total",
             "distinct_total",
             "fallback",

@@ -106,7 +106,13 @@ final class Scoring {
           : BigDecimal.ZERO;
     }
     Field field = schema.field(boost.path("field").stringValue()).orElseThrow();
-    BigDecimal value = item.number(field);
+    BigDecimal value =
+        field.type() == FieldType.POINT
+            ? Distances.km(
+                item,
+                field,
+                Distances.centreIn(List.of(request.path("scope"), request.path("filter")), field))
+            : item.number(field);
     if (value == null) {
       return BigDecimal.ZERO;
     }

@@ -3,14 +3,21 @@ package tessera.verify.oracle;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -68,6 +75,9 @@ record Search(
       hits.forEach(hit -> scores.add(hit.score()));
     }
     List<Item> items = hits.stream().map(hit -> hit.match().item()).toList();
+    if (request.has("suggest")) {
+      new Suggestions(request, schema, selection, items).addTo(answer);
+    }
     Highlights highlights = new Highlights(request, schema, selection, items);
     boolean full = limit > 0 && hits.size() == limit;
     return new Page(
@@ -159,18 +169,64 @@ record Search(
     }
     List<Item> counted = covered.stream().map(Match::item).toList();
     ArrayNode counts = answer.withObjectProperty("facets").putArray(name);
-    if (!facet.has("ranges")) {
-      addCommonest(name, counted, counts);
+    if (!facet.has("ranges") && !facet.has("buckets")) {
+      addCommonest(name, facet, counted, counts);
     }
-    for (JsonNode range : facet.path("ranges")) {
+    for (JsonNode range :
+        facet.has("buckets")
+            ? buckets(name, facet.path("buckets").intValue(), counted)
+            : facet.path("ranges")) {
       long count = counted.stream().filter(new Filters(schema).entry(name, range)).count();
       counts.addObject().put("count", count).set("value", range);
     }
   }
 
-  private void addCommonest(String name, List<Item> counted, ArrayNode facet) {
+  private ArrayNode buckets(String name, int most, List<Item> counted) {
+    Field field = schema.field(name).orElseThrow();
+    List<BigDecimal> values =
+        counted.stream().map(item -> item.number(field)).filter(Objects::nonNull).sorted().toList();
+    ArrayNode ranges = Json.object().arrayNode();
+    for (int step = 0; !values.isEmpty() && (ranges.isEmpty() || ranges.size() > most); step++) {
+      BigDecimal width =
+          BigDecimal.valueOf(List.of(1, 2, 5).get(step % 3), field.places() - step / 3);
+      BigDecimal from = values.getFirst();
+      BigDecimal to = from.divide(width, 0, RoundingMode.FLOOR).multiply(width).add(width);
+      for (ranges.removeAll();
+          to.compareTo(values.getLast()) <= 0 && ranges.size() < most;
+          from = to, to = to.add(width)) {
+        ranges.addObject().put("gte", from).put("lt", to);
+      }
+      ranges.addObject().put("gte", from).put("lte", values.getLast());
+    }
+    return ranges;
+  }
+
+  /** Its least value of the distinct field, or else itself. */
+  private Object groupOf(Item item) {
+    List<?> values =
+        new Ordering(request, schema, matcher)
+            .valuesOf(item, request.path("distinct").stringValue());
+    return values.isEmpty()
+        ? item
+        : Collections.min(
+            values,
+            Comparator.comparing(
+                value -> value instanceof JsonNode text ? text.asString() : "", Item.BY_UTF8));
+  }
+
+  private void addCommonest(String name, JsonNode asked, List<Item> counted, ArrayNode facet) {
+    Set<List<Object>> pairs = new HashSet<>();
     counted.stream()
-        .flatMap(item -> new Filters(schema).values(item, name).stream().distinct())
+        .flatMap(
+            item ->
+                new Filters(schema)
+                    .values(item, name).stream()
+                        .distinct()
+                        .filter(
+                            value ->
+                                !asked.path("distinct").asBoolean(false)
+                                    || pairs.add(List.of(value, groupOf(item)))))
+        .filter(value -> value.asString().startsWith(asked.path("prefix").asString("")))
         .collect(groupingBy(value -> value, counting()))
         .entrySet()
         .stream()
@@ -178,7 +234,7 @@ record Search(
             Map.Entry.<JsonNode, Long>comparingByValue()
                 .reversed()
                 .thenComparing(entry -> entry.getKey().asString(), Item.BY_UTF8))
-        .limit(request.path("facet_limit").asInt(DEFAULT_FACET_LIMIT))
+        .limit(asked.path("limit").asInt(request.path("facet_limit").asInt(DEFAULT_FACET_LIMIT)))
         .forEach(
             entry -> facet.addObject().set("value", entry.getKey()).put("count", entry.getValue()));
   }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -133,7 +134,20 @@ final class Selection {
     return words.stream().anyMatch(word -> word.isPartlyIn(terms));
   }
 
-  private List<Term> termsOf(String text, Field field) {
+  boolean isUnfinished() {
+    return wording.isUnfinished();
+  }
+
+  /** The last that was typed so. */
+  Optional<Wanted> wordTyped(String folded) {
+    return words.reversed().stream().filter(word -> word.typed().equals(folded)).findFirst();
+  }
+
+  List<Term> termsOf(Item item) {
+    return wording.terms(item, searchedFields);
+  }
+
+  List<Term> termsOf(String text, Field field) {
     List<Term> terms = new ArrayList<>();
     analysis.indexWords(
         text, field.language(), word -> terms.add(vocabulary.word(word.utf8ToString())));

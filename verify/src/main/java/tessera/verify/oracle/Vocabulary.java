@@ -1,10 +1,12 @@
 package tessera.verify.oracle;
 
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.OffsetDateTime;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -31,10 +33,10 @@ final class Vocabulary {
   private final Map<Analysed, Cell> keywordCells = new ConcurrentHashMap<>();
 
   Cell cell(Field field, JsonNode given, Analysis analysis) {
-    if (field.type().isNumeric()) {
+    if (field.type().isOrdered()) {
       return new Cell(given, List.of(), number(field, given));
     }
-    if (field.type() == FieldType.ATTRIBUTES) {
+    if (field.type() == FieldType.ATTRIBUTES || field.type() == FieldType.POINT) {
       return new Cell(given, List.of(), null);
     }
     if (field.type() == FieldType.KEYWORD) {
@@ -77,6 +79,7 @@ final class Vocabulary {
         yield BigDecimal.valueOf(time.toEpochSecond())
             .add(BigDecimal.valueOf(time.getNano() / 1000, 6).stripTrailingZeros());
       }
+      case POINT -> value.decimalValue().setScale(3, RoundingMode.HALF_UP); // A distance in km.
       case BOOLEAN -> value.booleanValue() ? BigDecimal.ONE : BigDecimal.ZERO;
       case ID, TEXT, KEYWORD, ATTRIBUTES ->
           throw new IllegalArgumentException(field + " is not numeric");
@@ -95,6 +98,10 @@ final class Vocabulary {
       }
     }
     return new Cell(given, List.copyOf(terms), null);
+  }
+
+  Optional<Term> known(String word) {
+    return Optional.ofNullable(words.get(word));
   }
 
   Term word(String word) {

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.index.text.Alphabets;
@@ -99,6 +100,22 @@ final class Wanted {
     if (mayStartWithTypo()) {
       slips.addAll(vocabulary.wordsWithoutDigits(this::hasNearStart));
     }
+  }
+
+  /** A shopper's start of four letters may have a typo too, if no listing has it. */
+  void allowTypoInShortStart() {
+    if (unfinished && word.typed().length() == 4 && !alphabet.isEmpty()) {
+      slips.addAll(vocabulary.wordsWithoutDigits(this::hasNearStart));
+    }
+  }
+
+  /** Whether it counts as a slip for a word, which is among some terms. */
+  boolean hasSlip(String other, Supplier<List<Term>> terms) {
+    return !slips.isEmpty()
+        && vocabulary
+            .known(other)
+            .filter(term -> slips.contains(term) && terms.get().contains(term))
+            .isPresent();
   }
 
   /** Whether it may be a slip for a rule's word, given whether no listing has it. */

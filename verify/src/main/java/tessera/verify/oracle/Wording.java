@@ -108,6 +108,9 @@ final class Wording {
     if (typos) {
       distinct.forEach(Wanted::allowTypos);
       lacked.forEach(Wanted::allowTyposOfUnknown);
+      if (request.has("preset")) {
+        lacked.forEach(Wanted::allowTypoInShortStart);
+      }
     }
     if (guesses && exact == 0) {
       if (!alwaysGuesses) {
@@ -150,6 +153,10 @@ final class Wording {
     return listings
         .holding(List.of(), words.stream().map(List::of).toList(), 0)
         .anyMatch(item -> terms(item, searchedFields).containsAll(words));
+  }
+
+  boolean isUnfinished() {
+    return query.unfinished() != null;
   }
 
   List<Wanted> words() {

@@ -2,12 +2,18 @@ package tessera.verify.random;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import tessera.index.schema.Schema;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Adds to a read the members that 0.3.0 does not know. */
 public final class RandomRefinements {
+  /** The default one, and a point. */
+  public static final Schema SCHEMA = Schema.listings().with("{\"place\": {\"type\": \"point\"}}");
+
   private final RandomGenerator random;
   private final Values values;
   private final RandomRequests requests;
@@ -17,6 +23,26 @@ public final class RandomRefinements {
     this.random = random;
     values = new Values(random, idCount);
     requests = new RandomRequests(random, idCount);
+  }
+
+  /** A batch that gives listings places, moves them, and changes some by the newer filters. */
+  public Stream<ObjectNode> batch(int lines) {
+    return Stream.generate(this::change).limit(lines);
+  }
+
+  private ObjectNode change() {
+    if (values.oneIn(values.idCount())) {
+      ObjectNode line =
+          Json.object()
+              .set("patch_where", values.oneIn(4) ? Json.object().set("$not", entry()) : entry());
+      return line.set("set", Json.object().put("stock", random.nextInt(12)));
+    }
+    ObjectNode listing = Json.object().put("id", values.id());
+    listing.set("place", values.oneIn(12) ? null : new RandomPlaces(random).point());
+    if (values.oneIn(3)) {
+      listing.put("title", values.words(1 + random.nextInt(6)));
+    }
+    return Json.object().set(values.oneIn(12) ? "put" : "patch", listing);
   }
 
   /** The body of an export. */
@@ -33,8 +59,12 @@ public final class RandomRefinements {
     if (values.oneIn(4)) {
       addOperators(search);
     }
+
     for (JsonNode boost : search.path("boosts")) {
       boost.asObject().set("filter", filter());
+    }
+    if (values.oneIn(4)) {
+      addCentre(search);
     }
     if (search.path("sort").asString(search.has("preset") ? "relevance" : "").equals("relevance")
         && !search.path("sort").isArray()) {
@@ -46,6 +76,12 @@ public final class RandomRefinements {
           .addObject()
           .put("points", random.nextInt(-20, 200))
           .set("id", values.idValue());
+    }
+    if (values.oneIn(3)) {
+      addSidebar(search);
+    }
+    if (values.oneIn(2)) {
+      search.put("suggest", random.nextInt(6));
     }
     return search;
   }
@@ -87,6 +123,9 @@ public final class RandomRefinements {
 
   private ObjectNode entry() {
     ObjectNode entry = Json.object();
+    if (values.oneIn(4)) {
+      return entry.set("place", new RandomPlaces(random).circle());
+    }
     boolean isPhrase = values.oneIn(2);
     entry
         .putObject(values.pick(List.of("title", "brand", "description")))
@@ -104,6 +143,37 @@ public final class RandomRefinements {
       q = values.oneIn(2) ? operator + " " + q : q + " " + operator;
     }
     search.put("preset", "shopper").put("q", q);
+  }
+
+  /** It replaces the filter, so that the centre is beyond doubt. */
+  private void addCentre(ObjectNode search) {
+    ObjectNode filter = search.putObject("filter").set("place", new RandomPlaces(random).circle());
+    if (values.oneIn(3)) {
+      filter.setAll(requests.filter(1));
+    }
+    if (!search.has("scores")) {
+      String place = values.oneIn(4) ? "place:desc" : "place:asc";
+      values
+          .pick(
+              List.of(
+                  List.of(place),
+                  List.of(place, "price:asc"),
+                  List.of("stock:desc", place, "best_match")))
+          .forEach(search.putArray("sort")::add);
+      return;
+    }
+    search
+        .withArrayProperty("boosts")
+        .addObject()
+        .put("field", "place")
+        .put("from", 1 << random.nextInt(14))
+        .put("to", 0.5)
+        .put("points", 80);
+    search
+        .withArrayProperty("candidates")
+        .addObject()
+        .put("sort", "place:asc")
+        .put("limit", 1 + random.nextInt(9));
   }
 
   private void addRanking(ObjectNode search) {
@@ -128,6 +198,31 @@ public final class RandomRefinements {
       }
       if (!values.oneIn(4)) {
         list.put("limit", 1 + random.nextInt(12));
+      }
+    }
+  }
+
+  private void addSidebar(ObjectNode search) {
+    ArrayNode facets = search.putArray("facets");
+    for (String field :
+        Stream.concat(Values.KEYWORD_FIELDS.stream(), Stream.of("price", "stock"))
+            .filter(_ -> values.oneIn(2))
+            .toList()) {
+      ObjectNode facet =
+          facets
+              .insertObject(random.nextInt(1 + facets.size()))
+              .put("field", field)
+              .put("ignore_own_filter", values.oneIn(2));
+      if (Values.NUMERIC_FIELDS.contains(field)) {
+        facet.put("buckets", values.pick(List.of(4, 7, 20, 100)));
+        continue;
+      }
+      facet.put("prefix", values.pick(List.of("", "", "a", "k1", "é", "none")));
+      facet.put(
+          "distinct",
+          search.has("distinct") && !search.path("count_up_to").isString() && !values.oneIn(4));
+      if (values.oneIn(2)) {
+        facet.put("limit", random.nextInt(25));
       }
     }
   }

@@ -30,7 +30,7 @@ class RefinedSearchesTest {
     int idCount = 16 << (seed % 9);
     RandomBatches batches = new RandomBatches(seed, idCount);
     RandomRefinements reads = new RandomRefinements(random, idCount);
-    Schema schema = Schema.listings();
+    Schema schema = RandomRefinements.SCHEMA;
     try (Catalogue catalogue =
         new Catalogue(directory, schema, schema, seed % 4 == 3 ? 0 : Long.MAX_VALUE)) {
       Comparison comparison =
@@ -45,6 +45,7 @@ class RefinedSearchesTest {
         for (int i = 0; i < 4; i++) {
           catalogue.apply(batches.batch(idCount));
         }
+        catalogue.apply(reads.batch(2 * idCount));
         if (random.nextBoolean()) {
           catalogue.mergeOnce();
         }

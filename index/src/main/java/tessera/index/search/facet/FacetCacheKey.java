@@ -33,6 +33,7 @@ record FacetCacheKey(List<Object> parts, long sizeBytes, boolean readsNumbers) {
         2L * query.text().length() + OVERHEAD_BYTES * (1L + query.words().size() + facets.size());
     boolean readsNumbers = false;
     for (Facet facet : facets) {
+      sizeBytes += facet.prefix().bytes.length;
       for (Facet.Range range : facet.ranges()) {
         sizeBytes += OVERHEAD_BYTES + range.json().length();
         readsNumbers = true;
@@ -56,6 +57,8 @@ record FacetCacheKey(List<Object> parts, long sizeBytes, boolean readsNumbers) {
       case Condition.Ranges ranges ->
           List.of(ranges.field(), LongBuffer.wrap(ranges.mins()), LongBuffer.wrap(ranges.maxes()));
       case Condition.Exists exists -> exists;
+      case Condition.Near near ->
+          List.of(near.field(), near.ring().centre, near.ring().minMetres, near.ring().maxMetres);
       case Condition.Text text -> text.meaning();
       case Condition.All _, Condition.Any _, Condition.Not _ ->
           List.of(
@@ -66,6 +69,7 @@ record FacetCacheKey(List<Object> parts, long sizeBytes, boolean readsNumbers) {
 
   private static boolean readsNumbers(Condition condition) {
     return condition instanceof Condition.Ranges
+        || condition instanceof Condition.Near
         || condition.parts().stream().anyMatch(FacetCacheKey::readsNumbers);
   }
 
@@ -74,7 +78,8 @@ record FacetCacheKey(List<Object> parts, long sizeBytes, boolean readsNumbers) {
       case Condition.Ids ids -> sizeBytesOf(ids.ids());
       case Condition.Text text -> OVERHEAD_BYTES + 2L * text.meaning().length();
       case Condition.Keywords keywords -> sizeBytesOf(keywords.values());
-      case Condition.Ranges _, Condition.Exists _ -> (long) OVERHEAD_BYTES * condition.valueCount();
+      case Condition.Ranges _, Condition.Near _, Condition.Exists _ ->
+          (long) OVERHEAD_BYTES * condition.valueCount();
       case Condition.All _, Condition.Any _, Condition.Not _ ->
           OVERHEAD_BYTES + condition.parts().stream().mapToLong(FacetCacheKey::sizeBytesOf).sum();
     };

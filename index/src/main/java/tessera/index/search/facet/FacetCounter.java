@@ -36,6 +36,36 @@ public final class FacetCounter {
   }
 
   FacetCounts count(List<Facet> facets, ValueLimit limit, FacetScope scope) {
+    for (int i = 0; i < facets.size(); i++) {
+      if (facets.get(i).isDerived()) {
+        return countWithDerived(facets, limit, scope);
+      }
+    }
+    return sum(facets, limit, scope);
+  }
+
+  private FacetCounts countWithDerived(List<Facet> facets, ValueLimit limit, FacetScope scope) {
+    List<Facet> plain = facets.stream().filter(facet -> !facet.isDerived()).toList();
+    List<FacetResult> counted =
+        new ArrayList<>(plain.isEmpty() ? List.of() : sum(plain, limit, scope).facets());
+    long matchCount = 0;
+    for (int i = 0; i < facets.size(); i++) {
+      Facet facet = facets.get(i);
+      if (facet.buckets() > 0) {
+        Histogram histogram = new Histogram();
+        matchCount =
+            scope.read(batch, live -> histogram.add(live.numbers(facet.field()), batch, values));
+        counted.add(i, histogram);
+      } else if (facet.isDerived()) {
+        GroupedValues grouped = new GroupedValues(facet, budget);
+        matchCount = scope.read(batch, live -> grouped.add(live, batch));
+        counted.add(i, grouped);
+      }
+    }
+    return new FacetCounts(counted, matchCount);
+  }
+
+  private FacetCounts sum(List<Facet> facets, ValueLimit limit, FacetScope scope) {
     ValueTable table = ValueTable.shared(scope.view(), budget);
     try {
       return new Pass(facets, scope, table).run(limit);
@@ -69,6 +99,9 @@ public final class FacetCounter {
   }
 
   private FacetSample.Column column(FacetSampler sampler, Facet facet, FacetScope scope) {
+    if (facet.isDerived()) {
+      return sampler.derivedColumn(facet, budget);
+    }
     ValueTable table = ValueTable.shared(scope.view(), budget);
     try {
       return sampler.column(facet, table);
@@ -135,7 +168,7 @@ public final class FacetCounter {
         Facet facet = facets.get(i);
         counted.add(
             facet.ranges().isEmpty()
-                ? valueCounts.take(met.get(i), limit, table)
+                ? valueCounts.take(facet, met.get(i), limit, table)
                 : FacetResult.Ranges.of(inRanges[i]));
       }
       return new FacetCounts(counted, matchCount);

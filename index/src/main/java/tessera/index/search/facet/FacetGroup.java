@@ -20,7 +20,7 @@ public record FacetGroup(Query query, List<Facet> facets) {
     List<FacetGroup> groups = new ArrayList<>(1);
     groups.add(new FacetGroup(request.query, usual));
     for (Facet facet : request.facets.orElse(List.of())) {
-      List<Facet> counted = hasBuckets(facet, request) ? List.of(facet) : List.of();
+      List<Facet> counted = hasBuckets(facet) ? List.of(facet) : List.of();
       if (isWider(facet, request)) {
         groups.add(new FacetGroup(request.query.withoutFilterOn(facet.field()), counted));
       } else {
@@ -46,8 +46,8 @@ public record FacetGroup(Query query, List<Facet> facets) {
       FacetCounts group = groups.get(isWider ? ++wider : 0);
       totals[i] = group.matchCount();
       out.commaUnlessFirst(i).string(facet.field().name()).raw(":[");
-      if (hasBuckets(facet, request)) {
-        (isWider ? group.facets().getFirst() : usual.next()).write(facet, request.facetLimit, out);
+      if (hasBuckets(facet)) {
+        (isWider ? group.facets().getFirst() : usual.next()).write(facet, out);
       }
       out.raw("]");
     }
@@ -59,8 +59,8 @@ public record FacetGroup(Query query, List<Facet> facets) {
     out.raw("}");
   }
 
-  private static boolean hasBuckets(Facet facet, SearchRequest request) {
-    return request.facetLimit > 0 || !facet.ranges().isEmpty();
+  private static boolean hasBuckets(Facet facet) {
+    return facet.limit() > 0 || facet.buckets() > 0 || !facet.ranges().isEmpty();
   }
 
   private static boolean isWider(Facet facet, SearchRequest request) {

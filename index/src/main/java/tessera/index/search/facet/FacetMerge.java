@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.memory.HeapBudget;
@@ -53,10 +55,15 @@ public final class FacetMerge {
     }
     for (int i = 0; i < facets.size() && shortfalls.isEmpty(); i++) {
       Facet facet = facets.get(i);
-      results.add(
-          facet.ranges().isEmpty()
-              ? sumValues(i, new ValueSums(facet, budget), request.facetLimit, context)
-              : sumRanges(i, facet.ranges().size()));
+      if (facet.buckets() > 0) {
+        results.add(sumHistograms(i));
+      } else if (facet.isDerived()) {
+        results.add(joinPairs(i, new GroupedValues(facet, budget)));
+      } else if (facet.ranges().isEmpty()) {
+        results.add(sumValues(i, new ValueSums(facet, budget), facet.limit(), context));
+      } else {
+        results.add(sumRanges(i, facet.ranges().size()));
+      }
     }
   }
 
@@ -156,6 +163,45 @@ public final class FacetMerge {
       incomplete.forEach(part -> shortfalls.put(part, Shortfall.LISTED_TOO_FEW));
     }
     return new FacetResult.Values(commonest.orElse(List.of()), 0);
+  }
+
+  private FacetResult sumHistograms(int facet) {
+    Histogram sum = new Histogram();
+    for (int part = 0; part < parts.size(); part++) {
+      if (counted(part, facet) instanceof Histogram own) {
+        sum.add(own);
+      }
+      forEachTaken(
+          part,
+          facet,
+          (value, count) ->
+              sum.add(NumericUtils.sortableBytesToLong(value.bytes, value.offset), count));
+    }
+    return sum;
+  }
+
+  private FacetResult joinPairs(int facet, GroupedValues all) {
+    for (int part = 0; part < parts.size(); part++) {
+      if (counted(part, facet) instanceof GroupedValues own) {
+        own.pairs().forEach(all::add);
+      }
+      forEachTaken(part, facet, (pair, _) -> all.add(pair));
+    }
+    return all;
+  }
+
+  /** Gives each value of a part's sample that occurs before the cut, and how often. */
+  private void forEachTaken(int part, int facet, ObjIntConsumer<BytesRef> taker) {
+    if (taken.get(part).isEmpty()) {
+      return;
+    }
+    List<BytesRef> values = parts.get(part).sample().columns().get(facet).values();
+    int[] counts = countTaken(part, facet, values.size());
+    for (int i = 0; i < counts.length; i++) {
+      if (counts[i] > 0) {
+        taker.accept(values.get(i), counts[i]);
+      }
+    }
   }
 
   private @Nullable FacetResult counted(int part, int facet) {

@@ -11,9 +11,10 @@ import tessera.index.search.request.Facet;
 
 /** One facet's counts. */
 @SuppressWarnings("ArrayRecordComponent") // They last for one search, and are never compared.
-public sealed interface FacetResult {
+public sealed interface FacetResult
+    permits FacetResult.Values, FacetResult.Ranges, Histogram, GroupedValues {
   /** Appends the members of the facet's list. */
-  void write(Facet facet, int limit, JsonOutput out);
+  void write(Facet facet, JsonOutput out);
 
   /**
    * Those of some values.
@@ -22,9 +23,9 @@ public sealed interface FacetResult {
    */
   record Values(List<Bucket> buckets, long unlisted) implements FacetResult {
     @Override
-    public void write(Facet facet, int limit, JsonOutput out) {
+    public void write(Facet facet, JsonOutput out) {
       int prefixBytes = Attributes.prefix(facet.field()).length;
-      for (int i = 0; i < buckets.size(); i++) {
+      for (int i = 0; i < Math.min(facet.limit(), buckets.size()); i++) {
         BytesRef value = buckets.get(i).value();
         out.raw(i == 0 ? "{\"value\":" : ",{\"value\":")
             .string(value.bytes, value.offset + prefixBytes, value.offset + value.length);
@@ -42,8 +43,8 @@ public sealed interface FacetResult {
     }
 
     @Override
-    public void write(Facet facet, int limit, JsonOutput out) {
-      int[] listed = listed(facet, limit).toArray();
+    public void write(Facet facet, JsonOutput out) {
+      int[] listed = listed(facet).toArray();
       for (int i = 0; i < listed.length; i++) {
         out.commaUnlessFirst(i).raw("{\"value\":").raw(facet.ranges().get(listed[i]).json());
         out.raw(",\"count\":").number(counts[listed[i]]).raw("}").requireRoom();
@@ -51,13 +52,13 @@ public sealed interface FacetResult {
     }
 
     /** A boolean's two values are listed as keywords are: the commonest first, if they occur. */
-    private IntStream listed(Facet facet, int limit) {
+    private IntStream listed(Facet facet) {
       if (facet.field().type() != FieldType.BOOLEAN) {
         return IntStream.range(0, counts.length);
       }
       return (counts[0] >= counts[1] ? IntStream.of(0, 1) : IntStream.of(1, 0))
           .filter(value -> counts[value] > 0)
-          .limit(limit);
+          .limit(facet.limit());
     }
   }
 }

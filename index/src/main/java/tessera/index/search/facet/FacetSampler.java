@@ -3,17 +3,21 @@ package tessera.index.search.facet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import tessera.index.SearchContext;
 import tessera.index.columns.KeywordColumn;
 import tessera.index.io.PrefetchBatch;
+import tessera.index.memory.HeapBudget;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.request.Facet;
+import tessera.index.segment.ColumnValues;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 
@@ -94,6 +98,28 @@ final class FacetSampler {
       }
     }
     return new FacetSample.Column(distinct, lengths.toIntsRef().ints, slots.toIntsRef().ints);
+  }
+
+  /** That of a {@linkplain Facet#isDerived derived} facet. Its values are numbers, or pairs. */
+  FacetSample.Column derivedColumn(Facet facet, HeapBudget budget) {
+    BiFunction<LiveSegment, Integer, List<BytesRef>> valuesOf =
+        facet.buckets() > 0
+            ? new ColumnValues(facet.field())::of
+            : new GroupedValues(facet, budget)::add;
+    Map<BytesRef, Integer> slotsByValue = new LinkedHashMap<>();
+    IntsRefBuilder lengths = new IntsRefBuilder();
+    IntsRefBuilder slots = new IntsRefBuilder();
+    for (Run run : runs) {
+      context.check();
+      for (int doc : run.docs) {
+        List<BytesRef> own = valuesOf.apply(run.live, doc);
+        own.forEach(
+            value -> slots.append(slotsByValue.computeIfAbsent(value, _ -> slotsByValue.size())));
+        lengths.append(own.size());
+      }
+    }
+    return new FacetSample.Column(
+        List.copyOf(slotsByValue.keySet()), lengths.toIntsRef().ints, slots.toIntsRef().ints);
   }
 
   private void addRanges(Facet facet, Run run, IntsRefBuilder lengths, IntsRefBuilder slots) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRefBuilder;
+import tessera.index.search.request.Facet;
 
 /**
  * A counter for each id of a {@link ValueTable}, which the facets of one pass share. Each facet has
@@ -40,7 +41,10 @@ final class ValueCounts {
   }
 
   /** The commonest of the values that a facet has met, whose counters it then clears. */
-  FacetResult.Values take(IntsRefBuilder met, ValueLimit limit, ValueTable table) {
+  FacetResult.Values take(Facet facet, IntsRefBuilder met, ValueLimit limit, ValueTable table) {
+    if (facet.prefix().length > 0) {
+      dropUnlisted(facet, met, table);
+    }
     if (met.length() <= limit.allUpTo()) {
       List<Bucket> all = new ArrayList<>(met.length());
       for (int i = 0; i < met.length(); i++) {
@@ -61,6 +65,19 @@ final class ValueCounts {
       counts[met.intAt(i)] = 0;
     }
     met.clear();
+  }
+
+  private void dropUnlisted(Facet facet, IntsRefBuilder met, ValueTable table) {
+    int kept = 0;
+    for (int i = 0; i < met.length(); i++) {
+      int id = met.intAt(i);
+      if (facet.lists(table.value(id))) {
+        met.setIntAt(kept++, id);
+      } else {
+        counts[id] = 0;
+      }
+    }
+    met.setLength(kept);
   }
 
   private void makeRoom(IntsRefBuilder ids, ValueTable table, IntsRefBuilder met) {

@@ -57,7 +57,7 @@ final class ValueSums {
 
   void add(List<BytesRef> values, int[] counts) {
     for (int i = 0; i < counts.length; i++) {
-      if (counts[i] > 0) {
+      if (counts[i] > 0 && facet.lists(values.get(i))) {
         sumOf(values.get(i)).count += counts[i];
       }
     }

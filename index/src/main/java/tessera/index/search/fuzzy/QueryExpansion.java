@@ -340,7 +340,7 @@ final class QueryExpansion {
   }
 
   private void addFurtherTypos(Set<QueryTerm> unknown) {
-    unknown.forEach(term -> term.allowTyposOfUnknown(batch));
+    unknown.forEach(term -> term.allowTyposOfUnknown(matchOptions.shopper(), batch));
     synonyms.forEachDespiteTypos(
         (synonym, place) -> {
           if (place == Synonyms.ANY_CATALOGUE || unknown.contains(byPlace.get(place))) {

@@ -69,10 +69,14 @@ final class QueryTerm {
     return (mayHaveTypos ? 1 : 0) | (nearStarts == null ? 0 : 2) | (standIn == null ? 0 : 4);
   }
 
-  /** Allows the typos that are tried only for a word that no listing has. */
-  void allowTyposOfUnknown(DocBatch batch) {
+  /**
+   * Allows the typos that are tried only for a word that no listing has.
+   *
+   * @param inShortStarts whether a start of four letters may have one too
+   */
+  void allowTyposOfUnknown(boolean inShortStarts, DocBatch batch) {
     mayHaveTypos = word.mayHaveTypoIfUnknown();
-    if (unfinished && word.maxTypos() > 0) {
+    if (unfinished && (inShortStarts ? mayHaveTypos : word.maxTypos() > 0)) {
       List<String> starts = typoFinder.startsNear(word);
       nearStarts = starts.isEmpty() ? null : new DigitlessCompletions(view, starts, batch.aside());
     }
@@ -115,13 +119,17 @@ final class QueryTerm {
     guessed.addAmong(ofText, listing, !hasExactly, batch, found);
     if (mayHaveTypos || nearStarts != null) {
       for (String other : ofText) {
-        if ((mayHaveTypos && slips(batch).includes(other))
-            || (nearStarts != null && nearStarts.includes(other))) {
+        if (isTypoOf(other, batch)) {
           found.add(other);
         }
       }
     }
     return found;
+  }
+
+  boolean isTypoOf(String other, DocBatch batch) {
+    return (mayHaveTypos && slips(batch).includes(other))
+        || (nearStarts != null && nearStarts.includes(other));
   }
 
   private TypoCandidates slips(DocBatch batch) {

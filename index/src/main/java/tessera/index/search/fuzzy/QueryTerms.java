@@ -43,6 +43,25 @@ public final class QueryTerms {
     return segments.get(indexOf(segment)).has(doc, word, loose);
   }
 
+  /** The same, with no typo or guess. */
+  public boolean isHeldExactlyBy(int word, Segment segment, int doc) {
+    return segments.get(indexOf(segment)).has(doc, word, false);
+  }
+
+  /** The index of the last word that was typed so, or -1. */
+  public int indexOfTyped(String folded) {
+    int word = words.size() - 1;
+    while (word >= 0 && !words.get(word).word.typed().equals(folded)) {
+      word--;
+    }
+    return word;
+  }
+
+  /** Whether, in this search, the word at an index counts as a typo of a word of some listing. */
+  public boolean isTypoOf(int word, String meant) {
+    return words.get(word).isTypoOf(meant, batch);
+  }
+
   public int count() {
     return words.size();
   }

@@ -5,12 +5,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.lucene.util.BytesRef;
+import tessera.index.memory.HeapBudget;
 import tessera.index.schema.Attributes;
 import tessera.index.search.facet.Bucket;
 import tessera.index.search.facet.FacetCounts;
 import tessera.index.search.facet.FacetPart;
 import tessera.index.search.facet.FacetResult;
 import tessera.index.search.facet.FacetSample;
+import tessera.index.search.facet.GroupedValues;
+import tessera.index.search.facet.Histogram;
 import tessera.index.search.facet.ValueLimit;
 import tessera.index.search.request.Facet;
 
@@ -39,6 +42,8 @@ final class FacetCodec {
     out.count(part.counted().matchCount()).flag(!part.counted().facets().isEmpty());
     for (FacetResult result : part.counted().facets()) {
       switch (result) {
+        case Histogram histogram -> histogram.encode(out::signed);
+        case GroupedValues grouped -> out.list(grouped.pairs(), out::bytes);
         case FacetResult.Ranges(long[] counts) -> Arrays.stream(counts).forEach(out::count);
         case FacetResult.Values(List<Bucket> buckets, long unlisted) ->
             out.list(buckets, bucket -> out.bytes(bucket.value()).count(bucket.count()))
@@ -68,6 +73,14 @@ final class FacetCodec {
   }
 
   private static FacetResult readResult(MessageReader in, Facet facet) {
+    if (facet.buckets() > 0) {
+      return Histogram.decode(in::signed);
+    }
+    if (facet.isDerived()) {
+      GroupedValues grouped = new GroupedValues(facet, HeapBudget.OF_THIS_JVM);
+      in.list(values(in, facet)).forEach(grouped::add);
+      return grouped;
+    }
     if (facet.ranges().isEmpty()) {
       Supplier<BytesRef> values = values(in, facet);
       return new FacetResult.Values(
@@ -105,7 +118,9 @@ final class FacetCodec {
     int prefixBytes = Attributes.prefix(facet.field()).length;
     return () -> {
       BytesRef value = in.bytes();
-      MalformedMessageException.unless(value.length >= prefixBytes, "has a value of another facet");
+      MalformedMessageException.unless(
+          facet.buckets() > 0 ? value.length == Long.BYTES : value.length >= prefixBytes,
+          "has a value of another facet");
       return value;
     };
   }

@@ -81,7 +81,7 @@ final class PartitionSearch {
     }
     census.writeReply(out);
     if (!shown.isEmpty()) {
-      ShownListings.write(shown, search, request.highlight.isPresent(), out);
+      ShownListings.write(shown, search, request, out);
     }
   }
 

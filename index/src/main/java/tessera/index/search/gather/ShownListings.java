@@ -2,6 +2,7 @@ package tessera.index.search.gather;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.explain.Highlight;
 import tessera.index.search.explain.HighlightBudget;
+import tessera.index.search.explain.Hint;
 import tessera.index.search.page.SortedHit;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.search.result.Fetcher;
@@ -23,9 +26,12 @@ import tessera.index.search.result.IndexSearch;
 
 /** The listings that the partitions have sent for a search's page, with their highlights. */
 final class ShownListings implements Fetcher<RemoteHit> {
-  private record Shown(BytesRef json, @Nullable Highlight highlight) {}
+  private record Shown(BytesRef json, @Nullable Highlight highlight, @Nullable Hint hint) {}
 
   private final boolean areHighlighted;
+
+  /** How many spellings a hint has; -1 if none is asked for. */
+  private final int hintedWords;
 
   /** For each partition, by id. */
   private final List<Map<BytesRef, Shown>> sent = new ArrayList<>();
@@ -35,10 +41,14 @@ final class ShownListings implements Fetcher<RemoteHit> {
       sent.add(new HashMap<>());
     }
     areHighlighted = request.highlight.isPresent();
+    hintedWords = request.suggest.isPresent() ? Hint.wordsOf(request.query).size() : -1;
   }
 
   /** Ends a partition's reply with as many of some hits as fit, which is at least one. */
-  static void write(List<Hit> hits, IndexSearch search, boolean areHighlighted, MessageWriter out) {
+  static void write(List<Hit> hits, IndexSearch search, SearchRequest request, MessageWriter out) {
+    boolean areHighlighted = request.highlight.isPresent();
+    Iterator<Hint> hints =
+        request.suggest.isPresent() ? search.hints(hits).iterator() : Collections.emptyIterator();
     long fullAt = (long) out.out().length() + Responder.FULL_REPLY_BYTES;
     Deque<Highlight> highlights = new ArrayDeque<>();
     if (areHighlighted) {
@@ -58,6 +68,11 @@ final class ShownListings implements Fetcher<RemoteHit> {
           if (areHighlighted) {
             out.bytes(highlights.element().json()).count(highlights.remove().work());
           }
+          if (hints.hasNext()) {
+            Hint hint = hints.next();
+            hint.spellings().forEach(out::text);
+            out.text(hint.ending());
+          }
           return out.out().length() < fullAt;
         });
   }
@@ -71,7 +86,11 @@ final class ShownListings implements Fetcher<RemoteHit> {
       BytesRef json = reply.bytes();
       Highlight highlight =
           areHighlighted ? new Highlight(reply.bytes(), reply.count(FacetCodec.MAX_COUNT)) : null;
-      byId.put(id, new Shown(json, highlight));
+      Hint hint =
+          hintedWords < 0
+              ? null
+              : new Hint(Stream.generate(reply::text).limit(hintedWords).toList(), reply.text());
+      byId.put(id, new Shown(json, highlight, hint));
     }
     return byId.size() - before;
   }
@@ -118,6 +137,11 @@ final class ShownListings implements Fetcher<RemoteHit> {
   @Override
   public void highlight(List<RemoteHit> hits, Predicate<Highlight> taker) {
     var _ = hits.stream().map(hit -> Objects.requireNonNull(shown(hit).highlight)).allMatch(taker);
+  }
+
+  @Override
+  public List<Hint> hints(List<RemoteHit> hits) {
+    return hits.stream().map(hit -> Objects.requireNonNull(shown(hit).hint)).toList();
   }
 
   private Shown shown(RemoteHit hit) {

@@ -2,6 +2,7 @@ package tessera.index.search.page;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
@@ -42,6 +43,9 @@ public final class Collectors {
       int count, Order order, MatchSet matches, @Nullable SearchAfter after, boolean needsKeys) {
     MatchTiers tiers = matches.tiers();
     return switch (order) {
+      case Order.ByValue byValue when byValue.around() != null ->
+          new DistancePage(byValue, Objects.requireNonNull(byValue.around()), count, this)
+              .collect(matches, after);
       case Order.ByValue byValue ->
           new SortedPage(byValue, count, batch, values, context)
               .collect(tiers.all(), matches.query(), after);

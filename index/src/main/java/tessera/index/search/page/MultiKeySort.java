@@ -7,7 +7,6 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Schema;
 import tessera.index.search.collect.Hit;
-import tessera.index.search.request.Condition;
 import tessera.index.search.request.Order;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SortKey;
@@ -91,14 +90,10 @@ final class MultiKeySort implements Sort {
     long value = order.flipped(key.value());
     MatchSet tie =
         key.equals(SortKey.LAST)
-            ? matches.andNot(between(Long.MIN_VALUE, Long.MAX_VALUE))
-            : matches.and(between(value, value));
+            ? matches.andNot(order.between(Long.MIN_VALUE, Long.MAX_VALUE))
+            : matches.and(order.between(value, value));
     SearchAfter within = SearchAfter.among(key, after);
     rest.first(count, tie, within).forEach(entry -> page.add(entry.under(key)));
-  }
-
-  private Condition between(long min, long max) {
-    return new Condition.Ranges(order.field(), new long[] {min}, new long[] {max});
   }
 
   /** The place before all the listings with a key. */

@@ -70,6 +70,8 @@ record SingleKeySort(Order order, Schema schema, Collectors collectors, boolean 
 
   static SortKey keyOf(Hit hit, Order.ByValue order) {
     OptionalLong value = hit.live().numbers(order.field()).value(hit.doc());
-    return value.isEmpty() ? SortKey.LAST : new SortKey(order.flipped(value.getAsLong()), false);
+    return value.isEmpty()
+        ? SortKey.LAST
+        : new SortKey(order.flipped(order.valueOf(value.getAsLong())), false);
   }
 }

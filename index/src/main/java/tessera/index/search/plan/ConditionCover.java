@@ -118,6 +118,7 @@ final class ConditionCover implements Shortcut {
         yield true;
       }
       case Condition.Ranges ranges -> addValues(ranges);
+      case Condition.Near near -> addValues(near.cover());
       case Condition.Text text -> {
         for (Postings list : new TextFilter(text, segment).cover()) {
           lists.add(list);

@@ -58,6 +58,7 @@ record ConditionFilters(
       case Condition.All all -> holds ? every(all, true, depth) : notEvery(all, true, depth);
       case Condition.Any any -> holds ? notEvery(any, false, depth) : every(any, false, depth);
       case Condition.Ids ids -> ofIds(ids, holds);
+      case Condition.Near near -> ofNear(near, holds, depth);
       case Condition.Text text -> ofText(text, holds, depth);
       case Condition.Keywords keywords -> ofKeywords(keywords, holds);
       case Condition.Ranges ranges -> ofRanges(ranges, holds);
@@ -96,6 +97,15 @@ record ConditionFilters(
     if (filter.cover().isEmpty()) {
       return constant(!holds);
     }
+    return holds ? filter : new Complement(filter, batch.nested(depth));
+  }
+
+  private DocFilter ofNear(Condition.Near near, boolean holds, int depth) {
+    NumericColumn column = live.numbers(near.field());
+    if (!overlap(near.cover(), column)) {
+      return constant(!holds);
+    }
+    DocFilter filter = new NearFilter(near, column, batch);
     return holds ? filter : new Complement(filter, batch.nested(depth));
   }
 

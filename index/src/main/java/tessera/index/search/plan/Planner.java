@@ -249,9 +249,20 @@ public final class Planner {
       case Condition.Keywords keywords -> requireKeywords(keywords);
       case Condition.Ranges ranges -> requireRanges(ranges);
       case Condition.Text text -> requireText(text);
+      case Condition.Near near -> requireNear(near);
       case Condition.Any _, Condition.All _, Condition.Not _, Condition.Exists _ ->
           requireCovered(condition, ConditionCover.of(condition, conditions));
     };
+  }
+
+  private boolean requireNear(Condition.Near near) {
+    NumericColumn column = live.numbers(near.field());
+    ValueIndex index = column.index();
+    if (index != null) {
+      shortcuts.add(new Shortcut.Values(near.cover(), index, batch));
+    }
+    addFilter(near, true);
+    return ConditionFilters.overlap(near.cover(), column);
   }
 
   private boolean requireText(Condition.Text text) {

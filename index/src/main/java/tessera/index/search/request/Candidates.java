@@ -17,28 +17,30 @@ public record Candidates(List<Order> sort, Condition filter, int limit) {
   private static final int MAX_LISTS = 4;
   private static final int DEFAULT_LIMIT = 100;
 
-  static List<Candidates> readAll(JsonNode list, Schema schema) {
+  static List<Candidates> readAll(JsonNode list, Query query, Schema schema) {
     RequestBody.require(
         list.isArray() && list.valueStream().allMatch(JsonNode::isObject),
         "must be a list of objects with sort, filter or limit");
     if (list.size() > MAX_LISTS) {
       throw TOO_LARGE.because("may hold up to " + MAX_LISTS);
     }
-    List<Candidates> all = list.valueStream().map(each -> read(each, schema)).toList();
+    List<Candidates> all = list.valueStream().map(each -> read(each, query, schema)).toList();
     if (all.stream().mapToInt(Candidates::limit).sum() > MAX_HITS) {
       throw TOO_LARGE.because("their limits may add up to " + MAX_HITS);
     }
     return all;
   }
 
-  private static Candidates read(JsonNode given, Schema schema) {
+  private static Candidates read(JsonNode given, Query query, Schema schema) {
     RequestBody body = new RequestBody(given, List.of("sort", "filter", "limit"));
     List<FilterReader.Entry> entries =
         body.read("filter", filter -> FilterReader.read(filter, schema)).orElse(List.of());
+    Condition own = new Condition.All(entries.stream().map(FilterReader.Entry::condition).toList());
+    Condition required = new Condition.All(List.of(query.required(), own));
     return new Candidates(
-        body.read("sort", keys -> Order.parseAll(keys, schema))
+        body.read("sort", keys -> Order.parseAll(keys, required, schema))
             .orElse(List.of(new Order.BestMatch())),
-        new Condition.All(entries.stream().map(FilterReader.Entry::condition).toList()),
+        own,
         body.read("limit", value -> RequestBody.integer(value, 1, MAX_HITS)).orElse(DEFAULT_LIMIT));
   }
 

@@ -3,6 +3,7 @@ package tessera.index.search.request;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.lucene.util.BytesRef;
@@ -135,6 +136,43 @@ public sealed interface Condition {
     public void addTo(Fingerprint fingerprint) {
       fingerprint.add(-5);
       fingerprint.add(meaning);
+    }
+  }
+
+  /**
+   * It holds if a listing's point is in a ring.
+   *
+   * @param cover it holds wherever this does
+   */
+  record Near(Field field, Ring ring, Ranges cover) implements Condition {
+    public Near(Field field, Ring ring) {
+      this(field, ring, ring.cover(field));
+    }
+
+    /** The ring of the last such condition on a field that a whole condition requires. */
+    static Optional<Ring> within(Condition whole, Field field) {
+      return switch (whole) {
+        case Near near when near.field.equals(field) -> Optional.of(near.ring);
+        case All all ->
+            all.parts().reversed().stream()
+                .flatMap(part -> within(part, field).stream())
+                .findFirst();
+        default -> Optional.empty();
+      };
+    }
+
+    @Override
+    public int valueCount() {
+      return 1;
+    }
+
+    @Override
+    public void addTo(Fingerprint fingerprint) {
+      fingerprint.add(-6);
+      fingerprint.add(field.ordinal());
+      fingerprint.add(ring.centre);
+      fingerprint.add(ring.minMetres);
+      fingerprint.add(ring.maxMetres);
     }
   }
 

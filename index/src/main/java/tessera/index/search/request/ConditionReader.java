@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.schema.Attributes;
@@ -48,6 +49,10 @@ final class ConditionReader {
       case ID -> new Condition.Ids(field, strings(field, values));
       case KEYWORD, ATTRIBUTES -> new Condition.Keywords(field, strings(field, values));
       case DECIMAL, INTEGER, TIME, NUMBER, BOOLEAN -> ranges(field, values);
+      case POINT ->
+          throw RequestBody.badField(
+              field.name(),
+              "is a point, so it takes {\"near\": [LATITUDE, LONGITUDE], \"km\": NUMBER}");
       case TEXT ->
           throw RequestBody.badField(
               field.name(), "is text, so it takes {\"words\": TEXT} or {\"phrase\": TEXT}");
@@ -63,9 +68,29 @@ final class ConditionReader {
     }
     return switch (field.type()) {
       case ID, TEXT, KEYWORD, ATTRIBUTES -> new Condition.Exists(field);
-      case DECIMAL, INTEGER, TIME, NUMBER, BOOLEAN ->
+      case DECIMAL, INTEGER, TIME, NUMBER, BOOLEAN, POINT ->
           new Condition.Ranges(field, new long[] {Range.ALL.min}, new long[] {Range.ALL.max});
     };
+  }
+
+  /** Reads an object that has {@code near}. */
+  static Condition near(Field field, JsonNode given) {
+    if (field.type() != FieldType.POINT) {
+      throw RequestBody.badField(field.name(), "is not a point, so it takes no near");
+    }
+    long centre = field.sortable(given.path("near"));
+    long radius =
+        new RequestBody(given, List.of("near", "km"))
+            .read("km", ConditionReader::metres)
+            .orElse(Ring.MAX_METRES);
+    return new Condition.Near(field, new Ring(centre, 0, radius));
+  }
+
+  /** Reads kilometres, to the nearest metre. */
+  static long metres(JsonNode km) {
+    double value = km.isNumber() ? Double.parseDouble(km.asString()) : -1;
+    RequestBody.require(value >= 0, "must be a number of kilometres, 0 or more");
+    return Math.round(value * 1_000);
   }
 
   private static Set<BytesRef> strings(Field field, Collection<JsonNode> values) {
@@ -134,5 +159,17 @@ final class ConditionReader {
           };
     }
     return range;
+  }
+
+  /** For a point field, the ring from whose centre distances count. Null for any other field. */
+  static @Nullable Ring ringOf(Field field, Condition required) {
+    return field.type() != FieldType.POINT
+        ? null
+        : Condition.Near.within(required, field)
+            .orElseThrow(
+                () ->
+                    RequestBody.badField(
+                        field.name(),
+                        "needs a centre; add {\"near\": [LATITUDE, LONGITUDE]} for it to filter"));
   }
 }

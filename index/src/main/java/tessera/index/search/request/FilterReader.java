@@ -99,6 +99,10 @@ final class FilterReader {
   }
 
   private Condition onField(Field field, JsonNode given) {
+    if (given.has("near")) {
+      countCondition(1);
+      return ConditionReader.near(field, given);
+    }
     if (given.has("words") || given.has("phrase")) {
       return text(field, given);
     }

@@ -125,6 +125,7 @@ public final class ListingFilter {
         case Condition.Ranges ranges ->
             numberOf(ranges.field()).stream().anyMatch(ranges::contains);
         case Condition.Exists(Field field) -> has(field);
+        case Condition.Near near -> numberOf(near.field()).stream().anyMatch(near.ring()::contains);
         case Condition.Text text ->
             listing != null && text.pattern().isIn(text.valuesOf(listing::strings));
       };

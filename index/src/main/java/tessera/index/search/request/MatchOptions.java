@@ -13,9 +13,15 @@ import tools.jackson.databind.JsonNode;
  * @param prefix the last word may be the start of a word
  * @param most listings that lack some words may match, if few have them all
  * @param candidates once a word is given up, more are until so many listings have the rest
+ * @param shopper the text may have {@link QueryOperators}, and a start of four letters a typo
  */
 public record MatchOptions(
-    boolean prefix, boolean typos, boolean most, boolean synonyms, int candidates) {
+    boolean prefix,
+    boolean typos,
+    boolean most,
+    boolean synonyms,
+    int candidates,
+    boolean shopper) {
   public static final int MAX_NEAR_WORDS = 64;
   private static final int MAX_WORDS_OF_TWO_EDITS = 16;
 
@@ -35,7 +41,8 @@ public record MatchOptions(
         // pasted queries, and not to select listings. See journal/most-words.md.
         body.read("match", MatchOptions::isMost).orElse(false),
         body.read("synonyms", RequestBody::flag).orElse(true),
-        Relevance.candidates(body));
+        Relevance.candidates(body),
+        Preset.isShopper(body));
   }
 
   /** Whether there may be matches that do not have every word exactly. */
@@ -66,6 +73,9 @@ public record MatchOptions(
       fingerprint.add(query.words().stream().map(word -> new BytesRef(word.typed())).toList());
       QueryWord unfinished = query.unfinished();
       fingerprint.add(unfinished == null ? 0 : unfinished.typed().hashCode());
+      if (shopper && prefix && typos) {
+        fingerprint.add(1);
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package tessera.index.search.request;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
@@ -16,11 +17,28 @@ public sealed interface Order {
 
   record ByRank() implements Order {}
 
-  /** By a numeric field, with the listings that lack it last. */
-  record ByValue(Field field, boolean descending) implements Order {
+  /**
+   * By a numeric field, with the listings that lack it last.
+   *
+   * @param around for a point, a ring that holds every match. The value is the distance from its
+   *     centre.
+   */
+  record ByValue(Field field, boolean descending, @Nullable Ring around) implements Order {
     /** Turns a value into a key that ascends, and back. */
     public long flipped(long value) {
       return descending ? ~value : value;
+    }
+
+    /** What it sorts by, given what a column holds. */
+    public long valueOf(long held) {
+      return around == null ? held : around.metresTo(held);
+    }
+
+    /** The condition that this is from one number to another. */
+    public Condition between(long min, long max) {
+      return around == null
+          ? new Condition.Ranges(field, new long[] {min}, new long[] {max})
+          : new Condition.Near(field, new Ring(around.centre, min, max));
     }
 
     public boolean isRankOrder(Schema schema) {
@@ -28,14 +46,18 @@ public sealed interface Order {
     }
   }
 
-  /** Reads {@code sort}, a key or a list of them. All but the last are {@link ByValue}. */
-  static List<Order> parseAll(JsonNode value, Schema schema) {
+  /**
+   * Reads {@code sort}, a key or a list of them. All but the last are {@link ByValue}.
+   *
+   * @param required what every match passes
+   */
+  static List<Order> parseAll(JsonNode value, Condition required, Schema schema) {
     if (!value.isArray()) {
-      return simplified(List.of(parse(value, schema)), schema);
+      return simplified(List.of(parse(value, required, schema)), schema);
     }
     RequestBody.require(
         !value.isEmpty() && value.size() <= MAX_KEYS, "must list 1 to " + MAX_KEYS + " keys");
-    List<Order> keys = value.valueStream().map(key -> parse(key, schema)).toList();
+    List<Order> keys = value.valueStream().map(key -> parse(key, required, schema)).toList();
     Set<Field> fields = new HashSet<>();
     for (int i = 0; i < keys.size(); i++) {
       if (!(keys.get(i) instanceof ByValue by)) {
@@ -47,7 +69,7 @@ public sealed interface Order {
     return simplified(keys, schema);
   }
 
-  private static Order parse(JsonNode value, Schema schema) {
+  private static Order parse(JsonNode value, Condition required, Schema schema) {
     String sort = RequestBody.string(value);
     if (sort.equals("best_match")) {
       return new BestMatch();
@@ -62,7 +84,7 @@ public sealed interface Order {
       throw RequestBody.badField(
           field.name(), "is not a number or a time, so it cannot be sorted by");
     }
-    return new ByValue(field, descending);
+    return new ByValue(field, descending, ConditionReader.ringOf(field, required));
   }
 
   /** A last key that only says what ties go by anyway needs no sorting. */

@@ -19,8 +19,7 @@ final class Preset {
     return search.read("preset", Preset::membersOf).map(search::withDefaults).orElse(search);
   }
 
-  /** Whether {@code q} has {@link QueryOperators}. */
-  static boolean readsOperators(RequestBody search) {
+  static boolean isShopper(RequestBody search) {
     return search.read("preset", Preset::membersOf).isPresent();
   }
 

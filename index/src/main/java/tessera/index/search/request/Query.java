@@ -19,6 +19,7 @@ import tools.jackson.databind.JsonNode;
 public final class Query {
   private static final int MAX_TEXT_CHARS = 10_000;
 
+  private final String typed;
   private final QueryOperators operators;
   private final String text;
   private final MatchOptions matchOptions;
@@ -31,14 +32,15 @@ public final class Query {
   private final Optional<Also> also;
 
   Query(RequestBody body, Schema schema, Slice part) {
-    String typed = body.read("q", Query::readText).orElse("");
+    typed = body.read("q", Query::readText).orElse("");
+    matchOptions = MatchOptions.read(body);
     operators =
-        Preset.readsOperators(body) && QueryOperators.mayBeIn(typed)
+        matchOptions.shopper() && QueryOperators.mayBeIn(typed)
             ? QueryOperators.read(
                 typed, schema.fields().stream().filter(Field::searched).toList(), schema)
             : QueryOperators.none(typed);
     text = operators.words();
-    matchOptions = MatchOptions.read(body);
+
     parsed = schema.analysis().parse(text, matchOptions.prefix()).withWordForId();
     words = new ArrayList<>(parsed.words().size());
     terms = new ArrayList<>(parsed.words().size());
@@ -61,6 +63,7 @@ public final class Query {
 
   private Query(Query other, Filter filter) {
     operators = other.operators;
+    typed = other.typed;
     text = other.text;
     matchOptions = other.matchOptions;
     parsed = other.parsed;
@@ -95,8 +98,11 @@ public final class Query {
 
   /** Whether some condition looks for words in stored listings. */
   boolean readsListings() {
-    return new Condition.All(filter()).readsListings()
-        || new Condition.Any(exclude()).readsListings();
+    return required().readsListings() || new Condition.Any(exclude()).readsListings();
+  }
+
+  public String asTyped() {
+    return typed;
   }
 
   /** Without its operators. */
@@ -124,6 +130,10 @@ public final class Query {
   /** What must hold. None of it is an {@code All} or a {@code Not}. */
   public List<Condition> filter() {
     return filter.required;
+  }
+
+  Condition required() {
+    return new Condition.All(filter());
   }
 
   public boolean filters(Field field) {

@@ -5,6 +5,7 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
@@ -13,11 +14,13 @@ import tools.jackson.databind.JsonNode;
 /**
  * A boost that grows evenly with a listing's value: nothing up to one value, and all its points
  * from another on.
+ *
+ * @param around for a point, the value is the distance from its centre
  */
-public record Ramp(Field field, BigDecimal from, BigDecimal to, int points) {
+public record Ramp(Field field, @Nullable Ring around, BigDecimal from, BigDecimal to, int points) {
   private static final List<String> MEMBERS = List.of("field", "from", "to", "points");
 
-  static Ramp read(JsonNode ramp, Schema schema) {
+  static Ramp read(JsonNode ramp, Query query, Schema schema) {
     RequestBody body = new RequestBody(ramp, MEMBERS);
     RequestBody.require(
         MEMBERS.stream().allMatch(ramp::hasNonNull), "a ramp needs field, from, to and points");
@@ -27,11 +30,14 @@ public record Ramp(Field field, BigDecimal from, BigDecimal to, int points) {
     if (!field.type().isNumeric()) {
       throw RequestBody.badField(field.name(), "is not a number or a time; boost it with a filter");
     }
-    Function<JsonNode, BigDecimal> end = value -> amountOf(field.sortable(value), field);
+    Ring around = ConditionReader.ringOf(field, query.required());
+    Function<JsonNode, BigDecimal> end =
+        value ->
+            amountOf(around == null ? field.sortable(value) : ConditionReader.metres(value), field);
     BigDecimal from = body.read("from", end).orElseThrow();
     BigDecimal to = body.read("to", end).orElseThrow();
     RequestBody.require(from.compareTo(to) != 0, "from and to must differ");
-    return new Ramp(field, from, to, body.read("points", Relevance::points).orElseThrow());
+    return new Ramp(field, around, from, to, body.read("points", Relevance::points).orElseThrow());
   }
 
   /**
@@ -39,7 +45,10 @@ public record Ramp(Field field, BigDecimal from, BigDecimal to, int points) {
    * places.
    */
   public int thousandthsFor(long value) {
-    BigDecimal amount = amountOf(value, field).max(from.min(to)).min(from.max(to));
+    BigDecimal amount =
+        amountOf(around == null ? value : around.metresTo(value), field)
+            .max(from.min(to))
+            .min(from.max(to));
     return points
         * amount
             .subtract(from)

@@ -48,8 +48,9 @@ public final class Relevance {
 
   private Relevance(RequestBody body, Query query, Schema schema) {
     window = readWindow(body);
-    var _ = body.read("boosts", list -> addBoosts(list, schema));
-    body.read("candidates", list -> Candidates.readAll(list, schema)).ifPresent(candidates::addAll);
+    var _ = body.read("boosts", list -> addBoosts(list, query, schema));
+    body.read("candidates", list -> Candidates.readAll(list, query, schema))
+        .ifPresent(candidates::addAll);
     query.also().map(Also::asCandidates).ifPresent(candidates::add);
     showsScores = body.read("scores", RequestBody::flag).orElse(false);
     for (Signal signal : Signal.values()) {
@@ -148,7 +149,7 @@ public final class Relevance {
   }
 
   /** Returns how many there are. */
-  private int addBoosts(JsonNode list, Schema schema) {
+  private int addBoosts(JsonNode list, Query query, Schema schema) {
     RequestBody.require(list.isArray(), "must be a list");
     if (list.size() > MAX_BOOSTS) {
       throw TOO_LARGE.because("may hold up to " + MAX_BOOSTS);
@@ -156,7 +157,7 @@ public final class Relevance {
     for (JsonNode boost : list) {
       try {
         if (boost.has("field")) {
-          ramps.add(Ramp.read(boost, schema));
+          ramps.add(Ramp.read(boost, query, schema));
         } else {
           boosts.add(readBoost(boost, schema));
         }

@@ -43,12 +43,14 @@ public final class SearchRequest {
           "fields",
           "highlight",
           "explain",
+          "suggest",
           "facets",
           "facet_limit",
           "count_up_to");
   private static final int MAX_LIMIT = 1_000;
   private static final int MAX_OFFSET = 10_000;
-  private static final int MAX_FACET_LIMIT = 1_000;
+  private static final int MAX_SUGGESTIONS = 20;
+
   private static final List<Order> BEST_MATCH = List.of(new Order.BestMatch());
 
   /** The most hits that a page and its offset come to. */
@@ -84,6 +86,9 @@ public final class SearchRequest {
 
   public final Optional<Explain> explain;
 
+  /** Present if the answer is to have {@code corrected}, and up to so many {@code suggestions}. */
+  public final Optional<Integer> suggest;
+
   /** Present if the answer is to have a {@code facets} member. */
   public final Optional<List<Facet>> facets;
 
@@ -92,7 +97,9 @@ public final class SearchRequest {
   /** Whether a node of an earlier release may give other hits for it, or another order. */
   private final boolean variesByRelease;
 
+  /** The greatest of its facets' limits. */
   public final int facetLimit;
+
   public final long countUpTo;
 
   private SearchRequest(RequestBody body, Schema schema) {
@@ -101,7 +108,8 @@ public final class SearchRequest {
     sort =
         relevance.isPresent()
             ? BEST_MATCH
-            : body.read("sort", keys -> Order.parseAll(keys, schema)).orElse(BEST_MATCH);
+            : body.read("sort", keys -> Order.parseAll(keys, query.required(), schema))
+                .orElse(BEST_MATCH);
     pins = PinnedIds.read(body, schema);
     distinct = body.read("distinct", name -> distinctField(name, schema));
     offset = body.read("offset", value -> RequestBody.integer(value, 0, MAX_OFFSET)).orElse(0);
@@ -112,11 +120,21 @@ public final class SearchRequest {
     fields = body.fields(schema);
     highlight = body.read("highlight", names -> searchedFields(names, schema));
     explain = Explain.read(body, query.operators(), schema);
-    facets = body.read("facets", list -> Facet.parseAll(list, schema));
-    facetLimit =
-        body.read("facet_limit", value -> RequestBody.integer(value, 0, MAX_FACET_LIMIT))
-            .orElse(10);
+    suggest = body.read("suggest", value -> RequestBody.integer(value, 0, MAX_SUGGESTIONS));
+    int usualLimit = body.read("facet_limit", value -> Facet.limit(value)).orElse(10);
+    facets =
+        body.read(
+            "facets",
+            list -> Facet.parseAll(list, new Facet.Defaults(usualLimit, distinct), schema));
     countUpTo = body.read("count_up_to", SearchRequest::countUpTo).orElse(1_000L);
+    int greatestLimit = 0;
+    for (Facet facet : facets.orElse(List.of())) {
+      greatestLimit = Math.max(greatestLimit, facet.limit());
+      RequestBody.require(
+          facet.groups() == null || countUpTo <= MAX_OFFSET,
+          "count_up_to: may be up to " + MAX_OFFSET + " beside a facet with distinct");
+    }
+    facetLimit = greatestLimit;
     boolean countsHits = body.read("count_distinct", RequestBody::flag).orElse(false);
     RequestBody.require(!countsHits || distinct.isPresent(), "count_distinct: needs distinct");
     countHitsUpTo =
@@ -153,6 +171,7 @@ public final class SearchRequest {
   public boolean readsStoredText() {
     return relevance.isPresent()
         || highlight.isPresent()
+        || suggest.isPresent()
         || explain.isPresent()
         || query.readsListings();
   }
@@ -247,7 +266,9 @@ public final class SearchRequest {
 
   private static Field distinctField(JsonNode name, Schema schema) {
     Field field = RequestBody.fieldOrAttribute(RequestBody.string(name), schema);
-    if (field.type() == FieldType.TEXT || field.type() == FieldType.ID) {
+    if (field.type() == FieldType.TEXT
+        || field.type() == FieldType.ID
+        || field.type() == FieldType.POINT) {
       throw RequestBody.badField(field.name(), "has no values that listings share");
     }
     return field;

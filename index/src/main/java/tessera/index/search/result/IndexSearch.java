@@ -15,6 +15,8 @@ import tessera.index.search.collect.RankOrder;
 import tessera.index.search.explain.Explainer;
 import tessera.index.search.explain.Highlight;
 import tessera.index.search.explain.Highlighter;
+import tessera.index.search.explain.Hint;
+import tessera.index.search.explain.HintReader;
 import tessera.index.search.facet.FacetCollector;
 import tessera.index.search.facet.FacetCounts;
 import tessera.index.search.facet.FacetGroup;
@@ -112,6 +114,11 @@ public final class IndexSearch implements Fetcher<Hit> {
   public void highlight(List<Hit> hits, Predicate<Highlight> taker) {
     new Highlighter(view.schema().analysis(), matches.queryTerms(), context)
         .highlight(hits, request.highlight.orElseThrow(), taker);
+  }
+
+  @Override
+  public List<Hint> hints(List<Hit> hits) {
+    return new HintReader(view.schema(), request.query, matches.queryTerms(), context).read(hits);
   }
 
   private HitWriter writerOf(List<Hit> hits) {

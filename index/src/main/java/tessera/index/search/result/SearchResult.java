@@ -11,6 +11,7 @@ import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.collect.Ranked;
 import tessera.index.search.explain.Explainer;
 import tessera.index.search.explain.HighlightBudget;
+import tessera.index.search.explain.Hint;
 import tessera.index.search.facet.FacetCounts;
 import tessera.index.search.facet.FacetGroup;
 import tessera.index.search.page.Page;
@@ -46,6 +47,9 @@ public record SearchResult<H extends Ranked>(
     }
     if (request.highlight.isPresent()) {
       writeHighlights(hits, fetcher, out);
+    }
+    if (request.suggest.isPresent()) {
+      Hint.write(fetcher.hints(hits), request.query, request.suggest.get(), out);
     }
     if (request.explain.isPresent()) {
       Explainer.write(request.explain.get(), reasons, out);

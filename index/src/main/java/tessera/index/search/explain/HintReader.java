@@ -1,0 +1,132 @@
+package tessera.index.search.explain;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
+import tessera.index.SearchContext;
+import tessera.index.listing.StoredText;
+import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
+import tessera.index.search.collect.Hit;
+import tessera.index.search.fuzzy.QueryTerms;
+import tessera.index.search.request.Query;
+import tessera.index.segment.ListingReader;
+import tessera.index.text.Analysis;
+import tessera.index.text.Plurals;
+import tessera.index.text.TextPattern;
+import tessera.index.text.WrittenWord;
+
+/** Finds the {@link Hint}s of hits in their stored text. */
+public final class HintReader {
+  /** Of one listing. A value that would pass this is left out. */
+  private static final int MAX_CHARS = 10_000;
+
+  /** One value of a searched field. */
+  private record Value(Field field, String text) {}
+
+  private final Analysis analysis;
+  private final QueryTerms sought;
+  private final SearchContext context;
+  private final List<Field> fields;
+  private final List<WrittenWord> typed;
+  private final boolean isUnfinished;
+  private final boolean endsWithAWord;
+  private final StoredText stored = new StoredText();
+
+  public HintReader(Schema schema, Query query, QueryTerms sought, SearchContext context) {
+    this.sought = sought;
+    this.context = context;
+    analysis = schema.analysis();
+    fields = schema.fields().stream().filter(Field::searched).toList();
+    typed = Hint.wordsOf(query);
+    isUnfinished = query.parsed().unfinished() != null;
+    endsWithAWord = !typed.isEmpty() && query.asTyped().substring(typed.getLast().end()).isBlank();
+  }
+
+  public List<Hint> read(List<Hit> hits) {
+    ListingReader listings = new ListingReader();
+    hits.forEach(hit -> listings.add(hit.live(), hit.doc()));
+    List<Hint> hints = new ArrayList<>(hits.size());
+    while (listings.next()) {
+      context.check();
+      Hit hit = hits.get(hints.size());
+      List<Value> values = valuesOf(listings.written());
+      hints.add(
+          new Hint(
+              typed.stream().map(word -> spellingOf(word, values, hit)).toList(),
+              endsWithAWord ? endingIn(values) : ""));
+    }
+    return hints;
+  }
+
+  private List<Value> valuesOf(BytesRef listing) {
+    List<Value> values = new ArrayList<>();
+    int left = MAX_CHARS;
+    for (Field field : fields) {
+      for (String text : stored.of(listing, field)) {
+        if (text.length() <= left) {
+          values.add(new Value(field, text));
+          left -= text.length();
+        }
+      }
+    }
+    return values;
+  }
+
+  private String spellingOf(WrittenWord word, List<Value> values, Hit hit) {
+    int term = sought.indexOfTyped(word.folded());
+    if (term < 0 || !sought.isHeldBy(term, hit.segment(), hit.doc())) {
+      return "";
+    }
+    if (sought.isHeldExactlyBy(term, hit.segment(), hit.doc())) {
+      return Hint.AS_TYPED;
+    }
+    for (Value value : values) {
+      for (WrittenWord own : wordsOf(value)) {
+        if (isMeant(own, value, term)) {
+          return own.text();
+        }
+      }
+    }
+    return "";
+  }
+
+  private String endingIn(List<Value> values) {
+    String last = typed.getLast().folded();
+    int term = sought.indexOfTyped(last);
+    for (Value value : values) {
+      List<WrittenWord> words = term >= 0 && value.field.headline() ? wordsOf(value) : List.of();
+      for (int i = 0; i < words.size(); i++) {
+        WrittenWord own = words.get(i);
+        if ((isUnfinished && own.folded().startsWith(last))
+            || Plurals.fold(own.folded()).equals(sought.word(term))
+            || isMeant(own, value, term)) {
+          return isUnfinished ? own.text() : nextTellingWord(words.subList(i + 1, words.size()));
+        }
+      }
+    }
+    return "";
+  }
+
+  /** With a stop word before it, if there is one. */
+  private String nextTellingWord(List<WrittenWord> words) {
+    if (words.isEmpty()) {
+      return "";
+    }
+    String next = words.getFirst().text();
+    boolean isStopWord = analysis.parse(next + " x", false).words().size() == 1;
+    return isStopWord && words.size() > 1 ? next + " " + words.get(1).text() : next;
+  }
+
+  private List<WrittenWord> wordsOf(Value value) {
+    return WrittenWord.allIn(analysis.shown(value.text));
+  }
+
+  /** A node's typos may include words that no listing is indexed by, so those must not count. */
+  private boolean isMeant(WrittenWord word, Value value, int term) {
+    String folded = Plurals.fold(word.folded());
+    return sought.isTypoOf(term, folded)
+        && new TextPattern(analysis, List.of(List.of(List.of(folded))), List.of())
+            .isIn(List.of(new TextPattern.Value(value.text, value.field.language())));
+  }
+}

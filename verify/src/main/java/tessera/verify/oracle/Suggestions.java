@@ -1,0 +1,123 @@
+package tessera.verify.oracle;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
+import tessera.index.text.Plurals;
+import tessera.index.text.WrittenWord;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What a page's hits make of {@code "suggest"}. */
+record Suggestions(JsonNode request, Schema schema, Selection selection, List<Item> hits) {
+  private static final int MAX_WORDS = 32;
+  private static final int MAX_CHARS = 10_000;
+
+  /** A word of a listing, and those that follow it in its value. */
+  private record Occurrence(
+      Field field, String value, WrittenWord word, List<WrittenWord> following) {}
+
+  void addTo(ObjectNode answer) {
+    String q = request.path("q").asString("");
+    List<WrittenWord> typed = WrittenWord.allIn(q);
+    ArrayNode suggestions = answer.putArray("suggestions");
+    if (typed.isEmpty() || typed.size() > MAX_WORDS) {
+      return;
+    }
+    if (!corrected(q).equals(q)) {
+      answer.put("corrected", corrected(q));
+    }
+    WrittenWord last = typed.getLast();
+    if (!q.substring(last.end()).isBlank()) {
+      return;
+    }
+    String start =
+        selection.isUnfinished()
+            ? corrected(q.substring(0, last.start()))
+            : corrected(q.substring(0, last.end())) + " ";
+    List<String> all =
+        hits.stream()
+            .flatMap(hit -> ending(last, hit).stream())
+            .filter(ending -> !ending.isEmpty())
+            .toList();
+    all.stream()
+        .distinct()
+        .sorted(Comparator.comparingInt(ending -> -Collections.frequency(all, ending)))
+        .limit(request.path("suggest").intValue())
+        .forEach(ending -> suggestions.add(start + ending));
+  }
+
+  private String corrected(String text) {
+    StringBuilder corrected = new StringBuilder(text);
+    for (WrittenWord typed : WrittenWord.allIn(text).reversed()) {
+      selection
+          .wordTyped(typed.folded())
+          .filter(word -> hits.stream().noneMatch(hit -> word.isExactlyIn(selection.termsOf(hit))))
+          .flatMap(
+              word ->
+                  hits.stream()
+                      .flatMap(this::wordsOf)
+                      .filter(own -> isMeant(own, word))
+                      .findFirst())
+          .ifPresent(meant -> corrected.replace(typed.start(), typed.end(), meant.word.text()));
+    }
+    return corrected.toString();
+  }
+
+  private Optional<String> ending(WrittenWord last, Item hit) {
+    return selection
+        .wordTyped(last.folded())
+        .flatMap(
+            word ->
+                wordsOf(hit)
+                    .filter(
+                        own ->
+                            own.field.headline()
+                                && (isMeant(own, word)
+                                    || isFormOf(last.folded(), own.word.folded())))
+                    .findFirst())
+        .map(own -> selection.isUnfinished() ? own.word.text() : next(own.following));
+  }
+
+  private boolean isFormOf(String typed, String own) {
+    return Plurals.fold(own).equals(Plurals.fold(typed))
+        || (selection.isUnfinished() && own.startsWith(typed));
+  }
+
+  private String next(List<WrittenWord> words) {
+    boolean startsWithStopWord =
+        !words.isEmpty()
+            && schema.analysis().parse(words.getFirst().text() + " x", false).words().size() == 1;
+    return String.join(
+        " ", words.stream().limit(startsWithStopWord ? 2 : 1).map(WrittenWord::text).toList());
+  }
+
+  private boolean isMeant(Occurrence own, Wanted word) {
+    return word.hasSlip(
+        Plurals.fold(own.word.folded()), () -> selection.termsOf(own.value, own.field));
+  }
+
+  private Stream<Occurrence> wordsOf(Item hit) {
+    List<Occurrence> all = new ArrayList<>();
+    int chars = 0;
+    for (Field field : schema.fields().stream().filter(Field::searched).toList()) {
+      for (JsonNode value : new Filters(schema).values(hit, field.name())) {
+        String text = value.stringValue();
+        if (chars + text.length() <= MAX_CHARS) {
+          chars += text.length();
+          List<WrittenWord> words = WrittenWord.allIn(schema.analysis().shown(text));
+          for (int i = 0; i < words.size(); i++) {
+            all.add(new Occurrence(field, text, words.get(i), words.subList(i + 1, words.size())));
+          }
+        }
+      }
+    }
+    return all.stream();
+  }
+}

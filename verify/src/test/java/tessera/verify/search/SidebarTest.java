@@ -1,0 +1,77 @@
+package tessera.verify.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
+
+/** Facets that choose their own ranges, list part of a tree, or count products. */
+class SidebarTest extends ShopFixture {
+  @Override
+  Schema schema() {
+    return Schema.listings().with("{\"specs\":{\"type\":\"attributes\"}}");
+  }
+
+  @BeforeEach
+  void fill() {
+    putMany(
+        3, "a", "'seller':'shirt-a','price':12.5,'category':'Men/Shirts','specs':{'colour':'red'}");
+    putMany(
+        3,
+        "b",
+        "'seller':'shirt-b','price':20,'category':'Men/Polos','specs':{'colour':['red','rose']}");
+    putMany(2, "c", "'price':79.99,'category':'Women/Tops','specs':{'colour':'blue'}");
+  }
+
+  @Test
+  void bucketsAreRoundAndEndAtTheBounds() {
+    assertThat(answer("'facets':[{'field':'price','buckets':5}]").path("facets"))
+        .isEqualTo(
+            json(
+                "'price':[{'value':{'gte':12.50,'lt':20.00},'count':3},{'value':{'gte':20.00,'lt':40.00},'count':3},"
+                    + "{'value':{'gte':40.00,'lt':60.00},'count':0},{'value':{'gte':60.00,'lte':79.99},'count':2}]"));
+    assertThat(answer("'facets':[{'field':'stock','buckets':5}]").at("/facets/stock")).isEmpty();
+  }
+
+  @Test
+  void eachFacetHasItsOwnPrefixAndLimit() {
+    JsonNode facets =
+        answer(
+                "'facet_limit':1,'facets':[{'field':'category','prefix':'Men/','limit':5},"
+                    + "{'field':'specs.colour','prefix':'ro'},'seller']")
+            .path("facets");
+    assertThat(facets.findValuesAsString("value"))
+        .containsExactly("Men/Polos", "Men/Shirts", "rose", "shirt-a");
+  }
+
+  @Test
+  void variantsCountOnce() {
+    assertThat(
+            answer("'distinct':'seller','facets':[{'field':'specs.colour','distinct':true}]")
+                .path("facets"))
+        .isEqualTo(
+            json(
+                "'specs.colour':[{'value':'blue','count':2},{'value':'red','count':2},{'value':'rose','count':1}]"));
+  }
+
+  @Test
+  void refusalsNameTheCure() {
+    assertRefused(
+        "'facets':[{'field':'created','buckets':5}]",
+        "facets: buckets: field \"created\": is not a decimal or an integer; another number or a time needs ranges");
+    assertRefused(
+        "'facets':[{'field':'price','buckets':3}]",
+        "facets: buckets: must be an integer from 4 to 100");
+    assertRefused(
+        "'facets':[{'field':'price','buckets':5,'ranges':[1]}]",
+        "facets: give buckets or ranges, not both");
+    assertRefused(
+        "'facets':[{'field':'brand','distinct':true}]",
+        "facets: distinct: needs the search's own distinct, whose values it counts");
+    assertRefused(
+        "'distinct':'seller','count_up_to':'all','facets':[{'field':'brand','distinct':true}]",
+        "count_up_to: may be up to 10000 beside a facet with distinct");
+  }
+}

@@ -1,0 +1,60 @@
+package tessera.verify.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** What a search box is told while a shopper types. */
+class SuggestionsTest extends ShopFixture {
+  @BeforeEach
+  void fill() {
+    putMany(2, "a", "'title':'Red Kettle with whistle','seller':'me','description':'Stainless'");
+    put("b", "'title':'Red kettles, café size','seller':'me','popularity':9");
+    put("c", "'title':'Red ketchup','seller':'you'");
+  }
+
+  @Test
+  void theLastWordIsCompletedOrFollowed() {
+    assertThat(suggestions("'q':'red ket'"))
+        .containsExactly("red kettle", "red kettles", "red ketchup");
+    assertThat(suggestions("'q':'Kettle '")).containsExactly("Kettle with whistle", "Kettle café");
+  }
+
+  @Test
+  void onlyLiveListingsInTheScopeSuggest() {
+    catalogue.apply(Stream.of(json("'delete':{'id':'b'}")));
+    assertThat(suggestions("'q':'ket','scope':{'seller':'me'}")).containsExactly("kettle");
+  }
+
+  @Test
+  void typosAreMendedAndAllElseIsKept() {
+    assertThat(typing("'q':'Red -oak stainles kettel '").path("corrected").stringValue())
+        .isEqualTo("Red -oak stainless kettle ");
+    assertThat(typing("'q':'red kett'").has("corrected")).isFalse();
+  }
+
+  @Test
+  void aHalfTypedMisspeltWordFindsItsListing() {
+    assertThat(typing("'q':'whistle ketl'").path("corrected").stringValue())
+        .isEqualTo("whistle kettle");
+    assertThat(suggestions("'q':'whistel ketl'")).startsWith("whistle kettle");
+    assertThat(ids("'q':'ketl','prefix':true,'typos':true")).as("without the preset").isEmpty();
+  }
+
+  @Test
+  void thereIsALimit() {
+    assertRefused("'suggest':21", "suggest: must be an integer from 0 to 20");
+  }
+
+  private JsonNode typing(String members) {
+    return answer("'preset':'shopper','sort':'best_match','prefix':true,'suggest':5," + members);
+  }
+
+  private List<String> suggestions(String members) {
+    return typing(members).path("suggestions").valueStream().map(JsonNode::stringValue).toList();
+  }
+}
