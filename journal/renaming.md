@@ -523,3 +523,19 @@ A test is named after its class. A package is given only where it changed.
 
 The medians' ratio is 0.85, which misses the goal of 3%. The run with 1,900 also missed 6.5% of its searches. The host grew slower from run to run, as the primary's cores show,
 and the compiler had not settled. That is my guess for the difference, and it needs another measurement.
+
+## What it cost
+
+Nothing that could be measured. 9513eb70 ran by turns with the commit before it, on a machine of 32 cores: `market`, 1M listings, a replica of 4 cores.
+The machine's host was busy during the middle runs, which moved the figures far more than 3%. No checked answer was wrong.
+
+| in order | seconds that its cores waited for the host | top updates a second, 15 s | searches a second under 60,000 updates, 20 s |
+| --- | --- | --- | --- |
+| before | 4 | 127,000 | 19,600 |
+| after | 103 | 208,000 | 7,290 |
+| before | 201 | 140,000 | 7,130 |
+| after | 98 | 130,000 | 9,060 |
+| before | 36 | 142,000 | 14,900 |
+| after | 2 | 190,000 | 20,100 |
+
+The two quiet runs differ by 2.6% in searches, in favour of the new names. The rest is inside the runs' own spread, or better.
