@@ -98,7 +98,7 @@ public final class PatchedNumbers extends NumericColumn {
       unknown |= unknownBit(cell);
       values[i] = ifAbsent + (((cell >> 1) - ifAbsent) & -(cell & 1L));
     }
-    if (unknown != 0 || patches.mayHaveChanged(seen)) {
+    if (unknown != 0 || patches.mayHaveChanged(batch, count, seen)) {
       for (int i = 0; i < count; i++) {
         if (needsSecondLook(batch[i], unknown)) {
           values[i] = value(batch[i]).orElse(ifAbsent);
@@ -120,7 +120,7 @@ public final class PatchedNumbers extends NumericColumn {
       int beyond = (int) ((((cell >> 1) - from) | (upTo - (cell >> 1))) >> Integer.SIZE);
       batch[i] |= (beyond | (~cell << (Integer.SIZE - 1))) & OUTSIDE;
     }
-    if (unknown != 0 || patches.mayHaveChanged(seen)) {
+    if (unknown != 0 || patches.mayHaveChanged(batch, count, seen)) {
       markAgain(batch, count, low, high, unknown);
     }
   }

@@ -122,9 +122,7 @@ public final class MergedPostings {
 
   private PostingList listed(int size, Arena scratch) {
     PostingList list = new PostingList(size, scratch);
-    for (int i = 0; i < few.length(); i++) {
-      list.add(few.intAt(i));
-    }
+    list.addAll(few.ints(), few.length());
     for (int i = 0; i < postings.length; i++) {
       // A doc that has one word in its headline and another outside counts as in the headline.
       long pairs = postings[i] & ~((postings[i] >>> 1) & EVEN_BITS);

@@ -1,6 +1,8 @@
 package tessera.index.postings;
 
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.OffHeapInts;
 
@@ -9,6 +11,8 @@ import tessera.index.io.OffHeapInts;
  * two, plus one if the term is a word in a headline field there.
  */
 public final class PostingList {
+  private static final int STRIDE = 4;
+
   private final OffHeapInts postings;
   private int size;
 
@@ -51,6 +55,24 @@ public final class PostingList {
 
   public int doc(int index) {
     return docOf(get(index));
+  }
+
+  /** How many of its ascending docs are below one, given that so many are. */
+  int countBelow(long doc, int known) {
+    int count = known;
+    while (count + STRIDE <= size && doc(count + STRIDE - 1) < doc) {
+      count += STRIDE;
+    }
+    while (count < size && doc(count) < doc) {
+      count++;
+    }
+    return count;
+  }
+
+  void addAll(int[] more, int count) {
+    MemorySegment.copy(
+        more, 0, postings.memory(), ValueLayout.JAVA_INT, (long) size * Integer.BYTES, count);
+    size += count;
   }
 
   public void clear() {

@@ -40,6 +40,7 @@ public final class SparsePostings extends ListedPostings {
   private static final int BUCKETS_READ_THROUGH = 6;
 
   private static final int MIN_LOADED_AHEAD = 64;
+  private static final int MEMBERS_PER_HEADLINE = 3;
 
   /** By then the processor is fetching ahead by itself. */
   private static final int MAX_LINES_AHEAD = 256;
@@ -92,38 +93,60 @@ public final class SparsePostings extends ListedPostings {
       SegmentOutput out, PostingList list, int segmentSize, boolean headlineBits)
       throws IOException {
     Shape shape = Shape.of(list.size(), segmentSize);
+    writeDirectory(out, list, shape);
+    writeFields(out, list, 1, Byte.SIZE * shape.memberBytes());
+    if (headlineBits) {
+      writeFields(out, list, 0, 1);
+    }
+  }
+
+  private static void writeDirectory(SegmentOutput out, PostingList list, Shape shape)
+      throws IOException {
     int index = 0;
     for (int bucket = 0; bucket <= shape.bucketCount(); bucket++) {
-      while (index < list.size() && list.doc(index) >>> shape.shift() < bucket) {
-        index++;
-      }
+      index = list.countBelow((long) bucket << shape.shift(), index);
       out.writeLowBytes(index, Integer.BYTES);
     }
-    for (int i = 0; i < list.size(); i++) {
-      out.writeLowBytes(list.doc(i), shape.memberBytes());
+  }
+
+  /** Writes so many bits of each posting, from one bit on, a long at a time. */
+  private static void writeFields(SegmentOutput out, PostingList list, int firstBit, int width)
+      throws IOException {
+    long mask = (1L << width) - 1;
+    int perLong = Long.SIZE / width;
+    for (int from = 0; from < list.size(); from += perLong) {
+      int count = Math.min(perLong, list.size() - from);
+      long fields = 0;
+      for (int i = 0; i < count; i++) {
+        fields |= ((list.get(from + i) >>> firstBit) & mask) << (i * width);
+      }
+      out.writeLowBytes(fields, Math.ceilDiv(count * width, Byte.SIZE));
     }
-    for (int i = 0; headlineBits && i < list.size(); i++) {
-      out.writeBits(PostingList.headlineBitOf(list.get(i)), 1);
-    }
-    out.endBits();
   }
 
   @Override
   public int decode(int from, int to, int[] batch, int limit) {
-    int least = bucketStart(Math.min(from, segmentSize - 1) >>> shift);
-    int most = to >= segmentSize ? size : bucketStart(to >>> shift);
-    if (!wide && most - least > MIN_LOADED_AHEAD) {
-      long start = membersOffset + 2L * least;
-      PrefetchBatch.keep(loadLines(start, start + 2L * Math.min(most - least, limit)));
-    }
+    int most = loadAhead(from, to, limit);
     int first = countBelow(from);
     int count = most - first >= limit ? limit : Math.clamp(countBelow(to) - first, 0, limit);
     read(from, first, batch, count);
     return count;
   }
 
+  /** Loads about so many members of a range, and returns an index that is not past its end. */
+  private int loadAhead(int from, int to, int count) {
+    int least = bucketStart(Math.min(from, segmentSize - 1) >>> shift);
+    int most = to >= segmentSize ? size : bucketStart(to >>> shift);
+    if (!wide && most - least > MIN_LOADED_AHEAD) {
+      long start = membersOffset + 2L * least;
+      PrefetchBatch.keep(loadLines(start, start + 2L * Math.min(most - least, count)));
+    }
+    return most;
+  }
+
   @Override
   int decodeByHeadlineBits(int from, int to, int[] batch, int limit) {
+    var _ = loadAhead(from, to, MEMBERS_PER_HEADLINE * limit);
     int end = countBelow(to);
     int count = 0;
     for (int index = countBelow(from), window = from >>> WINDOW_SHIFT; index < end; ) {

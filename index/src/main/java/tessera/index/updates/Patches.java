@@ -125,6 +125,18 @@ public final class Patches {
     return mayHaveChanged(seen) && recent[doc & (recent.length - 1)] > seen && head(doc) > seen;
   }
 
+  /** The same for a batch, by the docs' low bits alone. */
+  public boolean mayHaveChanged(int[] docs, int count, int seen) {
+    if (!mayHaveChanged(seen)) {
+      return false;
+    }
+    int latest = 0;
+    for (int i = 0; i < count; i++) {
+      latest = Math.max(latest, recent[docs[i] & (recent.length - 1)]);
+    }
+    return latest > seen;
+  }
+
   /**
    * Visits, once each, the docs with an entry after one stamp that a snapshot with another sees.
    */

@@ -31,7 +31,7 @@ final class PrefixCache {
 
   private static final IntsRef NO_POOL = new IntsRef();
 
-  private static final int BYTES_PER_LISTING = 48;
+  private static final int BYTES_PER_LISTING = 160;
 
   // A small segment has nearly as many words as a large one, and there are few such segments.
   private static final int EXTRA_BYTES_PER_LISTING = 200;
