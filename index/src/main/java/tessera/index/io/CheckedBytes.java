@@ -51,6 +51,11 @@ public final class CheckedBytes {
     default @Nullable MemorySegment takeForTable(long sizeBytes) {
       return take(sizeBytes, sizeBytes);
     }
+
+    /** Whether there is room for tables that gain little for their size. */
+    default boolean isPlentiful() {
+      return false;
+    }
   }
 
   /** What one thread loads at a time, when several are at it. */
@@ -228,6 +233,12 @@ public final class CheckedBytes {
   public @Nullable MemorySegment takeMemory(long sizeBytes) {
     Memory from = source;
     return from == null ? null : from.takeForTable(sizeBytes);
+  }
+
+  /** See {@link Memory#isPlentiful}. */
+  public boolean hasPlentyOfMemory() {
+    Memory from = source;
+    return from != null && from.isPlentiful();
   }
 
   /** Reads what was {@linkplain #takeMemory derived} from these bytes, which needs no checks. */

@@ -45,6 +45,11 @@ public final class LoadedCopies implements CheckedBytes.Memory {
     return budget.allowsTable(sizeBytes) ? HugePages.allocate(sizeBytes, tables) : null;
   }
 
+  @Override
+  public boolean isPlentiful() {
+    return budget.isPlentiful();
+  }
+
   public synchronized List<CheckedBytes> members() {
     return List.copyOf(members);
   }

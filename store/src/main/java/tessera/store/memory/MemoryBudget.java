@@ -139,6 +139,12 @@ public final class MemoryBudget {
     return tables.bytes() + bytes <= shareBytes || bytes <= freeBytes() - shareBytes;
   }
 
+  /** Whether the whole index is in memory, and leaves a quarter of it unused. */
+  boolean isPlentiful() {
+    Shares now = shares;
+    return now.listingsOnDiskBytes + now.unloadedBytes == 0 && spareBytes() > limitBytes / 4;
+  }
+
   private long cacheFloorBytes() {
     return limitBytes / CACHE_SHARE;
   }

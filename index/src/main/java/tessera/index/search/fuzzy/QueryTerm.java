@@ -134,7 +134,8 @@ final class QueryTerm {
 
   private TypoCandidates slips(DocBatch batch) {
     if (slips == null) {
-      slips = new TypoCandidates(view, typos(), batch.aside());
+      TypoCandidates.Key key = new TypoCandidates.Key(word, exact.starts());
+      slips = new TypoCandidates(view, key, typos(), batch.aside());
     }
     return slips;
   }

@@ -19,7 +19,7 @@ import tessera.index.segment.Segment;
 import tessera.index.segment.StartFinder;
 import tessera.index.terms.Term;
 
-class PrefixCacheTest {
+class ExpansionCacheTest {
   private static final double ALWAYS = 0;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -31,7 +31,7 @@ class PrefixCacheTest {
   void aStartHasTheSameDocsBeforeAndAfterItsListsAreMerged(int size) {
     List<String> texts = IntStream.range(0, size).mapToObj(_ -> text()).toList();
     LiveSegment live = Titles.loaded(texts);
-    PrefixCache cache = Objects.requireNonNull(PrefixCache.of(live.segment()));
+    ExpansionCache cache = Objects.requireNonNull(ExpansionCache.ofStarts(live.segment()));
 
     int mergedCount = 0;
     for (String start : List.of("a", "ab", "abc", "bda", "zzzzzzzz", "zzzzzzzzb", "c", "y")) {
@@ -56,7 +56,7 @@ class PrefixCacheTest {
     LiveSegment live =
         Titles.loaded(
             starts.stream().map("%1$sa %1$sb %1$sc %1$sd %1$se %1$sf"::formatted).toList());
-    PrefixCache cache = Objects.requireNonNull(PrefixCache.of(live.segment()));
+    ExpansionCache cache = Objects.requireNonNull(ExpansionCache.ofStarts(live.segment()));
 
     starts.forEach(start -> cache.missed(term(start), walk(live, start), ALWAYS));
 
@@ -66,7 +66,7 @@ class PrefixCacheTest {
 
   @Test
   void aSegmentThatIsReadInPlaceHasNone() {
-    assertThat(PrefixCache.of(Titles.inPlace(List.of("kettle")).segment())).isNull();
+    assertThat(ExpansionCache.ofStarts(Titles.inPlace(List.of("kettle")).segment())).isNull();
   }
 
   private void assertHasDocsOf(String start, WordLists lists, List<String> texts) {
