@@ -69,3 +69,25 @@ In `GatherRounds`, with 2M listings in 16 partitions and 12,000 keystrokes, ever
 | **1** | 16.7% | 0.5% | 38.3% |
 | 1.5 and 4 | 17.0% | 0.6% | 38.0% |
 | 2 and 12 | 18.2% | 0.6% | 38.4% |
+
+## Spending memory
+
+A node of that run used 14 of its 25 GB, and its large segments last for hours. So two ideas that [had lost](young-segments.md) on short-lived segments were tried again, on keystrokes alone.
+
+| | typing, µs | further memory | |
+| --- | --- | --- | --- |
+| **160 bytes a listing for merged starts, in place of 48** | 545 to 497 after 144,000 keystrokes, with 2.7% still spent on merging | 0.7 GB | Kept, while a quarter of the index memory is unused |
+| Each word's typos merged too | 488 to 490 after 225,000, with 7% still spent on merging | 2.1 GB | Lost. It is the commit "Merge the lists of words' typos while memory is plentiful". |
+
+We had expected the second to halve the reading of near matches, by sparing most visits. Net of its merging it spared about 7% of typing, or under 3% of the mix.
+
+Writing the merged list was 45% of a merge, because it went a member and a bit at a time. A long at a time, it is 34%. Segments' own lists are written by the same code.
+
+A partition's node reads a little behind its newest patches, so it asked of each doc whether its price had changed since: 1.9% of the real machines' profile. It now asks first for the whole batch. The tape always reads the newest snapshot, so that gain is not measured.
+
+## What else lost
+
+| idea | outcome |
+| --- | --- |
+| Read less far past the expected last match: 0.7 deviations in place of 2 | 31.1% to 31.5% of the profile. The further rounds took it back. Not committed. |
+| Load the columns of an exact count ahead | No gain that we could tell. A whole count of a common word still takes up to 60 ms. |

@@ -7,7 +7,7 @@ import tessera.index.segment.Segment;
 import tessera.index.segment.StartFinder;
 import tessera.index.terms.Term;
 
-/** The words that have a start, from a segment's {@link ExpansionCache} or else its dictionary. */
+/** The words that have a start, from a segment's {@link PrefixCache} or else its dictionary. */
 final class Completions extends WordExpansion {
   private final Term start;
 
@@ -22,7 +22,7 @@ final class Completions extends WordExpansion {
   @Override
   WordLists find(int index) {
     Segment segment = view.segments().get(index).segment();
-    ExpansionCache cache = ExpansionCache.ofStarts(segment);
+    PrefixCache cache = PrefixCache.of(segment);
     WordLists cached = cache == null ? null : cache.get(start);
     if (cached != null) {
       return cached;

@@ -134,8 +134,7 @@ final class QueryTerm {
 
   private TypoCandidates slips(DocBatch batch) {
     if (slips == null) {
-      TypoCandidates.Key key = new TypoCandidates.Key(word, exact.starts());
-      slips = new TypoCandidates(view, key, typos(), batch.aside());
+      slips = new TypoCandidates(view, typos(), batch.aside());
     }
     return slips;
   }

@@ -12,21 +12,12 @@ import tessera.index.search.plan.UnionScratch;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
-import tessera.index.text.QueryWord;
 
 /** The words that a typed word may be a slip for. */
 final class TypoCandidates extends WordExpansion {
   /** So few are looked up in every segment at once, which lets most segments be ruled out. */
   private static final int FEW = 5;
 
-  /**
-   * All that decides which of a segment's words these are.
-   *
-   * @param starts the words that have one are left out
-   */
-  record Key(QueryWord word, List<Term> starts) {}
-
-  private final Key key;
   private final List<Term> terms;
   private final int count;
   private final TermFinder finder;
@@ -34,9 +25,8 @@ final class TypoCandidates extends WordExpansion {
   /** Made for the first highlight. */
   private @Nullable Set<String> words;
 
-  TypoCandidates(IndexView view, Key key, List<Term> terms, UnionScratch scratch) {
+  TypoCandidates(IndexView view, List<Term> terms, UnionScratch scratch) {
     super(view, scratch);
-    this.key = key;
     this.terms = terms;
     count = terms.size();
     finder = count > FEW ? TermFinder.of(view, terms) : TermFinder.ofEach(view, terms);
@@ -70,16 +60,7 @@ final class TypoCandidates extends WordExpansion {
 
   @Override
   WordLists find(int index) {
-    ExpansionCache cache = ExpansionCache.ofTypos(view.segments().get(index).segment());
-    WordLists cached = cache == null ? null : cache.get(key);
-    if (cached != null) {
-      return cached;
-    }
     finder.findEachIn(index);
-    WordLists found = WordLists.ofTerms(finder, index, count, scratch);
-    if (cache != null) {
-      cache.missed(key, found, scratch.draw());
-    }
-    return found;
+    return WordLists.ofTerms(finder, index, count, scratch);
   }
 }

@@ -197,10 +197,6 @@ final class WordForms {
         || guessedStarts.stream().anyMatch(words -> words.includes(word));
   }
 
-  List<Term> starts() {
-    return List.copyOf(starts);
-  }
-
   boolean hasStartOf(Term word) {
     for (Term start : starts) {
       if (start.covers(word)) {

@@ -9,7 +9,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
-import tessera.index.memory.HeapBudget;
 import tessera.index.postings.MergedPostings;
 import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
@@ -17,28 +16,25 @@ import tessera.index.search.plan.DocBatch;
 import tessera.index.segment.SearchCaches;
 import tessera.index.segment.Segment;
 import tessera.index.segment.SegmentCache;
+import tessera.index.terms.Term;
 
 /**
- * One segment's merged lists for the {@link WordExpansion}s that are asked for most: either starts,
- * or words' typos. Any thread may use it.
+ * One segment's merged lists for the starts that are typed most. Any thread may use it.
  *
- * <p>A search that had to visit the words one by one merges their lists with a chance that is its
- * own loss over the cost of merging. So they are merged once doing without has cost about as much,
- * and nothing needs counting. Nothing is evicted: the cache fills its allowance, and goes with its
- * segment.
+ * <p>A search that had to visit a start's words one by one merges their lists with a chance that is
+ * its own loss over the cost of merging. So a start is merged once doing without has cost about as
+ * much, and nothing needs counting. Nothing is evicted: the cache fills its allowance, and goes
+ * with its segment.
  */
-final class ExpansionCache {
-  private static final SegmentCache.Key<ExpansionCache> STARTS = new SegmentCache.Key<>();
-  private static final SegmentCache.Key<ExpansionCache> TYPOS = new SegmentCache.Key<>();
+final class PrefixCache {
+  private static final SegmentCache.Key<PrefixCache> KEY = new SegmentCache.Key<>();
+
   private static final IntsRef NO_POOL = new IntsRef();
 
   private static final int BYTES_PER_LISTING = 48;
 
-  /** What each cache may take beyond that, or typos' at all, while the node has plenty. */
+  /** What it may take beyond that while the node has plenty. */
   private static final int SPARE_BYTES_PER_LISTING = 112;
-
-  /** A smaller segment is merged away before most words come again. */
-  static final int MIN_SIZE_FOR_TYPOS = 1 << 18;
 
   // A small segment has nearly as many words as a large one, and there are few such segments.
   private static final int EXTRA_BYTES_PER_LISTING = 200;
@@ -47,10 +43,9 @@ final class ExpansionCache {
   private static final int BYTES_PER_ENTRY = 512;
 
   /** This bounds the heap that the entries take. */
-  private static final int MAX_ENTRIES =
-      Math.clamp(HeapBudget.OF_THIS_JVM.heapBytes() >> 17, 1 << 13, 1 << 15);
+  private static final int MAX_ENTRIES = 1 << 14;
 
-  /** Fewer words are as quick without. */
+  /** A start of fewer words is as quick without. */
   private static final int MIN_WORDS = 6;
 
   // Rough costs in nanoseconds: what a search loses, and what merging takes.
@@ -66,13 +61,13 @@ final class ExpansionCache {
 
   private static final int POSTINGS_PER_VISIT = 64;
 
-  /** In a large segment, a list with this share of the postings is not worth copying. */
+  /** In a large segment, a list with this share of a start's postings is not worth copying. */
   private static final int LONG_LIST_SHARE = 8;
 
   private static final int LARGE_SEGMENT_SIZE = 1 << 16;
 
   private final Segment segment;
-  private final Map<Object, WordLists> entries = new ConcurrentHashMap<>();
+  private final Map<Term, WordLists> entries = new ConcurrentHashMap<>();
 
   /** Held to change what follows. Nobody waits for it. */
   private final ReentrantLock merging = new ReentrantLock();
@@ -80,31 +75,22 @@ final class ExpansionCache {
   private volatile long freeBytes;
   private volatile @Nullable Merge unfinished;
 
-  private ExpansionCache(Segment segment, long assuredBytes) {
+  private PrefixCache(Segment segment) {
     this.segment = segment;
-    freeBytes = assuredBytes + spareBytes();
-  }
-
-  static @Nullable ExpansionCache ofStarts(Segment segment) {
     long size = segment.size();
-    long extraBytes = Math.min(MAX_EXTRA_BYTES, EXTRA_BYTES_PER_LISTING * size);
-    return of(segment, STARTS, BYTES_PER_LISTING * size + extraBytes);
-  }
-
-  static @Nullable ExpansionCache ofTypos(Segment segment) {
-    return segment.size() < MIN_SIZE_FOR_TYPOS ? null : of(segment, TYPOS, 0);
+    freeBytes =
+        (BYTES_PER_LISTING + SPARE_BYTES_PER_LISTING) * size + Math.min(MAX_EXTRA_BYTES, EXTRA_BYTES_PER_LISTING * size);
   }
 
   /** Null unless the segment's reader lasts: what is read in place may prove to be damaged. */
-  private static @Nullable ExpansionCache of(
-      Segment segment, SegmentCache.Key<ExpansionCache> kind, long assuredBytes) {
+  static @Nullable PrefixCache of(Segment segment) {
     return SearchCaches.ARE_ON && segment.bytes().isLasting()
-        ? segment.cache().get(kind, () -> new ExpansionCache(segment, assuredBytes))
+        ? segment.cache().get(KEY, () -> new PrefixCache(segment))
         : null;
   }
 
-  @Nullable WordLists get(Object key) {
-    WordLists kept = entries.get(key);
+  @Nullable WordLists get(Term start) {
+    WordLists kept = entries.get(start);
     if (kept != null) {
       kept.lists().forEach(Postings::requireAgain);
     }
@@ -116,14 +102,14 @@ final class ExpansionCache {
    *
    * @param draw spread evenly from 0 to 1
    */
-  void missed(Object key, WordLists found, double draw) {
-    boolean due = found.wordCount() >= MIN_WORDS && draw < chanceFor(found) && hasRoom();
+  void missed(Term start, WordLists found, double draw) {
+    boolean due = found.wordCount() >= MIN_WORDS && hasRoom() && draw < chanceFor(found);
     if ((due || unfinished != null) && merging.tryLock()) {
       try {
         Merge merge = unfinished;
         unfinished = null;
-        if (merge == null && due && !entries.containsKey(key)) {
-          merge = new Merge(key, found);
+        if (merge == null && due && !entries.containsKey(start)) {
+          merge = new Merge(start, found);
         }
         if (merge != null && !merge.step()) {
           unfinished = merge;
@@ -135,11 +121,8 @@ final class ExpansionCache {
   }
 
   private boolean hasRoom() {
-    return freeBytes > (segment.bytes().hasPlentyOfMemory() ? 0 : spareBytes());
-  }
-
-  private long spareBytes() {
-    return (long) SPARE_BYTES_PER_LISTING * segment.size();
+    return freeBytes > (long) SPARE_BYTES_PER_LISTING * segment.size()
+        || (freeBytes > 0 && segment.bytes().hasPlentyOfMemory());
   }
 
   private double chanceFor(WordLists found) {
@@ -150,7 +133,7 @@ final class ExpansionCache {
 
   /** An entry in the making. */
   private final class Merge {
-    private final Object key;
+    private final Term start;
     private final int wordCount;
     private final List<Postings> longLists = new ArrayList<>();
     private final Deque<Postings> unmerged = new ArrayDeque<>();
@@ -161,8 +144,8 @@ final class ExpansionCache {
     /** In the first of the unmerged lists. */
     private int nextDoc;
 
-    Merge(Object key, WordLists found) {
-      this.key = key;
+    Merge(Term start, WordLists found) {
+      this.start = start;
       wordCount = found.wordCount();
       long total = found.postingCount();
       restSize = total;
@@ -205,7 +188,7 @@ final class ExpansionCache {
     private void publish(@Nullable Postings merged) {
       if (merged != null) {
         longLists.add(merged);
-        entries.put(key, new WordLists(wordCount, List.copyOf(longLists), NO_POOL));
+        entries.put(start, new WordLists(wordCount, List.copyOf(longLists), NO_POOL));
       }
       long bytes = BYTES_PER_ENTRY + MergedPostings.bytesFor(restSize, segment.size());
       freeBytes = merged == null || entries.size() == MAX_ENTRIES ? 0 : freeBytes - bytes;

@@ -2,6 +2,8 @@ package tessera.index.search.fuzzy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +14,7 @@ import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.index.io.CheckedBytes;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.segment.LiveSegment;
@@ -19,7 +22,7 @@ import tessera.index.segment.Segment;
 import tessera.index.segment.StartFinder;
 import tessera.index.terms.Term;
 
-class ExpansionCacheTest {
+class PrefixCacheTest {
   private static final double ALWAYS = 0;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -31,7 +34,7 @@ class ExpansionCacheTest {
   void aStartHasTheSameDocsBeforeAndAfterItsListsAreMerged(int size) {
     List<String> texts = IntStream.range(0, size).mapToObj(_ -> text()).toList();
     LiveSegment live = Titles.loaded(texts);
-    ExpansionCache cache = Objects.requireNonNull(ExpansionCache.ofStarts(live.segment()));
+    PrefixCache cache = Objects.requireNonNull(PrefixCache.of(live.segment()));
 
     int mergedCount = 0;
     for (String start : List.of("a", "ab", "abc", "bda", "zzzzzzzz", "zzzzzzzzb", "c", "y")) {
@@ -56,7 +59,7 @@ class ExpansionCacheTest {
     LiveSegment live =
         Titles.loaded(
             starts.stream().map("%1$sa %1$sb %1$sc %1$sd %1$se %1$sf"::formatted).toList());
-    ExpansionCache cache = Objects.requireNonNull(ExpansionCache.ofStarts(live.segment()));
+    PrefixCache cache = Objects.requireNonNull(PrefixCache.of(live.segment()));
 
     starts.forEach(start -> cache.missed(term(start), walk(live, start), ALWAYS));
 
@@ -65,8 +68,31 @@ class ExpansionCacheTest {
   }
 
   @Test
+  void takesMoreWhileMemoryIsPlentiful() {
+    assertThat(mergedCount(true)).isGreaterThan(mergedCount(false)).isLessThan(900);
+  }
+
+  @Test
   void aSegmentThatIsReadInPlaceHasNone() {
-    assertThat(ExpansionCache.ofStarts(Titles.inPlace(List.of("kettle")).segment())).isNull();
+    assertThat(PrefixCache.of(Titles.inPlace(List.of("kettle")).segment())).isNull();
+  }
+
+  private long mergedCount(boolean isPlentiful) {
+    List<String> starts = IntStream.range(100, 1_000).mapToObj(n -> "w" + n).toList();
+    LiveSegment live =
+        Titles.inPlace(
+            starts.stream().map("%1$sa %1$sb %1$sc %1$sd %1$se %1$sf"::formatted).toList());
+    live.segment().bytes().load(new Unlimited(isPlentiful));
+    PrefixCache cache = Objects.requireNonNull(PrefixCache.of(live.segment()));
+    starts.forEach(start -> cache.missed(term(start), walk(live, start), ALWAYS));
+    return starts.stream().filter(start -> cache.get(term(start)) != null).count();
+  }
+
+  private record Unlimited(boolean isPlentiful) implements CheckedBytes.Memory {
+    @Override
+    public MemorySegment take(long sizeBytes, long costBytes) {
+      return Arena.ofAuto().allocate(sizeBytes, Long.BYTES);
+    }
   }
 
   private void assertHasDocsOf(String start, WordLists lists, List<String> texts) {
