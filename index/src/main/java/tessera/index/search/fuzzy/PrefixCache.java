@@ -79,7 +79,8 @@ final class PrefixCache {
     this.segment = segment;
     long size = segment.size();
     freeBytes =
-        (BYTES_PER_LISTING + SPARE_BYTES_PER_LISTING) * size + Math.min(MAX_EXTRA_BYTES, EXTRA_BYTES_PER_LISTING * size);
+        (BYTES_PER_LISTING + SPARE_BYTES_PER_LISTING) * size
+            + Math.min(MAX_EXTRA_BYTES, EXTRA_BYTES_PER_LISTING * size);
   }
 
   /** Null unless the segment's reader lasts: what is read in place may prove to be damaged. */
