@@ -26,7 +26,8 @@ import tessera.store.config.Tuning;
  *   experiments/GatherCost.java COORDINATOR DIRECTORY PARTITIONS LISTINGS SEARCHES_A_SECOND...
  * </pre>
  *
- * Each rate is offered for 8 s. The first five or so only warm the JVM.
+ * Each rate is offered for 8 s. The first five or so only warm the JVM. A rate of 2000+300
+ * adds a flood of 300 costly facet searches a second, whose times are left out.
  */
 class GatherCost {
   static final int CONNECTIONS = 3000;
@@ -46,18 +47,24 @@ class GatherCost {
     load(listings);
     for (int i = 4; i < args.length; i++) {
       Map<String, Long> before = counters();
-      int offered = Integer.parseInt(args[i]);
-      long[] nanos = search(offered);
+      int[] rates = Stream.of((args[i] + "+0").split("\\+")).mapToInt(Integer::parseInt).toArray();
+      int offered = rates[0];
+      var flood = CompletableFuture.supplyAsync(() -> search(rates[1], GatherCost::costly, new AtomicLong()));
+      long[] nanos = search(offered, () -> market.search(searches++).body(), failed);
+      int flooded = flood.join().length;
       Map<String, Long> each = counters();
       each.replaceAll((kind, count) -> (count - before.getOrDefault(kind, 0L)) / nanos.length);
       System.out.printf(
-          "RESULT P=%d offered %d/s, answered %d/s, failed %d, p50=%.1f p99=%.1f ms, a search: %s%n",
+          "RESULT P=%d offered %d/s, answered %d/s, failed %d, p50=%.1f p99=%.1f ms,"
+              + " flood %d of %d/s, a search: %s%n",
           partitions,
           offered,
           nanos.length / SECONDS,
           failed.getAndSet(0),
           nanos[nanos.length / 2] / 1e6,
           nanos[nanos.length * 99 / 100] / 1e6,
+          flooded / SECONDS,
+          rates[1],
           each);
     }
     System.exit(0);
@@ -106,15 +113,22 @@ class GatherCost {
     }
   }
 
+  /** Each has a filter of its own, so no count is found in a cache. */
+  static String costly() {
+    return """
+    {"filter":{"price":{"gte":%de-2}},"facets":["seller","brand","category"],"count_up_to":"all"}"""
+        .formatted(ThreadLocalRandom.current().nextInt(1000));
+  }
+
   /** Sends at random times, and gives how long the answered ones took, in order. */
-  long[] search(int rate) {
+  long[] search(int rate, Supplier<String> bodies, AtomicLong failed) {
     Queue<Long> took = new ConcurrentLinkedQueue<>();
     var connections = new Semaphore(CONNECTIONS);
     long due = System.nanoTime();
-    for (long end = due + SECONDS * 1_000_000_000L; System.nanoTime() < end; ) {
+    for (long end = due + SECONDS * 1_000_000_000L; rate > 0 && System.nanoTime() < end; ) {
       due += (long) (ThreadLocalRandom.current().nextExponential() * 1e9 / rate);
       LockSupport.parkNanos(due - System.nanoTime());
-      var request = Request.post("/v1/search", market.search(searches++).body());
+      var request = Request.post("/v1/search", bodies.get());
       connections.acquireUninterruptibly();
       long start = System.nanoTime();
       http.send(row.get(ThreadLocalRandom.current().nextInt(row.size())), request)

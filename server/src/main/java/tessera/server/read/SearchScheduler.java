@@ -41,6 +41,9 @@ final class SearchScheduler implements AutoCloseable {
   /** With so many long searches for each of their threads, there is a flood of them. */
   private static final int FLOOD_PER_THREAD = 3;
 
+  /** A brief try gets one part in so many of the least slice. */
+  private static final int BRIEF_PART = 4;
+
   private final long leastSliceNanos;
   private final int floodCount;
   private final HeavyWorkLimiter share;
@@ -107,30 +110,29 @@ final class SearchScheduler implements AutoCloseable {
     }
   }
 
+  /**
+   * In a flood of far counts, those are tried only briefly, and fill no pool that shoppers need.
+   */
   private void tryOnLoop(PinnedRead read, ReadWork work, long startNanos) {
-    if (work.mayBeCostly() && longCount() >= floodCount) {
-      tryBriefly(read, work, startNanos);
-      return;
-    }
     TimeSlice slice = Workspace.ofThisThread().slice();
+    boolean isInFlood =
+        work.mayBeCostly() && (slice.isFlooded(startNanos) || longCount() >= floodCount);
+    int slices = Math.ceilDiv(work.count(), SEARCHES_PER_SLICE);
+    long briefNanos = slices * leastSliceNanos / BRIEF_PART;
     long sliceNanos =
-        slice.nanos(leastSliceNanos * work.leastSlices())
-            * Math.ceilDiv(work.count(), SEARCHES_PER_SLICE);
+        isInFlood ? briefNanos : slices * slice.nanos(leastSliceNanos * work.leastSlices());
     boolean answered =
-        answerWhile(read, work, /* leavesGaps= */ true, now -> now - startNanos <= sliceNanos);
-    long heldNanos = Math.min(sliceNanos, System.nanoTime() - startNanos);
+        answerWhile(read, work, /* leavesGaps= */ true, new SliceTimer(startNanos, sliceNanos));
+    long endNanos = System.nanoTime();
+    long heldNanos = Math.min(sliceNanos, endNanos - startNanos);
     slice.record(heldNanos / Math.max(1, work.count()));
+    slice.recordKind(work.mayBeCostly(), heldNanos - briefNanos, endNanos);
     share.recordShopper(heldNanos);
     if (!answered) {
-      new LongSearch(overrun, read, work, startNanos, LIGHT_NANOS).submit(0);
-    }
-  }
-
-  /** In a flood, most such tries are wasted. Those that fail must not fill the shoppers' pool. */
-  private void tryBriefly(PinnedRead read, ReadWork work, long startNanos) {
-    long endNanos = startNanos + leastSliceNanos / 2;
-    if (!answerWhile(read, work, /* leavesGaps= */ true, now -> now - endNanos < 0)) {
-      new LongSearch(heavy, read, work, startNanos, 0).submit(0);
+      (isInFlood
+              ? new LongSearch(heavy, read, work, startNanos, 0)
+              : new LongSearch(overrun, read, work, startNanos, LIGHT_NANOS))
+          .submit(0);
     }
   }
 
