@@ -1,5 +1,6 @@
 package tessera.cluster.primary;
 
+import java.util.ArrayList;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
@@ -23,7 +24,7 @@ import tessera.cluster.group.Member;
  * and the choice of standbys follow from that, and nothing that is needed for safety.
  *
  * <p>A busy node answers late too. So only the quickest of many answers from several nodes counts,
- * and only by how much it exceeds the nearest zone's, which has the primary's own delays in it.
+ * and only by how much it exceeds the nearest zone's, which has the primary's own delays in it. Distance delays all answers alike, and load does not, so a zone becomes far only by more than its answers scatter.
  */
 final class FarZoneDetector {
   private static final Logger LOG = LoggerFactory.getLogger(FarZoneDetector.class);
@@ -43,12 +44,25 @@ final class FarZoneDetector {
   private static final Duration REMEASURED = Duration.ofSeconds(3);
 
   private static final class Zone {
-    final Deque<Long> quickestNanos = new ArrayDeque<>();
+    final Deque<Long> answerNanos = new ArrayDeque<>();
     long askedAt = -REMEASURED.toNanos();
     int turn;
 
+    void add(List<Long> series) {
+      answerNanos.addAll(series);
+      while (answerNanos.size() > MOST_SERIES * QUESTIONS_PER_SERIES) {
+        answerNanos.removeFirst();
+      }
+    }
+
     boolean isMeasured() {
-      return quickestNanos.size() >= FEWEST_SERIES;
+      return answerNanos.size() >= FEWEST_SERIES * QUESTIONS_PER_SERIES;
+    }
+
+    /** By how much the median answer trails the quickest. */
+    long scatterNanos() {
+      List<Long> sorted = answerNanos.stream().sorted().toList();
+      return sorted.get(sorted.size() / 2) - sorted.getFirst();
     }
   }
 
@@ -90,7 +104,7 @@ final class FarZoneDetector {
       zone.askedAt = self.now();
       Member node =
           members.get(Math.floorMod(zone.turn++, Math.min(NODES_PER_ZONE, members.size())));
-      ask(zone, node, QUESTIONS_PER_SERIES, Long.MAX_VALUE);
+      ask(zone, node, new ArrayList<>());
     }
   }
 
@@ -98,7 +112,7 @@ final class FarZoneDetector {
     closed = true;
   }
 
-  private void ask(Zone zone, Member node, int left, long quickestNanos) {
+  private void ask(Zone zone, Member node, List<Long> series) {
     long askedNanos = self.loop().nanos();
     poller.ask(
         List.of(node),
@@ -107,15 +121,12 @@ final class FarZoneDetector {
           if (closed || !nodeReports.containsKey(node)) {
             return;
           }
-          long quickest = Math.min(quickestNanos, self.loop().nanos() - askedNanos);
-          if (left > 1) {
-            ask(zone, node, left - 1, quickest);
+          series.add(self.loop().nanos() - askedNanos);
+          if (series.size() < QUESTIONS_PER_SERIES) {
+            ask(zone, node, series);
             return;
           }
-          zone.quickestNanos.addLast(quickest);
-          if (zone.quickestNanos.size() > MOST_SERIES) {
-            zone.quickestNanos.removeFirst();
-          }
+          zone.add(series);
           judge();
         });
   }
@@ -123,7 +134,7 @@ final class FarZoneDetector {
   private void judge() {
     long nearestNanos =
         zones.values().stream()
-            .flatMap(zone -> zone.quickestNanos.stream())
+            .flatMap(zone -> zone.answerNanos.stream())
             .min(Long::compare)
             .orElse(0L);
     List<String> far =
@@ -143,6 +154,6 @@ final class FarZoneDetector {
       return wasFar;
     }
     return !name.equals(self.member().zone())
-        && Collections.min(zone.quickestNanos) - nearestNanos >= (wasFar ? NEAR_NANOS : FAR_NANOS);
+        && Collections.min(zone.answerNanos) - nearestNanos >= (wasFar ? NEAR_NANOS : FAR_NANOS + zone.scatterNanos());
   }
 }

@@ -1,5 +1,7 @@
 package tessera.sim.scenario;
 
+import tessera.cluster.env.Message;
+import java.util.Random;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +29,8 @@ import tessera.store.write.WriteOutcome.Saved;
 
 /** Where the standbys stand, and how the log travels, among near and far zones. */
 class ZonesTest extends Scenario {
+  private final Random delays = new Random(1);
+  private List<Packet> heartbeats;
   private List<String> far;
   private SimulatedNetwork.Rule distance;
 
@@ -75,6 +79,25 @@ class ZonesTest extends Scenario {
     assertThat(cluster.standbys()).noneMatch(this::isFar);
     cluster.runFor(ofSeconds(8));
     assertOneCrossing();
+  }
+
+  @Test
+  void aZoneThatIsOnlyBusyIsNeverCalledFar() {
+    startInZones(6, 3);
+    for (int second = 0; second < 120; second++) {
+      runWithTheZoneBusy(zoneOf(s1), 10, 190);
+      assertThat(announcedFarZones()).isEmpty();
+    }
+  }
+
+  @Test
+  void aFarZoneIsFoundThoughItIsBusy() {
+    startInZones(6, 3);
+    String zone = zoneOf(s1);
+    for (int second = 0; second < 25; second++) {
+      runWithTheZoneBusy(zone, 70, 60);
+    }
+    assertThat(announcedFarZones()).containsExactly(zone);
   }
 
   @Test
@@ -224,6 +247,19 @@ class ZonesTest extends Scenario {
     assertRecoversWith(W);
   }
 
+  /** For a second, what it sends is late by an amount that keeps changing. */
+  private void runWithTheZoneBusy(String zone, int leastMillis, int moreMillis) {
+    for (int step = 0; step < 10; step++) {
+      var queue = cluster.network().slow(packet -> zoneOf(cluster.machine(packet.from())).equals(zone), ofMillis(leastMillis + delays.nextInt(moreMillis)));
+      cluster.runFor(ofMillis(100));
+      queue.lift();
+    }
+  }
+
+  private List<String> announcedFarZones() {
+    return ((Message.ProbeReply) heartbeats.getLast().message()).parentStatus().farZones();
+  }
+
   private void separate() {
     distance =
         cluster
@@ -236,6 +272,7 @@ class ZonesTest extends Scenario {
     start(new Layout(nodes, zones, usual.limits(), usual.tuning(), usual.schema()));
     cluster.runFor(ofSeconds(6));
     cast();
+    heartbeats = watch(packet -> packet.from().equals(p.name()) && packet.message() instanceof Message.ProbeReply);
   }
 
   /** One zone of three is 70 ms away. It held a standby until the distance showed. */
