@@ -1,5 +1,6 @@
 package tessera.server.read;
 
+import java.util.DoubleSummaryStatistics;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -44,12 +45,8 @@ public final class Warmup implements AutoCloseable {
   private static final long GROWTH_POLL_NANOS = SECONDS.toNanos(3);
   private static final long ACT_NANOS = SECONDS.toNanos(1);
 
-  /** They leave the compilers half of the cores. The JDK's client keeps five connections. */
-  private static final int SHOPPERS =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 5);
-
-  /** The compilers have finished when they work for less than this in one act. */
-  private static final long SETTLED_MILLIS = 200;
+  /** The JDK's client keeps so many connections. */
+  private static final int MOST_SHOPPERS = 5;
 
   /** Enough to get the code for writes out of the interpreter, in case the node takes over. */
   private static final int BATCHES = 200;
@@ -156,37 +153,42 @@ public final class Warmup implements AutoCloseable {
   private void rehearse(SelfClient client, Duration longest) {
     long startNanos = System.nanoTime();
     List<Field> fields = withNewest(view -> view.schema().fields());
+    // A node that is ready already leaves half of its cores to real shoppers.
+    int cores = Runtime.getRuntime().availableProcessors() / (admitted ? 2 : 1);
     List<WarmupSearches> shoppers =
-        Stream.generate(() -> new WarmupSearches(client, fields)).limit(SHOPPERS).toList();
+        Stream.generate(() -> new WarmupSearches(client, fields)).limit(Math.clamp(cores, 1, MOST_SHOPPERS)).toList();
     long searches = 0;
-    boolean settled = false;
-    while (!settled && !closed && System.nanoTime() - startNanos < longest.toNanos()) {
+    var progress = new WarmupProgress();
+    while (!progress.hasLevelledOff() && !closed && System.nanoTime() - startNanos < longest.toNanos()) {
       long beforeMillis = compiledMillis();
-      searches +=
-          shoppers.stream()
-              .gather(Gatherers.mapConcurrent(SHOPPERS, this::act))
-              .mapToLong(count -> count)
-              .sum();
-      settled = compiledMillis() - beforeMillis < SETTLED_MILLIS;
+      var logNanos = new DoubleSummaryStatistics();
+      shoppers.stream()
+          .gather(Gatherers.mapConcurrent(shoppers.size(), this::act))
+          .forEachOrdered(logNanos::combine);
+      searches += logNanos.getCount();
+      long compiledNanos = MILLISECONDS.toNanos(compiledMillis() - beforeMillis);
+      progress.secondPassed(Math.exp(logNanos.getAverage()), (double) compiledNanos / ACT_NANOS);
     }
     long tookMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-    LOG.info("Warm after {} searches in {} ms", searches, tookMillis);
+    LOG.info("Warm after {} searches in {} ms. By the second, one took {} microseconds", searches, tookMillis, progress.micros());
   }
 
-  /** Returns how many searches it sent. */
-  private long act(WarmupSearches shopper) {
-    long searches = 0;
+  /** Sums up the logarithms of its searches' nanoseconds. */
+  private DoubleSummaryStatistics act(WarmupSearches shopper) {
+    var logNanos = new DoubleSummaryStatistics();
     try {
       for (long end = System.nanoTime() + ACT_NANOS; System.nanoTime() - end < 0 && !closed; ) {
+        long sentNanos = System.nanoTime();
         shopper.runOne();
-        if (searches++ % SEARCHES_PER_BATCH == 0) {
+        logNanos.accept(Math.log1p((double) (System.nanoTime() - sentNanos)));
+        if (logNanos.getCount() % SEARCHES_PER_BATCH == 1) {
           rehearseWrite(shopper);
         }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return searches;
+    return logNanos;
   }
 
   private void rehearseWrite(WarmupSearches shopper) {
