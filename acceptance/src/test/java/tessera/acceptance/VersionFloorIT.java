@@ -1,5 +1,8 @@
 package tessera.acceptance;
 
+import tessera.bench.cluster.Security;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -143,6 +146,23 @@ class VersionFloorIT {
           .isEqualTo("precondition_failed");
       assertThat(tessera(1, "import", earlier, "--to", copy.address()))
           .contains("below the cluster's version floor", "--no-versions", "1 row rejected");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aFloorAboveEveryVersionNeedsForce(int partitions) throws Exception {
+    try (LocalCluster cluster = LocalCluster.create(directory.resolve("own"), partitions, 1, Testbed.limits(5, 300, 0), Security.NONE);
+        NodeClient node = clientOf(cluster)) {
+      save(node, "{'delete':{'id':'a'},'version':3000}\n{'put':{'id':'b'},'version':5000}");
+      assertThat(tessera(1, "set", "--version-floor", 40_000, "--to", node.address()))
+          .contains("newest version found (5000)");
+      tessera(0, "set", "--version-floor", 5001, "--to", node.address());
+      assertThat(write(node, "{'put':{'id':'c'},'version':5001}").code()).isEmpty();
+
+      tessera(0, "set", "--version-floor", 40_000, "--force", "--to", node.address());
+      assertThat(write(node, "{'put':{'id':'d'},'version':5002}").code())
+          .isEqualTo("precondition_failed");
     }
   }
 

@@ -93,7 +93,7 @@ final class ImportCommand implements Callable<Integer> {
   /** It comes after the last row, since a row below it could then not be imported. */
   private void raiseFloor(long floor, ImportReport report, Progress progress) {
     String advice =
-        "late updates can bring deleted listings back until you run `tessera set --version-floor %d`"
+        "late updates can bring deleted listings back until you run `tessera set --version-floor %d --force`"
             .formatted(floor);
     try {
       if (target.ask(NodeClient::freshConfig).at("/limits/version_floor").asLong(0) >= floor) {

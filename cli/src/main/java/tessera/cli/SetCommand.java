@@ -42,6 +42,9 @@ final class SetCommand implements Callable<Integer> {
           "Versions are times since 1970, in s, ms, us or ns, and the floor is to follow the clock at --keep-deletes. A new cluster has none.")
   VersionFloor.@Nullable Unit versionUnit;
 
+  @Option(names = "--force", description = "Take a --version-floor above the newest version.")
+  boolean force;
+
   @Option(names = "--no-wait", description = "Return while a lower --max-lag is still pending.")
   boolean noWait;
 
@@ -59,7 +62,8 @@ final class SetCommand implements Callable<Integer> {
       print(config.path("limits"), "%-18s  %s%n");
       print(config.path("pending_limits"), "%-18s  %s, pending%n");
     } else {
-      target.ask(client -> client.setLimits(changes.toString()));
+      ObjectNode body = force ? changes.deepCopy().put("force", true) : changes;
+      target.ask(client -> client.setLimits(body.toString()));
       JsonNode maxLag = changes.remove("max_lag_ms");
       print(changes, "%s is now %s.%n");
       if (maxLag != null) {

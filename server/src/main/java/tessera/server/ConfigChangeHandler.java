@@ -46,12 +46,17 @@ final class ConfigChangeHandler {
             takeDuration(arguments, "keep_deletes_ms"),
             floor.isPresent() ? floor.getAsLong() : null,
             takeUnit(arguments));
+    boolean isForced = arguments.takeFlag("force");
     arguments.refuseRest();
     if (change.equals(new ConfigChange.SetLimits(null, null, null, null, null))) {
       throw INVALID_REQUEST.because(
           "body: needs max_lag_ms, pin_lease_ms, max_pin_age_ms, max_pinned_bytes, keep_deletes_ms, version_floor or version_unit");
     }
-    submit(exchange, change);
+    if (floor.isEmpty() || isForced) {
+      submit(exchange, change);
+    } else {
+      new ConfigHandler(service).ifFloorIsPlausible(exchange, floor.getAsLong(), change.versionUnit(), () -> submit(exchange, change));
+    }
   }
 
   void setSynonyms(Exchange exchange) {

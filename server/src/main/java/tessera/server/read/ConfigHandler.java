@@ -1,5 +1,9 @@
 package tessera.server.read;
 
+import java.util.List;
+import tessera.store.config.VersionFloor;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -23,6 +27,8 @@ import tools.jackson.databind.util.RawValue;
 
 /** Answers with a snapshot's configuration, on the event loop. */
 public final class ConfigHandler {
+  private static final Duration FLOOR_PATIENCE = Duration.ofSeconds(4);
+
   private final Service service;
 
   public ConfigHandler(Service service) {
@@ -35,7 +41,7 @@ public final class ConfigHandler {
         ReadConsistency::withChanges,
         read ->
             Census.ofAll(
-                read, census -> answer(read, json -> describe(read.config(), census, json))));
+                read, /* readsVersions= */ false, census -> answer(read, json -> describe(read.config(), census, json))));
   }
 
   public void synonyms(Exchange exchange) {
@@ -77,6 +83,25 @@ public final class ConfigHandler {
           read.release();
           change.run();
         });
+  }
+
+  /**
+   * Runs the change unless its floor would pass every version, as a mistyped one would. The primary
+   * judges a floor that has a unit by its clock instead.
+   */
+  public void ifFloorIsPlausible(Exchange exchange, long floor, VersionFloor.@Nullable Unit unit, Runnable change) {
+    var terms = new ReadConsistency(List.of(), OptionalLong.empty(), /* fresh= */ true, FLOOR_PATIENCE);
+    PinnedRead.start(service, exchange, terms.withChanges(),
+        read -> Census.ofAll(read, /* readsVersions= */ true, census -> {
+          VersionFloor old = read.config().limits().floor();
+          if (Objects.requireNonNullElse(unit, old.unit()) == VersionFloor.Unit.NONE && floor > old.value() && floor - 1 > census.newestVersion()) {
+            throw Refusal.Code.INVALID_REQUEST.because(
+                "version_floor: is above the newest version found (%s), so it may refuse new listings, and it can never be lowered. If it is meant, add force"
+                    .formatted(census.newestVersion() < 0 ? "none" : census.newestVersion()));
+          }
+          read.release();
+          change.run();
+        }));
   }
 
   private void pin(
