@@ -1,8 +1,5 @@
 package tessera.acceptance;
 
-import tessera.bench.cluster.Security;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,8 +19,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.bench.cluster.Await;
 import tessera.bench.cluster.LocalCluster;
+import tessera.bench.cluster.Security;
 import tessera.client.NodeClient;
 import tessera.client.Reply;
 
@@ -152,7 +152,9 @@ class VersionFloorIT {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void aFloorAboveEveryVersionNeedsForce(int partitions) throws Exception {
-    try (LocalCluster cluster = LocalCluster.create(directory.resolve("own"), partitions, 1, Testbed.limits(5, 300, 0), Security.NONE);
+    try (LocalCluster cluster =
+            LocalCluster.create(
+                directory.resolve("own"), partitions, 1, Testbed.limits(5, 300, 0), Security.NONE);
         NodeClient node = clientOf(cluster)) {
       save(node, "{'delete':{'id':'a'},'version':3000}\n{'put':{'id':'b'},'version':5000}");
       assertThat(tessera(1, "set", "--version-floor", 40_000, "--to", node.address()))

@@ -39,7 +39,8 @@ final class JavaCommand {
     options.add("-XX:InitialRAMPercentage=0.25");
     options.add("-XX:ParallelGCThreads=" + threads);
     options.add("-XX:CICompilerCount=" + threads);
-    options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000")); // As bin/tessera.
+    options.addAll(
+        List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000")); // As bin/tessera.
     Pattern.compile("\\s+")
         .splitAsStream(Objects.requireNonNullElse(System.getenv("TESSERA_JAVA_OPTS"), ""))
         .filter(option -> !option.isEmpty())

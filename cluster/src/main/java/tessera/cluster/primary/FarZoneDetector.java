@@ -1,12 +1,12 @@
 package tessera.cluster.primary;
 
-import java.util.ArrayList;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
@@ -24,7 +24,9 @@ import tessera.cluster.group.Member;
  * and the choice of standbys follow from that, and nothing that is needed for safety.
  *
  * <p>A busy node answers late too. So only the quickest of many answers from several nodes counts,
- * and only by how much it exceeds the nearest zone's, which has the primary's own delays in it. Distance delays all answers alike, and load does not, so a zone becomes far only by more than its answers scatter.
+ * and only by how much it exceeds the nearest zone's, which has the primary's own delays in it.
+ * Distance delays all answers alike, and load does not, so a zone becomes far only by more than its
+ * answers scatter.
  */
 final class FarZoneDetector {
   private static final Logger LOG = LoggerFactory.getLogger(FarZoneDetector.class);
@@ -154,6 +156,7 @@ final class FarZoneDetector {
       return wasFar;
     }
     return !name.equals(self.member().zone())
-        && Collections.min(zone.answerNanos) - nearestNanos >= (wasFar ? NEAR_NANOS : FAR_NANOS + zone.scatterNanos());
+        && Collections.min(zone.answerNanos) - nearestNanos
+            >= (wasFar ? NEAR_NANOS : FAR_NANOS + zone.scatterNanos());
   }
 }

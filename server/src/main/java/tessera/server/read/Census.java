@@ -1,15 +1,15 @@
 package tessera.server.read;
 
-import tessera.index.segment.SegmentAccess;
-import tessera.index.schema.Schema;
-import tessera.index.listing.FieldVersions;
-import org.apache.lucene.util.BytesRefBuilder;
-import java.util.List;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRefBuilder;
 import tessera.cluster.api.Ask;
+import tessera.index.listing.FieldVersions;
+import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.SegmentAccess;
 import tessera.server.http.Response;
 
 /**
@@ -26,7 +26,9 @@ record Census(long listings, long listingsToIndex, long versionRows, long newest
         read.index().segments().stream().mapToLong(LiveSegment::liveCount).sum(),
         read.listingsToIndex(),
         read.versions().stream().mapToLong(LiveSegment::liveCount).sum(),
- readsVersions ? SegmentAccess.of(read.versions(), rows -> newestIn(rows, read.index().schema())) : -1);
+        readsVersions
+            ? SegmentAccess.of(read.versions(), rows -> newestIn(rows, read.index().schema()))
+            : -1);
   }
 
   private static long newestIn(List<LiveSegment> segments, Schema schema) {
@@ -74,6 +76,7 @@ record Census(long listings, long listingsToIndex, long versionRows, long newest
     return new Census(
         listings + other.listings,
         listingsToIndex + other.listingsToIndex,
-        versionRows + other.versionRows, Math.max(newestVersion, other.newestVersion));
+        versionRows + other.versionRows,
+        Math.max(newestVersion, other.newestVersion));
   }
 }

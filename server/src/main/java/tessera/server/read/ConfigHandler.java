@@ -1,14 +1,13 @@
 package tessera.server.read;
 
-import java.util.List;
-import tessera.store.config.VersionFloor;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Service;
 import tessera.index.Json;
@@ -20,6 +19,7 @@ import tessera.store.config.Config;
 import tessera.store.config.Limits;
 import tessera.store.config.PendingLag;
 import tessera.store.config.SynonymRules;
+import tessera.store.config.VersionFloor;
 import tessera.store.id.Token;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -41,7 +41,9 @@ public final class ConfigHandler {
         ReadConsistency::withChanges,
         read ->
             Census.ofAll(
-                read, /* readsVersions= */ false, census -> answer(read, json -> describe(read.config(), census, json))));
+                read,
+                /* readsVersions= */ false,
+                census -> answer(read, json -> describe(read.config(), census, json))));
   }
 
   public void synonyms(Exchange exchange) {
@@ -89,19 +91,31 @@ public final class ConfigHandler {
    * Runs the change unless its floor would pass every version, as a mistyped one would. The primary
    * judges a floor that has a unit by its clock instead.
    */
-  public void ifFloorIsPlausible(Exchange exchange, long floor, VersionFloor.@Nullable Unit unit, Runnable change) {
-    var terms = new ReadConsistency(List.of(), OptionalLong.empty(), /* fresh= */ true, FLOOR_PATIENCE);
-    PinnedRead.start(service, exchange, terms.withChanges(),
-        read -> Census.ofAll(read, /* readsVersions= */ true, census -> {
-          VersionFloor old = read.config().limits().floor();
-          if (Objects.requireNonNullElse(unit, old.unit()) == VersionFloor.Unit.NONE && floor > old.value() && floor - 1 > census.newestVersion()) {
-            throw Refusal.Code.INVALID_REQUEST.because(
-                "version_floor: is above the newest version found (%s), so it may refuse new listings, and it can never be lowered. If it is meant, add force"
-                    .formatted(census.newestVersion() < 0 ? "none" : census.newestVersion()));
-          }
-          read.release();
-          change.run();
-        }));
+  public void ifFloorIsPlausible(
+      Exchange exchange, long floor, VersionFloor.@Nullable Unit unit, Runnable change) {
+    var terms =
+        new ReadConsistency(List.of(), OptionalLong.empty(), /* fresh= */ true, FLOOR_PATIENCE);
+    PinnedRead.start(
+        service,
+        exchange,
+        terms.withChanges(),
+        read ->
+            Census.ofAll(
+                read,
+                /* readsVersions= */ true,
+                census -> {
+                  VersionFloor old = read.config().limits().floor();
+                  if (Objects.requireNonNullElse(unit, old.unit()) == VersionFloor.Unit.NONE
+                      && floor > old.value()
+                      && floor - 1 > census.newestVersion()) {
+                    throw Refusal.Code.INVALID_REQUEST.because(
+                        "version_floor: is above the newest version found (%s), so it may refuse new listings, and it can never be lowered. If it is meant, add force"
+                            .formatted(
+                                census.newestVersion() < 0 ? "none" : census.newestVersion()));
+                  }
+                  read.release();
+                  change.run();
+                }));
   }
 
   private void pin(

@@ -1,6 +1,5 @@
 package tessera.server.read;
 
-import java.util.DoubleSummaryStatistics;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -10,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -156,10 +156,14 @@ public final class Warmup implements AutoCloseable {
     // A node that is ready already leaves half of its cores to real shoppers.
     int cores = Runtime.getRuntime().availableProcessors() / (admitted ? 2 : 1);
     List<WarmupSearches> shoppers =
-        Stream.generate(() -> new WarmupSearches(client, fields)).limit(Math.clamp(cores, 1, MOST_SHOPPERS)).toList();
+        Stream.generate(() -> new WarmupSearches(client, fields))
+            .limit(Math.clamp(cores, 1, MOST_SHOPPERS))
+            .toList();
     long searches = 0;
     var progress = new WarmupProgress();
-    while (!progress.hasLevelledOff() && !closed && System.nanoTime() - startNanos < longest.toNanos()) {
+    while (!progress.hasLevelledOff()
+        && !closed
+        && System.nanoTime() - startNanos < longest.toNanos()) {
       long beforeMillis = compiledMillis();
       var logNanos = new DoubleSummaryStatistics();
       shoppers.stream()
@@ -170,7 +174,11 @@ public final class Warmup implements AutoCloseable {
       progress.secondPassed(Math.exp(logNanos.getAverage()), (double) compiledNanos / ACT_NANOS);
     }
     long tookMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-    LOG.info("Warm after {} searches in {} ms. By the second, one took {} microseconds", searches, tookMillis, progress.micros());
+    LOG.info(
+        "Warm after {} searches in {} ms. By the second, one took {} microseconds",
+        searches,
+        tookMillis,
+        progress.micros());
   }
 
   /** Sums up the logarithms of its searches' nanoseconds. */

@@ -10,7 +10,9 @@ final class WarmupProgress {
 
   private static final double LEAST_GAIN = 0.1;
 
-  /** It also stands still while methods queue for the compilers, which are then busier than this. */
+  /**
+   * It also stands still while methods queue for the compilers, which are then busier than this.
+   */
   private static final double BUSY_COMPILER_CORES = 0.75;
 
   private final List<Double> searchNanos = new ArrayList<>();

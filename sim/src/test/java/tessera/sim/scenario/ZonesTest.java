@@ -1,7 +1,5 @@
 package tessera.sim.scenario;
 
-import tessera.cluster.env.Message;
-import java.util.Random;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,7 @@ import static tessera.sim.cluster.Cluster.carrying;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -17,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.ClusterStatus.Tolerance;
 import tessera.cluster.api.Service;
+import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Follow;
 import tessera.cluster.env.Network;
@@ -250,7 +250,12 @@ class ZonesTest extends Scenario {
   /** For a second, what it sends is late by an amount that keeps changing. */
   private void runWithTheZoneBusy(String zone, int leastMillis, int moreMillis) {
     for (int step = 0; step < 10; step++) {
-      var queue = cluster.network().slow(packet -> zoneOf(cluster.machine(packet.from())).equals(zone), ofMillis(leastMillis + delays.nextInt(moreMillis)));
+      var queue =
+          cluster
+              .network()
+              .slow(
+                  packet -> zoneOf(cluster.machine(packet.from())).equals(zone),
+                  ofMillis(leastMillis + delays.nextInt(moreMillis)));
       cluster.runFor(ofMillis(100));
       queue.lift();
     }
@@ -272,7 +277,10 @@ class ZonesTest extends Scenario {
     start(new Layout(nodes, zones, usual.limits(), usual.tuning(), usual.schema()));
     cluster.runFor(ofSeconds(6));
     cast();
-    heartbeats = watch(packet -> packet.from().equals(p.name()) && packet.message() instanceof Message.ProbeReply);
+    heartbeats =
+        watch(
+            packet ->
+                packet.from().equals(p.name()) && packet.message() instanceof Message.ProbeReply);
   }
 
   /** One zone of three is 70 ms away. It held a standby until the distance showed. */
