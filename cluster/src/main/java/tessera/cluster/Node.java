@@ -143,7 +143,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     LatestTokenQueries latest = new LatestTokenQueries(self, this::askLatest);
     NodePoller poller = new NodePoller(self, this::nodeReport);
     var congestion = new LinkCongestion(self);
-    readiness = new Readiness(self, freshness, poller, congestion, TICK);
+    readiness = new Readiness(self, freshness, commonSeq, poller, congestion, TICK);
     RoleTransitions transitions = new Transitions();
     var coordination = new CoordinatorClient(self, environment.coordinator(), poller);
     context =

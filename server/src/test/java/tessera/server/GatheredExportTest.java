@@ -29,6 +29,7 @@ class GatheredExportTest extends ServerFixture {
   private static final String DONE = "\"done\":true,\"count\":300";
 
   private final AtomicInteger waves = new AtomicInteger();
+  private final AtomicInteger asksOfSecond = new AtomicInteger();
   private volatile IntFunction<Optional<Code>> refusalOfWave = _ -> Optional.empty();
 
   @BeforeEach
@@ -42,11 +43,13 @@ class GatheredExportTest extends ServerFixture {
   void passingRefusalsChangeNoLine() throws IOException {
     List<String> undisturbed = export();
     assertThat(undisturbed.getLast()).contains(DONE);
+    int needed = asksOfSecond.getAndSet(0);
     for (Code code : List.of(Code.OVERLOADED, Code.LAGGING)) {
       refusalOfWave = wave -> Optional.of(code).filter(_ -> wave % 3 != 0);
       List<String> lines = export();
       assertThat(lines.getLast()).contains(DONE);
       assertThat(lines).isEqualTo(undisturbed);
+      assertThat(asksOfSecond.getAndSet(0)).as("asks of the sound partition").isEqualTo(needed);
     }
   }
 
@@ -94,7 +97,7 @@ class GatheredExportTest extends ServerFixture {
     }
   }
 
-  /** This node is the first, and the second is empty. */
+  /** This node is the first, whose waves are counted and refused, and the second is empty. */
   private final class TwoPartitions implements Partitions {
     private final CompletableFuture<Ask.Answerer> own = new CompletableFuture<>();
 
@@ -106,13 +109,15 @@ class GatheredExportTest extends ServerFixture {
     @Override
     public CompletableFuture<byte[][]> ask(
         Ask.Kind kind, Token snapshot, boolean isNamedByClient, byte[][] bodies) {
-      Optional<Code> refusal = refusalOfWave.apply(waves.incrementAndGet());
+      asksOfSecond.addAndGet(bodies[1] == null ? 0 : 1);
+      Optional<Code> refusal =
+          bodies[0] == null ? Optional.empty() : refusalOfWave.apply(waves.incrementAndGet());
       if (refusal.isPresent()) {
-        return failedFuture(refusal.get().because("partition 1 refuses"));
+        return failedFuture(refusal.get().because("partition 0 refuses"));
       }
       byte[] empty = BytesRef.deepCopyOf(new ExportShare().end(true)).bytes;
       return own.join()
-          .answer(new Ask(kind, 0, snapshot, bodies[0]))
+          .answer(new Ask(kind, 0, snapshot, bodies[bodies[0] == null ? 1 : 0]))
           .thenApply(reply -> new byte[][] {reply, kind == Ask.Kind.EXPORT ? empty : reply});
     }
 

@@ -17,7 +17,14 @@ public record Ask(Kind kind, int partition, Token snapshot, byte[] body) {
     /** A later round of a light search. That has waited once, so this passes the queues. */
     FOLLOW_UP,
     /** A light search that counts so far that only trying it shows its cost. */
-    FAR_COUNT;
+    FAR_COUNT,
+    /** The same, to be refused as {@code too_large} unless it proves cheap. */
+    BRIEF_COUNT;
+
+    /** Whether it may wait a moment for others, to share their packet. */
+    public boolean isBatched() {
+      return this == SEARCH || this == FAR_COUNT || this == BRIEF_COUNT;
+    }
 
     public boolean mayBeCostly() {
       return this == FAR_COUNT || isHeavy();

@@ -1,5 +1,9 @@
 package tessera.cluster.fresh;
 
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.FreshnessProof;
@@ -14,6 +18,7 @@ public final class CommonSeq implements ReadPoint {
   private final Freshness ofGroup;
   private final Freshness ofCluster;
   private volatile long seq = -1;
+  private volatile List<Integer> silent = List.of();
 
   public CommonSeq(LocalNode self, Freshness ofGroup) {
     this.self = self;
@@ -29,6 +34,23 @@ public final class CommonSeq implements ReadPoint {
   @Override
   public boolean isServing() {
     return ofGroup.isServing() && (!self.group().isPartitioned() || ofCluster.isServing());
+  }
+
+  @Override
+  public Optional<String> obstacle() {
+    List<Integer> now = silent;
+    if (now.isEmpty() || !ofGroup.isServing() || ofCluster.isServing()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        now.stream()
+            .map(String::valueOf)
+            .collect(joining(" or ", "no node of partition ", " answers")));
+  }
+
+  /** Hears which partitions have no node that serves. */
+  public void setSilent(List<Integer> partitions) {
+    silent = partitions;
   }
 
   /** See {@link Freshness#lagNanos}. */

@@ -73,6 +73,7 @@ public final class Gatherer implements Partitions {
     if (self.group().isPartitioned()) {
       watchers.update();
       row.tick();
+      common.setSilent(row.silentPartitions());
       common.update();
     }
   }
@@ -102,7 +103,7 @@ public final class Gatherer implements Partitions {
       }
     }
     var wave = new Wave(waves, bodies.length, asks, isNamedByClient);
-    if ((kind == Ask.Kind.SEARCH || kind == Ask.Kind.FAR_COUNT) && asks.size() > 1) {
+    if (kind.isBatched() && asks.size() > 1) {
       batcher.startSoon(wave, asks.size() - 1, row.load().asksPerSecond());
     } else {
       batcher.startAlone(wave);

@@ -85,6 +85,14 @@ final class Row {
     update();
   }
 
+  /** Those of which no node says that it serves. */
+  List<Integer> silentPartitions() {
+    return columns.stream()
+        .filter(column -> column.ranked.isEmpty() || !column.ranked.getFirst().isUp())
+        .map(column -> column.group.partition())
+        .toList();
+  }
+
   private void fadeLatencies() {
     long[] chosen =
         columns.stream()

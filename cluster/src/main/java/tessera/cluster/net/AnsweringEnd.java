@@ -90,7 +90,7 @@ final class AnsweringEnd extends AskConnection {
     countAsk();
     AtomicInteger unanswered = arriving;
     if (kind != Ask.Kind.SEARCH) {
-      return () -> kind == Ask.Kind.FAR_COUNT && unanswered.get() > 0 ? REPLY_PATIENCE_NANOS : 0;
+      return () -> kind.isBatched() && unanswered.get() > 0 ? REPLY_PATIENCE_NANOS : 0;
     }
     unanswered.incrementAndGet();
     return () -> unanswered.decrementAndGet() > 0 ? REPLY_PATIENCE_NANOS : 0;

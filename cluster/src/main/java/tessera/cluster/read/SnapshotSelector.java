@@ -139,7 +139,10 @@ public final class SnapshotSelector {
 
   private Refusal lagging() {
     return Code.LAGGING.because(
-        "node " + self.name() + " cannot show that it is within the lag limit");
+        "node "
+            + self.name()
+            + " cannot show that it is within the lag limit"
+            + point.obstacle().map(why -> ": " + why).orElse(""));
   }
 
   private boolean hasReached(ReadConsistency terms) {

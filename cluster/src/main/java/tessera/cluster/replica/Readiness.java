@@ -21,6 +21,7 @@ import tessera.cluster.env.Message.Health;
 import tessera.cluster.env.Message.NodeReport;
 import tessera.cluster.env.NodePoller;
 import tessera.cluster.fresh.Freshness;
+import tessera.cluster.fresh.ReadPoint;
 import tessera.cluster.group.Member;
 import tessera.cluster.replication.RelayTree;
 
@@ -55,6 +56,7 @@ public final class Readiness {
 
   private final LocalNode self;
   private final Freshness freshness;
+  private final ReadPoint reads;
   private final NodePoller poller;
   private final LinkCongestion congestion;
   private final NodeLoad load;
@@ -78,12 +80,14 @@ public final class Readiness {
   public Readiness(
       LocalNode self,
       Freshness freshness,
+      ReadPoint reads,
       NodePoller poller,
       LinkCongestion congestion,
       Duration tick) {
     this.congestion = congestion;
     this.self = self;
     this.freshness = freshness;
+    this.reads = reads;
     this.poller = poller;
     this.load = new NodeLoad(self, freshness, congestion, tick);
     this.polling = new IntervalTimer(self, BETWEEN_POLLS);
@@ -96,6 +100,10 @@ public final class Readiness {
 
   /** Why a node that serves should get no shoppers, in words that follow its name. Any thread. */
   public Optional<String> unready() {
+    Optional<String> obstacle = reads.obstacle();
+    if (obstacle.isPresent()) {
+      return obstacle.map(why -> "refuses reads, since " + why);
+    }
     if (!serverHealth.isWarm()) {
       return Optional.of("is warming, and answers reads slowly");
     }

@@ -22,6 +22,11 @@ record AskedSearch(Ask ask) implements ReadWork {
     return ask.kind().mayBeCostly();
   }
 
+  @Override
+  public boolean isWantedOnlyIfCheap() {
+    return ask.kind() == Ask.Kind.BRIEF_COUNT;
+  }
+
   /** It holds up no socket, and all the other partitions would wait while it started again. */
   @Override
   public int leastSlices() {

@@ -72,6 +72,16 @@ final class GatherAdmission {
     return turn;
   }
 
+  /** Whether a request would have to wait. */
+  synchronized boolean isFull() {
+    return out >= window;
+  }
+
+  /** Whether the row has time for work that may be wasted. */
+  boolean hasSlack() {
+    return !isFull() && pressure.getAsDouble() < SLACK;
+  }
+
   private void admit(long nowNanos) {
     if (isAdmitting) {
       return;

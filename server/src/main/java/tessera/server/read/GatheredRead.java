@@ -46,6 +46,10 @@ final class GatheredRead implements SearchContext {
   private final Shared shared;
   private final PinnedRead read;
   private final GatheredWork work;
+
+  /** Whether it goes with the shoppers in case it is cheap, before it queues with the costly. */
+  private final boolean isTrial;
+
   private final SearchMemory.Account memory;
   private final AnswerBuffer answer = new AnswerBuffer();
   private final HeapPool.Account heldReplies = HeapPool.OF_THIS_JVM.open(UNCOUNTED_REPLY_BYTES);
@@ -56,36 +60,49 @@ final class GatheredRead implements SearchContext {
   private long replyBytes;
   private long meteredNanos = System.nanoTime();
   private @Nullable HeavyWorkTurns turns;
+  private GatherAdmission.@Nullable Turn place;
 
-  private GatheredRead(Shared shared, PinnedRead read, GatheredWork work) {
+  private GatheredRead(Shared shared, PinnedRead read, GatheredWork work, boolean isTrial) {
     this.shared = shared;
     this.read = read;
     this.work = work;
+    this.isTrial = isTrial;
     this.memory = shared.memory.open();
   }
 
   /** Call it on an event loop, within {@link PinnedRead#run}. */
   static void start(Shared shared, PinnedRead read, GatheredWork work) {
-    var gathered = new GatheredRead(shared, read, work);
     shared.deadlines.watch(read);
-    read.whenReleased(gathered.memory::close);
-    read.whenReleased(gathered.heldReplies::close);
-    if (work.asksOnePartition()) {
-      gathered.proceed();
-    } else {
-      gathered.proceedInTurn();
+    boolean isTrial =
+        work.mayBeCostly()
+            && !work.isHeavy()
+            && work.count() == 1
+            && shared.costly.isFull()
+            && shared.shoppers.hasSlack();
+    new GatheredRead(shared, read, work, isTrial).proceedInTurn();
+  }
+
+  private void close() {
+    memory.close();
+    heldReplies.close();
+    if (place != null) {
+      place.close();
     }
   }
 
   private void proceedInTurn() {
-    GatherAdmission admission = work.mayBeCostly() ? shared.costly : shared.shoppers;
-    GatherAdmission.Turn turn = admission.join(Math.clamp(work.count(), 1, PARTS_AT_ONCE));
-    read.whenReleased(turn::close);
-    if (turn.begun.state() == Future.State.SUCCESS) {
+    read.whenReleased(this::close);
+    if (work.asksOnePartition()) {
+      proceed();
+      return;
+    }
+    GatherAdmission admission = work.mayBeCostly() && !isTrial ? shared.costly : shared.shoppers;
+    place = admission.join(Math.clamp(work.count(), 1, PARTS_AT_ONCE));
+    if (place.begun.state() == Future.State.SUCCESS) {
       proceed();
     } else {
       work.shrink();
-      read.resumeAfter(turn.begun, this::proceed);
+      read.resumeAfter(place.begun, this::proceed);
     }
   }
 
@@ -186,6 +203,8 @@ final class GatheredRead implements SearchContext {
   private Ask.Kind kindOr(Ask.Kind ifLight) {
     if (work.isHeavy()) {
       return Ask.Kind.HEAVY_SEARCH;
+    } else if (isTrial) {
+      return Ask.Kind.BRIEF_COUNT;
     }
     return work.mayBeCostly() ? Ask.Kind.FAR_COUNT : ifLight;
   }
@@ -207,8 +226,22 @@ final class GatheredRead implements SearchContext {
   private void answerOrWait() {
     if (waves.isEmpty()) {
       read.answer(work.finish(answer));
+    } else if (isTrial) {
+      var replies = waves.getFirst().replies;
+      var ended = replies.exceptionally(_ -> new byte[0][]);
+      var _ = ended.handle((_, _) -> replies.cancel(false));
+      read.resumeAfter(ended, this::proceedOrQueue);
     } else {
       read.resumeAfter(waves.size() == 1 ? waves.getFirst().replies : allOf(waves), this::proceed);
+    }
+  }
+
+  private void proceedOrQueue() {
+    if (hasReplies(waves.getFirst())) {
+      proceed();
+    } else {
+      close();
+      new GatheredRead(shared, read, work, /* isTrial= */ false).proceedInTurn();
     }
   }
 

@@ -18,7 +18,6 @@ import tessera.cluster.api.Ask;
 import tessera.cluster.api.Partitions;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Service;
-import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
 import tessera.index.io.MappedReads;
 import tessera.index.segment.IndexView;
@@ -196,19 +195,8 @@ final class PinnedRead {
 
   /** The same for an export, whose thread may wait, and whose client has been told its snapshot. */
   byte[][] askAndWait(Ask.Kind kind, byte[][] bodies) {
-    return ExportRetries.insist(() -> askOnce(kind, bodies), this::check);
-  }
-
-  private byte[][] askOnce(Ask.Kind kind, byte[][] bodies) {
-    var replies = plan.service().partitions().orElseThrow().ask(kind, token, true, bodies);
-    Runnable forgetClient = requester().whenAbandoned(() -> replies.cancel(false));
-    try {
-      return replies.join();
-    } catch (CancellationException | CompletionException failure) {
-      throw failure.getCause() instanceof Refusal refusal ? refusal : new ReadAborted();
-    } finally {
-      forgetClient.run();
-    }
+    Partitions partitions = plan.service().partitions().orElseThrow();
+    return ExportRetries.insist(bodies, some -> partitions.ask(kind, token, true, some), this);
   }
 
   /**

@@ -16,6 +16,10 @@ interface ReadWork {
   /** See {@link GatheredWork#mayBeCostly}. */
   boolean mayBeCostly();
 
+  default boolean isWantedOnlyIfCheap() {
+    return false;
+  }
+
   /** How many times {@link ReadLimits#loopSlice} it may always run where it began. */
   default int leastSlices() {
     return 1;

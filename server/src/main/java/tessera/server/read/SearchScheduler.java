@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import tessera.cluster.api.Load;
+import tessera.index.Refusal;
 import tessera.index.SearchContext;
 import tessera.index.memory.AllocationMeter;
 import tessera.index.search.answer.DeferredHits;
@@ -116,9 +117,10 @@ final class SearchScheduler implements AutoCloseable {
   private void tryOnLoop(PinnedRead read, ReadWork work, long startNanos) {
     TimeSlice slice = Workspace.ofThisThread().slice();
     boolean isInFlood =
-        work.mayBeCostly() && (slice.isFlooded(startNanos) || longCount() >= floodCount);
+        work.isWantedOnlyIfCheap()
+            || (work.mayBeCostly() && (slice.isFlooded(startNanos) || longCount() >= floodCount));
     int slices = Math.ceilDiv(work.count(), SEARCHES_PER_SLICE);
-    long briefNanos = slices * leastSliceNanos / BRIEF_PART;
+    long briefNanos = slices * leastSliceNanos * Math.ceilDiv(work.leastSlices(), 2) / BRIEF_PART;
     long sliceNanos =
         isInFlood ? briefNanos : slices * slice.nanos(leastSliceNanos * work.leastSlices());
     boolean answered =
@@ -128,7 +130,9 @@ final class SearchScheduler implements AutoCloseable {
     slice.record(heldNanos / Math.max(1, work.count()));
     slice.recordKind(work.mayBeCostly(), heldNanos - briefNanos, endNanos);
     share.recordShopper(heldNanos);
-    if (!answered) {
+    if (!answered && work.isWantedOnlyIfCheap()) {
+      throw Refusal.Code.TOO_LARGE.because("the search did not prove cheap");
+    } else if (!answered) {
       (isInFlood
               ? new LongSearch(heavy, read, work, startNanos, 0)
               : new LongSearch(overrun, read, work, startNanos, LIGHT_NANOS))

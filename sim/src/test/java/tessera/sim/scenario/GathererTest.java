@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.cluster.api.ReadConsistency.NEWEST;
 import static tessera.sim.cluster.Cluster.around;
 import static tessera.sim.cluster.Cluster.carrying;
@@ -83,6 +84,20 @@ class GathererTest extends Scenario {
     start();
     saveWithout(cluster.partition(2));
     assertOnlyStale(cluster.partition(2).standbys().getFirst());
+  }
+
+  @Test
+  void refusalsAndTroublesNameAPartitionThatIsDown() {
+    start();
+    cluster.partition(1).machines().forEach(Machine::kill);
+    cluster.save(idIn(0, W));
+    cluster.runFor(LIMITS.maxLag().multipliedBy(2));
+    String named = "no node of partition 1 answers";
+    assertThatThrownBy(() -> cluster.read(gatherer, NEWEST)).hasMessageEndingWith(named);
+    assertThat(gatherer.service().unready()).contains("refuses reads, since " + named);
+    recover();
+    assertThat(get(gatherer, idIn(0, W), NEWEST)).isEqualTo(FOUND);
+    assertThat(gatherer.service().unready().orElse("")).doesNotContain(named);
   }
 
   @Test
