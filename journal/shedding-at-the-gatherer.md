@@ -1,0 +1,45 @@
+# Shedding at the gatherer
+
+## The problem
+
+Each node shed asks by [the rule for one replica](shedding.md). A search needs all its asks, so if 20 nodes each refuse a tenth, seven searches in eight fail, and the asks that were answered are wasted.
+A model that was testing the cluster saw 0 of 5,355 lists of searches answered. We had taken it for a fault of long lists. Plain `market` searches collapse too.
+
+## The options
+
+| option | |
+| --- | --- |
+| Give each search a random priority, so that all partitions shed the same ones | Reasoned: nodes that differ in speed still waste the difference, and every refused search costs 38 packets. |
+| A fixed limit on each gatherer's searches | Reasoned: 20 is right for one of 20 gatherers, and a tenth of what a lone one needs. |
+| A limit that follows the searches' own latency | Reasoned: on our virtual machines a wave takes 15 to 100 ms with the cores half idle. |
+| **A limit that follows the partitions' queues** | Built. The reply to a watch already comes at least every 100 ms or so, and now carries the node's `Load`. |
+
+Partitions no longer shed, short of a bound of 8,192 asks. `GatherAdmission` keeps a window of searches. It shrinks by 15% every 50 ms while a node of the row holds over 16 asks a core, and else grows.
+Requests past the window wait in a `ReadQueue`, whose old rule tells a pause from an excess. No second ask goes to a node that is full.
+
+## What went wrong on the way
+
+`GatherAdmissionTest` is a model of gatherers before one node, whose load they hear 120 ms late.
+
+- A pause of 200 ms at 70% load shed 33 searches. The windows went on shrinking on old news while the queue drained. They now hold still while the pressure falls.
+- In one overload the p99 was 456 ms. The shedder never refused a late read in a queue of exactly its least room, by an error of one.
+- A rehearsal showed hosts stealing a quarter to a half of the busy time. We reasoned that one of 20 nodes would then nearly always have a stall's backlog. So a queue counts only once it has stood for 150 ms.
+
+## What was measured
+
+`experiments/GatherCost.java`, with 8 partitions of 200,000 listings in all, in one JVM on 4 cores of a crowded machine. Each rate ran for 8 s, in this order, once for each build, before the rule of 150 ms.
+**The JVM was cold throughout**, since the load starved its compiler. So the rows compare the two builds, and show no capacity. Answers were not checked.
+
+| offered a second | 300 | 1,000 | 1,500, the third time | 4,000 | 8,000 | 1,000 again |
+| --- | --- | --- | --- | --- | --- | --- |
+| Answered before | 9 | 0 | 4 | 55 | 76 | 239 |
+| Answered now | 34 | 52 | 328 | 597 | 598 | 993, and none failed |
+
+Warm, 4 partitions that were offered 8,000 a second answered 5,170 with a p99 of 155 ms. With the rule of 150 ms and [batches](sharing-packets.md) they answered 5,159, but at 683 ms.
+There all the threads share four cores, so probably no queue of asks stood for long, and only the largest window of 256 held.
+
+The known issue's 200 clients got 259 lists answered in 10 s, where two calm ones got 57. It is now `GatherOverloadIT`.
+
+Two partitions in three rows of real processes shed at 1,200 searches a second. At 750, one node was paused for 8 s and another killed. Once the JVMs were warm, 27 of about 34,000 searches failed:
+26 were refused by the paused node as it woke, and one got no answer at the kill. None of 1,939 checked answers was wrong. The nodes shared their cores, so **this did not test the loss of capacity**.
+A partition's other nodes must have room for its load: that is under 50% with two rows, 67% with three, and 75% with four.
