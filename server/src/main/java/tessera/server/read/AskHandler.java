@@ -61,7 +61,7 @@ public final class AskHandler implements Ask.Answerer, AutoCloseable {
 
   private void begin(PinnedRead read, Ask ask) {
     switch (ask.kind()) {
-      case SEARCH, FOLLOW_UP, FAR_COUNT, HEAVY_SEARCH -> searches.answer(read, ask);
+      case SEARCH, FOLLOW_UP, FAR_COUNT, BRIEF_COUNT, HEAVY_SEARCH -> searches.answer(read, ask);
       case EXPORT -> exports.answer(read, ask);
       case CENSUS -> read.answer(Census.of(read, ask.body().length > 0).toReply());
       case WATCH -> throw new IllegalArgumentException("the node answers a watch itself");
