@@ -183,6 +183,8 @@ test("an operator watches the cluster and moves its primary", async () => {
   assert((await ok(api.GET("/health/live"))).live);
   assert((await ok(api.GET("/health/ready"))).ready);
   assert((await ok(api.OPTIONS("/"))).ready);
+  assert((await api.OPTIONS("/v1/search")).response.ok);
+  assert((await api.OPTIONS("/v1/searches")).response.ok);
   assert.equal((await ok(api.GET("/v1/status"))).listings, 1500);
   assert((await ok(api.GET("/v1/storage"))).segments.length > 0);
   assert.match(await ok(api.GET("/metrics", { parseAs: "text" })), /tessera_listings/);

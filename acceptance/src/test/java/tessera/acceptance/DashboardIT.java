@@ -2,18 +2,15 @@ package tessera.acceptance;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static tessera.acceptance.Launcher.tessera;
 import static tessera.acceptance.Testbed.PATIENCE;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.logging.Level;
@@ -28,8 +25,6 @@ import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.logging.LogType;
 import tessera.bench.cluster.Await;
 import tessera.bench.cluster.LocalCluster;
@@ -52,27 +47,7 @@ class DashboardIT {
 
   @BeforeEach
   void openBrowser() {
-    Optional<File> chromium = onPath("chromium");
-    Optional<File> driver = onPath("chromedriver");
-    assumeTrue(
-        (chromium.isPresent() && driver.isPresent()) || System.getenv("CI") != null,
-        "it needs chromium and chromedriver");
-    var options = new ChromeOptions().setBinary(chromium.orElseThrow());
-    options.setAcceptInsecureCerts(true);
-    options.addArguments(
-        "--headless",
-        "--disable-gpu",
-        "--disable-quic",
-        "--disable-background-networking",
-        "--disable-component-update",
-        "--window-size=1280,1000");
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox");
-    }
-    browser =
-        new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(driver.orElseThrow()).build(),
-            options);
+    browser = Chromium.open();
   }
 
   @AfterEach
@@ -315,13 +290,5 @@ class DashboardIT {
             holds.test(
                 ((List<?>) browser.executeScript(script, selector))
                     .stream().map(String::valueOf).toList()));
-  }
-
-  private static Optional<File> onPath(String program) {
-    return Pattern.compile(File.pathSeparator)
-        .splitAsStream(System.getenv("PATH"))
-        .map(directory -> new File(directory, program))
-        .filter(File::canExecute)
-        .findFirst();
   }
 }

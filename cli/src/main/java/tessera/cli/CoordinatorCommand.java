@@ -49,8 +49,8 @@ final class CoordinatorCommand implements Callable<Integer> {
     var options =
         new CoordinatorServer.Options(
             id, ensemble, data, isNew, CoordinatorTls.own(insecureOption.secrets));
-    try (var server = CoordinatorServer.start(options)) {
-      server.awaitStop();
+    try {
+      CoordinatorServer.runUntilFailure(options);
       throw new CommandFailure("the coordinator stopped by itself; the lines above say why");
     } catch (InterruptedException signal) {
       return 0;

@@ -24,6 +24,7 @@ import tessera.index.text.Analysis;
 import tessera.server.HttpServer;
 import tessera.server.ListenerSettings;
 import tessera.server.SecretsReloader;
+import tessera.server.read.SearchLog;
 import tessera.store.config.Formats;
 import tessera.store.env.ThreadLoop;
 import tessera.store.id.GroupId;
@@ -103,6 +104,17 @@ final class NodeCommand implements Callable<Integer> {
           "How long it goes on taking requests after SIGTERM has made it unready. Default: 1s.")
   Duration drainDelay = Duration.ofSeconds(1);
 
+  @Option(
+      names = "--transient",
+      description = "On SIGTERM it leaves the cluster's list, as by 'tessera remove'.")
+  boolean isTransient;
+
+  @Option(
+      names = "--slow-request",
+      paramLabel = "DURATION",
+      description = "Log the searches that take this long to answer. Default: 250ms.")
+  Duration slowRequest = SearchLog.USUAL_THRESHOLD;
+
   @Mixin InsecureOption insecureOption;
   @Mixin ClientTls clientTls;
 
@@ -130,9 +142,13 @@ final class NodeCommand implements Callable<Integer> {
         var server = HttpServer.start(listenerSettings(reloader), node.service(), node::io)) {
       LoggerFactory.getLogger(NodeCommand.class)
           .info("{} listens for clients on {} and for nodes on {}", name, http, peer);
+      server.setSlowThreshold(slowRequest);
       coordinators.secureOwnership(tls, insecureOption.secrets, data);
       awaitSignal();
       server.drain(drainDelay);
+      if (isTransient) {
+        node.delistOnClose();
+      }
     } catch (InterruptedException signal) { // While it was starting, or again.
     }
     LoggerFactory.getLogger(NodeCommand.class).info("{} has stopped", name);

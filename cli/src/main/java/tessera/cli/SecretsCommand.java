@@ -1,8 +1,12 @@
 package tessera.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -10,9 +14,13 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tessera.cluster.secrets.Access;
 import tessera.cluster.secrets.ApiKey;
+import tessera.cluster.secrets.KeyLimits;
 import tessera.cluster.secrets.Secrets;
 import tessera.cluster.secrets.SecretsFile;
 import tessera.cluster.secrets.SecretsFormat;
+import tessera.index.Json;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Only {@code key} prints a secret, so that the others are safe in a script's log. */
 @Command(
@@ -68,9 +76,35 @@ final class SecretsCommand {
               required = true,
               paramLabel = "ROLE",
               description = "search, export, write or admin. Each includes those before it.")
-          String role)
+          String role,
+      @Option(
+              names = "--scope",
+              paramLabel = "FILTER",
+              description = "It finds only the listings that pass this JSON filter.")
+          @Nullable String scope,
+      @Option(
+              names = "--fields",
+              split = ",",
+              paramLabel = "FIELD",
+              description = "It sees and uses only these.")
+          @Nullable List<String> fields,
+      @Option(
+              names = "--rate",
+              paramLabel = "N",
+              description = "The most requests a second, on each node.")
+          @Nullable Integer rate,
+      @Option(
+              names = "--origin",
+              paramLabel = "URL",
+              description = "Pages of this origin may use it. Repeatable.")
+          @Nullable List<String> origins)
       throws IOException {
-    ApiKey key = ApiKey.generate(name, Access.ofKey(role));
+    JsonNode filter = scope == null ? null : Json.read(scope.getBytes(UTF_8));
+    if (filter != null && !filter.isObject()) {
+      throw new CommandFailure("--scope must be a JSON object, as a search's filter is");
+    }
+    var limits = new KeyLimits((ObjectNode) filter, fields, rate, origins);
+    ApiKey key = ApiKey.generate(name, Access.ofKey(role)).limitedTo(limits);
     SecretsFile.change(file, secrets -> secrets.with(key));
     out().println("Added " + key + "." + SPREAD);
   }

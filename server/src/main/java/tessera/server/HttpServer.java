@@ -64,7 +64,7 @@ public final class HttpServer implements AutoCloseable {
             searches,
             exports,
             warmup,
-            new Metrics(io, listenerSettings.certificateExpiry()),
+            new Metrics(io, listenerSettings.certificateExpiry(), searches.log()::unmatched),
             listenerSettings.accessPolicy());
     this.asks = new AskHandler(service, searches, exports, routes);
     this.listener =
@@ -99,6 +99,11 @@ public final class HttpServer implements AutoCloseable {
     held.put("stuck nanoseconds", searches.longestStuck().toNanos());
     held.put("exports", (long) exports.count());
     return held;
+  }
+
+  /** A search that takes this long to answer, waits included, is logged. */
+  public void setSlowThreshold(Duration threshold) {
+    searches.log().setThreshold(threshold);
   }
 
   /** Where it listens. */

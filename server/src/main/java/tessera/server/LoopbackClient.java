@@ -44,6 +44,11 @@ final class LoopbackClient implements SelfClient {
 
     @Override
     public void answered(String route, String code, long elapsedNanos) {}
+
+    @Override
+    public boolean isMetered() {
+      return false;
+    }
   }
 
   private final ApiKey key = ApiKey.generate("rehearsal", Access.SEARCH);

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import tessera.cluster.api.IoTotals;
 import tessera.cluster.api.NodeStatus;
@@ -63,7 +64,13 @@ final class Metrics {
 
   private final Supplier<Optional<Instant>> certificateExpiry;
 
-  Metrics(Supplier<IoTotals> io, Supplier<Optional<Instant>> certificateExpiry) {
+  private final LongSupplier unmatchedSearches;
+
+  Metrics(
+      Supplier<IoTotals> io,
+      Supplier<Optional<Instant>> certificateExpiry,
+      LongSupplier unmatchedSearches) {
+    this.unmatchedSearches = unmatchedSearches;
     this.certificateExpiry = certificateExpiry;
     this.io = io;
   }
@@ -133,6 +140,10 @@ final class Metrics {
             "Segments that are not held whole in memory",
             storage.segments().stream().filter(segment -> !segment.loaded()).count()),
         counter("second_asks", "Asks sent again because a partition's node was slow", secondAsks),
+        counter(
+            "unmatched_searches",
+            "Searches that matched no listing",
+            unmatchedSearches.getAsLong()),
         counter("merges", "Merges installed since the process started", store.merges()),
         counter("written_bytes", "Bytes written to the node's files", moved.writtenBytes()),
         counter("peer_received_bytes", "Bytes received from other nodes", moved.receivedBytes()),

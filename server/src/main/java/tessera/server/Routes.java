@@ -30,7 +30,15 @@ import tessera.server.read.Warmup;
 
 /** The table of the API's paths and methods, and of the role that each needs. */
 final class Routes implements Application {
+  static final String PREFLIGHT = "preflight";
+
   private static final int MAX_JSON_BYTES = 1 << 20;
+  private static final Response MAY_SEND_A_KEY =
+      Response.of("text/plain", new byte[0], 0)
+          .withHeader(
+              "access-control-allow-headers",
+              "authorization, content-type, traceparent, tracestate")
+          .withHeader("access-control-max-age", "7200");
 
   private final Map<String, Map<String, Endpoint>> byPathAndMethod = new HashMap<>();
   private final Metrics metrics;
@@ -62,6 +70,9 @@ final class Routes implements Application {
     add(SEARCH, "GET", "/v1/search", "search", queued(searches::search));
     add(SEARCH, "POST", "/v1/search", "search", queued(searches::search));
     add(SEARCH, "POST", "/v1/searches", "searches", queued(searches::searches));
+    for (String path : List.of("/v1/search", "/v1/searches")) {
+      add(PUBLIC, "OPTIONS", path, PREFLIGHT, exchange -> exchange.respond(MAY_SEND_A_KEY));
+    }
     add(SEARCH, "POST", "/v1/gets", "gets", queued(searches::gets));
     add(EXPORT, "POST", "/v1/export", "export", exports::export);
     add(WRITE, "POST", "/v1/writes", "writes", MAX_BATCH_BYTES, writes::batch);

@@ -19,6 +19,17 @@ security:
 
 paths:
   /v1/search:
+    options:
+      operationId: preflightSearch
+      tags: [reads]
+      summary: A browser's CORS preflight, which passes if some key has its origin
+      security: []
+      responses:
+        "200":
+          description: Empty.
+          content:
+            text/plain:
+              schema: {type: string}
     post:
       operationId: search
       tags: [reads]
@@ -74,6 +85,17 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/searches:
+    options:
+      operationId: preflightSearches
+      tags: [reads]
+      summary: A browser's CORS preflight, which passes if some key has its origin
+      security: []
+      responses:
+        "200":
+          description: Empty.
+          content:
+            text/plain:
+              schema: {type: string}
     post:
       operationId: searches
       tags: [reads]

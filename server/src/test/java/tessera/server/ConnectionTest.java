@@ -74,8 +74,8 @@ class ConnectionTest extends ServerFixture {
   void unknownPathsAndMethodsAreProblems() throws IOException {
     assertProblem(call("POST /v1/write", PUT), 404, "not_found", "/v1/write");
     var answer = exchange("DELETE /v1/search", "");
-    assertProblem(answer.reply(), 405, "invalid_request", "GET, POST");
-    assertThat(answer.headers()).containsEntry("Allow", "GET, POST");
+    assertProblem(answer.reply(), 405, "invalid_request", "GET, OPTIONS, POST");
+    assertThat(answer.headers()).containsEntry("Allow", "GET, OPTIONS, POST");
   }
 
   @ParameterizedTest

@@ -31,6 +31,7 @@ import tessera.cluster.secrets.Access;
 import tessera.cluster.secrets.ApiKey;
 import tessera.cluster.secrets.Authority;
 import tessera.cluster.secrets.Certificates;
+import tessera.cluster.secrets.KeyLimits;
 import tessera.cluster.secrets.Secrets;
 import tessera.cluster.secrets.SecretsFile;
 import tessera.cluster.secrets.SecretsFormat;
@@ -94,6 +95,20 @@ class SecretsTest extends ServerFixture {
       } else {
         assertThat(status).as(key.name()).isNotIn(401, 403, 500);
       }
+    }
+  }
+
+  @Test
+  void aKeyOverItsRateIsRefusedAndNoOtherIs() throws IOException {
+    ApiKey slow =
+        ApiKey.generate("slow", Access.WRITE).limitedTo(new KeyLimits(null, null, 1, null));
+    SecretsFile.change(file, before -> before.with(slow));
+    try (NodeClient limited = clientWith(slow.secret());
+        NodeClient other = clientWith(secrets.key("search").secret())) {
+      await("the new key", () -> statusOfSearch(limited) == 200);
+      await("its limit", () -> statusOfSearch(limited) == 429);
+      assertThat(statusOfSearch(other)).isEqualTo(200);
+      await("its next turn", () -> statusOfSearch(limited) == 200);
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -37,6 +38,7 @@ public final class RunningNode implements AutoCloseable {
   private final PeerNetwork network;
   private final ZooKeeperCoordinator coordinator;
   private final CompletableFuture<Node> node;
+  private OptionalLong leavesCluster = OptionalLong.empty();
 
   private RunningNode(Options options, FileDisk disk) throws IOException {
     this.disk = disk;
@@ -86,12 +88,18 @@ public final class RunningNode implements AutoCloseable {
     return new IoTotals(disk.writtenBytes(), network.receivedBytes());
   }
 
+  /** Has {@link #close} remove it from the cluster's list, unless its group still needs it. */
+  public void delistOnClose() {
+    leavesCluster = OptionalLong.of(service().clusterId());
+  }
+
   /** Stops as a crash would, which the disk is always ready for, but leaves the registry. */
   @Override
   public void close() {
     // First, so that the others begin a takeover at once.
     network.close();
     boolean quiet = loop.stop();
+    leavesCluster.ifPresent(coordinator::delist);
     coordinator.close();
     // A merge that is still running has files mapped and open. They go when the process does.
     if (quiet) {

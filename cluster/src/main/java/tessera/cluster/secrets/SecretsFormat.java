@@ -14,9 +14,10 @@ import java.util.Optional;
 import org.apache.zookeeper.util.PemReader;
 
 /**
- * The text of a secrets file: a line {@code key NAME ROLE KEY} for each API key, then the
- * authority's certificate and private key in PEM. Readers of PEM skip what stands outside its
- * blocks, so ZooKeeper takes the same file as its key store and its trust store.
+ * The text of a secrets file: a line {@code key NAME ROLE KEY} for each API key, with any {@link
+ * KeyLimits} at its end, then the authority's certificate and private key in PEM. Readers of PEM
+ * skip what stands outside its blocks, so ZooKeeper takes the same file as its key store and its
+ * trust store.
  */
 public final class SecretsFormat {
   private static final String HEADING =
@@ -27,7 +28,8 @@ public final class SecretsFormat {
   public static String format(Secrets secrets) {
     var text = new StringBuilder(HEADING);
     for (ApiKey key : secrets.keys()) {
-      text.append("key %s %s %s\n".formatted(key.name(), key.role(), key.secret()));
+      text.append(
+          "key %s %s %s%s\n".formatted(key.name(), key.role(), key.secret(), key.limitsSuffix()));
     }
     Authority authority = secrets.authority();
     return text + pem(authority.certificate(), authority.key());
@@ -77,7 +79,7 @@ public final class SecretsFormat {
         inPem = line.startsWith("-----BEGIN");
       } else if (!inPem && !line.isEmpty() && !line.startsWith("#")) {
         try {
-          keys.add(keyIn(line.split("\\s+", -1)));
+          keys.add(keyIn(line.split("\\s+", 5)));
         } catch (IllegalArgumentException e) {
           throw new IllegalArgumentException("line " + (i + 1) + ": " + e.getMessage());
         }
@@ -87,9 +89,15 @@ public final class SecretsFormat {
   }
 
   private static ApiKey keyIn(String[] words) {
-    if (words.length != 4 || !words[0].equals("key")) {
+    if (words.length < 4
+        || (words.length > 4 && !words[4].startsWith("{"))
+        || !words[0].equals("key")) {
       throw new IllegalArgumentException("expected 'key NAME ROLE KEY'");
     }
-    return new ApiKey(words[1], Access.ofKey(words[2]), words[3]);
+    return new ApiKey(
+        words[1],
+        Access.ofKey(words[2]),
+        words[3],
+        words.length > 4 ? KeyLimits.parse(words[4]) : KeyLimits.NONE);
   }
 }

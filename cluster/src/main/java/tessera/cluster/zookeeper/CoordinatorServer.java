@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.ZKDatabase;
@@ -144,7 +146,7 @@ public final class CoordinatorServer implements AutoCloseable {
     } else if (!hasRun) {
       LOG.info(
           "This coordinator is empty, so it will not vote until it has copied the others' data."
-              + " A new ensemble needs --new.");
+              + " A new ensemble needs --new, or a file named new in each data directory.");
     }
   }
 
@@ -182,9 +184,59 @@ public final class CoordinatorServer implements AutoCloseable {
     }
   }
 
-  /** Returns when the server has stopped, by {@link #close} or by failing. */
-  public void awaitStop() throws InterruptedException {
-    runner.join();
+  /**
+   * Runs a member until it fails. A file named {@code new} in its directory does once what {@code
+   * isNew} does, so that its command need never change.
+   */
+  public static void runUntilFailure(Options options) throws IOException, InterruptedException {
+    CoordinatorServer first = start(options);
+    try (first) {
+      if (!first.awaitFounding(options.data.resolve("new"))) {
+        return;
+      }
+    }
+    first.runner.join();
+    // It may have copied an ensemble's data meanwhile.
+    if (first.isEmpty()) {
+      markAsNew(options.data);
+    }
+    try (var server =
+        start(
+            new Options(
+                options.id, options.ensemble, options.data, /* isNew= */ false, options.tls))) {
+      var _ = server.awaitFounding(options.data.resolve("new"));
+    }
+  }
+
+  /** Returns true once the file appears while it has no data, or false once it has stopped. */
+  private boolean awaitFounding(Path marker) throws IOException, InterruptedException {
+    while (!runner.join(Duration.ofMillis(500))) {
+      if (Files.deleteIfExists(marker)) {
+        if (isEmpty()) {
+          LOG.info("Starting again, as a member of a new ensemble");
+          return true;
+        }
+        LOG.warn("Ignoring {}, since this coordinator has data", marker);
+      }
+    }
+    return false;
+  }
+
+  /** An empty member has stored the epoch -1, with which ZooKeeper starts no new one. */
+  private static void markAsNew(Path data) throws IOException {
+    for (String name : List.of(QuorumPeer.CURRENT_EPOCH_FILENAME, QuorumPeer.ACCEPTED_EPOCH_FILENAME)) {
+      Path epoch = data.resolve("version-2").resolve(name);
+      if (Files.exists(epoch) && Files.readString(epoch).strip().equals("-1")) {
+        Files.delete(epoch);
+      }
+    }
+    Files.writeString(data.resolve("initialize"), "");
+  }
+
+  private boolean isEmpty() throws IOException {
+    try (Stream<Path> files = Files.list(config.getDataDir().toPath().resolve("version-2"))) {
+      return files.noneMatch(file -> file.getFileName().toString().matches("(snapshot|log)\\..*"));
+    }
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -70,6 +71,15 @@ final class NodeRegistry implements AutoCloseable {
   void register(Member member) {
     self = member;
     mayDisplace = true;
+  }
+
+  /** Stops renewing this node's entries, and gives it if it holds its name. */
+  Optional<Member> retire() {
+    Entry holder = self == null ? null : newestByName.get(self.name());
+    Optional<Member> retired =
+        Optional.ofNullable(holder).map(Entry::member).filter(member -> member.equals(self));
+    self = null;
+    return retired;
   }
 
   /** Lists the members, first restoring this node's entry if it has gone. */

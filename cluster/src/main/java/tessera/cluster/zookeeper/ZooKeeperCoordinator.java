@@ -11,8 +11,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -31,6 +33,7 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperCoordinator.class);
   private static final Duration SESSION = Duration.ofSeconds(15);
   private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final Duration DELISTING = Duration.ofSeconds(3);
   private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(30);
 
   /**
@@ -168,6 +171,37 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
           return name;
         },
         forgotten -> done.accept(forgotten.isPresent()));
+  }
+
+  /**
+   * Removes this node, which has stopped, from the known ones. A member of its group stays, since
+   * it may hold writes that no other node has. It blocks.
+   */
+  public void delist(long clusterId) {
+    try {
+      if (!registryThread
+          .submit(() -> forgetSelf(clusterId))
+          .get(DELISTING.toMillis(), MILLISECONDS)) {
+        LOG.warn("This node stays listed, since its group may still need it");
+      }
+    } catch (ExecutionException | TimeoutException failure) {
+      LOG.warn("This node may stay listed, since the coordinators did not answer", failure);
+    } catch (InterruptedException signal) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private boolean forgetSelf(long clusterId) throws Exception {
+    Member self = registry.retire().orElse(null);
+    if (self == null
+        || record
+            .readGroup(clusterId, self.group())
+            .filter(found -> !found.record().roster().lists(self.name()))
+            .isEmpty()) {
+      return false;
+    }
+    registry.known().forget(self.name());
+    return true;
   }
 
   @Override

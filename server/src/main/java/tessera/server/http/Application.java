@@ -7,4 +7,9 @@ public interface Application {
 
   /** Hears of every exchange as it ends. The code is {@code ok} or a problem's. */
   void answered(String route, String code, long elapsedNanos);
+
+  /** False for the node's own rehearsals. */
+  default boolean isMetered() {
+    return true;
+  }
 }

@@ -17,7 +17,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Caller;
+import tessera.cluster.secrets.ApiKey;
 
 /** One request, and the means to answer it once. Tasks run on its event loop. */
 public final class Exchange implements Requester {
@@ -37,6 +39,16 @@ public final class Exchange implements Requester {
   private final long startNanos = System.nanoTime();
   private volatile boolean tellsTime;
   private boolean isAnswered;
+  private volatile @Nullable ApiKey key;
+  private volatile @Nullable String allowedOrigin;
+  private volatile @Nullable Observer observer;
+  private @Nullable Response declined;
+
+  /** Hears how an exchange that counts in the metrics has ended, on its event loop. */
+  public interface Observer {
+    /** The code is {@code ok} or a problem's. */
+    void answered(String code, long elapsedNanos);
+  }
 
   Exchange(
       Connection connection,
@@ -78,6 +90,29 @@ public final class Exchange implements Requester {
   /** Has its answer give the time, from which a client can reckon deadlines. */
   public void tellTime() {
     tellsTime = true;
+  }
+
+  /** Null if it needed none. */
+  public @Nullable ApiKey key() {
+    return key;
+  }
+
+  public void admitWith(ApiKey shown) {
+    key = shown;
+  }
+
+  /** Lets the pages of an origin read the answer. It must be the server's own text. */
+  public void allowOrigin(String origin) {
+    allowedOrigin = origin;
+  }
+
+  /** Has it refused once its body is read, which unlike a guard's refusal keeps the connection. */
+  public void decline(Response refusal) {
+    declined = refusal;
+  }
+
+  public void observe(Observer ending) {
+    observer = ending;
   }
 
   public ProxyHeaders marks() {
@@ -150,7 +185,12 @@ public final class Exchange implements Requester {
     String code = response.code();
     boolean withBody = !head.method().equals(HttpMethod.HEAD);
     Response sent = tellsTime ? connection.clock().addReadingTo(response) : response;
-    ByteBuf encoded = sent.encode(connection.allocator(), persistence, withBody);
+    String origin = allowedOrigin;
+    if (origin != null) {
+      sent = sent.withHeader("access-control-allow-origin", origin).withHeader("vary", "origin");
+    }
+    ByteBuf encoded =
+        sent.encode(connection.allocator(), persistence, withBody, System.nanoTime() - startNanos);
     if (connection.loop().inEventLoop()) {
       connection.respond(this, code, encoded, persistence);
     } else if (!onLoop(() -> connection.respond(this, code, encoded, persistence))) {
@@ -249,7 +289,11 @@ public final class Exchange implements Requester {
 
   void handle() {
     body.complete();
-    handleWith(endpoint.handler());
+    if (declined != null) {
+      respond(declined);
+    } else {
+      handleWith(endpoint.handler());
+    }
   }
 
   private void handleWith(Consumer<Exchange> handler) {
@@ -273,6 +317,12 @@ public final class Exchange implements Requester {
   void end(Application application, String code) {
     isAnswered = true;
     releaseBody();
-    application.answered(endpoint.route(), code, System.nanoTime() - startNanos);
+    long elapsedNanos = System.nanoTime() - startNanos;
+    application.answered(endpoint.route(), code, elapsedNanos);
+    Observer ending = observer;
+    if (ending != null && application.isMetered()) {
+      ending.answered(code, elapsedNanos);
+    }
+    observer = null;
   }
 }

@@ -51,7 +51,11 @@ public final class Https implements Encryption {
         var _ =
             context
                 .writeAndFlush(
-                    USE_TLS.encode(context.alloc(), ResponseHead.Persistence.CLOSE, true))
+                    USE_TLS.encode(
+                        context.alloc(),
+                        ResponseHead.Persistence.CLOSE,
+                        true,
+                        /* elapsedNanos= */ 0))
                 .addListener(ChannelFutureListener.CLOSE);
       }
     }

@@ -11,7 +11,7 @@ import tools.jackson.databind.JsonNode;
  * Exchange#respond} copies, so it may be a buffer that the thread reuses.
  */
 public final class Response {
-  static final String OK = "ok";
+  public static final String OK = "ok";
 
   private static final ResponseHead JSON = ResponseHead.of(200, "application/json");
 
@@ -55,9 +55,12 @@ public final class Response {
 
   /** In one buffer, which one system call can send. */
   ByteBuf encode(
-      ByteBufAllocator allocator, ResponseHead.Persistence persistence, boolean withBody) {
+      ByteBufAllocator allocator,
+      ResponseHead.Persistence persistence,
+      boolean withBody,
+      long elapsedNanos) {
     int bodyBytes = withBody ? length : 0;
     ByteBuf out = allocator.ioBuffer(head.maxBytes() + bodyBytes);
-    return head.writeWhole(length, persistence, out).writeBytes(bytes, 0, bodyBytes);
+    return head.writeWhole(length, elapsedNanos, persistence, out).writeBytes(bytes, 0, bodyBytes);
   }
 }

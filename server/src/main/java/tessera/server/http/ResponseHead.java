@@ -28,7 +28,8 @@ final class ResponseHead {
 
   private static final byte[] CONTENT_LENGTH = bytesOf("\r\ncontent-length: ");
   private static final byte[] CHUNKED = bytesOf("\r\ntransfer-encoding: chunked");
-  private static final int MAX_FRAMING_BYTES = 64;
+  private static final byte[] SERVER_TIMING = bytesOf("\r\nserver-timing: total;dur=");
+  private static final int MAX_FRAMING_BYTES = 112;
 
   private final int status;
   private final Map<String, String> headers;
@@ -62,8 +63,13 @@ final class ResponseHead {
     return encoded.length + MAX_FRAMING_BYTES;
   }
 
-  ByteBuf writeWhole(int length, Persistence persistence, ByteBuf out) {
+  ByteBuf writeWhole(int length, long elapsedNanos, Persistence persistence, ByteBuf out) {
+    long tenthsOfMillis = elapsedNanos / 100_000;
     return out.writeBytes(encoded)
+        .writeBytes(SERVER_TIMING)
+        .writeBytes(bytesOf(Long.toString(tenthsOfMillis / 10)))
+        .writeByte('.')
+        .writeByte('0' + (int) (tenthsOfMillis % 10))
         .writeBytes(CONTENT_LENGTH)
         .writeBytes(bytesOf(Integer.toString(length)))
         .writeBytes(persistence.ending);

@@ -2,6 +2,7 @@ package tessera.server.read;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,9 @@ import tessera.store.id.Token;
 final class AnswerBuffer {
   /** A buffer that one large answer grew past this is not kept for the next. */
   private static final int KEPT_BYTES = 1 << 20;
+
+  private static final byte[] NO_HITS = "\"hits\":[]".getBytes(ISO_8859_1);
+  private static final String NO_MATCHES = ",\"total\":{\"value\":0,\"exact\":true}";
 
   private BytesRefBuilder json = new Buffer();
   private @Nullable IntConsumer beforeLarge;
@@ -78,6 +82,14 @@ final class AnswerBuffer {
       lastOpening = members.getBytes(ISO_8859_1);
     }
     return append(lastOpening);
+  }
+
+  /** Whether the last page, which starts here, has a total of 0. Its hits may only be deferred. */
+  boolean matchedNothing(int start) {
+    int end = start + NO_HITS.length;
+    return end <= length()
+        && Arrays.equals(json.bytes(), start, end, NO_HITS, 0, NO_HITS.length)
+        && new String(json.bytes(), end, length() - end, ISO_8859_1).contains(NO_MATCHES);
   }
 
   /** Valid until this is cleared. */

@@ -19,6 +19,7 @@ import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.ListingReader;
 import tessera.server.http.Response;
+import tessera.store.part.Part;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -132,6 +133,9 @@ final class Pages implements ReadWork, GatheredWork {
   private final boolean mayBeCostly;
   private int validCount;
 
+  /** A bit for each search that matched nothing, since one may be run more than once. */
+  private long unmatched;
+
   private Pages(List<Source> sources, boolean asList) {
     this.sources = sources;
     this.asList = asList;
@@ -218,7 +222,9 @@ final class Pages implements ReadWork, GatheredWork {
     open(read, answer, memory, context);
     for (int i = 0; i < count(); i++) {
       answer.append(textBefore(i));
+      int start = answer.length();
       page(i, context).write(read, workspace, context);
+      noteMatches(i, answer, start);
     }
     return close(answer);
   }
@@ -246,7 +252,21 @@ final class Pages implements ReadWork, GatheredWork {
   public Part part(int index, PinnedRead read, SearchContext context) {
     Part members = page(index, context).gather(sources.get(index).members(), read);
     return new Part(
-        members.gather(), answer -> members.write().accept(answer.append(textBefore(index))));
+        members.gather(),
+        answer -> {
+          int start = answer.append(textBefore(index)).length();
+          members.write().accept(answer);
+          noteMatches(index, answer, start);
+        });
+  }
+
+  /** How many of its searches matched nothing. Call it once they are answered. */
+  int unmatched() {
+    return Long.bitCount(unmatched);
+  }
+
+  private void noteMatches(int index, AnswerBuffer answer, int start) {
+    unmatched |= answer.matchedNothing(start) ? 1L << index : 0;
   }
 
   @Override

@@ -20,6 +20,7 @@ public final class SearchHandler implements AutoCloseable {
   private final ReadDeadlines deadlines;
   private final DiskReadPool disk;
   private final SearchScheduler scheduler;
+  private final SearchLog log = new SearchLog();
 
   public SearchHandler(
       Service service, ReadLimits limits, HeavyWorkLimiter share, SearchMemory memory) {
@@ -46,6 +47,10 @@ public final class SearchHandler implements AutoCloseable {
     return scheduler.longCount();
   }
 
+  public SearchLog log() {
+    return log;
+  }
+
   /** Those share its threads for the disk. */
   public GetHandler newGets() {
     return new GetHandler(service, disk, scheduler);
@@ -55,7 +60,11 @@ public final class SearchHandler implements AutoCloseable {
     Arguments arguments = Arguments.of(exchange);
     Search search = Search.take(arguments);
     ReadConsistency terms = ConsistencyParser.take(arguments, search.cursor(), search.newest());
-    PinnedRead.start(service, exchange, terms, read -> schedule(read, Pages.one(search, read)));
+    PinnedRead.start(
+        service,
+        exchange,
+        terms,
+        read -> schedule(exchange, read, Pages.one(restricted(search, exchange, read), read)));
   }
 
   public void searches(Exchange exchange) {
@@ -77,17 +86,34 @@ public final class SearchHandler implements AutoCloseable {
       }
     }
     PinnedRead.start(
-        service, exchange, shared.agreed(), read -> schedule(read, Pages.all(searches, read)));
+        service,
+        exchange,
+        shared.agreed(),
+        read ->
+            schedule(
+                exchange,
+                read,
+                Pages.all(
+                    searches.stream().map(each -> restricted(each, exchange, read)).toList(),
+                    read)));
   }
 
   public void gets(Exchange exchange) {
     Arguments arguments = Arguments.of(exchange);
     ReadConsistency terms = ConsistencyParser.take(arguments, null, /* newest= */ false);
     PinnedRead.start(
-        service, exchange, terms, read -> schedule(read, Pages.gets(arguments.rest(), read)));
+        service,
+        exchange,
+        terms,
+        read -> schedule(exchange, read, Pages.gets(arguments.rest(), read)));
   }
 
-  private void schedule(PinnedRead read, Pages pages) {
+  private static Search restricted(Search search, Exchange exchange, PinnedRead read) {
+    return KeyRestriction.apply(exchange.key(), search, read.index().schema());
+  }
+
+  private void schedule(Exchange exchange, PinnedRead read, Pages pages) {
+    exchange.observe((code, elapsedNanos) -> log.record(exchange, pages, code, elapsedNanos));
     if (read.isPartitioned()) {
       scheduler.gather(read, pages);
     } else {

@@ -25,7 +25,7 @@ final class SlowLog {
     }
     int passedOver = takeLine();
     if (passedOver >= 0) {
-      String request = work.toString();
+
       LOG.warn(
           "Slow search, {} after running for {} ms of {} ms in snapshot {} ({} others not logged): {}",
           answered ? "answered" : "stopped",
@@ -33,14 +33,19 @@ final class SlowLog {
           NANOSECONDS.toMillis(totalNanos),
           snapshot.seq(),
           passedOver,
-          request.length() <= MAX_REQUEST_CHARS
-              ? request
-              : request.substring(0, MAX_REQUEST_CHARS) + "...");
+          excerptOf(work));
     }
   }
 
+  static String excerptOf(ReadWork work) {
+    String request = work.toString();
+    return request.length() <= MAX_REQUEST_CHARS
+        ? request
+        : request.substring(0, MAX_REQUEST_CHARS) + "...";
+  }
+
   /** How many searches have had no line since the last, or -1 if this one is to have none. */
-  private synchronized int takeLine() {
+  synchronized int takeLine() {
     long nowNanos = System.nanoTime();
     if (nowNanos - nextLineNanos < 0) {
       unlogged++;
