@@ -45,7 +45,8 @@ final class SeaweedFs implements AutoCloseable {
     List<String> command =
         new ArrayList<>(
             List.of(
-                weed.toString(), "-logtostderr",
+                weed.toString(),
+                "-logtostderr",
                 "server",
                 "-dir=.",
                 "-ip=127.0.0.1",

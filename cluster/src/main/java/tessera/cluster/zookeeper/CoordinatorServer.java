@@ -224,7 +224,8 @@ public final class CoordinatorServer implements AutoCloseable {
 
   /** An empty member has stored the epoch -1, with which ZooKeeper starts no new one. */
   private static void markAsNew(Path data) throws IOException {
-    for (String name : List.of(QuorumPeer.CURRENT_EPOCH_FILENAME, QuorumPeer.ACCEPTED_EPOCH_FILENAME)) {
+    for (String name :
+        List.of(QuorumPeer.CURRENT_EPOCH_FILENAME, QuorumPeer.ACCEPTED_EPOCH_FILENAME)) {
       Path epoch = data.resolve("version-2").resolve(name);
       if (Files.exists(epoch) && Files.readString(epoch).strip().equals("-1")) {
         Files.delete(epoch);
