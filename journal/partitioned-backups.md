@@ -28,4 +28,4 @@ The first `restore` gives each partition a roster that names a node which does n
 
 ## Forced recovery is still refused
 
-A real loss in any group must take all groups back to the newest round that all can reach, as a new cluster. That could be a restore from the nodes' own snapshots, but it needs the old cluster fenced in every group, and the simulator's proof. It was not built.
+A real loss in any group must take all groups back to the newest round that all can reach, as a new cluster. That could be a restore from the nodes' own snapshots, but it needs the old cluster fenced in every group, and the simulator's proof. It was not built. [Recovery with no such loss](recovering-partitions.md) was, later.

@@ -1,6 +1,6 @@
 """One of two partitions cannot go on. The argument names the case:
 
-lost-record  The coordinators' data and one standby's disk are lost. Two nodes still have each write, but the cluster waits for ever.
+lost-writes  The partition loses every copy of its last write. The cluster cannot go on from the one before.
 unnamed      The partition's nodes stay down after a restart. The others' refusals and troubles do not name it.
 
 --control keeps the standby's disk, or starts the partition too.
@@ -14,7 +14,7 @@ LISTINGS = 20
 
 
 def count(node):
-    return node.ask("POST", "/v1/search", {"limit": 0})[1].get("total", {}).get("value")
+    return node.ask("POST", "/v1/search", {"limit": 0, "fresh": True})[1].get("total", {}).get("value")
 
 
 def serves_soon(node):
@@ -30,25 +30,25 @@ def start(nodes):
     rig.until(lambda: all("name" in node.status() for node in nodes), "the nodes")
 
 
-def lost_record(cluster, coordinator, partition):
+def lost_writes(cluster, partition):
     first = cluster.nodes[0]
-    cluster_id = first.status()["cluster_id"]
-    standby = next(node for node in cluster.with_role("standby") if node in partition)
-    for server in cluster.servers:
-        server.kill()
-    for server in [coordinator] if rig.CONTROL else [coordinator, standby]:
-        shutil.rmtree(server.data + "/data")
-    coordinator.start()
-    rig.tessera("init", "--coordinators", cluster.ensemble, "--partitions", "2", "--cluster-id", cluster_id)
-    start(cluster.nodes)
+    left = next(node for node in cluster.with_role("standby") if node in partition)
+    left.kill()
+    first.save([{"put": {"id": f"a{number}", "stock": 1}} for number in range(LISTINGS)])
+    for node in partition:
+        if node is not left:
+            node.kill()
+            if not rig.CONTROL:
+                shutil.rmtree(node.data + "/data")
+    start(partition)
     if serves_soon(first):
         return False, "the cluster went on by itself"
-    status, answer = first.ask("POST", "/v1/cluster/recover", {
+    status, answer = left.ask("POST", "/v1/cluster/recover", {
         "accept_data_loss": True, "new_cluster": True, "nodes": [node.name for node in cluster.nodes]}, 90)
     return status != 200 or not serves_soon(first), f"the cluster waits, and recover gets {status} {answer.get('detail', '')}"
 
 
-def unnamed(cluster, _, partition):
+def unnamed(cluster, partition):
     first = cluster.nodes[0]
     for node in cluster.nodes:
         node.kill()
@@ -66,7 +66,7 @@ def test(cluster):
         node.command += ["--partition", ("primary", "0", "1")[number // 3]]
     cluster.start("--partitions", "2")
     nodes[0].save([{"put": {"id": f"a{number}"}} for number in range(LISTINGS)])
-    return {"lost-record": lost_record, "unnamed": unnamed}[sys.argv[1]](cluster, cluster.servers[-1], nodes[6:])
+    return {"lost-writes": lost_writes, "unnamed": unnamed}[sys.argv[1]](cluster, nodes[6:])
 
 
 rig.run(test)

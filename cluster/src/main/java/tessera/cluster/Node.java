@@ -76,6 +76,7 @@ import tessera.cluster.replication.Children;
 import tessera.cluster.replication.FileService;
 import tessera.cluster.replication.RecordAssembler;
 import tessera.cluster.role.ElectionReason;
+import tessera.cluster.role.GroupAgreement;
 import tessera.cluster.role.Inactive;
 import tessera.cluster.role.LogFallback;
 import tessera.cluster.role.NodeContext;
@@ -160,7 +161,8 @@ public final class Node implements Network.Listener, AutoCloseable {
             new Children(
                 self, freshness, commonSeq, this::roleState, readiness::condition, this::onDamage),
             new RecordAssembler(self),
-            new BlobFetcher(self, store.blobs(), this::roleState));
+            new BlobFetcher(self, store.blobs(), this::roleState),
+            new GroupAgreement(self, freshness, this::roleState));
     files = new FileService(self);
     reads = new SnapshotSelector(self, commonSeq, latest);
     gatherer = new Gatherer(context, environment.asks(), reads, readiness::takesAsks);
@@ -275,6 +277,8 @@ public final class Node implements Network.Listener, AutoCloseable {
           Message.AskRemoval _,
           Message.GroupAnswer _ ->
           admin.onMessage(from, envelope.message());
+      case Message.AskAgreement ask -> context.agreement().onAsk(from, ask);
+      case Message.Agreement answer -> context.agreement().onAnswer(from, answer);
       case AskStatus askStatus -> statusCollector.onAskStatus(from, askStatus);
       case StatusReply statusReply -> statusCollector.onStatusReply(from, statusReply);
       case AskLatest ask -> context.latest().find(found -> self.send(from, found.inAnswerTo(ask)));
@@ -351,7 +355,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     }
     return sender.equals(self.group())
         ? context.coordination().believes(envelope.epoch())
-        : envelope.message().crossesGroups();
+        : envelope.message().crossesGroups() && context.agreement().heeds(envelope);
   }
 
   /** These messages mean something only between two nodes of one epoch. */

@@ -39,6 +39,7 @@ import tessera.store.log.Log;
 import tessera.store.log.LogRecord;
 import tessera.store.log.LogRecovery;
 import tessera.store.log.RecordReader;
+import tessera.store.log.SeqJump;
 import tessera.store.log.ValidLogEnd;
 import tessera.store.maintenance.Maintenance;
 import tessera.store.manifest.LogTail;
@@ -402,7 +403,7 @@ public final class Store implements AutoCloseable {
    * none. Until the writer is closed, nothing else may append or truncate.
    *
    * @param forced whether committed writes may have been given up, so that seq must jump. The epoch
-   *     must then be one that {@link tessera.store.log.SeqJump} chose.
+   *     must then be one that {@link SeqJump} chose.
    * @param onAppend runs after the writer has appended any further records
    */
   public StoreWriter lead(Config initial, boolean forced, Runnable onAppend) {
@@ -417,11 +418,13 @@ public final class Store implements AutoCloseable {
   public StoreWriter lead(
       Config initial, List<Long> ancestors, boolean forced, Builders builders, Runnable onAppend) {
     requireNoWriter();
+    SeqJump ifForced = groupId().isPartitioned() ? SeqJump.BY_ROUND : SeqJump.BY_EPOCH;
+    SeqJump jump = forced ? ifForced : SeqJump.NONE;
     LogTail tail =
         reportingDamage(
             () ->
                 LogTail.open(
-                    context, manifestLog(), promised(), initial, ancestors, forced, onAppend));
+                    context, manifestLog(), promised(), initial, ancestors, jump, onAppend));
     writer =
         groupId().ordersWrites()
             ? new EpochWriter(context, tail, kept, blobs, clusterId(), builders)
@@ -440,8 +443,7 @@ public final class Store implements AutoCloseable {
     parent.ifPresent(identity::noteAncestor);
     List<Long> ancestors = parent.stream().boxed().toList();
     LogTail tail =
-        LogTail.open(
-            context, manifestLog(), promised(), config, ancestors, /* forced= */ false, () -> {});
+        LogTail.open(context, manifestLog(), promised(), config, ancestors, SeqJump.NONE, () -> {});
     if (parent.isEmpty()) {
       tail.append(new Edit.Ancestors(List.of()), List.of());
     }

@@ -283,17 +283,15 @@ public final class AdminRequests {
 
   public void forceRecovery(
       Set<String> mayGiveUp, Caller caller, CompletableFuture<String> result) {
-    if (self.group().isPartitioned()) {
-      result.completeExceptionally(GroupId.needsOnePartition("recover"));
-      return;
-    }
     new ForcedRecovery(context, survey, roleState, mayGiveUp, caller, result).start();
   }
 
   public void foundCluster(
       Set<String> nodes, Set<String> mayGiveUp, Caller caller, CompletableFuture<String> result) {
     if (self.group().isPartitioned()) {
-      result.completeExceptionally(GroupId.needsOnePartition("recover"));
+      result.completeExceptionally(
+          Code.INVALID_REQUEST.because(
+              "new_cluster: with partitions, leave this out, and recover each group that waits through one of its nodes"));
       return;
     }
     Runnable salvage = () -> forceRecovery(mayGiveUp, caller, result);

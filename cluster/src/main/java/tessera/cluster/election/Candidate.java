@@ -90,6 +90,10 @@ public final class Candidate implements RoleState {
     this.present = electionReason.present();
     this.repeat = new IntervalTimer(self, Duration.ofMillis(100));
     Roster roster = record.record().roster();
+    if (forced && roster.isLost() && self.group().isPartitioned()) {
+      // Nobody knows how far the epochs went, so they leap by a random amount.
+      roster = self.roster().inEpoch(self.epoch().ofNewCluster(self.newClusterId()));
+    }
     this.recorded = roster.epoch();
     this.claim = forced ? roster.forcedBy(self.member()) : roster.claimedBy(self.member());
     this.movedAt = self.now();

@@ -44,7 +44,7 @@ public final class CoordinatorClient {
   private static final Duration BEFORE_ASKING = Duration.ofSeconds(1);
 
   /** Stands where the names of nodes would, when no node's return can help. */
-  private static final String OPERATOR = "tessera recover --new-cluster";
+  private static final String OPERATOR = "tessera recover";
 
   private final LocalNode self;
   private final Coordinator coordinator;
@@ -192,7 +192,12 @@ public final class CoordinatorClient {
   /** Whether a takeover can be had, under the newest known roster, if these nodes answer. */
   public ElectionQuorum weigh(Collection<Member> answered) {
     return lost
-        ? ofBeingNewest(answered).orElseGet(() -> ElectionQuorum.lacking(List.of(OPERATOR)))
+        ? ofBeingNewest(answered)
+            .orElseGet(
+                () ->
+                    ElectionQuorum.lacking(
+                        List.of(
+                            self.group().isPartitioned() ? OPERATOR : OPERATOR + " --new-cluster")))
         : new ElectionQuorum(self.roster(), answered);
   }
 

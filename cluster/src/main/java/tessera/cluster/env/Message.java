@@ -29,6 +29,7 @@ import tessera.store.round.LinesAhead;
 import tessera.store.round.PartitionReport;
 import tessera.store.round.Proposal;
 import tessera.store.round.Round;
+import tessera.store.round.RoundsEnd;
 import tessera.store.round.Vote;
 import tessera.store.write.WriteOutcome;
 
@@ -64,6 +65,7 @@ public sealed interface Message {
       case Forward _, Settle _, Reconfigure _, Relay _ -> true;
       case Wanted _, AskWanted _, Forwarded _, Bounced _, Working _ -> true;
       case Deliver _, Propose _, SendAhead _, AskProgress _, Voted _, Progress _ -> true;
+      case AskAgreement _, Agreement _ -> true;
       case AskVouch _, Vouch _, AskLatest _, Latest _ -> true;
       case HoldBackup _, HoldingBackup _, HeldBackup _ -> true;
       case AskBackup _, BackupBytes _, EndBackup _ -> true;
@@ -350,6 +352,15 @@ public sealed interface Message {
   record AskHandOver(long id, @Nullable String successor, Epoch epoch) implements Message {}
 
   record AskRemoval(long id, String name) implements Message {}
+
+  /**
+   * Whether the sender's group may go on by force from its log.
+   *
+   * @param claimed a partition takes no more rounds from the primaries before this epoch
+   */
+  record AskAgreement(long id, RoundsEnd end, Epoch claimed) implements Message {}
+
+  record Agreement(long id, boolean agrees) implements Message {}
 
   /** A survey, or the name of the node that took over or was removed, or a refusal's detail. */
   record GroupAnswer(

@@ -83,6 +83,10 @@ public record Roster(
     return new Roster(later, revision, standIn, group, forcedIn, null, leased);
   }
 
+  public Roster inEpoch(Epoch later) {
+    return new Roster(later, revision, candidate, group, forcedIn, forcedSince, leased);
+  }
+
   public boolean isAfter(Roster other) {
     return epoch.equals(other.epoch) ? revision > other.revision : epoch.isAfter(other.epoch);
   }

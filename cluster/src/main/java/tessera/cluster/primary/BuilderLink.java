@@ -145,6 +145,10 @@ final class BuilderLink implements Builders.Builder {
     vote = null;
   }
 
+  boolean isIdle() {
+    return proposal == null && vote == null;
+  }
+
   void tick(@Nullable KeptBatch kept) {
     Leader named = self.directory().leader(group).orElse(null);
     boolean isNew = named != null && !named.equals(builder);

@@ -3,6 +3,7 @@ package tessera.cluster.primary;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import tessera.cluster.env.IntervalTimer;
@@ -12,6 +13,7 @@ import tessera.cluster.env.Message.NodeReport;
 import tessera.cluster.group.FencedNodes;
 import tessera.cluster.group.Member;
 import tessera.cluster.role.NodeContext;
+import tessera.index.Refusal;
 import tessera.store.id.LogId;
 
 /**
@@ -20,11 +22,13 @@ import tessera.store.id.LogId;
  * its log has been seen.
  *
  * <p>The group may not be listed while the old primary can hold a {@link PrimaryLease}. A node that
- * answers a poll of this epoch has promised it, and so renews none.
+ * answers a poll of this epoch has promised it, and so renews none. With partitions, the other
+ * groups must then agree.
  */
 final class ForcedEpoch {
   private static final Duration POLL = Duration.ofSeconds(2);
   private static final Duration ALONE = Duration.ofSeconds(30);
+  private static final int MOST_ASKS = 15;
 
   private final NodeContext context;
   private final LocalNode self;
@@ -35,6 +39,9 @@ final class ForcedEpoch {
   private OptionalLong oldLeaseEndsAt = OptionalLong.empty();
   private long accompaniedAt;
   private boolean over;
+  private boolean isAskingOtherGroups;
+  private boolean haveOtherGroupsAgreed;
+  private int unansweredAsks;
 
   /** To be made before the epoch's first record. */
   ForcedEpoch(NodeContext context) {
@@ -55,7 +62,15 @@ final class ForcedEpoch {
     return oldLeaseEndsAt.isEmpty() || self.now() < oldLeaseEndsAt.getAsLong();
   }
 
+  boolean awaitsOtherGroups() {
+    return self.group().isPartitioned() && !haveOtherGroupsAgreed;
+  }
+
   void tick() {
+    if (!over && awaitsOtherGroups() && !awaitsOldLease() && !isAskingOtherGroups) {
+      isAskingOtherGroups = true;
+      context.agreement().seek(self.epoch(), this::onAgreement);
+    }
     if (!over && polling.isDue()) {
       context.poller().ask(self.everyone().toList(), POLL, this::polled);
     }
@@ -63,6 +78,16 @@ final class ForcedEpoch {
 
   void end() {
     over = true;
+  }
+
+  private void onAgreement(Optional<Refusal> objection) {
+    isAskingOtherGroups = false;
+    haveOtherGroupsAgreed = objection.isEmpty();
+    if (!over
+        && objection.isPresent()
+        && (!objection.get().code().retryable() || ++unansweredAsks == MOST_ASKS)) {
+      giveUp(objection.get().detail());
+    }
   }
 
   private void polled(Map<Member, NodeReport> nodeReports) {

@@ -186,6 +186,14 @@ public final class Primary implements RoleState {
     return forcedEpoch == null || forcedEpoch.admits(child);
   }
 
+  @Override
+  public OptionalLong publishedByIdleBuilder(int partition) {
+    BuilderLink link = builders.all().get(partition);
+    return isListed() && link.isIdle()
+        ? OptionalLong.of(link.publishedRound())
+        : OptionalLong.empty();
+  }
+
   /** The writer, if a batch given to it now can be expected to commit. */
   public Optional<StoreWriter> writer() {
     return handover == null && !lacksStandbys() && lease.isHeld()
@@ -399,7 +407,7 @@ public final class Primary implements RoleState {
           .distinct()
           .forEach(node -> self.send(node, new Invite(self.roster())));
     }
-    if (forcedEpoch != null && forcedEpoch.awaitsOldLease()) {
+    if (forcedEpoch != null && (forcedEpoch.awaitsOldLease() || forcedEpoch.awaitsOtherGroups())) {
       health.excuse();
     } else if (handover == null
         || standbys.isChanging()

@@ -103,7 +103,6 @@ public final class ForcedRecovery {
   private void readKnownNodes() {
     context
         .coordination()
-        .coordinator()
         .sightings(
             Set.of(self.name()),
             sightings -> {
@@ -118,7 +117,8 @@ public final class ForcedRecovery {
   }
 
   private void callRoll(SilentNodes silentNodes) {
-    if (context.coordination().isLost()) {
+    // With partitions, no unknown group can have written anything behind the others' backs.
+    if (context.coordination().isLost() && !self.group().isPartitioned()) {
       fail(
           Code.INVALID_REQUEST,
           "the coordinators' record is lost, so a group that these nodes do not know may still take writes. Start the nodes that the cluster is waiting for, if any, with their data"
@@ -144,7 +144,10 @@ public final class ForcedRecovery {
             && context.weigh(witnesses, nodeReports).suffices())) {
       fail(
           Code.INVALID_REQUEST,
-          "the cluster is not waiting for any node, so nothing need be given up");
+          self.group().isPartitioned()
+              ? self.group()
+                  + " is not waiting for any node; send the request to a node of a group that is"
+              : "the cluster is not waiting for any node, so nothing need be given up");
       return;
     }
     if (nodeReports.entrySet().stream()
@@ -181,8 +184,28 @@ public final class ForcedRecovery {
       objection(nodeReports)
           .ifPresentOrElse(
               why -> fail(Code.INVALID_REQUEST, why),
-              () -> ifStillWanted(() -> force(silentNodes, witnesses)));
+              () -> ifOtherGroupsAgree(() -> ifStillWanted(() -> force(silentNodes, witnesses))));
     }
+  }
+
+  /** The forced epoch asks them again, once the old leader can commit no more. */
+  private void ifOtherGroupsAgree(Runnable action) {
+    if (!self.group().isPartitioned()) {
+      action.run();
+      return;
+    }
+    Roster asked = self.roster();
+    context
+        .agreement()
+        .seek(
+            Epoch.NONE,
+            objection -> {
+              if (self.roster().equals(asked)) {
+                objection.ifPresentOrElse(result::completeExceptionally, action);
+              } else {
+                fail(Code.UNAVAILABLE, "a takeover has begun");
+              }
+            });
   }
 
   /** An operator who has stopped the command may since have begun to bring the nodes back. */
@@ -222,7 +245,10 @@ public final class ForcedRecovery {
             .map(Member::name)
             .distinct()
             .collect(Collectors.joining(", "));
-    return Optional.of(why.formatted(group) + ", with the same data and address" + OR_NEW_CLUSTER);
+    return Optional.of(
+        why.formatted(group)
+            + ", with the same data and address"
+            + (self.group().isPartitioned() ? "; or restore a backup" : OR_NEW_CLUSTER));
   }
 
   private Optional<String> objection(Map<Member, NodeReport> nodeReports) {
@@ -272,6 +298,9 @@ public final class ForcedRecovery {
         && best.getValue().log().retainedAfter().isAfter(self.store().committed().position())) {
       return Optional.of("this node is too far behind" + elsewhere);
     }
+    if (self.group().isPartitioned() && !end.equals(context.coordination().worthOf(own))) {
+      return Optional.of("the other groups must see the best log" + elsewhere);
+    }
     return Optional.empty();
   }
 
@@ -279,6 +308,11 @@ public final class ForcedRecovery {
     List<Blob> lost = self.store().repairs().wanted();
     if (lost.isEmpty()) {
       return Optional.of("this node is still checking its files");
+    }
+    if (self.group().isPartitioned()) {
+      return Optional.of(
+          "no node that runs has a sound copy of %s, and with partitions no piece can be given up. Bring back a node that has one, or restore a backup"
+              .formatted(lost.stream().map(Blob::name).toList()));
     }
     if (lost.stream().map(Blob::name).allMatch(mayGiveUp::contains)) {
       return Optional.empty();
@@ -329,7 +363,7 @@ public final class ForcedRecovery {
         .read(
             read -> {
               Optional<Versioned> unchanged =
-                  read.filter(found -> found.record().roster().equals(polled));
+                  read.filter(found -> standsFor(found.record().roster(), polled));
               if (unchanged.isEmpty()
                   || !roleState.get().equals(asked)
                   || isTakingOver()
@@ -346,6 +380,11 @@ public final class ForcedRecovery {
                   .claim(unchanged.get(), new ElectionReason(/* forced= */ true, witnesses));
               awaitPrimaryAfter(self.epoch(), silentNodes);
             });
+  }
+
+  private boolean standsFor(Roster recorded, Roster polled) {
+    return polled.equals(
+        recorded.isLost() && self.group().isPartitioned() ? self.roster() : recorded);
   }
 
   /** What is left is a new history, which needs an epoch of its own. It is then the best log. */

@@ -44,12 +44,23 @@ final class SilentNodes {
         whomToAsk().stream()
             .filter(node -> !givenUp.contains(node.name()))
             .filter(node -> answered.stream().noneMatch(node::sharesAddressWith))
+            .filter(node -> !hasMovedToAnotherGroup(node))
             .map(node -> knock(node, mayRun))
             .toArray(CompletableFuture[]::new);
     // Not in the future's own stage, which would swallow a failure.
     var _ =
         CompletableFuture.allOf(knocks)
             .thenRun(() -> self.loop().execute(() -> done.accept(mayRun)));
+  }
+
+  /** Only an empty disk is placed anew. */
+  private boolean hasMovedToAnotherGroup(Member node) {
+    return self.directory().allMembers().stream()
+        .anyMatch(
+            run ->
+                run.name().equals(node.name())
+                    && run.sharesAddressWith(node)
+                    && !run.group().equals(self.group()));
   }
 
   private CompletableFuture<Door> knock(Member node, Set<String> mayRun) {

@@ -30,7 +30,8 @@ public record NodeContext(
     LatestTokenQueries latest,
     Children children,
     RecordAssembler assembler,
-    BlobFetcher fetcher) {
+    BlobFetcher fetcher,
+    GroupAgreement agreement) {
   /** Whether a takeover can be had if these nodes answer, with the logs that they have reported. */
   public ElectionQuorum weigh(Collection<Member> answering, Map<Member, NodeReport> nodeReports) {
     return coordination

@@ -2,6 +2,7 @@ package tessera.cluster.role;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import tessera.cluster.api.Role;
 import tessera.cluster.env.Message;
 import tessera.cluster.group.Member;
@@ -28,6 +29,14 @@ public interface RoleState extends LogSource, BlobFetcher.Listener {
 
   /** Sends a question whose answer goes to {@link LatestTokenQueries#answered}. */
   default void askLatest(long id) {}
+
+  /**
+   * On a primary that neither awaits nor holds a vote of this partition: the last round that its
+   * builder has said it committed.
+   */
+  default OptionalLong publishedByIdleBuilder(int partition) {
+    return OptionalLong.empty();
+  }
 
   /** The node that this one takes the log from. */
   default Optional<Member> parent() {

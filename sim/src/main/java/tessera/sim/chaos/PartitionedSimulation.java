@@ -22,6 +22,7 @@ public final class PartitionedSimulation {
                   "records rolled back",
                   "records written again",
                   "rows lost",
+                  "partitions recovered",
                   "groups cut off",
                   "clusters that placed their nodes",
                   "rounds with lines for 3 partitions",
@@ -84,6 +85,8 @@ public final class PartitionedSimulation {
         clients.checkUnfinished();
         return;
       }
+    } else {
+      perhapsRecoverByForce(clients);
     }
     clients.stop();
     if (recovery.needsNoForce()) {
@@ -91,6 +94,14 @@ public final class PartitionedSimulation {
       new Tidiness(cluster).require(dice.chance(0.01));
     } else {
       clients.checkUnfinished();
+    }
+  }
+
+  private void perhapsRecoverByForce(Clients clients) {
+    var blow = new GroupRecovery(cluster, dice);
+    if (dice.chance(0.25) && blow.isPossible() && recovery.happensByItself()) {
+      clients.expectTrouble(Duration.ofMinutes(15));
+      blow.strike(clients::stop);
     }
   }
 

@@ -68,6 +68,7 @@ public final class Cluster {
 
   private final World world;
   private final Layout layout;
+  private final OneOrderOfRounds rounds;
   private final SimulatedNetwork network;
   private final SimulatedCoordinator coordinator;
   private OneHistory history;
@@ -104,8 +105,10 @@ public final class Cluster {
     }
     history = new OneHistory(this);
     watchThisCluster(within(primaryGroup(), history));
-    invariants.addFirst(new PassedPrimaryIsIdle(this));
-    invariants.add(new OneOrderOfRounds(this));
+    groups.forEach(
+        group -> invariants.addFirst(within(group, new PassedPrimaryIsIdle(this, group.id()))));
+    rounds = new OneOrderOfRounds(this);
+    invariants.add(rounds);
     invariants.add(schemas);
     invariants.add(synonyms);
     invariants.add(floors);
@@ -411,6 +414,10 @@ public final class Cluster {
   public void addLagLimitsTo(History clients) {
     lag.limits().forEach(clients::add);
     history.lagSeqs().forEach(seq -> clients.add(new History.LagChange(seq)));
+  }
+
+  public List<History.SeqJump> seqJumps() {
+    return rounds.seqJumps();
   }
 
   /** Each rise of the version floor that a node has committed. */

@@ -159,7 +159,7 @@ final class OneHistory implements Invariant {
         return;
       }
       judgedIn = forcedIn;
-      Store kept = cluster.primary().store();
+      Store kept = cluster.machine(roster.members().getFirst()).store();
       // The log that is kept may hold records that an earlier recovery gave up.
       everCommitted.stream().filter(entry -> kept.contains(entry.id())).forEach(entries::add);
       surelyKeptSeq = seqOf(seqs.floorEntry(last().position()));

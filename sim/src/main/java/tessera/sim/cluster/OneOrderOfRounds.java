@@ -10,10 +10,13 @@ import java.util.Objects;
 import java.util.Optional;
 import tessera.store.Store;
 import tessera.store.config.Limits;
+import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
+import tessera.store.log.SeqJump;
 import tessera.store.round.Attempt;
 import tessera.store.round.Round;
+import tessera.verify.history.History;
 
 /**
  * The groups of a partitioned cluster commit one order of rounds. A partition publishes only what
@@ -56,6 +59,21 @@ final class OneOrderOfRounds implements Invariant {
     } else {
       checkPublication(machine, store);
     }
+  }
+
+  /**
+   * Only the first round after a forced recovery may take seqs with no lines and no configuration.
+   */
+  List<History.SeqJump> seqJumps() {
+    return decided.stream()
+        .filter(round -> round.prepared().isEmpty() && round.config() == null)
+        .filter(
+            round ->
+                SeqJump.isForcedBetween(
+                    round.number() == 1 ? Epoch.NONE : round(round.number() - 1).epoch(),
+                    round.epoch()))
+        .map(round -> new History.SeqJump(round.firstSeq() - 1, round.lastSeq()))
+        .toList();
   }
 
   /** What a builder shows ahead of its own commits is the end of a round that is decided. */

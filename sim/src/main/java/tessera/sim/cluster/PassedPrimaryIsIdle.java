@@ -5,6 +5,7 @@ import java.util.Map;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
 
 /** Once a forced recovery has listed its group, no earlier primary commits or vouches. */
@@ -12,16 +13,18 @@ final class PassedPrimaryIsIdle implements Invariant {
   private record Passed(Member run, Epoch epoch, LogId committed, long lagNanos) {}
 
   private final Cluster cluster;
+  private final GroupId group;
   private final Map<Machine, Passed> passed = new HashMap<>();
 
-  PassedPrimaryIsIdle(Cluster cluster) {
+  PassedPrimaryIsIdle(Cluster cluster, GroupId group) {
+    this.group = group;
     this.cluster = cluster;
   }
 
   @Override
   public void afterRoster(Roster roster) {
     if (roster.candidate() == null && roster.forcedIn().equals(roster.epoch())) {
-      cluster.machines().stream()
+      cluster.group(group).machines().stream()
           .filter(each -> each.lagNanosAsPrimary().isPresent())
           .filter(each -> roster.epoch().isAfter(each.store().promised()))
           .filter(each -> !cluster.isLeftBehind(each))

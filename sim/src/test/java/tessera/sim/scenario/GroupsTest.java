@@ -220,12 +220,12 @@ class GroupsTest extends Scenario {
 
     assertThatThrownBy(
             () -> cluster.await(p.call(service -> service.forceRecovery(Set.of(), Caller.PATIENT))))
-        .hasMessageContaining("recover does not work yet");
+        .hasMessageContaining("is not waiting for any node");
     assertThatThrownBy(
             () ->
                 cluster.await(
                     p.call(service -> service.foundCluster(Set.of(), Set.of(), Caller.PATIENT))))
-        .hasMessageContaining("recover does not work yet");
+        .hasMessageContaining("with partitions, leave this out");
   }
 
   private ClusterStatus statusOn(Machine node) {

@@ -2,7 +2,6 @@ package tessera.store.id;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import tessera.index.Refusal;
 
 /**
  * Names the nodes that share one log. A cluster of one partition is one such group. One of more has
@@ -31,12 +30,6 @@ public record GroupId(int partition, int partitions) {
   /** The group that orders the writes of a cluster with so many partitions. */
   public static GroupId primaryOf(int partitions) {
     return partitions == 1 ? SOLE : new GroupId(NO_PARTITION, partitions);
-  }
-
-  /** The refusal of a feature that works only in a cluster of one partition so far. */
-  public static Refusal needsOnePartition(String feature) {
-    return Refusal.Code.INVALID_REQUEST.because(
-        feature + " does not work yet with more than one partition");
   }
 
   /** Whether its cluster has other groups. */

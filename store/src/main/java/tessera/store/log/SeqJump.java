@@ -21,7 +21,10 @@ public enum SeqJump {
   FIXED(1, 1),
 
   /** To a thousand times the epoch. */
-  BY_EPOCH(2, 2);
+  BY_EPOCH(2, 2),
+
+  /** A forced epoch of a partitioned cluster. Only a round can move its seq. */
+  BY_ROUND(3, 4);
 
   private static final long FIXED_SEQS = 1L << 40;
 
@@ -43,10 +46,15 @@ public enum SeqJump {
     return new Epoch(recorded.value() + FORCED_EPOCHS);
   }
 
+  /** Whether a forced recovery lies between two epochs. */
+  public static boolean isForcedBetween(Epoch earlier, Epoch later) {
+    return !forcedAfter(earlier).isAfter(later);
+  }
+
   /** The seq of the snapshot that the epoch opens with. */
   public long openingSeq(Epoch epoch, long seqBefore) {
     return switch (this) {
-      case NONE -> seqBefore;
+      case NONE, BY_ROUND -> seqBefore;
       case FIXED -> seqBefore + FIXED_SEQS;
       case BY_EPOCH -> Math.max(epoch.value() * SEQS_PER_EPOCH, seqBefore + 1);
     };

@@ -55,7 +55,7 @@ public final class LogTail {
       Epoch epoch,
       Config initial,
       List<Long> ancestors,
-      boolean forced,
+      SeqJump jump,
       Runnable onAppend) {
     if (!epoch.isAfter(manifestLog.log().last().epoch())) {
       throw new IllegalStateException("epoch " + epoch + " has been led before");
@@ -64,7 +64,7 @@ public final class LogTail {
     LogTail tail = new LogTail(context, manifestLog, epoch, onAppend);
     try {
       manifestLog.stage();
-      tail.write(new Edit.Lead(forced ? SeqJump.BY_EPOCH : SeqJump.NONE), List.of());
+      tail.write(new Edit.Lead(jump), List.of());
       if (!manifestLog.staged().isReadable()) {
         tail.write(new Edit.Configure(initial.raisedTo(Formats.PREVIOUS)), List.of());
       }

@@ -19,6 +19,7 @@ import tessera.store.id.LogId;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
 import tessera.store.log.LogRecord;
+import tessera.store.log.SeqJump;
 import tessera.store.part.MergeChanges;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
@@ -327,7 +328,8 @@ public final class Replay {
   }
 
   private void lead(Edit.Lead lead) {
-    EpochHistory.Term term = new EpochHistory.Term(record.id(), seq, lead.jump());
+    SeqJump jump = lead.jump() == SeqJump.BY_ROUND ? SeqJump.NONE : lead.jump();
+    EpochHistory.Term term = new EpochHistory.Term(record.id(), seq, jump);
     history = history.with(term);
     seq = term.openingSeq();
   }

@@ -22,6 +22,7 @@ import tessera.store.env.DiskFullException;
 import tessera.store.env.SlowSteps;
 import tessera.store.id.GroupId;
 import tessera.store.log.Edit;
+import tessera.store.log.SeqJump;
 import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Prepared;
 import tessera.store.read.SnapshotRegistry;
@@ -83,6 +84,13 @@ public final class PartitionWriter extends LogWriter {
    */
   public void propose(Proposal proposal, Consumer<Vote> onVote) {
     if (!isNext(proposal.round()) || isOvertaken(proposal.attempt())) {
+      return;
+    }
+    if (SeqJump.isForcedBetween(
+        tail.staged().history().lastRoundEpoch(), proposal.attempt().epoch())) {
+      // A forced primary begins with an empty round. In its place this log has one that was given
+      // up.
+      loss = "its log has a round that a forced recovery gave up";
       return;
     }
     if (!shares.hasLinesOf(proposal, tail.staged().schema())) {

@@ -10,6 +10,7 @@ import tessera.store.keys.IdempotencyKey;
 import tessera.store.keys.KeyRunWriter;
 import tessera.store.keys.Receipt;
 import tessera.store.log.Edit;
+import tessera.store.log.SeqJump;
 import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Part;
@@ -61,6 +62,14 @@ final class RoundLog {
                 < MOST_UNPUBLISHED_CONFIGS
             && servedMillis.getAsLong() - unpublished.getFirst().servedMillis()
                 <= tail.staged().config().limits().maxLag().toMillis());
+  }
+
+  /** Where an empty round ends. The first after a forced recovery passes all seqs given up. */
+  long endOfEmptyRound() {
+    Manifest staged = tail.staged();
+    return SeqJump.isForcedBetween(staged.history().lastRoundEpoch(), staged.id().epoch())
+        ? SeqJump.BY_EPOCH.openingSeq(staged.id().epoch(), staged.seq())
+        : staged.seq();
   }
 
   /** Logs the next round, or throws {@link tessera.store.env.DiskFullException}. */

@@ -116,9 +116,9 @@ final class RoundRunner implements BatchLogger {
     }
     windowOpenNanos = context.jobs().nanos();
     if (owesRound && log.isCommitted() && tail.isSound()) {
-      var _ = tryToDecide(log.newAttempt(), List.of(), tail.staged().seq(), new TreeMap<>());
+      var _ = tryToDecide(log.newAttempt(), List.of(), log.endOfEmptyRound(), new TreeMap<>());
     }
-    return log.isCommitted();
+    return log.isCommitted() && log.endOfEmptyRound() == tail.staged().seq();
   }
 
   @Override

@@ -46,7 +46,7 @@ public final class Checker {
   private Verdict run() {
     List<Write> writes = history.writes();
     List<Read> reads = history.reads();
-    Commits commits = new Commits(writes, history.configSeqs(), findings);
+    Commits commits = new Commits(writes, history.configSeqs(), history.seqJumps(), findings);
     Handles handles = new Handles(writes, reads);
     commits.checkOrder(reads);
     checkTerms(writes, reads, commits, handles);

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import tessera.verify.history.History.SeqJump;
 import tessera.verify.history.Read;
 import tessera.verify.history.SentBatch;
 import tessera.verify.history.Write;
@@ -37,18 +38,23 @@ final class Commits {
   private final List<SentBatch> unresolved = new ArrayList<>();
   private final List<Commit> gapless = new ArrayList<>();
   private final Set<Long> configSeqs;
+  private final Map<Long, Long> seqAfterJump = new HashMap<>();
+  private final Map<Long, Long> seqBeforeJump = new HashMap<>();
   private long gaplessSeq;
 
   /** {@code configSeqs} went to changes of the configuration. */
-  Commits(List<Write> writes, Set<Long> configSeqs, Findings findings) {
+  Commits(List<Write> writes, Set<Long> configSeqs, List<SeqJump> jumps, Findings findings) {
+    jumps.forEach(jump -> seqAfterJump.put(jump.fromSeq(), jump.toSeq()));
+    jumps.forEach(jump -> seqBeforeJump.put(jump.toSeq(), jump.fromSeq()));
     this.configSeqs = configSeqs;
     this.findings = findings;
     writes.stream()
         .sorted(Comparator.comparingLong(write -> write.call().receivedNanos()))
         .collect(groupingBy(Write::batch, LinkedHashMap::new, toList()))
         .forEach(this::resolve);
-    while (bySeq.containsKey(gaplessSeq + 1) || configSeqs.contains(gaplessSeq + 1)) {
-      Optional.ofNullable(bySeq.get(++gaplessSeq)).ifPresent(gapless::add);
+    while (bySeq.containsKey(after(gaplessSeq)) || configSeqs.contains(after(gaplessSeq))) {
+      gaplessSeq = after(gaplessSeq);
+      Optional.ofNullable(bySeq.get(gaplessSeq)).ifPresent(gapless::add);
     }
     long firstAckOfAnyLater = Long.MAX_VALUE;
     for (Commit commit : bySeq.descendingMap().values()) {
@@ -99,9 +105,9 @@ final class Commits {
   /** The earliest that a snapshot can have stopped being the newest; empty if it still is. */
   OptionalLong supersededNanos(long snapshot) {
     // Nobody sends a new schema at any one time, so it may follow the batch before it at once.
-    long nextSeq = snapshot + 1;
+    long nextSeq = after(snapshot);
     while (configSeqs.contains(nextSeq)) {
-      nextSeq--;
+      nextSeq = seqBeforeJump.getOrDefault(nextSeq, nextSeq - 1);
     }
     if (nextSeq == 0) {
       return OptionalLong.of(Long.MIN_VALUE / 2);
@@ -147,8 +153,12 @@ final class Commits {
     }
   }
 
+  private long after(long seq) {
+    return seqAfterJump.getOrDefault(seq, seq + 1);
+  }
+
   private void reportGap(Object where, long seq) {
-    String gap = "named seq " + seq + ", but no batch was given seq " + (gaplessSeq + 1);
+    String gap = "named seq " + seq + ", but no batch was given seq " + after(gaplessSeq);
     if (unresolved.isEmpty()) {
       findings.add(Promise.ONE_ORDER, where, gap);
     } else {

@@ -39,6 +39,9 @@ public final class History {
   /** A lower lag limit was asked for, and took this seq. */
   public record LagChange(long seq) {}
 
+  /** A forced recovery that lost nothing went from one seq straight to another. */
+  public record SeqJump(long fromSeq, long toSeq) {}
+
   /** A time throughout which this lag limit was in force, in place of that of the rules. */
   public record LagLimit(long fromNanos, long toNanos, Duration maxLag) {}
 
@@ -49,6 +52,7 @@ public final class History {
   private final Queue<LagLimit> lagLimits = new ConcurrentLinkedQueue<>();
   private final Queue<FloorChange> floorChanges = new ConcurrentLinkedQueue<>();
   private final Queue<LagChange> lagChanges = new ConcurrentLinkedQueue<>();
+  private final Queue<SeqJump> seqJumps = new ConcurrentLinkedQueue<>();
   private volatile boolean isFromFirstRelease;
   private final Queue<ByEarlierRelease> byEarlierReleases = new ConcurrentLinkedQueue<>();
   private final Queue<SynonymChange> synonymChanges = new ConcurrentLinkedQueue<>();
@@ -101,6 +105,14 @@ public final class History {
     return List.copyOf(floorChanges);
   }
 
+  public void add(SeqJump jump) {
+    seqJumps.add(jump);
+  }
+
+  public List<SeqJump> seqJumps() {
+    return List.copyOf(seqJumps);
+  }
+
   public void add(LagChange change) {
     lagChanges.add(change);
   }
@@ -138,12 +150,13 @@ public final class History {
     return List.copyOf(synonymChanges);
   }
 
-  /** The seqs that went to changes of the configuration. */
+  /** The seqs that went to changes of the configuration, or that a jump ended at. */
   public Set<Long> configSeqs() {
     return Stream.of(
             schemaChanges.stream().map(SchemaChange::seq),
             synonymChanges.stream().map(SynonymChange::seq),
             floorChanges.stream().map(FloorChange::seq),
+            seqJumps.stream().map(SeqJump::toSeq),
             lagChanges.stream().map(LagChange::seq))
         .flatMap(seqs -> seqs)
         .collect(Collectors.toSet());
