@@ -11,7 +11,13 @@ import tools.jackson.databind.JsonNode;
 
 /** Reads the strings of a stored listing's text and keyword fields. One thread reuses it. */
 public final class StoredText {
+  private static final int USUAL_TITLE_BYTES = 256;
+
   private final BytesRefBuilder json = new BytesRefBuilder();
+
+  public StoredText() {
+    json.grow(USUAL_TITLE_BYTES);
+  }
 
   /** None if the listing lacks the field, or its value does not fit. No overlay changes these. */
   public List<String> of(BytesRef stored, Field field) {

@@ -1,5 +1,7 @@
 package tessera.index.search.relevance;
 
+import java.util.function.LongUnaryOperator;
+import org.apache.lucene.util.ArrayUtil;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -13,11 +15,6 @@ import tessera.index.text.Tokens;
 
 /** Compares one listing's headline after another with the {@link Tokens} of a query. */
 final class HeadlineMatcher {
-  private static final long HASH_MULTIPLIER = ThreadLocalRandom.current().nextLong() | 1;
-
-  /** Most tokens are none of the query's, and find their slot empty. */
-  private static final int SLOTS_PER_SPELLING = 16;
-
   private static final int MAX_LETTERS = 8;
   private static final int NUMBER_BONUS = 4;
 
@@ -45,14 +42,22 @@ final class HeadlineMatcher {
   /**
    * A token that is one of the query's words, singular or plural.
    *
-   * @param at where it is among the packed spellings
    * @param form null unless the query has it just so
    */
-  private record Spelling(int at, Sought word, @Nullable Sought form) {}
+  private record Spelling(Sought word, @Nullable Sought form) {}
 
-  private final PackedTokens spellings = new PackedTokens();
-  private final @Nullable Spelling[] slots;
-  private final int shift;
+  private final List<Spelling> spellings = new ArrayList<>();
+
+  /** Those, in their order. */
+  private final PackedTokens spelt = new PackedTokens();
+
+  private final TokenSet asText;
+  private TokenSet asCodes;
+  private LongUnaryOperator decoder = LongUnaryOperator.identity();
+
+  /** Where the tokens start that may be the query's: twice the index, and one more in a title. */
+  private int[] likely = new int[64];
+
   private int wordsWeight;
   private int formsWeight;
   private int pairCount;
@@ -76,20 +81,18 @@ final class HeadlineMatcher {
       lastWord = word;
     }
     forms.values().forEach(form -> formsWeight += form.weight);
-    List<Spelling> all = new ArrayList<>();
     words.forEach(
         (folded, word) -> {
           wordsWeight += word.weight;
           for (String spelling : Plurals.spellings(folded)) {
             if (!spelling.equals(folded) || Plurals.fold(folded).equals(folded)) {
-              all.add(new Spelling(spellings.length, word, forms.get(spelling)));
-              spellings.add(spelling);
+spellings.add(new Spelling(word, forms.get(spelling)));
+spelt.add(spelling);
             }
           }
         });
-    shift = Long.numberOfLeadingZeros(SLOTS_PER_SPELLING * (all.size() + 1L));
-    slots = new Spelling[1 << -shift];
-    all.forEach(this::insert);
+    asText = new TokenSet(spelt);
+    asCodes = asText;
     if (prefix && !tokens.isEmpty() && query.equals(query.stripTrailing())) {
       start = new PackedTokens();
       start.add(tokens.getLast());
@@ -100,37 +103,76 @@ final class HeadlineMatcher {
     return lastWord != null;
   }
 
+  /** Says whether it can then {@link #scoreCoded}. */
+  boolean learn(TokenCodes codes) {
+    PackedTokens coded = new PackedTokens();
+    if (!codes.encode(spelt, coded)) {
+      return false;
+    }
+    asCodes = new TokenSet(coded);
+    decoder = codes::decode;
+    return true;
+  }
+
   /** Sets the parts of a score that come from a listing's headline. */
   void score(PackedTokens headline, Score score) {
-    listing++;
+    compare(headline, asText, LongUnaryOperator.identity(), score);
+  }
+
+  void scoreCoded(PackedTokens headline, Score score) {
+    compare(headline, asCodes, decoder, score);
+  }
+
+  private void compare(PackedTokens headline, TokenSet sought, LongUnaryOperator toText, Score score) {
+    likely = ArrayUtil.growNoCopy(likely, headline.length);
+    int[] places = likely;
     long[] longs = headline.longs;
+    int count = 0;
+    int titleTokens = 0;
+    int anyMayCount = start == null ? 0 : 1;
+    // 0 in a keyword, such as a brand, whose length says nothing.
+    int inTitle = 0;
+    // Without a branch on what it reads, which a processor could not predict.
+    for (int at = 0, follows = 0; at < headline.length; at++) {
+      long part = longs[at];
+      int opensTitle = isZero(part - PackedTokens.TITLE);
+      int isMark = opensTitle | isZero(part - PackedTokens.KEYWORD);
+      int isFirst = (isMark | follows) ^ 1;
+      inTitle = (inTitle & ~isMark) | opensTitle;
+      titleTokens += isFirst & inTitle;
+      places[count] = 2 * at + inTitle;
+      count += isFirst & (sought.mayStartWith(part) | anyMayCount);
+      follows = isZero(part >>> (Long.SIZE - Byte.SIZE)) ^ 1;
+    }
+    weigh(longs, count, titleTokens, sought, toText, score);
+  }
+
+  private void weigh(long[] longs, int count, int titleTokens, TokenSet sought, LongUnaryOperator toText, Score score) {
+    listing++;
     int heldWords = 0;
     int heldForms = 0;
     int heldPairs = 0;
-    int titleTokens = 0;
     int titleTokensAsked = 0;
-    // 0 in a keyword, such as a brand, whose length says nothing.
-    int inTitle = 0;
     Sought previous = null;
-    for (int at = 0; at < headline.length; at = endOf(longs, at)) {
-      if (longs[at] == PackedTokens.TITLE || longs[at] == PackedTokens.KEYWORD) {
-        inTitle = longs[at] == PackedTokens.TITLE ? 1 : 0;
-        previous = null;
-        continue;
-      }
-      Spelling spelling = slots[slotOf(longs, at)];
-      Sought word = spelling != null ? spelling.word : hasStart(longs, at) ? lastWord : null;
-      if (spelling != null) {
+    for (int i = 0, previousEnd = 0; i < count; i++) {
+      int at = likely[i] >>> 1;
+      int number = sought.find(longs, at);
+      Sought word;
+      if (number == TokenSet.ABSENT) {
+        word = hasStart(longs, at, toText) ? lastWord : null;
+      } else {
+        Spelling spelling = spellings.get(number);
+        word = spelling.word;
         heldWords += spelling.word.holdBy(listing);
         heldForms += spelling.form == null ? 0 : spelling.form.holdBy(listing);
       }
-      if (word != null) {
-        Sought pair = previous == null || inTitle == 0 ? null : previous.pairs.get(word);
+      if (word != null && (likely[i] & 1) != 0) {
+        Sought pair = previous == null || previousEnd != at ? null : previous.pairs.get(word);
         heldPairs += pair == null ? 0 : pair.holdBy(listing);
-        titleTokensAsked += inTitle;
+        titleTokensAsked++;
+        previous = word;
+        previousEnd = PackedTokens.endOf(longs, at);
       }
-      titleTokens += inTitle;
-      previous = word;
     }
     score.set(Signal.WHOLE_WORD, heldWords, wordsWeight);
     score.set(Signal.EXACT_FORM, heldForms, formsWeight);
@@ -148,54 +190,23 @@ final class HeadlineMatcher {
     return new Sought(Math.min(MAX_LETTERS, letters) + (isNumber ? NUMBER_BONUS : 0));
   }
 
-  private void insert(Spelling spelling) {
-    slots[slotOf(spellings.longs, spelling.at)] = spelling;
-  }
-
-  /** Where the token at an index is, or would go. */
-  private int slotOf(long[] longs, int at) {
-    long hash = longs[at] * HASH_MULTIPLIER;
-    for (int i = at; PackedTokens.goesOn(longs[i]); i++) {
-      hash = (hash ^ longs[i + 1]) * HASH_MULTIPLIER;
-    }
-    int slot = (int) (hash >>> shift);
-    for (Spelling there = slots[slot];
-        there != null && !is(there, longs, at);
-        there = slots[slot]) {
-      slot = (slot + 1) & (slots.length - 1);
-    }
-    return slot;
-  }
-
-  private boolean is(Spelling spelling, long[] longs, int at) {
-    for (int i = 0; spellings.longs[spelling.at + i] == longs[at + i]; i++) {
-      if (!PackedTokens.goesOn(longs[at + i])) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean hasStart(long[] longs, int at) {
+  private boolean hasStart(long[] longs, int at, LongUnaryOperator toText) {
     if (start == null) {
       return false;
     }
     int last = start.length - 1;
     for (int i = 0; i < last; i++) {
-      if (start.longs[i] != longs[at + i]) {
+      if (start.longs[i] != toText.applyAsLong(longs[at + i])) {
         return false;
       }
     }
     long part = start.longs[last];
     int typedBits = Long.SIZE - (Long.numberOfLeadingZeros(part) & -Byte.SIZE);
-    return (longs[at + last] & ((1L << typedBits) - 1)) == part;
+    return (toText.applyAsLong(longs[at + last]) & ((1L << typedBits) - 1)) == part;
   }
 
-  private static int endOf(long[] longs, int at) {
-    int last = at;
-    while (PackedTokens.goesOn(longs[last])) {
-      last++;
-    }
-    return last + 1;
+  /** 1 or 0. */
+  private static int isZero(long bits) {
+    return Long.numberOfLeadingZeros(bits) / Long.SIZE;
   }
 }

@@ -19,13 +19,16 @@ import tessera.index.text.Tokens;
  */
 final class PackedTokens {
   // What stands before the tokens of each value. No token starts with a control character.
-  static final long TITLE = 1;
-  static final long KEYWORD = 2;
+  static final long TITLE = 2;
+  static final long KEYWORD = 4;
 
   /** Of all of one listing's headline. Splitting a megabyte takes a tenth of a second. */
   private static final int MAX_CHARS = 10_000;
 
   private static final int LOWER_CASE = 0x20;
+  private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
+  private static final long ALL_LOWER_CASE = LOWER_CASE * EACH_BYTE;
+  private static final long TOP_BITS = EACH_BYTE << 7;
 
   long[] longs = new long[64];
   int length;
@@ -35,6 +38,19 @@ final class PackedTokens {
   /** Whether a token goes on after this long. */
   static boolean goesOn(long part) {
     return part >>> (Long.SIZE - Byte.SIZE) != 0;
+  }
+
+  /** The index after the token at an index. */
+  static int endOf(long[] longs, int at) {
+    int last = at;
+    while (goesOn(longs[last])) {
+      last++;
+    }
+    return last + 1;
+  }
+
+  static boolean isMark(long part) {
+    return part == TITLE || part == KEYWORD;
   }
 
   void add(String token) {
@@ -65,7 +81,7 @@ final class PackedTokens {
 
   /** Does for most ASCII strings what {@link Tokens} would, and says whether it could. */
   private boolean addPlain(long mark, BytesRef json) {
-    byte[] bytes = json.bytes;
+    byte[] bytes = ArrayUtil.grow(json.bytes, json.offset + json.length + Long.BYTES);
     int end = json.offset + json.length - 1;
     if (bytes[json.offset] != '"' || json.length > charsLeft) {
       return false;
@@ -77,6 +93,13 @@ final class PackedTokens {
     for (int at = json.offset + 1; at < end; ) {
       boolean isWord = isLetter(bytes[at]);
       if (isWord || isDigit(bytes[at])) {
+        long eight = (long) BitUtil.VH_LE_LONG.get(bytes, at);
+        int run = isWord ? runOf(eight | ALL_LOWER_CASE, 'a', 'z') : runOf(eight, '0', '9');
+        if (run < Long.BYTES && bytes[at + run] != '\'') {
+          longs[next++] = (eight | ALL_LOWER_CASE) & ((1L << (Byte.SIZE * run)) - 1);
+          at += run + (bytes[at + run] == ' ' ? 1 : 0);
+          continue;
+        }
         long part = 0;
         // The closing quote ends the last token.
         for (int shift = 0; isWord ? isLetter(bytes[at]) : isDigit(bytes[at]); at++) {
@@ -98,6 +121,13 @@ final class PackedTokens {
     length = next;
     charsLeft -= json.length - 2 - escapes;
     return true;
+  }
+
+  /** How many of eight bytes, from the lowest on, lie in a range of ASCII. */
+  private static int runOf(long eight, char first, char last) {
+    long low = eight & ~TOP_BITS;
+    long inside = (low + (0x80 - first) * EACH_BYTE) & ~(low + (0x7F - last) * EACH_BYTE) & ~eight;
+    return Long.numberOfTrailingZeros(~inside & TOP_BITS) / Byte.SIZE;
   }
 
   /** False for what may be markup, an escape, an apostrophe or part of a number. */

@@ -38,7 +38,7 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
     }
     HeadlineMatcher matcher = new HeadlineMatcher(query.text(), query.matchOptions().prefix());
     if (matcher.hasWords()) {
-      addHeadlines(window, matcher, scores);
+      new HeadlineScorer(view, matcher, context).score(window, scores);
     }
     for (Relevance.Boost boost : relevance.boosts) {
       ListingMatcher holders = new ListingMatcher(view, boost.holders(), batch, context);
@@ -109,39 +109,7 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
     }
   }
 
-  private void addHeadlines(List<Hit> window, HeadlineMatcher matcher, List<Score> scores) {
-    HeadlineCache cache = HeadlineCache.of(view);
-    PackedTokens tokens = new PackedTokens();
-    IntsRefBuilder unread = new IntsRefBuilder();
-    if (cache != null) {
-      cache.prefetch(window);
-    }
-    for (int i = 0; i < window.size(); i++) {
-      if (cache != null && cache.get(window.get(i), tokens)) {
-        matcher.score(tokens, scores.get(i));
-      } else {
-        unread.append(i);
-      }
-    }
-    if (unread.length() == 0) {
-      return;
-    }
-    List<Field> headline = view.schema().fields().stream().filter(Field::headline).toList();
-    StoredText text = new StoredText();
-    ListingReader listings = new ListingReader();
-    for (int i = 0; i < unread.length(); i++) {
-      Hit hit = window.get(unread.intAt(i));
-      listings.add(hit.live(), hit.doc());
-    }
-    for (int i = 0; listings.next(); i++) {
-      context.check();
-      tokens.read(listings.written(), headline, view.schema().analysis(), text);
-      matcher.score(tokens, scores.get(unread.intAt(i)));
-      if (cache != null) {
-        cache.put(window.get(unread.intAt(i)), tokens);
-      }
-    }
-  }
+
 
   /** Only the order of the ranks counts, so the field may have any scale. */
   private static void addRanks(List<? extends Ranked> window, List<Score> scores) {
