@@ -15,6 +15,8 @@ public final class Alphabets {
       new UnicodeSet("[[[:L:][:M:]]&[\\u0000-\\uFFFF]]").freeze();
   private static final Map<Integer, String> BY_BLOCK = new ConcurrentHashMap<>();
 
+  private static final String SMALL_ASCII = "abcdefghijklmnopqrstuvwxyz";
+
   private Alphabets() {}
 
   /**
@@ -22,6 +24,9 @@ public final class Alphabets {
    * are none if it holds a digit or mixes blocks.
    */
   public static String of(String word) {
+    if (isSmallAscii(word)) {
+      return SMALL_ASCII;
+    }
     int block = UCharacter.getIntPropertyValue(word.codePointAt(0), UProperty.BLOCK);
     String letters = BY_BLOCK.computeIfAbsent(block, Alphabets::lettersOf);
     for (int i = 0; i < word.length(); i++) {
@@ -30,6 +35,15 @@ public final class Alphabets {
       }
     }
     return letters;
+  }
+
+  private static boolean isSmallAscii(String word) {
+    for (int i = 0; i < word.length(); i++) {
+      if (word.charAt(i) < 'a' || word.charAt(i) > 'z') {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static String lettersOf(int block) {

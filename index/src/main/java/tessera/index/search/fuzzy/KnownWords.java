@@ -1,5 +1,6 @@
 package tessera.index.search.fuzzy;
 
+import tessera.index.memory.HeapBudget;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
@@ -14,8 +15,7 @@ import tessera.index.text.Plurals;
 import tessera.index.text.QueryWord;
 
 /**
- * A set of words that only grows, up to a fixed capacity. Any thread may add to it or read it, with
- * no lock.
+ * A set of words that only grows, up to a fixed capacity. Any thread may add to it or read it.
  *
  * <p>A hash table leads to each word's key, so it knows exactly which words it has. A Bloom filter
  * has every spelling of each word, the letters that follow each start of those, and the letters
@@ -49,6 +49,8 @@ final class KnownWords implements WordFilter {
   private final OffHeapLongs text;
   private final OffHeapLongs filter;
   private final AtomicInteger load = new AtomicInteger();
+  private final NewSpellings news = new NewSpellings();
+  private final TypoCache typos;
 
   /** The capacity is a power of two. The collector frees the memory, which is off the heap. */
   KnownWords(int capacity, Arena arena) {
@@ -56,6 +58,12 @@ final class KnownWords implements WordFilter {
     slots = OffHeapLongs.allocateHuge((long) SLOTS_PER_WORD * capacity, arena);
     text = OffHeapLongs.allocateHuge((long) TEXT_LONGS_PER_WORD * capacity, arena);
     filter = OffHeapLongs.allocateHuge((long) FILTER_LONGS_PER_WORD * capacity, arena);
+    typos = new TypoCache(Math.min(capacity, HeapBudget.OF_THIS_JVM.cachedTypoWords()), news);
+  }
+
+  @Override
+  public void findTypos(QueryWord word, Set<Term> found) {
+    typos.find(word, this, found);
   }
 
   int capacity() {
@@ -98,14 +106,20 @@ final class KnownWords implements WordFilter {
     for (int i = words.starts[index]; i < words.starts[index + 1]; i++) {
       text.set((long) first + i - words.starts[index], words.text[i]);
     }
-    Plurals.spellings(words.word(index)).forEach(this::addSpelling);
+    List<String> spellings = Plurals.spellings(words.word(index));
+    spellings.forEach(this::addSpelling);
     // The slot comes last, so whoever finds the word there can count on its text and the filter.
+    news.add(spellings, () -> fillSlot(words, index, first));
+    return true;
+  }
+
+  private void fillSlot(WordBatch words, int index, int first) {
     long entry = (words.hashes[index] << Integer.SIZE) | (first + 1);
     for (int slot = slotOf(words.hashes[index]); ; slot = slotAfter(slot)) {
       long there =
           (long) LONGS.compareAndExchange(slots.memory(), (long) slot * Long.BYTES, EMPTY, entry);
       if (there == EMPTY || holds(there, words, index)) {
-        return true;
+        return;
       }
     }
   }

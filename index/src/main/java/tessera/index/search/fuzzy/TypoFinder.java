@@ -45,7 +45,7 @@ final class TypoFinder {
     Set<Term> found = new LinkedHashSet<>();
     for (WordFilter filter : filters) {
       context.check();
-      Typos.find(word, filter, found);
+      filter.findTypos(word, found);
     }
     return found;
   }

@@ -1,5 +1,6 @@
 package tessera.index.search.fuzzy;
 
+import tessera.index.text.QueryWord;
 import java.util.List;
 import java.util.Set;
 import tessera.index.terms.Term;
@@ -31,6 +32,11 @@ interface WordFilter {
   /** Mixes by laying the halves of a 128-bit product over each other. */
   static long fold(long a, long b) {
     return (a * b) ^ Math.unsignedMultiplyHigh(a, b);
+  }
+
+  /** See {@link Typos#find}. */
+  default void findTypos(QueryWord word, Set<Term> found) {
+    Typos.find(word, this, found);
   }
 
   /** Says that these hashes are about to be asked about, so that the cache misses can overlap. */
