@@ -114,9 +114,11 @@ public final class DensePostings extends ListedPostings {
   }
 
   @Override
-  void orMembers(int firstWord, int count, long[] words, long @Nullable [] inHeadline) {
+  void orMembers(int firstWord, int count, long @Nullable [] words, long @Nullable [] inHeadline) {
     Objects.checkFromIndexSize(firstWord, count, wordCount(segmentSize));
-    decodeBits(offset + (long) firstWord * Long.BYTES, words, count);
+if (words != null) {
+decodeBits(offset + (long) firstWord * Long.BYTES, words, count);
+}
     if (inHeadline != null) {
       decodeBits(headlineOffset + (long) firstWord * Long.BYTES, inHeadline, count);
     }
@@ -139,6 +141,19 @@ public final class DensePostings extends ListedPostings {
   @Override
   int filter(int[] batch, int count, int invert) {
     return filter(offset, batch, count, invert);
+  }
+
+  @Override
+  public void mark(int[] batch, int count, int[] marks, int mark) {
+    long second = headline == Headline.SOME ? headlineOffset : offset;
+    int inHeadline = hasHeadline() ? IN_HEADLINE : 0;
+    if (PrefetchBatch.areScattered(batch, count, PrefetchBatch.LINE_BYTES * Byte.SIZE)) {
+      PrefetchBatch.keep(load(batch, count, offset) + load(batch, count, second));
+    }
+    for (int i = 0; i < count; i++) {
+      int doc = batch[i];
+      marks[i] |= (-bytes.bitAt(offset, doc) & mark) | (bytes.bitAt(second, doc) & inHeadline);
+    }
   }
 
   @Override

@@ -73,9 +73,20 @@ public final class InlinePostings extends Postings {
   }
 
   @Override
-  public void orWords(int firstWord, int count, long[] words, long @Nullable [] inHeadline) {
+  public void orWords(int firstWord, int count, long @Nullable [] words, long @Nullable [] inHeadline) {
     for (int i = 0; i < size; i++) {
       PostingList.setBits(postings[i], firstWord, count, words, inHeadline);
+    }
+  }
+
+  @Override
+  public void mark(int[] batch, int count, int[] marks, int mark) {
+    for (int j = 0; j < size; j++) {
+      for (int i = 0; i < count; i++) {
+        if (batch[i] == PostingList.docOf(postings[j])) {
+          marks[i] |= mark | PostingList.headlineBitOf(postings[j]);
+        }
+      }
     }
   }
 

@@ -7,6 +7,9 @@ import tessera.index.io.CheckedBytes;
 public abstract sealed class Postings permits InlinePostings, ListedPostings {
   public static final long NO_ADDRESS = -1;
 
+  /** See {@link #mark}. */
+  public static final int IN_HEADLINE = 1;
+
   Postings() {}
 
   public abstract int size();
@@ -43,6 +46,11 @@ public abstract sealed class Postings permits InlinePostings, ListedPostings {
     return filter(batch, count, 1);
   }
 
+  /**
+   * Sets some bits of {@code marks[i]} if {@code batch[i]} is a member, and also {@link #IN_HEADLINE} if it has the word in a headline field.
+   */
+  public abstract void mark(int[] batch, int count, int[] marks, int mark);
+
   /** Whether any member has the word in a headline field. Never so for a keyword. */
   public abstract boolean hasHeadline();
 
@@ -74,7 +82,7 @@ public abstract sealed class Postings permits InlinePostings, ListedPostings {
    * @param inHeadline gets those of the members that have the word in a headline field
    */
   public abstract void orWords(
-      int firstWord, int count, long[] words, long @Nullable [] inHeadline);
+      int firstWord, int count, long @Nullable [] words, long @Nullable [] inHeadline);
 
   /**
    * Loads the cache lines that its first use will read, and returns a sum to {@link

@@ -167,13 +167,15 @@ public final class SparsePostings extends ListedPostings {
   }
 
   @Override
-  void orMembers(int firstWord, int count, long[] words, long @Nullable [] inHeadline) {
+  void orMembers(int firstWord, int count, long @Nullable [] words, long @Nullable [] inHeadline) {
     int from = firstWord << 6;
     int end = countBelow((int) Math.min(segmentSize, (long) (firstWord + count) << 6));
     for (int index = countBelow(from), window = from >>> WINDOW_SHIFT; index < end; window++) {
       int windowEnd = wide ? end : Math.min(end, countBelowWindow(window + 1));
       int base = (wide ? 0 : window << WINDOW_SHIFT) - from;
-      decodeBits(index, windowEnd, base, words);
+if (words != null) {
+decodeBits(index, windowEnd, base, words);
+}
       if (inHeadline != null) {
         decodeHeadlineBits(index, windowEnd, base, inHeadline);
       }
@@ -317,7 +319,7 @@ public final class SparsePostings extends ListedPostings {
 
   @Override
   int keepByHeadlineBits(int[] batch, int count) {
-    loadBuckets(batch, count);
+    loadWithHeadlineBits(batch, count);
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int doc = batch[i];
@@ -326,6 +328,20 @@ public final class SparsePostings extends ListedPostings {
       kept += index < 0 ? 0 : bytes.bitAt(headlineOffset, index);
     }
     return kept;
+  }
+
+  @Override
+  public void mark(int[] batch, int count, int[] marks, int mark) {
+    loadWithHeadlineBits(batch, count);
+    // A list without headline bits reads others in their place, and ignores them.
+    long bits = headline == Headline.SOME ? headlineOffset : offset;
+    int byBit = headline == Headline.SOME ? IN_HEADLINE : 0;
+    int always = headline == Headline.ALL ? mark | IN_HEADLINE : mark;
+    for (int i = 0; i < count; i++) {
+      int index = indexOf(batch[i]);
+      int isMember = ~index >> (Integer.SIZE - 1);
+      marks[i] |= isMember & (always | (bytes.bitAt(bits, index & isMember) & byBit));
+    }
   }
 
   @Override
@@ -378,6 +394,23 @@ public final class SparsePostings extends ListedPostings {
         first <= last && isReadThrough(last - first, count)
             ? loadThrough(first, last + 1)
             : load(batch, count, 1, false));
+  }
+
+  private void loadWithHeadlineBits(int[] batch, int count) {
+    if (count < 2) {
+      return;
+    }
+    int first = batch[0] >>> shift;
+    int last = batch[count - 1] >>> shift;
+    if (first > last || last - first > Math.min(count, MAX_LINES_AHEAD)) {
+      PrefetchBatch.keep(load(batch, count, 1, true));
+    } else if (headline == Headline.SOME) {
+      long start = headlineOffset + (bucketStart(first) >>> 3);
+      long end = headlineOffset + (bucketStart(last + 1) >>> 3);
+      PrefetchBatch.keep(loadThrough(first, last + 1) + loadLines(start, end));
+    } else {
+      PrefetchBatch.keep(loadThrough(first, last + 1));
+    }
   }
 
   /** Whether so many probes read most lines of so many buckets. */

@@ -14,10 +14,7 @@ record GradeCover(SegmentTerms terms) {
   UnionPostings of(int worst) {
     int held = terms.wordCount() - Grade.wordsMissing(worst);
     if (held == terms.wordCount()) {
-      UnionPostings anyInexact = terms.emptyUnion();
-      for (int word = 0; word < terms.wordCount(); word++) {
-        anyInexact.addAll(terms.inexact(word));
-      }
+      UnionPostings anyInexact = terms.anyInexact();
       UnionPostings rarest = rarest(terms::loose, held);
       return anyInexact.size() < rarest.size() ? anyInexact : rarest;
     }

@@ -20,7 +20,7 @@ import tessera.index.search.plan.UnionPostings;
  */
 final class NearMatches {
   // Rough costs, in members read.
-  private static final int COST_PER_PROBE = 5;
+  private static final int COST_PER_PROBE = Integer.getInteger("probe", 12);
   private static final int COST_PER_BATCH = 400;
   private static final int DOCS_PER_COST_OF_A_WORD = 300;
   private static final int MAX_COST_FOR_GUESSES = 10_000;
@@ -29,6 +29,9 @@ final class NearMatches {
   private static final int GAIN_OF_OWN_PASS = 4;
 
   private static final int MIN_STEP_DOCS = 1 << 10;
+
+  private static final int MIN_SHORTLISTED_SEGMENT = 1 << 14;
+  private static final int RANGES_PER_SHORTLIST = 8;
 
   private final SegmentTerms terms;
   private final LevelSurvey survey;
@@ -143,12 +146,28 @@ final class NearMatches {
   private int grade(int from, int to, long step, int worst) {
     context.check();
     UnionPostings candidates = cheapCover(worst);
-    if (candidates == null) {
-      return survey.bitmaps().grade(terms, from, endOfStep(from, to, step), worst);
+    Shortlist test = candidates == null ? cheapShortlist(worst) : null;
+    int next;
+    if (candidates != null) {
+      next = candidates.read(from, to, wantOf(candidates, step), batch);
+      if (Grade.wordsMissing(worst) == 0) {
+        batch.count = terms.keepLikelyWithAll(candidates, batch.docs, batch.count);
+      }
+    } else if (test != null) {
+      int end = endOfStep(from, to, step, RANGES_PER_SHORTLIST * WordBitmaps.MAX_DOCS);
+      next = survey.bitmaps().shortlist(test, from, end);
+    } else {
+      int end = endOfStep(from, to, step, WordBitmaps.MAX_DOCS);
+      return survey.bitmaps().grade(terms, from, end, worst);
     }
-    int next = candidates.read(from, to, wantOf(candidates, step), batch);
     terms.gradeByProbing(Grade.wordsMissing(worst));
     return next;
+  }
+
+  /** Null if it costs less to read all that a grade needs. */
+  private @Nullable Shortlist cheapShortlist(int worst) {
+    Shortlist test = segmentSize < MIN_SHORTLISTED_SEGMENT ? null : new Shortlist(terms, worst);
+    return test != null && survey.bitmaps().suits(test) ? test : null;
   }
 
   /** Null if bitmaps cost less than probing the other lists for each member. */
@@ -174,8 +193,8 @@ final class NearMatches {
   }
 
   /** Steps end at round numbers, where a list is quickest to find its place. */
-  private static int endOfStep(int from, int to, long step) {
-    int docs = Integer.highestOneBit(Math.clamp(step, MIN_STEP_DOCS, WordBitmaps.MAX_DOCS));
+  private static int endOfStep(int from, int to, long step, int maxDocs) {
+    int docs = Integer.highestOneBit(Math.clamp(step, MIN_STEP_DOCS, maxDocs));
     return (int) Math.min(to, ((long) from + docs) & -docs);
   }
 
@@ -224,10 +243,10 @@ final class NearMatches {
       long step = stepFor(want);
       UnionPostings candidates = cheapCover(Grade.worstLacking(missing));
       if (candidates == null) {
-        return survey.bitmaps().list(terms, from, endOfStep(from, to, step), missing);
+        return survey.bitmaps().list(terms, from, endOfStep(from, to, step, WordBitmaps.MAX_DOCS), missing);
       }
       int next = candidates.read(from, to, wantOf(candidates, step), batch);
-      batch.count = keep(batch.docs, batch.count);
+      batch.count = terms.keepLacking(missing, candidates, batch.docs, batch.count);
       return next;
     }
 
@@ -236,7 +255,7 @@ final class NearMatches {
       return frontier == segmentSize
           ? DocFilter.where(doc -> Arrays.binarySearch(docs, 0, count, doc) >= 0)
               .keep(some, someCount)
-          : terms.keepLacking(missing, some, someCount);
+          : terms.keepLacking(missing, null, some, someCount);
     }
 
     /** As {@link #read}, for those of a grade or better. The aside's scores get their grades. */

@@ -1,5 +1,7 @@
 package tessera.index.search.fuzzy;
 
+import tessera.index.search.plan.DocMarks;
+import tessera.index.postings.Postings;
 import static tessera.index.search.fuzzy.Grade.MISSING_WORD;
 import static tessera.index.search.fuzzy.Grade.OUTSIDE_HEADLINE;
 import static tessera.index.search.fuzzy.Grade.TYPO;
@@ -34,6 +36,13 @@ public final class SegmentTerms {
 
   private static final int WORDS_PER_YIELD_POINT = 16;
 
+  /** So few are graded sooner than the exact matches among them are ruled out. */
+  private static final int FEW_TO_GRADE = 32;
+
+  // The marks of a doc that has a word.
+  private static final int EXACTLY = 2 * Postings.IN_HEADLINE;
+  private static final int INEXACTLY = 2 * EXACTLY;
+
   final LiveSegment live;
 
   /** The segment's place in the view. */
@@ -48,6 +57,7 @@ public final class SegmentTerms {
   private final @Nullable UnionPostings[] loose;
   private final @Nullable UnionPostings[] guessed;
   private final int allLetters;
+  private @Nullable UnionPostings anyInexact;
   private @Nullable Present present;
   private @Nullable NearMatches levels;
 
@@ -171,32 +181,80 @@ public final class SegmentTerms {
 
   /** Keeps those of the batch that lack no more than so many words, and grades them. */
   void gradeByProbing(int mostMissing) {
-    UnionScratch aside = batch.aside();
+    DocMarks marks = batch.marks();
+    marks.start();
     int[] numbers = bySize().numbers;
-    Arrays.fill(aside.scores, 0, batch.count, gradeOfNone());
+    Arrays.fill(batch.aside().scores, 0, batch.count, gradeOfNone());
     for (int i = 0; i < numbers.length && batch.count > 0; i++) {
-      aside.score(loose(numbers[i]), batch.docs, batch.count, Grade.ofHaving(letters(numbers[i])));
+      marks.clear();
+      exact(numbers[i]).mark(marks, EXACTLY);
+      inexact(numbers[i]).mark(marks, INEXACTLY);
+      addMarks(marks.bits, Grade.ofHaving(letters(numbers[i])));
       batch.keepScoring(0, Grade.worstLacking(mostMissing + numbers.length - 1 - i));
-    }
-    for (int i = 0; i < numbers.length && batch.count > 0; i++) {
-      int word = numbers[i];
-      aside.score(loose(word)::keepHeadline, batch.docs, batch.count, -OUTSIDE_HEADLINE);
-      if (!inexact(word).isEmpty()) {
-        DocFilter needsTypo =
-            (docs, count) -> batch.keepRejected(exact(word), docs, inexact(word).keep(docs, count));
-        aside.flag(needsTypo, batch.docs, batch.count, TYPO);
-      }
     }
   }
 
+  private void addMarks(int[] marks, int ofHaving) {
+    int[] grades = batch.aside().scores;
+    for (int i = 0, count = batch.count; i < count; i++) {
+      int mark = marks[i];
+      int has = -mark >> (Integer.SIZE - 1);
+      int lacksExactly = ((mark & EXACTLY) - 1) >> (Integer.SIZE - 1);
+      grades[i] = (grades[i] + (has & ofHaving) - (mark & Postings.IN_HEADLINE) * OUTSIDE_HEADLINE) | (has & lacksExactly & TYPO);
+    }
+  }
+
+  /**
+   * Keeps the near matches that lack no word, and those others that it would cost more to rule out.
+   *
+   * @param source holds all the docs
+   */
+  int keepLikelyWithAll(@Nullable UnionPostings source, int[] docs, int count) {
+    int kept = DocFilter.keepAll(holders(true, source), docs, count);
+    return kept > FEW_TO_GRADE && !anyInexact().equals(source) && anyInexact().isGauged() ? anyInexact().keep(docs, kept) : kept;
+  }
+
   /** Keeps the listings that lack just so many words, and are no exact matches. */
-  int keepLacking(int missing, int[] docs, int count) {
+  int keepLacking(int missing, @Nullable UnionPostings source, int[] docs, int count) {
     if (missing > 0) {
       return new MinimumMatch(present(), words.size() - missing, batch.aside()).keep(docs, count);
     }
-    int kept = DocFilter.keepAll(present(), docs, count);
-    Requirement exactly = kept == 0 ? null : allExactly();
-    return exactly == null ? kept : notAll(exactly.words()).keep(docs, kept);
+    List<UnionPostings> tests = holders(true, source);
+    tests.addAll(holders(false, source));
+    int kept = DocFilter.keepAll(tests, docs, count);
+    if (kept == 0) {
+      return 0;
+    }
+    List<UnionPostings> inDoubt = new ArrayList<>(words.size());
+    for (int word = 0; word < words.size(); word++) {
+      if (!inexact(word).isEmpty()) {
+        inDoubt.add(exact(word));
+      }
+    }
+    return notAll(inDoubt).keep(docs, kept);
+  }
+
+  /** Those of the words that are one list, and so the quickest to test, or else of the others. */
+  private List<UnionPostings> holders(boolean ofOneList, @Nullable UnionPostings except) {
+    List<UnionPostings> some = new ArrayList<>(words.size());
+    for (UnionPostings word : present()) {
+      if (word.isOneList() == ofOneList && !word.equals(except)) {
+        some.add(word);
+      }
+    }
+    return some;
+  }
+
+  /** Those that have any word in some way that counts as a typo. */
+  UnionPostings anyInexact() {
+    if (anyInexact == null) {
+      UnionPostings all = emptyUnion();
+      for (int word = 0; word < words.size(); word++) {
+        all.addAll(inexact(word));
+      }
+      anyInexact = all;
+    }
+    return anyInexact;
   }
 
   /** Whether some word's lists have been put off, which a doc may never need. */

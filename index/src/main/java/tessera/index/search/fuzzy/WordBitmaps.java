@@ -1,5 +1,8 @@
 package tessera.index.search.fuzzy;
 
+import tessera.index.search.plan.UnionPostings;
+import java.util.List;
+import java.util.ArrayList;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
 import java.util.Arrays;
@@ -21,6 +24,31 @@ final class WordBitmaps {
   /** Grading one doc costs about as much as sifting so many longs. */
   private static final int LONGS_PER_GRADE = 8;
 
+  /** Probing for one doc costs about as much as reading the headline bits of so many. */
+  private static final int DOCS_PER_FEW = Integer.getInteger("few", 400);
+
+  /** Their lists' lines are then still in the processor's cache. */
+  private static final int ENOUGH_SHORTLISTED = 512;
+
+  /** How many docs of the last few ranges were found. At first it is neither low nor high. */
+  private static final class Yield {
+    private long finds;
+    private long docs;
+
+    void add(int moreFinds, int moreDocs) {
+      finds = finds / 2 + moreFinds;
+      docs = docs / 2 + moreDocs;
+    }
+
+    boolean isLow() {
+      return finds * DOCS_PER_FEW < docs;
+    }
+
+    boolean isHigh() {
+      return (finds - ENOUGH_SHORTLISTED / 4) * DOCS_PER_FEW > docs;
+    }
+  }
+
   private final DocBatch batch;
 
   // By word. One that can be had only exactly has the same bitmap in the first two.
@@ -34,6 +62,9 @@ final class WordBitmaps {
   private final long[] spare;
   private int firstLong;
   private int longCount;
+
+  private final Yield byWords = new Yield();
+  private final Yield byHeadline = new Yield();
 
   WordBitmaps(int wordCount, DocBatch batch) {
     this.batch = batch;
@@ -72,7 +103,9 @@ final class WordBitmaps {
     read(terms, from, to, true);
     int missing = Grade.wordsMissing(worst);
     markAtLeast(exact.length - missing, loose, found);
-    if (worst < Grade.worstLacking(missing) && countFound() * LONGS_PER_GRADE > longCount) {
+    int count = countFound();
+    byWords.add(count, to - from);
+    if (worst < Grade.worstLacking(missing) && count * LONGS_PER_GRADE > longCount) {
       sift(terms, worst);
     }
     int next = listFound(from, to);
@@ -83,9 +116,54 @@ final class WordBitmaps {
     return next;
   }
 
-  private void read(SegmentTerms terms, int from, int to, boolean withHeadlines) {
+  /** Whether so few docs have passed of late that a {@link #shortlist} is the quicker. */
+  boolean suits(Shortlist test) {
+    return test.thick.isEmpty() || (test.needsHeadline ? !byHeadline.isHigh() : byWords.isLow());
+  }
+
+  /**
+   * Fills the batch with the docs that pass a test, from any number of ranges. Returns the first doc that it does not speak for.
+   */
+  int shortlist(Shortlist test, int from, int to) {
+    batch.count = 0;
+    int next = from;
+    while (next < to && batch.count < ENOUGH_SHORTLISTED) {
+      int end = Math.min(to, (next + MAX_DOCS) & -MAX_DOCS);
+      moveTo(next, end);
+      findAmongThick(test);
+      for (UnionPostings holders : test.thin) {
+        holders.orWords(firstLong, longCount, found, null);
+      }
+      next = addFound(next, end);
+    }
+    (test.needsHeadline ? byHeadline : byWords).add(batch.count, next - from);
+    return next;
+  }
+
+  private void findAmongThick(Shortlist test) {
+    List<UnionPostings> words = test.thick;
+    if (test.enough > words.size()) {
+      Arrays.fill(found, 0, longCount, 0);
+    } else if (test.enough == words.size()) {
+      words.getFirst().setWords(firstLong, longCount, found, test.needsHeadline);
+      for (int i = 1; i < words.size(); i++) {
+        words.get(i).andWords(firstLong, longCount, found, test.needsHeadline, spare);
+      }
+    } else {
+      for (int i = 0; i < words.size(); i++) {
+        words.get(i).setWords(firstLong, longCount, exact[i], test.needsHeadline);
+      }
+      markAtLeast(test.enough, Arrays.copyOf(exact, words.size()), found);
+    }
+  }
+
+  private void moveTo(int from, int to) {
     firstLong = from >>> 6;
     longCount = ((to - 1) >>> 6) - firstLong + 1;
+  }
+
+  private void read(SegmentTerms terms, int from, int to, boolean withHeadlines) {
+    moveTo(from, to);
     for (int word = 0; word < exact.length; word++) {
       long[] headlines = withHeadlines ? inHeadline[word] : null;
       if (headlines != null) {
@@ -147,9 +225,13 @@ final class WordBitmaps {
   }
 
   private int listFound(int from, int to) {
+ batch.count = 0;
+ return addFound(from, to);
+ }
+
+  private int addFound(int from, int to) {
     found[0] &= -1L << from;
     found[longCount - 1] &= -1L >>> -to;
-    batch.count = 0;
     int listed = batch.addBits(found, firstLong, longCount);
     return listed == longCount ? to : (firstLong + listed) << 6;
   }

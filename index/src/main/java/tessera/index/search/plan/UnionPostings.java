@@ -36,6 +36,9 @@ public final class UnionPostings implements Clause {
 
   private static final int FEW_CANDIDATES = 32;
 
+  /** Finding a member's place in a batch costs about as much as so many probes. */
+  private static final int PROBES_PER_MARK = 2;
+
   private static final IntsRef NO_POOL = new IntsRef();
 
   /**
@@ -292,7 +295,7 @@ public final class UnionPostings implements Clause {
   }
 
   /** As {@link Postings#orWords}. */
-  public void orWords(int firstWord, int count, long[] words, long @Nullable [] inHeadline) {
+  public void orWords(int firstWord, int count, long @Nullable [] words, long @Nullable [] inHeadline) {
     gauge();
     int first = firstWord << 6;
     int end = (int) Math.min(segmentSize, (long) (firstWord + count) << 6);
@@ -312,6 +315,62 @@ public final class UnionPostings implements Clause {
       } else {
         orIntersection(source, first, end, words, inHeadline);
       }
+    }
+  }
+
+  /** As {@link #orWords} into cleared words, of all members or of those in a headline. */
+  public void setWords(int firstWord, int count, long[] words, boolean inHeadline) {
+    Arrays.fill(words, 0, count, 0);
+    orWords(firstWord, count, inHeadline ? null : words, inHeadline ? words : null);
+  }
+
+  /** Clears the bits that {@link #setWords} would not set. It overwrites the spare words. */
+  public void andWords(int firstWord, int count, long[] words, boolean inHeadline, long[] spare) {
+    gauge();
+    if (!isOneList() || !sources.getFirst().list().isDense()) {
+      setWords(firstWord, count, spare, inHeadline);
+      for (int i = 0; i < count; i++) {
+        words[i] &= spare[i];
+      }
+    } else if (inHeadline) {
+      sources.getFirst().list().andHeadlineWords(firstWord, words, count);
+    } else {
+      sources.getFirst().list().andWords(firstWord, words, count);
+    }
+  }
+
+  /** As {@link Postings#mark}, for a batch that is not empty. */
+  public void mark(DocMarks marks, int mark) {
+    gauge();
+    int[] docs = marks.batch.docs;
+    int count = marks.batch.count;
+    int end = docs[count - 1] + 1;
+    if (pool.length > 0) {
+      marks.addPostings(pool, mark);
+    }
+    long longestRead = (long) count * segmentSize / (end - docs[0]) / PROBES_PER_MARK;
+    for (int i = 0; i < sources.size(); i++) {
+      Source source = sources.get(i);
+      if (source.list().size() < longestRead && !source.list().isDense()) {
+        for (int from = docs[0]; from < end; ) {
+          int read = source.decode(from, end, scratch.docs, scratch.docs.length);
+          from = read < scratch.docs.length ? end : scratch.docs[read - 1] + 1;
+          markAmongScratch(source, marks.keepLikely(scratch.docs, read), marks, mark);
+        }
+      } else if (source.isList()) {
+        source.list().mark(docs, count, marks.bits, mark);
+      } else {
+        System.arraycopy(docs, 0, scratch.docs, 0, count);
+        markAmongScratch(source, count, marks, mark);
+      }
+    }
+  }
+
+  private void markAmongScratch(Source source, int count, DocMarks marks, int mark) {
+    int members = count == 0 ? 0 : source.keep(scratch.docs, count, false);
+    if (members > 0) {
+      marks.add(scratch.docs, members, mark);
+      marks.add(scratch.docs, source.keep(scratch.docs, members, true), Postings.IN_HEADLINE);
     }
   }
 
@@ -364,7 +423,7 @@ public final class UnionPostings implements Clause {
     other.addPool(pool);
   }
 
-  boolean isOneList() {
+  public boolean isOneList() {
     return pending == null && isOneSource() && sources.getFirst().isList();
   }
 
@@ -508,13 +567,15 @@ public final class UnionPostings implements Clause {
   }
 
   private void orIntersection(
-      Source source, int first, int end, long[] words, long @Nullable [] inHeadline) {
+      Source source, int first, int end, long @Nullable [] words, long @Nullable [] inHeadline) {
     int[] members = scratch.docs;
     for (int from = first; from < end; ) {
       int count = source.decode(from, end, members, members.length);
       from = count < members.length ? end : members[count - 1] + 1;
+      if (words != null) {
       count = source.keepOthers(members, count, false);
       setBits(members, count, first, words);
+      }
       if (inHeadline != null) {
         setBits(members, source.keep(members, count, true), first, inHeadline);
       }

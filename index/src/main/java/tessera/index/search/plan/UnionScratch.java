@@ -40,16 +40,6 @@ public final class UnionScratch {
     }
   }
 
-  /** Sets a bit in the score of each doc that passes. */
-  public void flag(DocFilter filter, int[] batch, int count, int bit) {
-    var _ = passing(filter, batch, count);
-    for (int i = 0, next = 0; passed[next] >= 0; i++) {
-      int passes = batch[i] == passed[next] ? 1 : 0;
-      scores[i] |= passes * bit;
-      next += passes;
-    }
-  }
-
   /** The docs that pass, and then -1, until the next call. */
   int[] passing(DocFilter filter, int[] batch, int count) {
     System.arraycopy(batch, 0, passed, 0, count);

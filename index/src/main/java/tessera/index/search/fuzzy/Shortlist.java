@@ -1,0 +1,69 @@
+package tessera.index.search.fuzzy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import tessera.index.search.plan.UnionPostings;
+
+/**
+ * A cheap test that every near match of a segment passes, if it has a {@link Grade}, or a better
+ * one and as many words. For the worst grade of a level, those with more words pass too. A doc
+ * passes if it is in any of the thin lists, or in enough of the thick ones.
+ */
+final class Shortlist {
+  /** Probing for the members of a list this thin costs less than a bitmap for it. */
+  private static final int DOCS_PER_THIN_MEMBER = 4_096;
+
+  final List<UnionPostings> thin = new ArrayList<>();
+
+  /** One for each of some words, rarest first. */
+  final List<UnionPostings> thick = new ArrayList<>();
+
+  final int enough;
+
+  /** Whether a thick list counts only if the doc has the word in its headline. */
+  final boolean needsHeadline;
+
+  Shortlist(SegmentTerms terms, int worst) {
+    int most = terms.live.segment().size() / DOCS_PER_THIN_MEMBER;
+    int[] letters = new int[terms.wordCount()];
+    int exactlyThick = 0;
+    for (int word : terms.presentPlaces()) {
+      UnionPostings exact = terms.exact(word);
+      UnionPostings inexact = terms.inexact(word);
+      boolean isExactThick = !addIfThin(exact, most);
+      boolean isInexactThick = !addIfThin(inexact, most);
+      if (isExactThick || isInexactThick) {
+        thick.add(!isInexactThick ? exact : isExactThick ? terms.loose(word) : inexact);
+        letters[word] = terms.letters(word);
+      }
+      exactlyThick += isExactThick ? 1 : 0;
+    }
+    int held = terms.wordCount() - Grade.wordsMissing(worst);
+    int inside = held - Grade.wordsOutside(worst);
+    inside += fewestLettersMissing(terms, letters, held) > Grade.lettersMissing(worst) ? 1 : 0;
+    // A doc without a typo beats one with, whatever their headlines have.
+    needsHeadline = 2 * inside > held && !(Grade.hasTypo(worst) && exactlyThick >= held);
+    enough = needsHeadline ? inside : held;
+    if (enough > held || (!Grade.hasTypo(worst) && exactlyThick < held)) {
+      thick.clear();
+    }
+  }
+
+  private boolean addIfThin(UnionPostings holders, int most) {
+    holders.gauge();
+    if (holders.size() <= most && !holders.isEmpty()) {
+      thin.add(holders);
+    }
+    return holders.size() <= most;
+  }
+
+  private static int fewestLettersMissing(SegmentTerms terms, int[] letters, int held) {
+    Arrays.sort(letters);
+    int missing = Grade.lettersMissing(terms.gradeOfNone());
+    for (int i = letters.length - held; i < letters.length; i++) {
+      missing -= letters[i];
+    }
+    return missing;
+  }
+}
