@@ -1,5 +1,6 @@
 package tessera.index.search.fuzzy;
 
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -149,6 +150,7 @@ final class QueryExpansion {
   List<SegmentTerms> segments() {
     if (byPlace.isEmpty() && segments.isEmpty()) {
       makeTerms();
+      findTogether(term -> term.exact);
 
       LevelSurvey survey =
           new LevelSurvey(view, distinct.size(), matchOptions, this::wording, batch);
@@ -224,6 +226,7 @@ final class QueryExpansion {
         if (hasTypos) {
           addFurtherTypos(unknownWords(hasOwnMatch.getAsBoolean()));
         }
+        findTogether(term -> term.guessed);
       }
     }
     return widened;
@@ -403,6 +406,12 @@ final class QueryExpansion {
           .subList(start.from(), start.to())
           .forEach(term -> term.exact.addStart(start.words().getFirst()));
     }
+  }
+
+  private void findTogether(Function<QueryTerm, WordForms> formsOf) {
+    List<WordForms> all = new ArrayList<>(distinct.size());
+    distinct.forEach(term -> all.add(formsOf.apply(term)));
+    WordForms.findTogether(view, all);
   }
 
   private void addExact(Alternative other) {

@@ -40,6 +40,8 @@ final class WordForms {
   /** Shorter starts would surprise: "mic" is not on the way to "mouse" for most shoppers. */
   private static final int MIN_PLURAL_START = 4;
 
+  private static final int MAX_FOUND_TOGETHER = 32;
+
   private final IndexView view;
   private final Set<List<String>> phrases = new LinkedHashSet<>(2);
   private final List<Term> starts = new ArrayList<>(0);
@@ -61,6 +63,9 @@ final class WordForms {
 
   /** The words of the phrases, in order, and then the starts. */
   private @Nullable TermFinder finder;
+
+  /** Those of other forms, with which it shares the finder. */
+  private int termsBefore;
 
   private boolean isFoundEverywhere;
 
@@ -261,7 +266,7 @@ final class WordForms {
 
   private void addCompletions(UnionPostings holders, int index, int firstTerm, DocBatch batch) {
     for (int start = 0; start < starts.size(); start++) {
-      Postings written = finderFor(index).postings(index, firstTerm + start);
+      Postings written = postings(index, firstTerm + start);
       if (written == null) {
         completionsOf(start, batch).addLater(holders, index);
       } else {
@@ -292,7 +297,7 @@ final class WordForms {
   private List<Postings> listsOf(int index, int firstTerm, int length) {
     List<Postings> lists = new ArrayList<>(length);
     for (int term = firstTerm; term < firstTerm + length; term++) {
-      Postings list = finderFor(index).postings(index, term);
+      Postings list = postings(index, term);
       if (list == null || (needsHeadline && !list.hasHeadline())) {
         return List.of();
       }
@@ -310,14 +315,43 @@ final class WordForms {
     return known;
   }
 
+  /** Looks up those that have not been read yet in every segment at once, so that misses overlap. */
+  static void findTogether(IndexView view, List<WordForms> all) {
+    List<WordForms> sharing = new ArrayList<>(all.size());
+    List<Term> terms = new ArrayList<>();
+    for (WordForms outer : all) {
+      for (WordForms forms = outer; forms != null; forms = forms.inHeadline) {
+        if (forms.finder == null && !forms.phrases.isEmpty() && terms.size() + forms.phrases.size() <= MAX_FOUND_TOGETHER) {
+          sharing.add(forms);
+          forms.addTermsTo(terms);
+        }
+      }
+    }
+    TermFinder finder = terms.isEmpty() ? null : TermFinder.ofEach(view, terms);
+    for (WordForms forms : sharing) {
+      forms.finder = finder;
+      forms.isFoundEverywhere = true;
+    }
+  }
+
+  private void addTermsTo(List<Term> terms) {
+    termsBefore = terms.size();
+    for (List<String> phrase : phrases) {
+      phrase.forEach(form -> terms.add(Term.word(new BytesRef(form))));
+    }
+    terms.addAll(starts);
+  }
+
+  private @Nullable Postings postings(int index, int term) {
+    TermFinder found = finderFor(index);
+    return found.postings(index, termsBefore + term);
+  }
+
   /** Whether a word is in any listing is usually settled by the largest segment alone. */
   private TermFinder finderFor(int index) {
     if (finder == null) {
       List<Term> terms = new ArrayList<>();
-      for (List<String> phrase : phrases) {
-        phrase.forEach(form -> terms.add(Term.word(new BytesRef(form))));
-      }
-      terms.addAll(starts);
+      addTermsTo(terms);
       finder = TermFinder.of(view, terms);
       finder.findEachIn(0);
     }
