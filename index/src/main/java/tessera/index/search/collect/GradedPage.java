@@ -1,5 +1,6 @@
 package tessera.index.search.collect;
 
+import tessera.index.search.fuzzy.Grade;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.fuzzy.MatchTiers;
@@ -12,11 +13,13 @@ import tessera.index.search.request.SearchAfter;
  * in rank order. Each part is read until its least grade could no longer get onto the page.
  */
 public final class GradedPage {
+  private final RankOrder order;
   private final TopGrades best;
   private final DocBatch batch;
   private final int firstWant;
 
-  public GradedPage(int limit, DocBatch batch) {
+  public GradedPage(RankOrder order, int limit, DocBatch batch) {
+ this.order = order;
     best = new TopGrades(limit);
     this.batch = batch;
     firstWant = Math.clamp(limit, DocBatch.FIRST_WANT, DocBatch.CAPACITY);
@@ -43,17 +46,22 @@ public final class GradedPage {
     long leastKey = Math.max(part.leastGrade(), start.key());
     int[] grades = batch.aside().scores;
     best.startRun(plan.live());
-    Hit last = part.matches().isComplete() ? null : best.lastIfOfGrade(leastKey);
+    Hit bound = best.bound(leastKey);
+    // From this doc on, only a better grade than the bound's can get onto the page.
+    int tiesEnd = bound == null || bound.key() < leastKey ? plan.end() : order.pivots().endAfter(bound, plan.segment());
+    int pastTies = bound == null ? Grade.ANY : (int) bound.key() - 1;
     int want = firstWant;
-    for (int next = plan.start(); next < plan.end() && leastKey <= best.worst(); ) {
-      if (last != null && last.compareTo(new Hit(leastKey, false, plan.live(), next)) < 0) {
+    for (int next = plan.start(); next < plan.end(); ) {
+      int worst = Math.min(best.worst(), next < tiesEnd ? Grade.ANY : pastTies);
+      if (leastKey > worst) {
         return;
       }
-      next = part.wording().readGraded(part.matches(), part.missing(), next, want, best.worst());
+      next = part.wording().readGraded(part.matches(), part.missing(), next, want, worst);
       want = DocBatch.nextWant(want);
       for (int i = 0; i < batch.count; i++) {
         int grade = grades[i];
-        if (grade <= best.worst() && grade >= start.key() + (batch.docs[i] > start.doc() ? 0 : 1)) {
+        if (grade <= Math.min(best.worst(), batch.docs[i] < tiesEnd ? Grade.ANY : pastTies)
+            && grade >= start.key() + (batch.docs[i] > start.doc() ? 0 : 1)) {
           best.add(batch.docs[i], grade);
         }
       }

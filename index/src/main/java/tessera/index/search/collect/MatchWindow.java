@@ -55,7 +55,7 @@ final class MatchWindow {
     if (endSum <= wanted) {
       return ends;
     }
-    RankedDocs sorted = new RankedDocs(parts, starts, ends);
+    RankedDocs sorted = RankedDocs.of(parts, starts, ends);
     for (int i = 0; i < wanted - startSum; i++) {
       starts[sorted.part(i)]++;
     }
@@ -63,7 +63,7 @@ final class MatchWindow {
   }
 
   void addTo(List<Hit> page, boolean lowerTier) {
-    RankedDocs sorted = new RankedDocs(parts, new int[ends.length], ends);
+    RankedDocs sorted = RankedDocs.of(parts, new int[ends.length], ends);
     for (int i = 0; i < Math.min(wanted, endSum); i++) {
       page.add(new Hit(0, lowerTier, parts.get(sorted.part(i)).plan.live(), sorted.doc(i)));
     }

@@ -22,31 +22,43 @@ final class RankedDocs {
 
   private final int[] merged;
 
-  /** Takes, from each part, the known matches from one index up to another. */
-  RankedDocs(List<Matches> parts, int[] starts, int[] ends) {
-    int count = 0;
-    for (int part = 0; part < ends.length; part++) {
-      count += ends[part] - starts[part];
-    }
-    segments = new Segment[parts.size()];
-    partOf = new int[count];
-    docs = new int[count];
+  /**
+   * @param partOf for each of so many docs, the index of its segment. Those ascend, as do the docs of each.
+   */
+  RankedDocs(Segment[] segments, int[] partOf, int[] docs, int count) {
+    this.segments = segments;
+    this.partOf = partOf;
+    this.docs = docs;
     ranks = new long[count];
     order = new int[count];
     merged = new int[count];
-    for (int part = 0, next = 0; part < ends.length; part++) {
-      segments[part] = parts.get(part).segment();
-      for (int i = starts[part]; i < ends[part]; i++, next++) {
-        partOf[next] = part;
-        docs[next] = parts.get(part).known(i);
-        order[next] = next;
-      }
+    for (int i = 0; i < count; i++) {
+      order[i] = i;
     }
     if (count > 1 && partOf[0] != partOf[count - 1]) {
       readRanks();
       sort(0, count, false);
       breakTies();
     }
+  }
+
+  /** Takes, from each part, the known matches from one index up to another. */
+  static RankedDocs of(List<Matches> parts, int[] starts, int[] ends) {
+    int count = 0;
+    for (int part = 0; part < ends.length; part++) {
+      count += ends[part] - starts[part];
+    }
+    Segment[] segments = new Segment[parts.size()];
+    int[] partOf = new int[count];
+    int[] docs = new int[count];
+    for (int part = 0, next = 0; part < ends.length; part++) {
+      segments[part] = parts.get(part).segment();
+      for (int i = starts[part]; i < ends[part]; i++, next++) {
+        partOf[next] = part;
+        docs[next] = parts.get(part).known(i);
+      }
+    }
+    return new RankedDocs(segments, partOf, docs, count);
   }
 
   /** The part of the doc with this place in the order. */
@@ -60,11 +72,11 @@ final class RankedDocs {
 
   private void readRanks() {
     int sum = 0;
-    for (int i = 0; i < docs.length; i++) {
+    for (int i = 0; i < ranks.length; i++) {
       sum += segments[partOf[i]].loadRank(docs[i]);
     }
     PrefetchBatch.keep(sum);
-    for (int i = 0; i < docs.length; i++) {
+    for (int i = 0; i < ranks.length; i++) {
       ranks[i] = segments[partOf[i]].rank(docs[i]);
     }
   }

@@ -82,24 +82,34 @@ final class TopGrades {
     trim();
   }
 
-  /** The last of a short page that is full, if it has this grade. */
-  @Nullable Hit lastIfOfGrade(long grade) {
-    return limit <= MAX_BOUNDED && count >= limit && grades[groups.size() - 1] == grade
-        ? inOrder().getLast()
-        : null;
+  /**
+   * A hit that is no earlier than the last of the page, if that is full. Unless the page is short and ends in this grade, it takes a run that alone has enough of the last grade.
+   */
+  @Nullable Hit bound(long grade) {
+    if (count < limit) {
+      return null;
+    }
+    if (limit <= MAX_BOUNDED && grades[groups.size() - 1] == grade) {
+      return inOrder().getLast();
+    }
+    Group last = groups.getLast();
+    int needed = limit - (count - last.count);
+    return last.runs[needed - 1] != last.runs[0] ? null
+        : new Hit(grades[groups.size() - 1], false, segments.get(last.runs[0]), last.docs[needed - 1]);
   }
 
   List<Hit> inOrder() {
-    int sum = 0;
-    for (Group group : groups) {
-      for (int i = 0; i < group.count; i++) {
-        sum += segmentOf(group, i).loadRank(group.docs[i]);
-      }
+    Segment[] byRun = new Segment[segments.size()];
+    for (int run = 0; run < byRun.length; run++) {
+      byRun[run] = segments.get(run).segment();
     }
-    PrefetchBatch.keep(sum);
     List<Hit> hits = new ArrayList<>(Math.min(count, limit));
     for (int i = 0; i < groups.size(); i++) {
-      mergeRuns(groups.get(i), grades[i], hits);
+      Group group = groups.get(i);
+      RankedDocs sorted = new RankedDocs(byRun, group.runs, group.docs, group.count);
+      for (int place = 0; place < group.count && hits.size() < limit; place++) {
+        hits.add(new Hit(grades[i], false, segments.get(sorted.part(place)), sorted.doc(place)));
+      }
     }
     return hits;
   }
@@ -116,52 +126,11 @@ final class TopGrades {
     worst = grades[groups.size() - 1] - (isFilled ? 1 : 0);
   }
 
-  private void mergeRuns(Group group, int grade, List<Hit> hits) {
-    // For each run that is left: the index of its next doc, and that doc's rank.
-    int[] heads = new int[Math.min(group.count, segments.size())];
-    long[] ranks = new long[heads.length];
-    int left = 0;
-    for (int i = 0; i < group.count; i++) {
-      if (i == 0 || group.runs[i] != group.runs[i - 1]) {
-        ranks[left] = segmentOf(group, i).rank(group.docs[i]);
-        heads[left++] = i;
-      }
-    }
-    while (left > 0 && hits.size() < limit) {
-      int best = first(group, heads, ranks, left);
-      int at = heads[best]++;
-      hits.add(new Hit(grade, false, segments.get(group.runs[at]), group.docs[at]));
-      if (at + 1 < group.count && group.runs[at + 1] == group.runs[at]) {
-        ranks[best] = segmentOf(group, at).rank(group.docs[at + 1]);
-      } else {
-        heads[best] = heads[--left];
-        ranks[best] = ranks[left];
-      }
-    }
-  }
 
-  /** Ids are compared only among those of the highest rank. */
-  private int first(Group group, int[] heads, long[] ranks, int left) {
-    long highest = Long.MIN_VALUE;
-    for (int run = 0; run < left; run++) {
-      highest = Math.max(highest, ranks[run]);
-    }
-    int best = -1;
-    for (int run = 0; run < left; run++) {
-      if (ranks[run] == highest && (best < 0 || hasLesserId(group, heads[run], heads[best]))) {
-        best = run;
-      }
-    }
-    return best;
-  }
 
-  private boolean hasLesserId(Group group, int a, int b) {
-    return Segment.compareIds(
-            segmentOf(group, a), group.docs[a], segmentOf(group, b), group.docs[b])
-        < 0;
-  }
 
-  private Segment segmentOf(Group group, int index) {
-    return segments.get(group.runs[index]).segment();
-  }
+
+
+
+
 }

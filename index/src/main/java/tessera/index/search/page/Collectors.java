@@ -76,7 +76,7 @@ public final class Collectors {
   private List<Hit> bestMatches(
       int count, MatchTiers tiers, @Nullable SearchAfter after, boolean needsKeys) {
     if (GradedPage.holds(after)) {
-      return new GradedPage(count, batch).collect(tiers.near(), after);
+      return new GradedPage(ranked, count, batch).collect(tiers.near(), after);
     }
     List<Hit> hits = new ArrayList<>();
     WholeMatches whole = tiers.whole();
@@ -93,7 +93,7 @@ public final class Collectors {
               .headlineFirst(startsAmongWhole ? null : after, needsKeys));
     }
     if (hits.size() < count && !tiers.near().isEmpty()) {
-      hits.addAll(new GradedPage(count - hits.size(), batch).collect(tiers.near(), null));
+      hits.addAll(new GradedPage(ranked, count - hits.size(), batch).collect(tiers.near(), null));
     }
     return hits;
   }
