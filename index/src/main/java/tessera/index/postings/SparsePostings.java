@@ -185,15 +185,17 @@ decodeBits(index, windowEnd, base, words);
 
   /** For each member between two indexes, sets the bit at the base plus that member. */
   private void decodeBits(int first, int end, int base, long[] words) {
-    int index = first;
-    for (; !wide && index + 4 <= end; index += 4) {
+    // Neighbours often share a word, and each would wait for the other's store.
+    int half = wide ? 0 : (end - first) / 8 * 4;
+    for (int index = first; index < first + half; index += 4) {
       long four = bytes.longAt(membersOffset + (long) index * Short.BYTES);
-      setBit(base + (char) four, words);
-      setBit(base + (char) (four >>> 16), words);
-      setBit(base + (char) (four >>> 32), words);
-      setBit(base + (char) (four >>> 48), words);
+      long later = bytes.longAt(membersOffset + (long) (index + half) * Short.BYTES);
+      for (int shift = 0; shift < Long.SIZE; shift += Short.SIZE) {
+        setBit(base + (char) (four >>> shift), words);
+        setBit(base + (char) (later >>> shift), words);
+      }
     }
-    for (; index < end; index++) {
+    for (int index = first + 2 * half; index < end; index++) {
       setBit(base + member(index), words);
     }
   }

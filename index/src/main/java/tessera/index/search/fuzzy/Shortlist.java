@@ -24,8 +24,11 @@ final class Shortlist {
   /** Whether a thick list counts only if the doc has the word in its headline. */
   final boolean needsHeadline;
 
+  private final int segmentSize;
+
   Shortlist(SegmentTerms terms, int worst) {
-    int most = terms.live.segment().size() / DOCS_PER_THIN_MEMBER;
+    segmentSize = terms.live.segment().size();
+    int most = segmentSize / DOCS_PER_THIN_MEMBER;
     int[] letters = new int[terms.wordCount()];
     int exactlyThick = 0;
     for (int word : terms.presentPlaces()) {
@@ -48,6 +51,11 @@ final class Shortlist {
     if (enough > held || (!Grade.hasTypo(worst) && exactlyThick < held)) {
       thick.clear();
     }
+  }
+
+  /** That of reading a thick list for so many docs, in members read. */
+  long costOf(int index, int docs) {
+    return thick.get(index).bitsCost() * docs / segmentSize;
   }
 
   private boolean addIfThin(UnionPostings holders, int most) {

@@ -27,6 +27,9 @@ final class WordBitmaps {
   /** Probing for one doc costs about as much as reading the headline bits of so many. */
   private static final int DOCS_PER_FEW = Integer.getInteger("few", 400);
 
+  /** In members read. */
+  private static final int COST_PER_SHORTLISTED = 48;
+
   /** Their lists' lines are then still in the processor's cache. */
   private static final int ENOUGH_SHORTLISTED = 512;
 
@@ -146,15 +149,23 @@ final class WordBitmaps {
       Arrays.fill(found, 0, longCount, 0);
     } else if (test.enough == words.size()) {
       words.getFirst().setWords(firstLong, longCount, found, test.needsHeadline);
-      for (int i = 1; i < words.size(); i++) {
+      for (int i = 1; i < words.size() && isWorthReading(test, i); i++) {
         words.get(i).andWords(firstLong, longCount, found, test.needsHeadline, spare);
       }
     } else {
-      for (int i = 0; i < words.size(); i++) {
+      int spared = words.size() - test.enough;
+      for (int i = 0; i < words.size() && (i < spared + 2 || isWorthReading(test, i)); i++) {
         words.get(i).setWords(firstLong, longCount, exact[i], test.needsHeadline);
+        if (i > spared || i == words.size() - 1) {
+          markAtLeast(i + 1 - spared, Arrays.copyOf(exact, i + 1), found);
+        }
       }
-      markAtLeast(test.enough, Arrays.copyOf(exact, words.size()), found);
     }
+  }
+
+  /** Whether a thick list costs less than to probe for all that have been found without it. */
+  private boolean isWorthReading(Shortlist test, int index) {
+    return (long) COST_PER_SHORTLISTED * countFound() > test.costOf(index, longCount * Long.SIZE);
   }
 
   private void moveTo(int from, int to) {
