@@ -4,6 +4,16 @@ package tessera.index.text;
 final class Ascii {
   private Ascii() {}
 
+  /** As {@link String#endsWith}, which costs a call even if the last letters differ. */
+  static boolean endsWith(String word, String ending) {
+    int start = word.length() - ending.length();
+    int left = ending.length();
+    while (left > 0 && start >= 0 && word.charAt(start + left - 1) == ending.charAt(left - 1)) {
+      left--;
+    }
+    return left == 0;
+  }
+
   static boolean isLetter(int c) {
     return c >= 'a' && c <= 'z';
   }

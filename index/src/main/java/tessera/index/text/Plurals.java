@@ -83,20 +83,30 @@ public final class Plurals {
   /** Every word that folds to a form, itself first: "cooky", "cookies", "cookie", "cookys". */
   public static List<String> spellings(String form) {
     String before = form.substring(0, startOfLetters(form));
-    Set<String> spellings = new LinkedHashSet<>(List.of(form));
+    List<String> singulars = new ArrayList<>(2);
+    singulars.add(form);
     for (String plural : IRREGULAR.getOrDefault(form.substring(before.length()), List.of())) {
-      spellings.add(before + plural);
+      singulars.add(before + plural);
     }
-    for (String singular : List.copyOf(spellings)) {
-      for (Ending ending : ENDINGS) {
-        if (singular.endsWith(ending.singular())) {
+    List<String> spellings = new ArrayList<>(4);
+    spellings.add(form);
+    singulars.forEach(singular -> addIfFoldsToFirst(singular, spellings));
+    for (String singular : singulars) {
+      for (int i = 0; i < ENDINGS.size(); i++) {
+        Ending ending = ENDINGS.get(i);
+        if (Ascii.endsWith(singular, ending.singular())) {
           String stem = singular.substring(0, singular.length() - ending.singular().length());
-          spellings.add(stem + ending.plural());
+          addIfFoldsToFirst(stem.concat(ending.plural()), spellings);
         }
       }
     }
-    spellings.removeIf(spelling -> !spelling.equals(form) && !fold(spelling).equals(form));
-    return List.copyOf(spellings);
+    return spellings;
+  }
+
+  private static void addIfFoldsToFirst(String word, List<String> spellings) {
+    if (!spellings.contains(word) && fold(word).equals(spellings.getFirst())) {
+      spellings.add(word);
+    }
   }
 
   /** The forms that do not start so, but have a spelling that does: "knife" for "kniv". */
@@ -206,8 +216,9 @@ public final class Plurals {
     if (exception != null) {
       return exception;
     }
-    for (Ending ending : ENDINGS) {
-      if (word.length() >= ending.minWordLength() && word.endsWith(ending.plural())) {
+    for (int i = 0; i < ENDINGS.size(); i++) {
+      Ending ending = ENDINGS.get(i);
+      if (word.length() >= ending.minWordLength() && Ascii.endsWith(word, ending.plural())) {
         String stem = word.substring(0, word.length() - ending.plural().length());
         String singular = stem.concat(ending.singular());
         return EXCEPTIONS.getOrDefault(singular, singular); // womens, women, woman

@@ -26,6 +26,11 @@ final class TextPassage {
   }
 
   private static final int[] NONE = {};
+
+  // Those of any original that is no longer.
+  private static final int[] OWN_STARTS = IntStream.range(0, 1 << 10).toArray();
+  private static final int[] OWN_ENDS = IntStream.rangeClosed(1, OWN_STARTS.length).toArray();
+
   private static final Normalizer2 NFKC = Normalizer2.getNFKCInstance();
   private static final UnicodeSet ATTACHED =
       new UnicodeSet("[[:M:][:Grapheme_Extend:][:Emoji_Modifier:]]").freeze();
@@ -48,11 +53,8 @@ final class TextPassage {
 
   static TextPassage traced(String original, Pointer pointer) {
     int length = original.length();
-    return new TextPassage(
-        original,
-        pointer,
-        IntStream.range(0, length).toArray(),
-        IntStream.rangeClosed(1, length).toArray());
+    return length <= OWN_STARTS.length ? new TextPassage(original, pointer, OWN_STARTS, OWN_ENDS) : new TextPassage(
+        original, pointer, IntStream.range(0, length).toArray(), IntStream.rangeClosed(1, length).toArray());
   }
 
   /** Where a character of a traced passage ends in the original. */

@@ -40,14 +40,9 @@ public final class WordGuesses {
    * The endings within a group may replace each other. A bare e or er is not among those that may
    * be dropped, since a plane is no plan and a shower no show.
    */
-  private static final List<List<String>> ENDINGS =
-      List.of(
-          List.of("", "ed", "ing", "en"),
-          List.of("e", "ed", "ing", "en"),
-          List.of("er", "ing"),
-          List.of("al", "aux"),
-          List.of("u", "ux"),
-          List.of("z", "ce"));
+  private static final String[][] ENDINGS = {
+    {"", "ed", "ing", "en"}, {"e", "ed", "ing", "en"}, {"er", "ing"}, {"al", "aux"}, {"u", "ux"}, {"z", "ce"}
+  };
 
   /** Knows of some words that no listing has them. By default it knows of none. */
   public interface Sieve {
@@ -298,9 +293,9 @@ public final class WordGuesses {
 
   private static List<String> otherEndings(String word, Sieve sieve) {
     List<String> others = new ArrayList<>(0);
-    for (List<String> group : ENDINGS) {
+    for (String[] group : ENDINGS) {
       for (String ending : group) {
-        if (word.endsWith(ending) && word.length() - ending.length() >= MIN_STEM_LETTERS) {
+        if (word.length() - ending.length() >= MIN_STEM_LETTERS && Ascii.endsWith(word, ending)) {
           addOthers(word, ending, group, sieve, others);
         }
       }
@@ -310,7 +305,7 @@ public final class WordGuesses {
 
   /** English doubles a last consonant before an ending: knit, knitted. */
   private static void addOthers(
-      String word, String ending, List<String> group, Sieve sieve, List<String> others) {
+      String word, String ending, String[] group, Sieve sieve, List<String> others) {
     int stem = word.length() - ending.length();
     char last = word.charAt(stem - 1);
     char before = word.charAt(stem - 2);

@@ -108,6 +108,9 @@ public final class SegmentTerms {
   /** Whether one listing has some word by a guess, and not exactly. */
   boolean needsGuess(int doc) {
     for (int word = 0; word < words.size(); word++) {
+      if (words.get(word).guessed.isEmpty()) {
+        continue;
+      }
       UnionPostings holders = guessed(word);
       batch.docs[0] = doc;
       if (holders.keep(batch.docs, 1) == 1 && !has(doc, word, false)) {

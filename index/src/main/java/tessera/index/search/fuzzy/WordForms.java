@@ -168,7 +168,8 @@ final class WordForms {
       Set<String> ofText, Listing listing, boolean inParts, DocBatch batch, Set<String> found) {
     int term = 0;
     for (List<String> phrase : phrases) {
-      List<String> here = phrase.stream().filter(ofText::contains).toList();
+      List<String> here = new ArrayList<>(phrase);
+      here.retainAll(ofText);
       boolean isAllHere = here.size() == phrase.size() && !needsHeadline;
       if ((inParts || ofSynonyms.contains(phrase) || Set.copyOf(phrase).size() == 1)
           && (isAllHere || (!here.isEmpty() && has(listing, term, phrase.size())))) {
@@ -200,6 +201,10 @@ final class WordForms {
   private boolean isCompletion(String word) {
     return hasStartOf(Term.word(new BytesRef(word)))
         || guessedStarts.stream().anyMatch(words -> words.includes(word));
+  }
+
+  boolean isEmpty() {
+    return phrases.isEmpty() && starts.isEmpty() && guessedStarts.isEmpty() && inHeadline == null && conjunctions.isEmpty() && named.isEmpty();
   }
 
   boolean hasStartOf(Term word) {
