@@ -1,5 +1,6 @@
 package tessera.index.text;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -54,6 +55,9 @@ final class Quantities {
   private static final Pattern FEET = Pattern.compile("'(?!['a-z])");
   private static final Pattern TIMES =
       Pattern.compile("(?: ?(?:([a-z]{1,12}?)|\"|''?))?? {0,3}[x*] {0,3}(?=\\d)");
+
+  /** The most chars that {@link #TIMES} takes before its sign. */
+  private static final int MAX_BEFORE_TIMES = 16;
 
   private final String text;
   private final List<TextPiece> pieces;
@@ -111,11 +115,12 @@ final class Quantities {
     for (int sides = 1; !readings.isEmpty(); sides++) {
       readings.forEach(reading -> give(start, reading));
       Reading longest = readings.getLast();
-      Matcher times = at(TIMES, longest.end);
+      Matcher times = sides < MAX_SIDES ? match(TIMES, longest.end, "x*", MAX_BEFORE_TIMES) : null;
+      if (times == null) {
+        break;
+      }
       boolean goesOn =
-          sides < MAX_SIDES
-              && times.lookingAt()
-              && (times.group(1) == null || MeasureUnits.isLength(times.group(1)));
+              times.group(1) == null || MeasureUnits.isLength(times.group(1));
       readings =
           goesOn ? numbersAt(times.end(), false).stream().map(longest::times).toList() : List.of();
     }
@@ -124,8 +129,8 @@ final class Quantities {
 
   /** The number that starts at a digit, and then that with each further group of three. */
   private List<Reading> numbersAt(int start, boolean inWord) {
-    Matcher fraction = at(FRACTION, start);
-    if (fraction.lookingAt() && Symbols.isFraction(fraction.group(1), fraction.group(2))) {
+    Matcher fraction = match(FRACTION, start, "/", 2);
+    if (fraction != null && Symbols.isFraction(fraction.group(1), fraction.group(2))) {
       return List.of(
           new Reading(fraction.end(), fraction.group(), fraction.group(), fraction.group()));
     }
@@ -133,7 +138,7 @@ final class Quantities {
     var _ = first.lookingAt();
     String number = first.group();
     List<Reading> readings = new ArrayList<>(List.of(reading(number, first.end(), inWord)));
-    if (!inWord && FIRST_GROUP.matcher(number).matches()) {
+    if (!inWord && Ascii.isDigitAt(text, first.end() + 1) && FIRST_GROUP.matcher(number).matches()) {
       for (Matcher group = at(NEXT_GROUP, first.end());
           readings.size() < MAX_GROUPS && group.lookingAt();
           group = at(NEXT_GROUP, group.end())) {
@@ -145,7 +150,7 @@ final class Quantities {
   }
 
   private static Reading reading(String number, int end, boolean inWord) {
-    boolean groups = POINT_GROUPS.matcher(number).matches();
+    boolean groups = number.indexOf('.') >= 0 && POINT_GROUPS.matcher(number).matches();
     // Nobody writes ten as 10.000.
     String decimal = groups && number.endsWith(".000") ? number : withoutZeros(number, inWord);
     return new Reading(end, number, decimal, groups ? number.replace(".", "") : decimal);
@@ -179,7 +184,7 @@ final class Quantities {
     Set<String> plains = new LinkedHashSet<>();
     for (String plain : List.of(reading.written, reading.decimal, reading.grouped)) {
       plains.add(plain);
-      if (at(FEET, reading.end).lookingAt()) {
+      if (match(FEET, reading.end, "'", 0) != null) {
         plains.add(plain + "ft");
       }
     }
@@ -204,6 +209,17 @@ final class Quantities {
       }
     }
     return low - 1;
+  }
+
+  /** Null unless a pattern matches at an index. It needs one of some signs after at most so many chars. */
+  private @Nullable Matcher match(Pattern pattern, int index, String signs, int mostBefore) {
+    for (int at = index; at <= index + mostBefore && at < text.length(); at++) {
+      if (signs.indexOf(text.charAt(at)) >= 0) {
+        Matcher matcher = at(pattern, index);
+        return matcher.lookingAt() ? matcher : null;
+      }
+    }
+    return null;
   }
 
   private Matcher at(Pattern pattern, int index) {

@@ -130,7 +130,7 @@ final class QuerySpellings {
         add(i, i + 1, query.formsOf(bare.get()));
       }
       Matcher initials = PLURAL_INITIALS.matcher(piece.text());
-      if (piece.text().indexOf('&') >= 0 && initials.matches()) {
+      if (initials.matches()) {
         add(i, i + 1, List.of(initials.group(1)));
         add(i, i + 1, List.of(initials.group(1) + "s"));
       }
