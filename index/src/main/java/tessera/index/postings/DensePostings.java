@@ -116,9 +116,9 @@ public final class DensePostings extends ListedPostings {
   @Override
   void orMembers(int firstWord, int count, long @Nullable [] words, long @Nullable [] inHeadline) {
     Objects.checkFromIndexSize(firstWord, count, wordCount(segmentSize));
-if (words != null) {
-decodeBits(offset + (long) firstWord * Long.BYTES, words, count);
-}
+    if (words != null) {
+      decodeBits(offset + (long) firstWord * Long.BYTES, words, count);
+    }
     if (inHeadline != null) {
       decodeBits(headlineOffset + (long) firstWord * Long.BYTES, inHeadline, count);
     }

@@ -73,7 +73,8 @@ public final class InlinePostings extends Postings {
   }
 
   @Override
-  public void orWords(int firstWord, int count, long @Nullable [] words, long @Nullable [] inHeadline) {
+  public void orWords(
+      int firstWord, int count, long @Nullable [] words, long @Nullable [] inHeadline) {
     for (int i = 0; i < size; i++) {
       PostingList.setBits(postings[i], firstWord, count, words, inHeadline);
     }

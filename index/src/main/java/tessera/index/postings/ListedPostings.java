@@ -121,17 +121,19 @@ public abstract sealed class ListedPostings extends Postings permits DensePostin
   }
 
   @Override
-  public final void orWords(int firstWord, int count, long @Nullable [] words, long @Nullable [] inHeadline) {
-if (words != null || headline == Headline.SOME) {
-orMembers(firstWord, count, words, headline == Headline.SOME ? inHeadline : null);
-}
+  public final void orWords(
+      int firstWord, int count, long @Nullable [] words, long @Nullable [] inHeadline) {
+    if (words != null || headline == Headline.SOME) {
+      orMembers(firstWord, count, words, headline == Headline.SOME ? inHeadline : null);
+    }
     if (inHeadline != null && headline == Headline.ALL) {
       orMembers(firstWord, count, inHeadline, null);
     }
   }
 
   /** As {@link #orWords}, going by the headline bits. */
-  abstract void orMembers(int firstWord, int count, long @Nullable [] words, long @Nullable [] inHeadline);
+  abstract void orMembers(
+      int firstWord, int count, long @Nullable [] words, long @Nullable [] inHeadline);
 
   abstract int decodeByHeadlineBits(int from, int to, int[] batch, int limit);
 

@@ -34,13 +34,17 @@ public final class PostingList {
 
   /** As {@link Postings#orWords}, for one posting, which may lie outside the words. */
   public static void setBits(
-      int posting, int firstWord, int count, long @Nullable [] words, long @Nullable [] inHeadline) {
+      int posting,
+      int firstWord,
+      int count,
+      long @Nullable [] words,
+      long @Nullable [] inHeadline) {
     int doc = docOf(posting);
     int word = (doc >>> 6) - firstWord;
     if (word >= 0 && word < count) {
-if (words != null) {
-words[word] |= 1L << doc;
-}
+      if (words != null) {
+        words[word] |= 1L << doc;
+      }
       if (inHeadline != null) {
         inHeadline[word] |= (long) headlineBitOf(posting) << doc;
       }

@@ -47,7 +47,8 @@ public abstract sealed class Postings permits InlinePostings, ListedPostings {
   }
 
   /**
-   * Sets some bits of {@code marks[i]} if {@code batch[i]} is a member, and also {@link #IN_HEADLINE} if it has the word in a headline field.
+   * Sets some bits of {@code marks[i]} if {@code batch[i]} is a member, and also {@link
+   * #IN_HEADLINE} if it has the word in a headline field.
    */
   public abstract void mark(int[] batch, int count, int[] marks, int mark);
 

@@ -173,9 +173,9 @@ public final class SparsePostings extends ListedPostings {
     for (int index = countBelow(from), window = from >>> WINDOW_SHIFT; index < end; window++) {
       int windowEnd = wide ? end : Math.min(end, countBelowWindow(window + 1));
       int base = (wide ? 0 : window << WINDOW_SHIFT) - from;
-if (words != null) {
-decodeBits(index, windowEnd, base, words);
-}
+      if (words != null) {
+        decodeBits(index, windowEnd, base, words);
+      }
       if (inHeadline != null) {
         decodeHeadlineBits(index, windowEnd, base, inHeadline);
       }

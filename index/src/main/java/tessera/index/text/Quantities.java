@@ -1,6 +1,5 @@
 package tessera.index.text;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the numbers and sizes in folded text, and gives each its plain spellings: without needless
@@ -119,8 +119,7 @@ final class Quantities {
       if (times == null) {
         break;
       }
-      boolean goesOn =
-              times.group(1) == null || MeasureUnits.isLength(times.group(1));
+      boolean goesOn = times.group(1) == null || MeasureUnits.isLength(times.group(1));
       readings =
           goesOn ? numbersAt(times.end(), false).stream().map(longest::times).toList() : List.of();
     }
@@ -138,7 +137,9 @@ final class Quantities {
     var _ = first.lookingAt();
     String number = first.group();
     List<Reading> readings = new ArrayList<>(List.of(reading(number, first.end(), inWord)));
-    if (!inWord && Ascii.isDigitAt(text, first.end() + 1) && FIRST_GROUP.matcher(number).matches()) {
+    if (!inWord
+        && Ascii.isDigitAt(text, first.end() + 1)
+        && FIRST_GROUP.matcher(number).matches()) {
       for (Matcher group = at(NEXT_GROUP, first.end());
           readings.size() < MAX_GROUPS && group.lookingAt();
           group = at(NEXT_GROUP, group.end())) {
@@ -211,7 +212,10 @@ final class Quantities {
     return low - 1;
   }
 
-  /** Null unless a pattern matches at an index. It needs one of some signs after at most so many chars. */
+  /**
+   * Null unless a pattern matches at an index. It needs one of some signs after at most so many
+   * chars.
+   */
   private @Nullable Matcher match(Pattern pattern, int index, String signs, int mostBefore) {
     for (int at = index; at <= index + mostBefore && at < text.length(); at++) {
       if (signs.indexOf(text.charAt(at)) >= 0) {

@@ -53,8 +53,13 @@ final class TextPassage {
 
   static TextPassage traced(String original, Pointer pointer) {
     int length = original.length();
-    return length <= OWN_STARTS.length ? new TextPassage(original, pointer, OWN_STARTS, OWN_ENDS) : new TextPassage(
-        original, pointer, IntStream.range(0, length).toArray(), IntStream.rangeClosed(1, length).toArray());
+    return length <= OWN_STARTS.length
+        ? new TextPassage(original, pointer, OWN_STARTS, OWN_ENDS)
+        : new TextPassage(
+            original,
+            pointer,
+            IntStream.range(0, length).toArray(),
+            IntStream.rangeClosed(1, length).toArray());
   }
 
   /** Where a character of a traced passage ends in the original. */

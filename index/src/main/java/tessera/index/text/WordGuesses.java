@@ -41,7 +41,12 @@ public final class WordGuesses {
    * be dropped, since a plane is no plan and a shower no show.
    */
   private static final String[][] ENDINGS = {
-    {"", "ed", "ing", "en"}, {"e", "ed", "ing", "en"}, {"er", "ing"}, {"al", "aux"}, {"u", "ux"}, {"z", "ce"}
+    {"", "ed", "ing", "en"},
+    {"e", "ed", "ing", "en"},
+    {"er", "ing"},
+    {"al", "aux"},
+    {"u", "ux"},
+    {"z", "ce"}
   };
 
   /** Knows of some words that no listing has them. By default it knows of none. */

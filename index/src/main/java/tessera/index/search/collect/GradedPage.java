@@ -1,8 +1,8 @@
 package tessera.index.search.collect;
 
-import tessera.index.search.fuzzy.Grade;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.index.search.fuzzy.Grade;
 import tessera.index.search.fuzzy.MatchTiers;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Plan;
@@ -19,7 +19,7 @@ public final class GradedPage {
   private final int firstWant;
 
   public GradedPage(RankOrder order, int limit, DocBatch batch) {
- this.order = order;
+    this.order = order;
     best = new TopGrades(limit);
     this.batch = batch;
     firstWant = Math.clamp(limit, DocBatch.FIRST_WANT, DocBatch.CAPACITY);
@@ -48,7 +48,10 @@ public final class GradedPage {
     best.startRun(plan.live());
     Hit bound = best.bound(leastKey);
     // From this doc on, only a better grade than the bound's can get onto the page.
-    int tiesEnd = bound == null || bound.key() < leastKey ? plan.end() : order.pivots().endAfter(bound, plan.segment());
+    int tiesEnd =
+        bound == null || bound.key() < leastKey
+            ? plan.end()
+            : order.pivots().endAfter(bound, plan.segment());
     int pastTies = bound == null ? Grade.ANY : (int) bound.key() - 1;
     int want = firstWant;
     for (int next = plan.start(); next < plan.end(); ) {

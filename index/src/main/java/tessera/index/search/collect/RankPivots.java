@@ -93,7 +93,11 @@ final class RankPivots {
   int endAfter(Hit hit, Segment segment) {
     return hit.segment().equals(source)
         ? bound(segment, boundsOf(segment), pivotAtDepth(hit.doc() + 1))
-        : firstAfter(segment, hit.rank(), hit.id(), (int) ((long) hit.doc() * segment.size() / hit.segment().size()));
+        : firstAfter(
+            segment,
+            hit.rank(),
+            hit.id(),
+            (int) ((long) hit.doc() * segment.size() / hit.segment().size()));
   }
 
   Segment source() {

@@ -23,7 +23,8 @@ final class RankedDocs {
   private final int[] merged;
 
   /**
-   * @param partOf for each of so many docs, the index of its segment. Those ascend, as do the docs of each.
+   * @param partOf for each of so many docs, the index of its segment. Those ascend, as do the docs
+   *     of each.
    */
   RankedDocs(Segment[] segments, int[] partOf, int[] docs, int count) {
     this.segments = segments;

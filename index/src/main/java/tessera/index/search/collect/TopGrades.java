@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
-import tessera.index.io.PrefetchBatch;
 import tessera.index.search.fuzzy.Grade;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
@@ -83,7 +82,8 @@ final class TopGrades {
   }
 
   /**
-   * A hit that is no earlier than the last of the page, if that is full. Unless the page is short and ends in this grade, it takes a run that alone has enough of the last grade.
+   * A hit that is no earlier than the last of the page, if that is full. Unless the page is short
+   * and ends in this grade, it takes a run that alone has enough of the last grade.
    */
   @Nullable Hit bound(long grade) {
     if (count < limit) {
@@ -94,8 +94,10 @@ final class TopGrades {
     }
     Group last = groups.getLast();
     int needed = limit - (count - last.count);
-    return last.runs[needed - 1] != last.runs[0] ? null
-        : new Hit(grades[groups.size() - 1], false, segments.get(last.runs[0]), last.docs[needed - 1]);
+    return last.runs[needed - 1] != last.runs[0]
+        ? null
+        : new Hit(
+            grades[groups.size() - 1], false, segments.get(last.runs[0]), last.docs[needed - 1]);
   }
 
   List<Hit> inOrder() {
@@ -125,12 +127,4 @@ final class TopGrades {
     boolean isFilled = count - last.count + last.countOf(segments.size() - 1) >= limit;
     worst = grades[groups.size() - 1] - (isFilled ? 1 : 0);
   }
-
-
-
-
-
-
-
-
 }

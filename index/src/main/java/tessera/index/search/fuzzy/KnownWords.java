@@ -1,6 +1,5 @@
 package tessera.index.search.fuzzy;
 
-import tessera.index.memory.HeapBudget;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import tessera.index.io.OffHeapLongs;
 import tessera.index.io.PrefetchBatch;
+import tessera.index.memory.HeapBudget;
 import tessera.index.terms.Term;
 import tessera.index.text.Plurals;
 import tessera.index.text.QueryWord;

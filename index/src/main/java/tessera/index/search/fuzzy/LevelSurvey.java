@@ -22,7 +22,7 @@ final class LevelSurvey {
   private static final int MARGIN = 2;
 
   /** Keeping more matches of one level costs more than reading the lists again. */
-  private static final int MAX_KEPT = Integer.getInteger("kept", 6000);
+  private static final int MAX_KEPT = 6_000;
 
   /** Of a larger level, about so many of the first are kept: enough for a count and its facets. */
   private static final int KEPT_OF_LARGE = 1_400;

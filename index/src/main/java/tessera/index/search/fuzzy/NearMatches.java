@@ -15,12 +15,13 @@ import tessera.index.search.plan.UnionPostings;
  *
  * <p>One pass finds and grades the docs of every level that is small and likely to be needed, and
  * the first of the others. Counts, facets and the page all use those, and so do later searches for
- * the same words. A range is read as {@link WordBitmaps}, unless a few short lists must hold all
- * that is sought. See journal/near-matches.md.
+ * the same words. Docs are graded by probing, if a few short lists or a {@link Shortlist} leave
+ * few, and otherwise from {@link WordBitmaps}. See journal/near-matches.md and
+ * journal/results-page-cost.md.
  */
 final class NearMatches {
   // Rough costs, in members read.
-  private static final int COST_PER_PROBE = Integer.getInteger("probe", 12);
+  private static final int COST_PER_PROBE = 12;
   private static final int COST_PER_BATCH = 400;
   private static final int DOCS_PER_COST_OF_A_WORD = 300;
   private static final int MAX_COST_FOR_GUESSES = 10_000;
@@ -243,7 +244,9 @@ final class NearMatches {
       long step = stepFor(want);
       UnionPostings candidates = cheapCover(Grade.worstLacking(missing));
       if (candidates == null) {
-        return survey.bitmaps().list(terms, from, endOfStep(from, to, step, WordBitmaps.MAX_DOCS), missing);
+        return survey
+            .bitmaps()
+            .list(terms, from, endOfStep(from, to, step, WordBitmaps.MAX_DOCS), missing);
       }
       int next = candidates.read(from, to, wantOf(candidates, step), batch);
       batch.count = terms.keepLacking(missing, candidates, batch.docs, batch.count);

@@ -98,9 +98,9 @@ final class QueryTerm {
       standIn.exact.addTo(holders, index, batch);
       standIn.addInexact(holders, index, batch);
     }
-if (!guessed.isEmpty()) {
- guessed.addTo(holders, index, batch);
-}
+    if (!guessed.isEmpty()) {
+      guessed.addTo(holders, index, batch);
+    }
     if (nearStarts != null) {
       nearStarts.addLater(holders, index);
     }

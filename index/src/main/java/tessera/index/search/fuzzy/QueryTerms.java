@@ -81,7 +81,10 @@ public final class QueryTerms {
     WordForms.Listing listing = new WordForms.Listing(indexOf(segment), doc);
     List<Set<String>> forms = new ArrayList<>(words.size());
     for (int word = 0; word < words.size(); word++) {
-      boolean hasExactly = loose && !words.get(word).guessed.isEmpty() && segments.get(listing.segment()).has(doc, word, false);
+      boolean hasExactly =
+          loose
+              && !words.get(word).guessed.isEmpty()
+              && segments.get(listing.segment()).has(doc, word, false);
       forms.add(words.get(word).formsAmong(ofText, listing, hasExactly, batch));
     }
     return forms;

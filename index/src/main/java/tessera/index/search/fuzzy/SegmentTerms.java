@@ -1,7 +1,5 @@
 package tessera.index.search.fuzzy;
 
-import tessera.index.search.plan.DocMarks;
-import tessera.index.postings.Postings;
 import static tessera.index.search.fuzzy.Grade.MISSING_WORD;
 import static tessera.index.search.fuzzy.Grade.OUTSIDE_HEADLINE;
 import static tessera.index.search.fuzzy.Grade.TYPO;
@@ -13,14 +11,15 @@ import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
+import tessera.index.postings.Postings;
 import tessera.index.search.plan.Clause;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.DocFilter;
+import tessera.index.search.plan.DocMarks;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.plan.Plan;
 import tessera.index.search.plan.Requirement;
 import tessera.index.search.plan.UnionPostings;
-import tessera.index.search.plan.UnionScratch;
 import tessera.index.segment.LiveSegment;
 
 /**
@@ -203,7 +202,9 @@ public final class SegmentTerms {
       int mark = marks[i];
       int has = -mark >> (Integer.SIZE - 1);
       int lacksExactly = ((mark & EXACTLY) - 1) >> (Integer.SIZE - 1);
-      grades[i] = (grades[i] + (has & ofHaving) - (mark & Postings.IN_HEADLINE) * OUTSIDE_HEADLINE) | (has & lacksExactly & TYPO);
+      grades[i] =
+          (grades[i] + (has & ofHaving) - (mark & Postings.IN_HEADLINE) * OUTSIDE_HEADLINE)
+              | (has & lacksExactly & TYPO);
     }
   }
 
@@ -214,7 +215,9 @@ public final class SegmentTerms {
    */
   int keepLikelyWithAll(@Nullable UnionPostings source, int[] docs, int count) {
     int kept = DocFilter.keepAll(holders(true, source), docs, count);
-    return kept > FEW_TO_GRADE && !anyInexact().equals(source) && anyInexact().isGauged() ? anyInexact().keep(docs, kept) : kept;
+    return kept > FEW_TO_GRADE && !anyInexact().equals(source) && anyInexact().isGauged()
+        ? anyInexact().keep(docs, kept)
+        : kept;
   }
 
   /** Keeps the listings that lack just so many words, and are no exact matches. */

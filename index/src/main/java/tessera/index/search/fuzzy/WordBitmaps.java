@@ -1,14 +1,13 @@
 package tessera.index.search.fuzzy;
 
-import tessera.index.search.plan.UnionPostings;
-import java.util.List;
-import java.util.ArrayList;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
 import java.util.Arrays;
+import java.util.List;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
 import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.UnionPostings;
 import tessera.index.search.plan.UnionScratch;
 
 /**
@@ -25,7 +24,7 @@ final class WordBitmaps {
   private static final int LONGS_PER_GRADE = 8;
 
   /** Probing for one doc costs about as much as reading the headline bits of so many. */
-  private static final int DOCS_PER_FEW = Integer.getInteger("few", 400);
+  private static final int DOCS_PER_FEW = 400;
 
   /** In members read. */
   private static final int COST_PER_SHORTLISTED = 48;
@@ -125,7 +124,8 @@ final class WordBitmaps {
   }
 
   /**
-   * Fills the batch with the docs that pass a test, from any number of ranges. Returns the first doc that it does not speak for.
+   * Fills the batch with the docs that pass a test, from any number of ranges. Returns the first
+   * doc that it does not speak for.
    */
   int shortlist(Shortlist test, int from, int to) {
     batch.count = 0;
@@ -236,9 +236,9 @@ final class WordBitmaps {
   }
 
   private int listFound(int from, int to) {
- batch.count = 0;
- return addFound(from, to);
- }
+    batch.count = 0;
+    return addFound(from, to);
+  }
 
   private int addFound(int from, int to) {
     found[0] &= -1L << from;

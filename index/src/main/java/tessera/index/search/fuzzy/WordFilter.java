@@ -1,9 +1,9 @@
 package tessera.index.search.fuzzy;
 
-import tessera.index.text.QueryWord;
 import java.util.List;
 import java.util.Set;
 import tessera.index.terms.Term;
+import tessera.index.text.QueryWord;
 
 /**
  * Rules out guesses at a word, so that {@link Typos} need not spell them all out. It may let

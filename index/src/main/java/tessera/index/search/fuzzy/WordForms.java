@@ -204,7 +204,12 @@ final class WordForms {
   }
 
   boolean isEmpty() {
-    return phrases.isEmpty() && starts.isEmpty() && guessedStarts.isEmpty() && inHeadline == null && conjunctions.isEmpty() && named.isEmpty();
+    return phrases.isEmpty()
+        && starts.isEmpty()
+        && guessedStarts.isEmpty()
+        && inHeadline == null
+        && conjunctions.isEmpty()
+        && named.isEmpty();
   }
 
   boolean hasStartOf(Term word) {
@@ -320,13 +325,17 @@ final class WordForms {
     return known;
   }
 
-  /** Looks up those that have not been read yet in every segment at once, so that misses overlap. */
+  /**
+   * Looks up those that have not been read yet in every segment at once, so that misses overlap.
+   */
   static void findTogether(IndexView view, List<WordForms> all) {
     List<WordForms> sharing = new ArrayList<>(all.size());
     List<Term> terms = new ArrayList<>();
     for (WordForms outer : all) {
       for (WordForms forms = outer; forms != null; forms = forms.inHeadline) {
-        if (forms.finder == null && !forms.phrases.isEmpty() && terms.size() + forms.phrases.size() <= MAX_FOUND_TOGETHER) {
+        if (forms.finder == null
+            && !forms.phrases.isEmpty()
+            && terms.size() + forms.phrases.size() <= MAX_FOUND_TOGETHER) {
           sharing.add(forms);
           forms.addTermsTo(terms);
         }

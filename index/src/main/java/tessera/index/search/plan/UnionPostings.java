@@ -295,7 +295,8 @@ public final class UnionPostings implements Clause {
   }
 
   /** As {@link Postings#orWords}. */
-  public void orWords(int firstWord, int count, long @Nullable [] words, long @Nullable [] inHeadline) {
+  public void orWords(
+      int firstWord, int count, long @Nullable [] words, long @Nullable [] inHeadline) {
     gauge();
     int first = firstWord << 6;
     int end = (int) Math.min(segmentSize, (long) (firstWord + count) << 6);
@@ -573,8 +574,8 @@ public final class UnionPostings implements Clause {
       int count = source.decode(from, end, members, members.length);
       from = count < members.length ? end : members[count - 1] + 1;
       if (words != null) {
-      count = source.keepOthers(members, count, false);
-      setBits(members, count, first, words);
+        count = source.keepOthers(members, count, false);
+        setBits(members, count, first, words);
       }
       if (inHeadline != null) {
         setBits(members, source.keep(members, count, true), first, inHeadline);

@@ -1,18 +1,18 @@
 package tessera.index.search.relevance;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.lucene.util.BitUtil;
-import tessera.index.io.OffHeapInts;
-import tessera.index.io.HugePages;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.HugePages;
+import tessera.index.io.OffHeapInts;
 import tessera.index.io.OffHeapLongs;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.memory.HeapBudget;
@@ -74,12 +74,15 @@ final class HeadlineCache {
   HeadlineCache(long sizeBytes, Arena arena) {
     ringLongs = (int) (sizeBytes / Long.BYTES);
     codes = new TokenCodes(Math.min(TokenCodes.MAX_SLOTS, ringLongs / LONGS_PER_TOKEN), arena);
-    slots = new OffHeapInts(HugePages.allocate((long) ringLongs / LONGS_PER_SLOT * Integer.BYTES, arena));
+    slots =
+        new OffHeapInts(
+            HugePages.allocate((long) ringLongs / LONGS_PER_SLOT * Integer.BYTES, arena));
     ring = OffHeapLongs.allocateHuge(ringLongs + MAX_LENGTH + 1L, arena);
   }
 
   /**
-   * The node's. It grows with the index, up to its budget, and starts afresh when it has no code left. The collector frees the one before.
+   * The node's. It grows with the index, up to its budget, and starts afresh when it has no code
+   * left. The collector frees the one before.
    */
   static @Nullable HeadlineCache of(IndexView view) {
     if (!SearchCaches.ARE_ON) {
@@ -101,7 +104,8 @@ final class HeadlineCache {
 
   private boolean isOutgrown(long wantedBytes) {
     return (long) ringLongs * Long.BYTES < wantedBytes
-        || (codes.isFull() && searchesWhileFull.incrementAndGet() > ringLongs / LONGS_PER_SEARCH_WHILE_FULL);
+        || (codes.isFull()
+            && searchesWhileFull.incrementAndGet() > ringLongs / LONGS_PER_SEARCH_WHILE_FULL);
   }
 
   /** Brings in their entries, so that the cache misses overlap. */
@@ -125,7 +129,8 @@ final class HeadlineCache {
     int slot = slots.get(slotOf(hit));
     long place = placeOf(slot);
     int sizeBytes = (slot & MAX_LENGTH) * Long.BYTES;
-    MemorySegment.copy(ring.memory(), ValueLayout.JAVA_BYTE, (place + 1) * Long.BYTES, entry, 0, sizeBytes);
+    MemorySegment.copy(
+        ring.memory(), ValueLayout.JAVA_BYTE, (place + 1) * Long.BYTES, entry, 0, sizeBytes);
     if (ring.get(place) != checksum(keyOf(hit), entry, sizeBytes)) {
       return false;
     }
@@ -153,7 +158,13 @@ final class HeadlineCache {
     BitUtil.VH_LE_LONG.set(entry, coded.length * TokenCodes.BYTES, 0L);
     long place = written.getAndAdd(length + 1L) & (ringLongs - 1);
     ring.set(place, checksum(keyOf(hit), entry, length * Long.BYTES));
-    MemorySegment.copy(entry, 0, ring.memory(), ValueLayout.JAVA_BYTE, (place + 1) * Long.BYTES, length * Long.BYTES);
+    MemorySegment.copy(
+        entry,
+        0,
+        ring.memory(),
+        ValueLayout.JAVA_BYTE,
+        (place + 1) * Long.BYTES,
+        length * Long.BYTES);
     slots.set(slotOf(hit), ((int) place << LENGTH_BITS) | length);
   }
 
@@ -181,9 +192,7 @@ final class HeadlineCache {
     return ((int) mix(hit.segment().serial()) + hit.doc()) & (ringLongs / LONGS_PER_SLOT - 1);
   }
 
-  private static long placeOf(int slot) {
+  private static int placeOf(int slot) {
     return slot >>> LENGTH_BITS;
   }
-
-
 }

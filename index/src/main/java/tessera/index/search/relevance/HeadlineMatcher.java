@@ -1,13 +1,12 @@
 package tessera.index.search.relevance;
 
-import java.util.function.LongUnaryOperator;
-import org.apache.lucene.util.ArrayUtil;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongUnaryOperator;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.request.Signal;
 import tessera.index.text.Plurals;
@@ -86,8 +85,8 @@ final class HeadlineMatcher {
           wordsWeight += word.weight;
           for (String spelling : Plurals.spellings(folded)) {
             if (!spelling.equals(folded) || Plurals.fold(folded).equals(folded)) {
-spellings.add(new Spelling(word, forms.get(spelling)));
-spelt.add(spelling);
+              spellings.add(new Spelling(word, forms.get(spelling)));
+              spelt.add(spelling);
             }
           }
         });
@@ -123,7 +122,8 @@ spelt.add(spelling);
     compare(headline, asCodes, decoder, score);
   }
 
-  private void compare(PackedTokens headline, TokenSet sought, LongUnaryOperator toText, Score score) {
+  private void compare(
+      PackedTokens headline, TokenSet sought, LongUnaryOperator toText, Score score) {
     likely = ArrayUtil.growNoCopy(likely, headline.length);
     int[] places = likely;
     long[] longs = headline.longs;
@@ -147,7 +147,13 @@ spelt.add(spelling);
     weigh(longs, count, titleTokens, sought, toText, score);
   }
 
-  private void weigh(long[] longs, int count, int titleTokens, TokenSet sought, LongUnaryOperator toText, Score score) {
+  private void weigh(
+      long[] longs,
+      int count,
+      int titleTokens,
+      TokenSet sought,
+      LongUnaryOperator toText,
+      Score score) {
     listing++;
     int heldWords = 0;
     int heldForms = 0;

@@ -4,10 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
-import org.apache.lucene.util.IntsRefBuilder;
 import tessera.index.SearchContext;
-import tessera.index.listing.StoredText;
-import tessera.index.schema.Field;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.Ranked;
 import tessera.index.search.fuzzy.AlsoMatches;
@@ -21,7 +18,6 @@ import tessera.index.search.request.Ramp;
 import tessera.index.search.request.Relevance;
 import tessera.index.search.request.Signal;
 import tessera.index.segment.IndexView;
-import tessera.index.segment.ListingReader;
 
 /** Scores a window of matches. */
 public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
@@ -108,8 +104,6 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
       scores.get(i).set(Signal.HEADLINE, inHeadline ? 1 : 0, 1);
     }
   }
-
-
 
   /** Only the order of the ranks counts, so the field may have any scale. */
   private static void addRanks(List<? extends Ranked> window, List<Score> scores) {

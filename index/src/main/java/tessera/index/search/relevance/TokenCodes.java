@@ -72,7 +72,9 @@ final class TokenCodes {
 
   /** What a long of coded tokens stands for, unless it is a mark. */
   long decode(long part) {
-    return part == OF_ZERO ? 0 : (long) LONGS.getAcquire(slots.memory(), ((int) part - FIRST) / 2L * Long.BYTES);
+    return part == OF_ZERO
+        ? 0
+        : (long) LONGS.getAcquire(slots.memory(), ((int) part - FIRST) / 2L * Long.BYTES);
   }
 
   /** A code as a long of coded tokens, whose lowest bytes are that code. */
@@ -82,8 +84,8 @@ final class TokenCodes {
 
   private int codeOf(long part) {
     if (part == 0) {
- return OF_ZERO;
- }
+      return OF_ZERO;
+    }
     int slot = slotOf(part);
     for (int tries = 0; tries < slotCount; tries++, slot = (slot + 1) & (slotCount - 1)) {
       long there = slots.get(slot);

@@ -48,7 +48,16 @@ class NearMatchesTest {
   private static final Held[][] HELD =
       IntStream.range(0, SIZE).mapToObj(NearMatchesTest::draw).toArray(Held[][]::new);
 
-  private static final IndexView VIEW = view();
+  private static final IndexView VIEW = new IndexView(Titles.SCHEMA, List.of(segment(_ -> true)));
+
+  /** The same listings. */
+  private static final IndexView DIVIDED =
+      new IndexView(
+          Titles.SCHEMA,
+          List.of(
+              segment(n -> n % 101 >= 23),
+              segment(n -> n % 101 < 23 && n % 101 > 0),
+              segment(n -> n % 101 == 0)));
 
   private static final Searcher SEARCHER = new Searcher();
 
@@ -77,10 +86,15 @@ class NearMatchesTest {
     // Exact matches have an order of their own, so a stray word rules them out.
     String stray = set % 5 > 0 && graded[0] >> Integer.SIZE >= Grade.TYPO ? "" : "qq ";
     String q = IntStream.of(words).mapToObj(WORDS::get).collect(joining(" ", stray, ""));
+    assertFinds(VIEW, q, matches);
+    assertFinds(DIVIDED, q, matches);
+  }
+
+  private static void assertFinds(IndexView view, String q, List<Integer> matches) {
     // The third search finds what the second has kept.
     for (int limit : List.of(5, 300, 40)) {
       String members = "'typos':true,'count_up_to':'all','limit':" + limit;
-      JsonNode answer = search(VIEW, q, members, SearchContext.UNLIMITED);
+      JsonNode answer = search(view, q, members, SearchContext.UNLIMITED);
 
       assertThat(answer.at("/total/value").asInt()).isEqualTo(matches.size());
       assertThat(
@@ -187,10 +201,13 @@ class NearMatchesTest {
     return held;
   }
 
-  private static IndexView view() {
-    LiveSegment live = Titles.loaded(Stream.of(HELD).map(NearMatchesTest::text).toList());
-    IntStream.range(0, SIZE / 5).forEach(n -> live.deletes().add(5 * n));
-    return new IndexView(Titles.SCHEMA, List.of(live.newest()));
+  private static LiveSegment segment(IntPredicate isIn) {
+    int[] ids = IntStream.range(0, SIZE).filter(isIn).toArray();
+    LiveSegment live = Titles.loaded(ids, id -> text(HELD[id]));
+    IntStream.range(0, ids.length)
+        .filter(doc -> ids[doc] % 5 == 0)
+        .forEach(doc -> live.deletes().add(doc));
+    return live.newest();
   }
 
   private static String text(Held[] held) {

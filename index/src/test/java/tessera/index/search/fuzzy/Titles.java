@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import tessera.index.listing.Operation;
 import tessera.index.listing.OperationReader;
@@ -22,19 +23,28 @@ final class Titles {
   private Titles() {}
 
   static LiveSegment loaded(List<String> texts) {
-    LiveSegment live = inPlace(texts);
+    return loaded(IntStream.range(0, texts.size()).toArray(), texts::get);
+  }
+
+  /** The ids ascend. */
+  static LiveSegment loaded(int[] ids, IntFunction<String> textOf) {
+    LiveSegment live = inPlace(ids, textOf);
     live.segment().load(Arena.ofAuto());
     return live;
   }
 
   static LiveSegment inPlace(List<String> texts) {
+    return inPlace(IntStream.range(0, texts.size()).toArray(), texts::get);
+  }
+
+  private static LiveSegment inPlace(int[] ids, IntFunction<String> textOf) {
     List<Document> documents =
-        IntStream.range(0, texts.size()).mapToObj(doc -> document(doc, texts.get(doc))).toList();
+        IntStream.of(ids).mapToObj(id -> document(id, textOf.apply(id))).toList();
     byte[] bytes = SegmentBuilder.build(documents, SCHEMA, Segment.FORMAT);
     Arena arena = Arena.ofAuto();
     MemorySegment memory = arena.allocate(bytes.length).copyFrom(MemorySegment.ofArray(bytes));
     return new LiveSegment(
-        Segment.open("test", memory, SCHEMA), Deletes.allocate(texts.size(), arena), 0);
+        Segment.open("test", memory, SCHEMA), Deletes.allocate(ids.length, arena), 0);
   }
 
   private static Document document(int doc, String text) {

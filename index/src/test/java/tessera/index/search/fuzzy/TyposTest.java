@@ -59,6 +59,64 @@ class TyposTest {
     assertThat(foundCount).isGreaterThan(100);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"esiyxv", "chesfiv", "abcdefghijklmnopqrstuvwxyz", "жзиѡ"})
+  void keptTyposFollowTheWordsThatAreLearntLater(String letters) {
+    KnownWords known = new KnownWords(1 << 14, Arena.ofAuto());
+    List<String> typed = words(letters, 20).stream().filter(word -> word.length() > 3).toList();
+    for (int round = 0; round < 300; round++) {
+      add(Plurals.fold(slip(slip(pick(typed)))), known);
+      for (String text : typed) {
+        QueryWord word = wordsOf(text).getFirst();
+        Set<Term> anew = new HashSet<>();
+        Typos.find(word, known, anew);
+        assertThat(keptTypos(word, known)).as(text).isEqualTo(anew);
+      }
+    }
+  }
+
+  @Test
+  void keptTyposAllowForMoreNewWordsThanAreRemembered() {
+    KnownWords known = new KnownWords(1 << 14, Arena.ofAuto());
+    QueryWord typed = wordsOf("kettle").getFirst();
+    assertThat(keptTypos(typed, known)).isEmpty();
+
+    add("settle", known);
+    words("abcdfgh", NewSpellings.KEPT).forEach(word -> add(word, known));
+
+    assertThat(keptTypos(typed, known)).containsExactly(Term.word(new BytesRef("settle")));
+  }
+
+  @Test
+  void aThreadFindsTheWordThatItHasLearntWhateverOthersHaveKept() {
+    KnownWords known = new KnownWords(1 << 16, Arena.ofAuto());
+    for (String text : words("abdghk", 1_500).stream().filter(word -> word.length() > 4).toList()) {
+      QueryWord typed = wordsOf(text).getFirst();
+      "mnpqrtwz"
+          .chars()
+          .parallel()
+          .mapToObj(letter -> (char) letter + text)
+          .forEach(
+              near -> {
+                add(near, known);
+                assertThat(keptTypos(typed, known)).contains(Term.word(new BytesRef(near)));
+              });
+    }
+  }
+
+  private static void add(String word, KnownWords known) {
+    WordBatch batch = new WordBatch(1);
+    byte[] key = Term.word(new BytesRef(word)).key();
+    batch.addUnlessDigit(Arrays.copyOf(key, key.length + Long.BYTES), key.length);
+    assertThat(known.contains(batch, 0) || known.add(batch, 0)).isTrue();
+  }
+
+  private static Set<Term> keptTypos(QueryWord word, KnownWords known) {
+    Set<Term> found = new HashSet<>();
+    known.findTypos(word, found);
+    return found;
+  }
+
   @Test
   void wordsWithOneHashAreToldApart() {
     List<String> words =

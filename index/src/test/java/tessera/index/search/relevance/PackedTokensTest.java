@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -85,7 +89,8 @@ class PackedTokensTest {
             ValueLayout.JAVA_BYTE, SegmentBuilder.build(documents, SCHEMA, Segment.FORMAT));
     Segment segment = Segment.open("test", bytes, SCHEMA).load(arena);
     LiveSegment live = new LiveSegment(segment, Deletes.allocate(titles.size(), arena), 0);
-    List<PackedTokens> all = titles.stream().map(PackedTokensTest::packed).toList();
+    TokenCodes codes = new TokenCodes(1 << 12, arena);
+    List<PackedTokens> all = titles.stream().map(title -> coded(packed(title), codes)).toList();
     HeadlineCache cache = new HeadlineCache(8 << 10, arena);
     LongAdder found = new LongAdder();
 
@@ -96,15 +101,66 @@ class PackedTokensTest {
             doc -> {
               Hit hit = new Hit(0, false, live, doc);
               PackedTokens tokens = new PackedTokens();
-              if (cache.get(hit, tokens)) {
+              byte[] entry = new byte[HeadlineCache.ENTRY_ROOM_BYTES];
+              if (cache.get(hit, entry, tokens)) {
                 assertThat(longsOf(tokens)).isEqualTo(longsOf(all.get(doc)));
                 found.increment();
               } else {
-                cache.put(hit, all.get(doc));
+                cache.put(hit, entry, all.get(doc));
               }
             });
 
     assertThat(found.sum()).isBetween(50_000L, 450_000L);
+  }
+
+  @Test
+  void aCodedHeadlineScoresAsItsTextDoes() {
+    TokenCodes codes = new TokenCodes(1 << 16, Arena.ofAuto());
+    Set<List<Integer>> distinct = new HashSet<>();
+    for (int round = 0; round < 10_000; round++) {
+      String query = title() + " " + title();
+      HeadlineMatcher matcher = new HeadlineMatcher(query, round % 2 == 0);
+      assertThat(matcher.learn(codes)).isTrue();
+      PackedTokens headline = new PackedTokens();
+      String title = title() + " " + query.substring(random.nextInt(query.length())) + title();
+      headline.read(
+          new BytesRef(listing(0, title).stored()),
+          List.of(SCHEMA.field("title").orElseThrow()),
+          SCHEMA.analysis(),
+          new StoredText());
+
+      List<Integer> ofText = partsOf(score -> matcher.score(headline, score));
+      assertThat(partsOf(score -> matcher.scoreCoded(coded(headline, codes), score)))
+          .as("%s in %s", query, title)
+          .isEqualTo(ofText);
+      distinct.add(ofText);
+    }
+    assertThat(distinct).hasSizeGreaterThan(100);
+  }
+
+  @Test
+  void aFullTableCodesJustTheTokensThatItHas() {
+    TokenCodes codes = new TokenCodes(8, Arena.ofAuto());
+    PackedTokens known = packed("a b c d e f");
+    long[] before = longsOf(coded(known, codes));
+
+    assertThat(codes.encode(packed("a g"), new PackedTokens())).isFalse();
+    assertThat(new HeadlineMatcher("g", false).learn(codes)).isFalse();
+    assertThat(longsOf(coded(known, codes))).isEqualTo(before).doesNotHaveDuplicates();
+  }
+
+  private static List<Integer> partsOf(Consumer<Score> scoring) {
+    Score score = new Score();
+    scoring.accept(score);
+    List<Integer> parts = new ArrayList<>();
+    score.encode(parts::add);
+    return parts;
+  }
+
+  private static PackedTokens coded(PackedTokens text, TokenCodes codes) {
+    PackedTokens coded = new PackedTokens();
+    assertThat(codes.encode(text, coded)).isTrue();
+    return coded;
   }
 
   private String title() {
