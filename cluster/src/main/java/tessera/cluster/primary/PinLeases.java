@@ -1,6 +1,5 @@
 package tessera.cluster.primary;
 
-import tessera.store.config.Limits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -52,15 +51,14 @@ final class PinLeases {
    *
    * @param silence whether a node has fallen silent since the last call
    */
-  LogPosition advance(Limits limits, boolean silence) {
-    Duration lease = limits.pinLease();
+  LogPosition advance(Duration lease, boolean silence) {
     // It has been in force until now, even if this node has stood still.
     open.add(closingBefore);
     LogPosition leased = used.oldestWithin(lease);
     closingBefore = noLaterThan(usedAnywhereSeq, leased);
     LogPosition readable = open.oldestWithin(ROUND_TRIP).min(closingBefore);
     inDoubt.add(silence ? readable : NOTHING);
-    LogPosition kept = readable.min(inDoubt.oldestWithin(lease.plus(limits.maxLag()).plus(ROUND_TRIP)));
+    LogPosition kept = readable.min(inDoubt.oldestWithin(lease.plus(ROUND_TRIP)));
     Snapshots snapshots = self.store().snapshots();
     ofOwnGroup = new LeasedSeqs(snapshots.seqAt(leased), snapshots.seqAt(kept), horizonSeq);
     return noLaterThan(horizonSeq, kept);

@@ -1,6 +1,5 @@
 package tessera.cluster.primary;
 
-import tessera.store.config.Limits;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -252,8 +251,8 @@ public final class Primary implements RoleState {
     if (reclaiming.isDue()) {
       pins.report(store.snapshots().takeOldestUsed());
       context.children().takeOldestReported().ifPresent(pins::report);
-      Limits limits = store.config().orElseThrow().limits();
-      writer.reclaim(pins.advance(limits, context.children().silentChildren().take()));
+      Duration lease = store.config().orElseThrow().limits().pinLease();
+      writer.reclaim(pins.advance(lease, context.children().silentChildren().take()));
       announcePins();
       if (lacksStandbys() && context.freshness().isServing()) {
         // No reclaim can commit, and readers still come.
