@@ -10,3 +10,6 @@
 Another, of the brief, is that a cut-off node's pins expire, and the manual says after the lease. The node could instead refuse reads from its first missed heartbeat, but no node may refuse a plain read during a takeover, and a first page is one.
 
 The client gets an explicit 410 and no wrong data, at most `--max-lag` early. A longer `--pin-lease` makes up for it.
+
+**Tried.** The commit "Try keeping a silent node's pins for the lag limit too" does what it says. Eight cases of `PinsTest` then fail, among them `thePinOfAPausedReplicaEndsWithItsLease`.
+They hold the other promise, so it was undone. Refusing only older snapshots on a node that nobody hears would leave the cursors of its first pages as they are.

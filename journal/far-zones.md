@@ -37,3 +37,16 @@ near nodes half a second apart, so that the first becomes the parent of the rest
 | Four connections | Chosen. Chunks never needed an order. A far child asks for appends in any order and sorts them, so an older node is never sent them that way. |
 
 A file from a far zone has a fixed window of 16 chunks. The adaptive one backs off at 4 ms of queueing, which on a long link is mere jitter.
+
+## A busy zone was called far
+
+In a fault run on starved cores, the primary took a zone on its own machine to be far. The quickest of 16 answers is no guard when all 16 wait for a core.
+
+| option | verdict |
+| --- | --- |
+| The kernel's round trip for the socket | Reasoned. No load can raise its minimum, but behind a tunnel or a proxy it times only the first hop. |
+| The quickest answer ever | Reasoned. A route that grows longer would never be noticed. |
+| **The quickest answer, less the distance from it to the median** | Chosen. Distance delays every answer alike, and load scatters them. |
+
+`ZonesTest.aZoneThatIsOnlyBusyIsNeverCalledFar` delays a zone by 10 to 200 ms, and failed before. A zone that is 70 ms away and up to 60 ms late is still found.
+One whose answers scatter by more than its distance is found only once they are calmer. A delay that is steady for 12 s still passes for distance.

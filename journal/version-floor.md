@@ -60,3 +60,16 @@ That refusal is an ordinary `unavailable`, and ends when merges have caught up.
 
 The simulator and the store's tests then freed every full disk, and three real nodes with 32 MiB did not. Each standby held a log file of 14 MB that the primary had already deleted, and a merge's output that did not fit had cost it some ballast.
 A node whose ballast is spent takes no commit, and the removal of rows is one. So the floor rose, and the log stopped at the next record. A commit with no batch now needs no ballast. It may not spend any either, since there can be thousands.
+
+## A floor with a digit too many
+
+Without a unit any number was taken, and new listings were then refused until the feed's counter had passed it.
+
+| option | verdict |
+| --- | --- |
+| Let the floor fall again, to just above what it has forgotten | Reasoned. A row counts as forgotten from the rise on, in every flush, so each would have to log the newest that it passed over. |
+| Keep the newest version in every manifest, and have the primary judge | Reasoned. It is exact, but changes the checkpoint and every builder's report, for a guard against slips. |
+| **The node that takes the request samples the versions of every partition** | Chosen. It reads 128 rows of each segment at a fresh snapshot, and refuses a floor that is more than 1 above them all. |
+
+A sample can miss the very newest, and an export's floor may lie above all that is left. So `force` passes the guard, and `import` sends it.
+A slip that stays below the newest version is still taken, but keeps no new listing out. `VersionFloorIT.aFloorAboveEveryVersionNeedsForce` has the case, on one and three partitions.
