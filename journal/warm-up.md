@@ -74,6 +74,7 @@ By reasoning, it would also have harmed a running cluster: a new row of 20 nodes
 | **Gather from the node's own partition alone, and send a trickle through HTTP** | Built, as `OwnPartitionClient`. A whole row sends the others at most 1,000 searches a second. |
 
 The first version waited for the trickle's answers. At 100 ms each, those would have held all its threads, so now nobody waits for them.
+After a restart with 400M listings in 24 partitions, 44 logs showed 17,000 to 35,000 searches in 11 to 21 s. That includes the changes below.
 
 A node also counted the searches that other partitions refused as its own shedding. So one busy node could take its whole row out of the rotation, and give the others more to shed.
 In that run nodes left 23 times for shedding. With partitions only the asks that a node sheds itself now count.
