@@ -56,3 +56,7 @@ With a builder down, batches for other partitions are still acknowledged, so the
 A rehearsal's driver opened 79,000 connections and ran out of files. It had two faults, as read from the code. It sent every batch again after 2 s, on a new connection, to a primary that was only slow.
 And it closed all but 6,000 / servers idle connections, though a round answers hundreds of batches at once. Now a batch is sent again only if its connection fails or another node has become primary, and connections are pooled, with a queue.
 It also found the new primary by `/v1/cluster`, which waits for silent nodes. It now asks the primary's group for `/v1/status`.
+
+## At 400M
+
+In the first run on real machines, the driver that wrote inspected 480,461 answers with 6.5M hits, and 6.0M exported listings, and passed over none. The oracle checked 8,566 answers in full, and 94,822 listings were read back. None was wrong.
