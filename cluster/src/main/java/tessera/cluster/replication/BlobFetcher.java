@@ -49,6 +49,9 @@ public final class BlobFetcher {
 
   private static final Duration LAST_TIMEOUT = Duration.ofSeconds(8);
 
+  private static final Duration SILENT_SIBLING = Duration.ofMillis(300);
+  private static final Duration SIBLING_POLL = Duration.ofMillis(15);
+
   /** What becomes of the blobs that were wanted. */
   public interface Listener {
     /** A blob is held now. */
@@ -64,7 +67,9 @@ public final class BlobFetcher {
   private final LocalNode self;
   private final Blobs blobs;
   private final Supplier<Listener> listener;
-  private final ChunkWindow window;
+  private final ChunkWindow parentsWindow;
+  private final ChunkWindow siblingsWindow;
+  private final SiblingSources siblings;
   private final Map<Blob, Transfer> transfers = new LinkedHashMap<>();
   private final Set<Blob> writing = new HashSet<>();
 
@@ -79,7 +84,9 @@ public final class BlobFetcher {
     this.self = self;
     this.blobs = blobs;
     this.listener = listener;
-    this.window = new ChunkWindow(self);
+    this.parentsWindow = new ChunkWindow(self);
+    this.siblingsWindow = new ChunkWindow(self);
+    this.siblings = new SiblingSources(self);
   }
 
   /**
@@ -111,12 +118,31 @@ public final class BlobFetcher {
             .toList();
     partlyByDelta.retainAll(lacking);
     withoutDeltas.retainAll(lacking);
-    List<Blob> active = lacking.subList(0, Math.min(AT_ONCE, lacking.size()));
+    siblings.review(peer, byDelta ? lacking : List.of());
+    for (Transfer transfer : transfers.values()) {
+      if (transfer.isFromSibling && self.passed(SILENT_SIBLING, transfer.movedAt)) {
+        siblings.avoid(transfer.peer);
+      }
+    }
+    Map<Blob, Member> active = new LinkedHashMap<>();
+    Map<Member, Integer> queued = new HashMap<>();
+    for (Blob blob : lacking) {
+      Member source = needed.contains(blob) ? peer : siblings.sourceOf(blob, peer);
+      if (queued.merge(source, 1, Integer::sum) <= AT_ONCE) {
+        active.put(blob, source);
+      }
+    }
     transfers
         .values()
-        .removeIf(transfer -> !transfer.peer.equals(peer) || !active.contains(transfer.blob));
-    for (Blob blob : active) {
-      Transfer transfer = transfers.computeIfAbsent(blob, _ -> new Transfer(peer, blob));
+        .removeIf(
+            transfer ->
+                !transfer.peer.equals(active.get(transfer.blob))
+                    || transfer.isFromSibling == transfer.peer.equals(peer));
+    for (Map.Entry<Blob, Member> each : active.entrySet()) {
+      Blob blob = each.getKey();
+      Member source = each.getValue();
+      Transfer transfer =
+          transfers.computeIfAbsent(blob, _ -> new Transfer(source, !source.equals(peer), blob));
       transfer.isNeeded = needed.contains(blob);
       transfer.givesWay = allGiveWay || (!transfer.isNeeded && lacking.size() < BACKLOG);
       transfer.byDelta = byDelta && !withoutDeltas.contains(blob);
@@ -129,7 +155,8 @@ public final class BlobFetcher {
 
   /** Whether the peer has sent nothing of some wanted blob for this long. */
   public boolean isStalledFor(Duration time) {
-    return transfers.values().stream().anyMatch(transfer -> self.passed(time, transfer.movedAt));
+    return transfers.values().stream()
+        .anyMatch(transfer -> !transfer.isFromSibling && self.passed(time, transfer.movedAt));
   }
 
   public void wantNothing() {
@@ -141,10 +168,12 @@ public final class BlobFetcher {
     if (transfer == null || !transfer.peer.equals(from)) {
       return;
     }
-    if (chunk.bytes().length == 0 && chunk.delta() == null) {
-      listener.get().missing(chunk.blob());
-    } else {
+    if (chunk.bytes().length > 0 || chunk.delta() != null) {
       transfer.arrived(chunk);
+    } else if (transfer.isFromSibling) {
+      transfer.askAgainSoon();
+    } else {
+      listener.get().missing(chunk.blob());
     }
   }
 
@@ -217,6 +246,9 @@ public final class BlobFetcher {
             // The fault may lie in this node's copy of an input, and not with the peer.
             self.store().deltas().forget(blob);
             giveUpDeltas(blob);
+          } else if (transfer.isFromSibling) {
+            transfers.remove(blob);
+            siblings.avoid(transfer.peer);
           } else {
             transfers.remove(blob);
             listener.get().spoiled(blob);
@@ -226,24 +258,40 @@ public final class BlobFetcher {
 
   private final class Transfer {
     private final Member peer;
+    private final boolean isFromSibling;
+    private final ChunkWindow window;
     private final Blob blob;
     private final NavigableMap<Long, Chunk> early = new TreeMap<>();
     private final Map<Long, Long> firstAskedAt = new HashMap<>();
     private boolean isNeeded;
     private boolean givesWay;
     private boolean byDelta;
+    private boolean peerLacksIt;
     private long askedUpTo;
     private long movedAt = self.now();
     private long askedAt = movedAt;
     private long nextAskAt = movedAt - MOST_CREDIT_NANOS;
     private Duration timeout = doubled(latestWait);
 
-    Transfer(Member peer, Blob blob) {
+    Transfer(Member peer, boolean isFromSibling, Blob blob) {
+      this.isFromSibling = isFromSibling;
+      this.window = isFromSibling ? siblingsWindow : parentsWindow;
       this.peer = peer;
       this.blob = blob;
     }
 
+    void askAgainSoon() {
+      peerLacksIt = true;
+      movedAt = self.now();
+      askedUpTo = 0;
+      firstAskedAt.clear();
+    }
+
     void arrived(Chunk chunk) {
+      peerLacksIt = false;
+      if (isFromSibling) {
+        siblings.noteChunkFrom(peer);
+      }
       if (chunk.delta() != null && !byDelta) {
         return;
       }
@@ -280,6 +328,9 @@ public final class BlobFetcher {
     }
 
     private void askFrom(long received) {
+      if (peerLacksIt && !self.passed(SIBLING_POLL, movedAt)) {
+        return;
+      }
       if (self.passed(timeout, Math.max(askedAt, movedAt))) {
         // Longer each time, so that repeats do not choke a link that is merely slow.
         timeout = doubled(timeout);
@@ -291,7 +342,8 @@ public final class BlobFetcher {
           self.isFarFrom(peer) ? FAR_CHUNKS : givesWay ? window.chunks() : ChunkWindow.MOST_CHUNKS;
       // One that has arrived takes no room on the link, so the next can travel while it is written.
       chunks += early.containsKey(received) ? 1 : 0;
-      long limit = Math.min(blob.lengthBytes(), received + chunks * Blobs.CHUNK_BYTES);
+      long limit =
+          Math.min(blob.lengthBytes(), received + (peerLacksIt ? 1 : chunks) * Blobs.CHUNK_BYTES);
       nextAskAt = Math.max(nextAskAt, self.now() - MOST_CREDIT_NANOS);
       while (askedUpTo < limit && !(givesWay && nextAskAt > self.now())) {
         nextAskAt += givesWay ? NANOS_PER_CHUNK : 0;

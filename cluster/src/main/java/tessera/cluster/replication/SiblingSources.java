@@ -1,0 +1,104 @@
+package tessera.cluster.replication;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.group.Member;
+import tessera.store.part.Blob;
+
+/**
+ * Spares a primary's full link. Once merges' files queue up, each has one standby that fetches it
+ * from the primary, and the other children fetch it from that one. They need not agree, and any
+ * trouble with a sibling leads back to the primary.
+ */
+final class SiblingSources {
+  private static final Logger LOG = LoggerFactory.getLogger(SiblingSources.class);
+
+  /** Only going back to the primary can show that its link has room, and that may fill it again. */
+  private static final Duration SHARING = Duration.ofMinutes(10);
+
+  private static final Duration AVOIDED = Duration.ofSeconds(30);
+
+  // A file is queueing if it takes longer than this, and its time at this rate.
+  private static final Duration PROMPT = Duration.ofMillis(250);
+  private static final long PROMPT_BYTES_PER_MILLI = 32 << 10;
+
+  // A sibling has this time to fetch a file and pass it on, and the file's time at this rate.
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final long SLOW_BYTES_PER_MILLI = 8 << 10;
+
+  /** It has only this long, and the file's time, if it sends no other meanwhile. */
+  private static final Duration IDLE_PATIENCE = Duration.ofMillis(500);
+
+  private final LocalNode self;
+  private final Map<Blob, Long> awaitedSince = new HashMap<>();
+  private final Map<Member, Long> failedAt = new HashMap<>();
+  private final Map<Member, Long> deliveredAt = new HashMap<>();
+  private OptionalLong backlogAt = OptionalLong.empty();
+  private List<Member> sharers = List.of();
+
+  SiblingSources(LocalNode self) {
+    this.self = self;
+  }
+
+  /** Takes the merges' files that this node lacks. Any other comes from the parent. */
+  void review(Member parent, List<Blob> lacking) {
+    boolean wasSharing = !sharers.isEmpty();
+    awaitedSince.keySet().retainAll(lacking);
+    failedAt.values().removeIf(at -> self.passed(AVOIDED, at));
+    deliveredAt.values().removeIf(at -> self.passed(IDLE_PATIENCE, at));
+    lacking.forEach(blob -> awaitedSince.putIfAbsent(blob, self.now()));
+    if (lacking.stream().anyMatch(blob -> isOverdue(blob, PROMPT, PROMPT_BYTES_PER_MILLI))) {
+      backlogAt = OptionalLong.of(self.now());
+    }
+    boolean shares =
+        backlogAt.isPresent()
+            && !self.passed(SHARING, backlogAt.getAsLong())
+            && self.primary().filter(parent::equals).isPresent()
+            && self.roster().standbys().size() > 1;
+    sharers = shares ? self.roster().standbys() : List.of();
+    if (shares && !wasSharing) {
+      awaitedSince.replaceAll((_, _) -> self.now());
+      LOG.info("Merges' files from {} are queueing; taking some from its standbys", parent.name());
+    }
+  }
+
+  Member sourceOf(Blob blob, Member parent) {
+    if (sharers.isEmpty() || !awaitedSince.containsKey(blob)) {
+      return parent;
+    }
+    Member owner = sharers.get(Math.floorMod(blob.checksum(), sharers.size()));
+    if (owner.name().equals(self.name())
+        || failedAt.containsKey(owner)
+        || self.isFar(owner)
+        || self.isUnreachable(owner)) {
+      return parent;
+    }
+    if (isOverdue(blob, deliveredAt.containsKey(owner) ? PATIENCE : IDLE_PATIENCE, SLOW_BYTES_PER_MILLI)) {
+      avoid(owner);
+      return parent;
+    }
+    return owner;
+  }
+
+  private boolean isOverdue(Blob blob, Duration least, long bytesPerMilli) {
+    return self.passed(
+        least.plusMillis(blob.lengthBytes() / bytesPerMilli),
+        awaitedSince.getOrDefault(blob, self.now()));
+  }
+
+  void noteChunkFrom(Member sibling) {
+    deliveredAt.put(sibling, self.now());
+  }
+
+  void avoid(Member sibling) {
+    if (failedAt.put(sibling, self.now()) == null) {
+      LOG.info("A merge's file did not come from {}; turning to the primary", sibling.name());
+    }
+  }
+}
