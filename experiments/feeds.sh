@@ -47,8 +47,8 @@ case $feed in
   top) own=(--updates=max) ;;
   lone) own=(--listings=100000 --updates=20 --batch=1 --searches=0 --duration=20s) ;;
   small-disk)
-    own=(--listings=2000000 --replicas=1 --updates=3000 --searches=100 --exports=2
-      --export-rate=1000 --duration=20m)
+    own=(--listings=2000000 --replicas=1 --updates=300 --searches=100 --exports=2
+      --export-rate=1000 --duration=100m)
     DISK_MB=${DISK_MB-2400}
     ;;
   *)

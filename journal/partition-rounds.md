@@ -63,7 +63,7 @@ Two rows and the driver shared one machine of 32 cores. It had 4M `market` listi
 | 4 | 10 | 88, 79 | 111, 95 | 124, 163 | 2,269, 2,133 |
 | 16 | 34 | 640, of the 79% that were taken | | | 5,228, with the machine saturated |
 
-So a round adds 10 to 25 ms at p99, and four partitions meet the target of 100 ms. Rounds therefore do not overlap. **Sixteen partitions, and the load of 222,000 a second, are not shown**: they need separate machines.
+So a round adds 10 to 25 ms at p99, and four partitions meet the target of 100 ms. Rounds therefore do not overlap, which was [weighed again](overlapping-rounds.md) on separate machines. **Sixteen partitions, and the load of 222,000 a second, are not shown**: they need separate machines.
 
 To see what a node costs, two partitions were given the 3,750 updates a second that each of sixteen would get, and the threads' CPU was read for four minutes (one run, on 4 crowded cores).
 

@@ -79,7 +79,8 @@ final class SiblingSources {
         || self.isUnreachable(owner)) {
       return parent;
     }
-    if (isOverdue(blob, deliveredAt.containsKey(owner) ? PATIENCE : IDLE_PATIENCE, SLOW_BYTES_PER_MILLI)) {
+    if (isOverdue(
+        blob, deliveredAt.containsKey(owner) ? PATIENCE : IDLE_PATIENCE, SLOW_BYTES_PER_MILLI)) {
       avoid(owner);
       return parent;
     }

@@ -15,8 +15,6 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.env.Message.Chunk;
 import tessera.sim.cluster.Layout;
 import tessera.sim.world.SimulatedNetwork.Packet;
