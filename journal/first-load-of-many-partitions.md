@@ -8,7 +8,7 @@ I expected the primary's processor or the builders' merges to be the limit. Neit
 | --- | --- | --- | --- |
 | Before | 2 | 70,000 to 87,000 | The primary received 545 MB/s, nearly all of it batches that it refused. |
 | `d8df4f4e`: the loaders have a window | 20 | 205,000; 250,000 to 330,000 while all three ran | The primary's shedding. It and each builder used about one core of eight. |
-| `787b0ee2`: with all the changes below | 24 | 580,000, early in a load of 400M | Not looked into. That is 320 MB/s into the primary and as much out, which is about what its link can carry. |
+| `787b0ee2`: with all the changes below | 24 | **543,000**: 400M in 737 s | Probably the primary's link, with 300 MB/s each way. A round took 85 to 160 ms, and a batch about 400. |
 
 The last row has more partitions and four changes at once. Each run costs the time of some fifty machines, so they were not timed apart.
 
@@ -37,7 +37,8 @@ A node that forwards still holds only 64 MiB, since its connection would drop mo
 
 Windows that react to refusals drift apart: in one period the three loaders had 122,000, 75,000 and 69,000 a second. The last then ends alone, with a third of the allowance.
 A queue of work that they share would need a server. But an answer's seq counts the batches of all of them, so each knows its lead over the mean, and gives up a place for every eight batches of it.
+In the load of 400M the three ended within a second of each other.
 
 ## Left
 
-`tessera import` keeps 8 MiB in flight, whatever the partitions. At 220 ms a batch that allows some 70,000 listings a second, so a large load needs several imports at once.
+`tessera import` keeps 8 MiB in flight, whatever the partitions. By arithmetic, 220 ms a batch then allow some 70,000 listings a second, so a large load needs several imports at once.

@@ -24,6 +24,8 @@ That commit also makes one job of a small flush's look-ups and verdicts, which s
 ## Where the time goes
 
 We could not say, so `SlowSteps` now logs the mean and the slowest round, vote and sync by their stages, and which partition voted last.
+With 400M listings in 24 partitions, under updates and searches, a round's mean was 66 to 98 ms, all but 2 or 3 of it in waiting for votes. Twelve builders' own means were 15 to 42 ms, of which parsing, judging and building took 5 to 12.
+The rest was their commits, and a round waits for the slowest. So the estimate of a tenth above is probably too high, and the next thing to try is a second standby, of which a commit needs only the quicker.
 
 One suspect lies outside the round. A write that follows 150 ms of silence on its connection [waits one and a half round trips](feeds-front-door.md#the-wait-after-a-silence), and waiting for our own answer counts as silence.
 So once answers take 150 ms, nearly every write waits. Counting from the last answer would be sound unless the client sends requests ahead, which the server cannot see if they were lost. It stays.

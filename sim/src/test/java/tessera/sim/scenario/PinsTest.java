@@ -367,6 +367,24 @@ class PinsTest extends Scenario {
   }
 
   @Test
+  void aBurstOfMergesIsSpreadOutToKeepTheLimitOnBytes() {
+    long limitBytes = 128 << 10;
+    start(5, FOR_EVER, limitBytes);
+    int millisPast = 0;
+    try (Snapshot _ = cluster.read(r, after(saveBatch()))) {
+      // Once the index has sixteen segments of a size, they may all be merged in pairs.
+      for (int batch = 0; batch < 75; batch++) {
+        saveBatch();
+        for (int millis = 0; millis < 200; millis++) {
+          cluster.runFor(ofMillis(1));
+          millisPast += p.store().stats().pinnedBytes() > limitBytes * 3 / 2 ? 1 : 0;
+        }
+      }
+    }
+    assertThat(millisPast).isZero();
+  }
+
+  @Test
   void aMergeAfterTheLastWriteFreesItsInputs() {
     start(3, FOR_EVER, 0);
     p.loop().stall(Lane.MERGE);

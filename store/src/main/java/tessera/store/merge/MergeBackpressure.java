@@ -30,6 +30,10 @@ final class MergeBackpressure {
     }
   }
 
+  boolean isFarFromLimit() {
+    return debt <= maxDebt / 2;
+  }
+
   int debt() {
     return debt;
   }

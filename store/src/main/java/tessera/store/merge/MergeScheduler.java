@@ -67,6 +67,7 @@ public final class MergeScheduler {
   private final FlushLoad flushLoad;
   private final ReindexCapacity reindexCapacity = new ReindexCapacity();
   private final MergeBackpressure backpressure;
+  private final MergeSpacing spacing = new MergeSpacing();
   private final DeletedBytes weights;
   private Set<PartId> held = Set.of();
   private long resumeNanos;
@@ -91,6 +92,7 @@ public final class MergeScheduler {
     Manifest committed = tail.committed();
     weights.review(committed.allSegments());
     reindexCapacity.review(committed);
+    spacing.review(pinnedLimitBytes, bytesOf(committed.allSegments()));
     long floorBytes = Math.max(1, context.tuning().inlineMergeBytes() / 64);
     long allowedBytes = pinnedLimitBytes / 4;
     MergePolicy ofSegments =
@@ -201,7 +203,7 @@ public final class MergeScheduler {
   public void logReady(Set<PartId> held) {
     this.held = held;
     for (Merge merge : List.copyOf(merges)) {
-      if (merge.stage() != Stage.READY || !tail.isSound() || isHeld(merge)) {
+      if (merge.stage() != Stage.READY || !tail.isSound() || isHeld(merge) || isTooSoon(merge)) {
         continue;
       }
       if (isOutdated(merge)) {
@@ -227,9 +229,30 @@ public final class MergeScheduler {
     return merge.inputs().stream().anyMatch(held::contains);
   }
 
+  /** It never is while writes may come to wait for merges. */
+  private boolean isTooSoon(Merge merge) {
+    return backpressure.isFarFromLimit()
+        && !context.space().isCramped()
+        && spacing.isTooSoon(retiredBytesOf(merge), context.jobs().nanos());
+  }
+
+  /** Inline parts were counted as log when they came. */
+  private long retiredBytesOf(Merge merge) {
+    return bytesOf(
+        tail.staged().allSegments().stream()
+            .filter(each -> !each.part().inline() && merge.inputs().contains(each.id()))
+            .toList());
+  }
+
+  private static long bytesOf(List<? extends StoredPart> parts) {
+    return parts.stream().mapToLong(part -> part.part().lengthBytes()).sum();
+  }
+
   private void log(Merge merge) {
+    long retiredBytes = retiredBytesOf(merge);
     try {
       tail.append(merge.edit(tail.staged()), merge.payload());
+      spacing.noteLogged(retiredBytes, context.jobs().nanos());
       end(merge);
     } catch (DiskFullException full) {
       // It stays ready, for the next call.
@@ -294,8 +317,7 @@ public final class MergeScheduler {
 
   private MergePolicy policy(
       long floorBytes, long allowedBytes, long mostBytes, List<? extends StoredPart> family) {
-    long familyBytes = family.stream().mapToLong(part -> part.part().lengthBytes()).sum();
-    long inputBytes = Math.max(allowedBytes, familyBytes / LEAST_INPUT_DIVISOR);
+    long inputBytes = Math.max(allowedBytes, bytesOf(family) / LEAST_INPUT_DIVISOR);
     return new MergePolicy(
             context.tuning().mergeWidth(), floorBytes, Math.min(inputBytes, mostBytes))
         .withRoom(context.space().mergeableBytes() / roomFactor());
