@@ -54,6 +54,8 @@ final class SearchScheduler implements AutoCloseable {
   private final LongSearchPool heavy;
   private final DiskReadPool disk;
   private final GatheredRead.Shared gathering;
+  private final FarCounts farCounts =
+      new FarCounts(Runtime.getRuntime().availableProcessors(), System.nanoTime());
   private final SlowLog slowLog = new SlowLog();
 
   SearchScheduler(
@@ -115,29 +117,40 @@ final class SearchScheduler implements AutoCloseable {
    * In a flood of far counts, those are tried only briefly, and fill no pool that shoppers need.
    */
   private void tryOnLoop(PinnedRead read, ReadWork work, long startNanos) {
-    TimeSlice slice = Workspace.ofThisThread().slice();
-    boolean isInFlood =
-        work.isWantedOnlyIfCheap()
-            || (work.mayBeCostly() && (slice.isFlooded(startNanos) || longCount() >= floodCount));
     int slices = Math.ceilDiv(work.count(), SEARCHES_PER_SLICE);
     long briefNanos = slices * leastSliceNanos * Math.ceilDiv(work.leastSlices(), 2) / BRIEF_PART;
-    long sliceNanos =
-        isInFlood ? briefNanos : slices * slice.nanos(leastSliceNanos * work.leastSlices());
+    if (work.isWantedOnlyIfCheap()) {
+      if (!tryFor(briefNanos, read, work, startNanos)) {
+        throw Refusal.Code.TOO_LARGE.because("the search did not prove cheap");
+      }
+    } else if (!work.mayBeCostly()) {
+      farCounts.recordOther();
+      tryInFull(slices, read, work, startNanos);
+    } else if (longCount() < floodCount && farCounts.beginLongTry(startNanos)) {
+      try {
+        tryInFull(slices, read, work, startNanos);
+      } finally {
+        farCounts.endLongTry(System.nanoTime() - startNanos - briefNanos);
+      }
+    } else if (!tryFor(briefNanos, read, work, startNanos)) {
+      new LongSearch(heavy, read, work, startNanos, 0).submit(0);
+    }
+  }
+
+  private void tryInFull(int slices, PinnedRead read, ReadWork work, long startNanos) {
+    long sliceNanos = Workspace.ofThisThread().slice().nanos(leastSliceNanos * work.leastSlices());
+    if (!tryFor(slices * sliceNanos, read, work, startNanos)) {
+      new LongSearch(overrun, read, work, startNanos, LIGHT_NANOS).submit(0);
+    }
+  }
+
+  private boolean tryFor(long sliceNanos, PinnedRead read, ReadWork work, long startNanos) {
     boolean answered =
         answerWhile(read, work, /* leavesGaps= */ true, new SliceTimer(startNanos, sliceNanos));
-    long endNanos = System.nanoTime();
-    long heldNanos = Math.min(sliceNanos, endNanos - startNanos);
-    slice.record(heldNanos / Math.max(1, work.count()));
-    slice.recordKind(work.mayBeCostly(), heldNanos - briefNanos, endNanos);
+    long heldNanos = Math.min(sliceNanos, System.nanoTime() - startNanos);
+    Workspace.ofThisThread().slice().record(heldNanos / Math.max(1, work.count()));
     share.recordShopper(heldNanos);
-    if (!answered && work.isWantedOnlyIfCheap()) {
-      throw Refusal.Code.TOO_LARGE.because("the search did not prove cheap");
-    } else if (!answered) {
-      (isInFlood
-              ? new LongSearch(heavy, read, work, startNanos, 0)
-              : new LongSearch(overrun, read, work, startNanos, LIGHT_NANOS))
-          .submit(0);
-    }
+    return answered;
   }
 
   /** Answers the read, or returns false once it may not go on at the time given to the test. */
