@@ -11,3 +11,5 @@ The test passed, in its one run, with these together:
 - An export also makes room for its next replies, and drops those that it holds when it ends. Its connection could keep them after their room had been given back.
 
 Two gaps remain, found by reading. A wave's timer keeps its replies for up to 200 ms after its end, and the first 256 KiB of each wave are not counted.
+
+Both were closed later, with no test of their own. The timer now holds a reference that the wave's end empties, and 16 KiB of a wave go uncounted.

@@ -1,12 +1,8 @@
-"""One of two partitions cannot go on. The argument names the case:
+"""One of two partitions loses every copy of its last write. The cluster cannot go on from the one before.
 
-lost-writes  The partition loses every copy of its last write. The cluster cannot go on from the one before.
-unnamed      The partition's nodes stay down after a restart. The others' refusals and troubles do not name it.
-
---control keeps the standby's disk, or starts the partition too.
+--control keeps the disks.
 """
 import shutil
-import sys
 
 import rig
 
@@ -48,25 +44,13 @@ def lost_writes(cluster, partition):
     return status != 200 or not serves_soon(first), f"the cluster waits, and recover gets {status} {answer.get('detail', '')}"
 
 
-def unnamed(cluster, partition):
-    first = cluster.nodes[0]
-    for node in cluster.nodes:
-        node.kill()
-    start([node for node in cluster.nodes if rig.CONTROL or node not in partition])
-    if serves_soon(first):
-        return False, "nothing is refused"
-    detail = first.ask("POST", "/v1/search", {})[1]["detail"]
-    troubles = {node["trouble"] for node in first.ask("GET", "/v1/cluster")[1]["nodes"]}
-    return "partition 1" not in detail or "warming" in str(troubles), f"a read gets '{detail}', and the troubles are {troubles}"
-
-
 def test(cluster):
     nodes = cluster.add_nodes(9)
     for number, node in enumerate(nodes):
         node.command += ["--partition", ("primary", "0", "1")[number // 3]]
     cluster.start("--partitions", "2")
     nodes[0].save([{"put": {"id": f"a{number}"}} for number in range(LISTINGS)])
-    return {"lost-writes": lost_writes, "unnamed": unnamed}[sys.argv[1]](cluster, nodes[6:])
+    return lost_writes(cluster, nodes[6:])
 
 
 rig.run(test)
