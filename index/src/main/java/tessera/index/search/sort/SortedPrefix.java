@@ -29,6 +29,9 @@ final class SortedPrefix {
   /** Reading a doc's value costs about as much as passing over so many entries of the log. */
   private static final int ENTRIES_PER_DOC = 8;
 
+  /** Inserting one pair costs about as much as merging so many. */
+  private static final int MOVES_PER_INSERTION = 24;
+
   private final Field field;
   private final long flip;
   private final int capacity;
@@ -183,10 +186,39 @@ final class SortedPrefix {
       int next = count < want ? segmentSize : docs[count - 1] + 1;
       count = live.keepLive(docs, count);
       column.gather(docs, count, values, Long.MAX_VALUE ^ flip);
-      for (int i = 0; i < count; i++) {
-        insert(values[i] ^ flip, docs[i]);
-      }
+      insertAll(docs, values, count);
       builtEnd = next;
+    }
+  }
+
+  /** If values fall with rank, every doc is the best so far, and would move all the others. */
+  private void insertAll(int[] docs, long[] values, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      if (isBeforeLimit(values[i] ^ flip, docs[i])) {
+        values[kept] = values[i] ^ flip;
+        docs[kept++] = docs[i];
+      }
+    }
+    if (kept * MOVES_PER_INSERTION > capacity) {
+      merge(new KeyedDocs(values, docs, kept).sorted());
+      return;
+    }
+    for (int i = 0; i < kept; i++) {
+      insert(values[i], docs[i]);
+    }
+  }
+
+  private void merge(KeyedDocs added) {
+    long[] keys = memory.asSlice(0, keyOffset(size)).toArray(JAVA_LONG);
+    int[] docs = memory.asSlice(docOffset(0), (long) size * Integer.BYTES).toArray(JAVA_INT);
+    KeyedDocs all = new KeyedDocs(keys, docs, size).union(added, capacity + 1);
+    size = Math.min(capacity, all.count);
+    MemorySegment.copy(all.keys, 0, memory, JAVA_LONG, 0, size);
+    MemorySegment.copy(all.docs, 0, memory, JAVA_INT, docOffset(0), size);
+    if (all.count > capacity) {
+      limitKey = all.keys[capacity];
+      limitDoc = all.docs[capacity];
     }
   }
 
