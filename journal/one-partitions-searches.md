@@ -42,6 +42,7 @@ Gains of a few percent are below the noise between processes. So each is the cha
 | Load the hits' ids together; the same for sampled facet values | 0.9% to 0.5%; 2.0% to 1.4% |
 
 Together, with 256-bit vectors, the mix went from 287 to 251 µs and its p99 from 2,700 to 2,080. Typing went from 667 to 551, and its p99 from 5,300 to 3,700.
+The whole answers of 62,000 searches, with that store as the only index, had the same checksum before and after all the changes of this entry.
 
 ### The probe
 

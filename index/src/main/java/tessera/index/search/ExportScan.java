@@ -83,7 +83,7 @@ public final class ExportScan {
       Census census,
       SearchContext context) {
     this.census = census;
-    this.context = context;
+    this.context = new UniformContext(context);
     this.view = view;
     this.request = request;
     this.after = after;

@@ -69,7 +69,7 @@ public final class Searcher {
       SearchContext context,
       BytesRefBuilder json) {
     return read(
-        view, (readers, scratch) -> answer(readers, scratch, request, after, context, json));
+        view, (readers, scratch) -> answer(readers, scratch, request, after, new UniformContext(context), json));
   }
 
   /**
@@ -85,7 +85,7 @@ public final class Searcher {
         read(
             view,
             (readers, scratch) -> {
-              Responder.reply(readers, scratch, ask, context, reply);
+              Responder.reply(readers, scratch, ask, new UniformContext(context), reply);
               return reply;
             });
   }
@@ -101,7 +101,7 @@ public final class Searcher {
     return read(
         view,
         (readers, scratch) ->
-            new PreviousMatching(readers, scratch.batch, context)
+            new PreviousMatching(readers, scratch.batch, new UniformContext(context))
                 .isTheSame(query, isScored, synonyms));
   }
 

@@ -1,8 +1,8 @@
 package tessera.index.search;
 
-import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.Json;
 import tessera.index.Refusal;
@@ -31,7 +31,8 @@ public final class SegmentWarmer {
    * @param index any snapshot that has the segment's schema. Its segments are not read.
    */
   public static int warm(LiveSegment segment, IndexView index, BooleanSupplier mayGoOn) {
-    IndexView alone = index.with(List.of(segment));
+    // A list of a snapshot's class, which List.of would not give: see UniformContext.
+    IndexView alone = index.with(Stream.of(segment).toList());
     RecentSearches recent = RecentSearches.of(index);
     Searcher searcher = new Searcher();
     BytesRefBuilder answer = new BytesRefBuilder();
