@@ -69,7 +69,9 @@ public final class Searcher {
       SearchContext context,
       BytesRefBuilder json) {
     return read(
-        view, (readers, scratch) -> answer(readers, scratch, request, after, new UniformContext(context), json));
+        view,
+        (readers, scratch) ->
+            answer(readers, scratch, request, after, new UniformContext(context), json));
   }
 
   /**

@@ -25,7 +25,8 @@ class KeyedDocsTest {
 
       KeyedDocs union = sorted(some).union(sorted(others), most);
 
-      assertThat(IntStream.range(0, union.count).mapToObj(i -> new Pair(union.keys[i], union.docs[i])))
+      assertThat(
+              IntStream.range(0, union.count).mapToObj(i -> new Pair(union.keys[i], union.docs[i])))
           .containsExactlyElementsOf(
               Stream.concat(some.stream(), others.stream())
                   .distinct()
