@@ -34,6 +34,7 @@ import tessera.bench.workload.Variant;
 import tessera.index.Json;
 import tessera.index.search.Searcher;
 import tessera.index.search.SegmentWarmer;
+import tessera.index.search.gather.Gather;
 import tessera.index.search.request.RecentSearches;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
@@ -65,6 +66,9 @@ public final class RecordedStream {
   static final boolean LISTS_EACH = Boolean.getBoolean("each");
   static final Pattern ONLY = Pattern.compile(System.getProperty("only", ""));
   static final String CLASS = System.getProperty("class", "");
+
+  /** With more than one, the store is asked each search's first round, as one partition of so many. */
+  static final int PARTITIONS = Integer.getInteger("partitions", 1);
 
   /** Smaller segments are hidden, which gives wrong answers and shows what those segments cost. */
   static final int LEAST_SEGMENT = Integer.getInteger("least", 0);
@@ -238,9 +242,15 @@ public final class RecordedStream {
       byte[] body = query.argument().getBytes(UTF_8);
       boolean turnsPage = n % 2 == 0 && query.kind().equals(Market.PAGED);
       SearchAfter after = turnsPage ? search(view, body, null, answer) : null;
+      byte[] ask = PARTITIONS == 1 ? null : firstAsk(view, body, after);
+      answer.clear();
       long bytes = -CPU.getCurrentThreadAllocatedBytes();
       long nanos = -CPU.getCurrentThreadCpuTime();
-      search(view, body, after, answer);
+      if (ask == null) {
+        search(view, body, after, answer);
+      } else {
+        SEARCHER.get().reply(view, ask, () -> {}, answer);
+      }
       nanos += CPU.getCurrentThreadCpuTime();
       bytes += CPU.getCurrentThreadAllocatedBytes();
       for (String kind : List.of(query.kind(), "~mix")) {
@@ -251,7 +261,7 @@ public final class RecordedStream {
         tally.nanos.add(nanos);
         tally.bytes.add(bytes);
       }
-      if (LISTS_EACH) {
+      if (LISTS_EACH && ask == null) {
         String text = answer.get().utf8ToString();
         String total = text.substring(text.lastIndexOf("\"total\":")).split("}", 2)[0];
         System.out.printf("%d\t%d\t%s\t%s\t%s%n", n, nanos, query.kind(), total, query.argument());
@@ -261,6 +271,12 @@ public final class RecordedStream {
       CHECKSUM.add(crc.getValue() ^ n);
     }
     return null;
+  }
+
+  static byte[] firstAsk(IndexView view, byte[] body, SearchAfter after) {
+    var members = Json.read(body);
+    SearchRequest request = SearchRequest.parse(members, view.schema());
+    return Gather.search(members, request, after, PARTITIONS).nextAsks(() -> {}).get(1).bytes();
   }
 
   static SearchAfter search(IndexView view, byte[] body, SearchAfter after, BytesRefBuilder into) {
