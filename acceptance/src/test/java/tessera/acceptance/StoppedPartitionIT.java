@@ -1,0 +1,52 @@
+package tessera.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.bench.cluster.Await;
+import tessera.bench.http.Http;
+import tessera.bench.http.Request;
+
+@Timeout(300)
+class StoppedPartitionIT {
+  @TempDir(cleanup = ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void nodesThatRestartWithoutAPartitionNameIt() throws Exception {
+    try (var sites = new TwoSites(directory);
+        var http = new Http()) {
+      sites.init(Release.THIS, "--partitions=2");
+      start(sites, 6);
+      for (int node = 1; node <= 6; node++) {
+        sites.awaitHealth(node);
+      }
+      var put = Request.post("/v1/writes", "{\"put\":{\"id\":\"a\"}}");
+      Await.until("a put", Testbed.PATIENCE, () -> http.send(sites.http(1), put).join().isOk());
+      sites.kill(1, 2, 3, 4, 5, 6);
+      start(sites, 4);
+      var search = Request.post("/v1/search", "{}");
+      Eventually.holds(
+          () -> {
+            assertThat(http.send(sites.http(1), search).join().text())
+                .contains("lagging", "no node of partition 1 answers");
+            assertThat(sites.view(1).toString())
+                .contains("no node of partition 1 answers")
+                .doesNotContain("warming");
+          });
+    }
+  }
+
+  private static void start(TwoSites sites, int count) throws IOException {
+    for (int node = 1; node <= count; node++) {
+      String group = List.of("primary", "0", "1").get((node - 1) / 2);
+      sites.start(TwoSites.Site.NEAR, node, Release.THIS, List.of(), "--partition=" + group);
+    }
+  }
+}
