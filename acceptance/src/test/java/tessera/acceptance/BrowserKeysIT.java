@@ -98,9 +98,15 @@ class BrowserKeysIT {
         admin,
         """
         {"put": {"id": "shown", "title": "Zither", "stock": 1, "cost": 5}}
+        {"put": {"id": "zip", "title": "Zipper", "stock": 0}}
         {"put": {"id": "sold", "title": "Zither", "stock": 0}}""");
     var requests = new RandomRequests(2, IDS);
     List<ObjectNode> searches = Stream.generate(requests::page).limit(400).toList();
+    assertThat(
+            web.search(
+                    Testbed.fresh().put("q", "zi").put("prefix", true).put("suggest", 5).toString())
+                .text())
+        .contains("\"suggestions\":[\"zither\"]");
     List<JsonNode> before = answers(web, searches);
     assertThat(before).filteredOn(answer -> !answer.path("hits").isEmpty()).hasSizeGreaterThan(30);
     assertThat(before)

@@ -93,7 +93,7 @@ final class KeyRestriction {
 
   private void checkMember(String name, JsonNode value) {
     switch (name) {
-      case "q", "explain" ->
+      case "q", "explain", "suggest" ->
           schema.fields().stream()
               .filter(Field::searched)
               .map(Field::name)

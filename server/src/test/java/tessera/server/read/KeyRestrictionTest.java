@@ -30,6 +30,7 @@ class KeyRestrictionTest {
         "{'facets':[{'field':'stock','ranges':[{}]}]}",
         "{'highlight':['description']}",
         "{'q':'kettle'}",
+        "{'suggest':5}",
         "{'boosts':[{'filter':{'stock':1},'points':1}]}",
         "{'boosts':[{'field':'stock','from':0,'to':9,'points':1}]}",
         "{'candidates':[{'sort':'stock:asc'}]}",
