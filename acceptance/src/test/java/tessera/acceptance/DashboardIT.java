@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.logging.Level;
@@ -111,6 +112,10 @@ class DashboardIT {
       browser.findElement(By.cssSelector("#troubles button")).click();
       await("#login-note", notes -> notes.getFirst().contains("admin key"));
       browser.findElement(By.id("key")).clear();
+      type("key", "mistyped" + Keys.ENTER);
+      await("#login-note", notes -> notes.getFirst().contains("no such key"));
+      assertThat(browser.findElement(By.id("panels")).isDisplayed()).isTrue();
+      browser.findElement(By.id("key")).clear();
       type("key", tessera(0, "secrets", "key", secrets, "admin").strip() + Keys.ENTER);
       browser.findElement(By.cssSelector("#troubles button")).click();
       await("#tree-note", notes -> notes.getFirst().startsWith("2 of 2"));
@@ -187,7 +192,7 @@ class DashboardIT {
   }
 
   @Test
-  void pagesOfASnapshotThatHasExpiredStartAgain(@TempDir Path directory) throws Exception {
+  void pagesOfASnapshotThatHasExpiredGoOnWithNoRepeat(@TempDir Path directory) throws Exception {
     try (var cluster = LocalCluster.create(directory, 1, Testbed.limits(1, 300, 0));
         var client = new NodeClient(cluster.addresses().getFirst().http())) {
       assertThat(client.write(jugsOfThreeBrands()).isOk()).isTrue();
@@ -199,9 +204,41 @@ class DashboardIT {
       Eventually.holds(
           () -> assertThat(client.status().json().path("oldest_snapshot").asLong()).isEqualTo(seq));
 
-      browser.findElement(By.id("next")).click();
-      awaitJugs(30, 29, 28, 27, 26, 25, 24, 23, 22, 21);
+      type("next", Keys.ENTER.toString());
+      awaitJugs(19, 18, 17, 16, 15, 14, 13, 12, 11, 10);
       await("#found", notes -> notes.getFirst().startsWith("The results have changed"));
+      browser.switchTo().activeElement().sendKeys(Keys.ENTER);
+      awaitJugs(9, 8, 7, 6, 5, 4, 3, 2, 1, 0);
+      type("previous", Keys.ENTER.toString());
+      awaitJugs(19, 18, 17, 16, 15, 14, 13, 12, 11, 10);
+    }
+  }
+
+  @Test
+  void onAPhoneItHelpsWhileTypingAndCutsNothingOff(@TempDir Path directory) throws Exception {
+    try (var cluster = LocalCluster.create(directory, 2, Testbed.limits(15, 300, 0));
+        var client = new NodeClient(cluster.addresses().getFirst().http())) {
+      assertThat(client.write(LISTINGS).isOk()).isTrue();
+      Eventually.holds(() -> assertThat(client.get("k1").isOk()).isTrue());
+      browser.executeCdpCommand(
+          "Emulation.setDeviceMetricsOverride",
+          Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", true));
+      browser.get("http://" + client.address() + "/?q=red+ketl");
+      await("#found", notes -> notes.getFirst().contains("red kettle"));
+      await("#suggestions [value='red kettle']", options -> options.size() == 1);
+      await("#facets [title=Acme]", List.of("Acme")::equals);
+      await("#tree .lag", lags -> lags.size() == 3);
+      WebElement tree = browser.findElement(By.cssSelector(".scroll:has(#tree)"));
+      assertThat(tree.getDomProperty("scrollWidth")).isEqualTo(tree.getDomProperty("clientWidth"));
+
+      browser.executeScript("q.value = 'jug '.repeat(20000); performance.clearResourceTimings();");
+      type("q", " ");
+      await("#found", notes -> notes.getFirst().contains("may hold up to"));
+      Thread.sleep(2500);
+      assertThat(
+              browser.executeScript(
+                  "return performance.getEntriesByType('resource').filter(e => e.responseStatus === 413).length"))
+          .isEqualTo(1L);
     }
   }
 

@@ -4,6 +4,8 @@
 const PATIENCE_MILLIS = 3_000;
 const POST_PATIENCE_MILLIS = 10_000;
 
+let workingKey;
+
 export class Refusal extends Error {
   constructor(problem) {
     super(problem.detail);
@@ -20,6 +22,12 @@ export function useKey(key) {
   return usable;
 }
 
+/** Goes back to the last key that worked, and says whether that is another. */
+export function undoKey() {
+  const isOther = Boolean(workingKey) && workingKey !== sessionStorage.getItem("api-key");
+  return isOther && useKey(workingKey);
+}
+
 export async function text(path, body) {
   const key = sessionStorage.getItem("api-key");
   const response = await fetch(path, {
@@ -31,6 +39,7 @@ export async function text(path, body) {
   if (!response.ok) {
     throw new Refusal(await response.json());
   }
+  workingKey = key;
   return response.text();
 }
 

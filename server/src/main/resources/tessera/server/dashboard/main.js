@@ -78,7 +78,11 @@ async function poll() {
     failure = thrown;
     showHealth(failure instanceof api.Refusal ? failure.message : "No answer from this node", "bad");
   }
-  const needsKey = failure?.status === 401;
+  const isMistyped = failure?.status === 401 && api.undoKey();
+  if (isMistyped) {
+    askForKey("The cluster has no such key, so the one before is still in use.");
+  }
+  const needsKey = failure?.status === 401 && !isMistyped;
   byId("panels").hidden = needsKey;
   byId("panels").classList.toggle("stale", failure !== undefined);
   if (needsKey) {

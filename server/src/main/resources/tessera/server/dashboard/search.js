@@ -9,6 +9,7 @@ const LAST_PAGE = 10_000 / HITS + 1;
 const SLOW_MILLIS = 500;
 const FACET_FIELDS = 2;
 const FACET_VALUES = 5;
+const SUGGESTIONS = 5;
 const RANGES = [{ lt: 10 }, { gte: 10, lt: 50 }, { gte: 50, lt: 200 }, { gte: 200 }];
 
 let fields;
@@ -18,8 +19,16 @@ let searches = 0;
 /** Whether the last search failed in a way that may pass, and no other has begun. */
 let mayRetry = false;
 
-/** That of the hits on show. Other pages of them come from it too, so that none repeats or is skipped. */
-let snapshot;
+/** That of the hits on show. Other pages of them come from its snapshot too, so that none repeats or is skipped. */
+let token;
+
+/** By page, the cursor that leads to it. Once the snapshot has gone, only a cursor still says where a page starts. */
+let cursors = [];
+
+/** Whether some page came from a newer snapshot than the first, so that the total no longer says which is the last. */
+let hasMovedOn = false;
+
+let isSearching = false;
 
 const namesOf = (picks) => Object.keys(fields).filter((name) => picks(fields[name]));
 const headlines = () => namesOf((field) => field.headline);
@@ -33,7 +42,7 @@ const parse = (text) =>
   JSON.parse(text, (_, value, { source } = {}) =>
     typeof value === "number" && source && source !== String(value) ? JSON.rawJSON(source) : value);
 
-function request(at) {
+function request(place) {
   const valuesOf = (field) =>
     field === price() ? RANGES.filter((range) => ticksOf(field).has(label(range))) : [...ticksOf(field)];
   return {
@@ -45,11 +54,11 @@ function request(at) {
     distinct: state.distinct || undefined,
     count_distinct: state.distinct ? true : undefined,
     offset: (state.page - 1) * HITS,
-    // One more than is shown says whether there is a next page.
-    limit: HITS + 1,
+    limit: HITS,
+    suggest: SUGGESTIONS,
     facets: faceted().map((field) => ({ field, ranges: field === price() ? RANGES : undefined, ignore_own_filter: true })),
     facet_limit: FACET_VALUES,
-    at,
+    ...place,
   };
 }
 
@@ -69,7 +78,7 @@ function choice(field, { value, count: matches }, exact) {
     ticks[box.checked ? "add" : "delete"](label(value));
     change({ ticks: new Map(state.ticks).set(field, ticks) });
   });
-  return html("label", { "data-key": JSON.stringify(value) }, box, html("span", {}, label(value)), html("small", {}, matches === undefined ? "" : `${count(matches)}${exact ? "" : "+"}`));
+  return html("label", { "data-key": JSON.stringify(value) }, box, html("span", { title: label(value) }, label(value)), html("small", {}, matches === undefined ? "" : `${count(matches)}${exact ? "" : "+"}`));
 }
 
 function facet(field, values, total) {
@@ -90,10 +99,10 @@ function hit(listing) {
       html("pre", {}, JSON.stringify(listing, null, 2))));
 }
 
-function summary({ total, distinct_total: groups, fallback }, millis) {
+function summary({ total, distinct_total: groups, fallback, corrected, snapshot }, millis) {
   const [{ exact, value }, noun] = groups ? [groups, "result"] : [total, "listing"];
   const matches = `${exact ? "" : "Over "}${count(value)} ${noun}${value === 1 ? "" : "s"}`;
-  return `${matches}${fallback ? ", counting those with only some of the words," : ""} at snapshot ${snapshot} in ${duration(millis)}`;
+  return `${matches}${corrected ? ` for “${corrected.trim()}”` : ""}${fallback ? ", counting those with only some of the words," : ""} at snapshot ${snapshot} in ${duration(millis)}`;
 }
 
 /** Without an answer it shows only the ticks, so that they can be cleared. */
@@ -103,35 +112,61 @@ function show(note, answer) {
     ? Object.entries(answer.facets ?? {}).map(([field, values]) => facet(field, values, answer.facet_totals[field]))
     : faceted().filter((field) => ticksOf(field).size).map((field) => facet(field, [], { exact: true }));
   byId("found").textContent = note;
-  byId("hits").replaceChildren(...hits.slice(0, HITS).map(hit));
+  byId("hits").replaceChildren(...hits.map(hit));
+  redraw(byId("suggestions"), ...(answer?.suggestions ?? []).map((value) => html("option", { value })));
   byId("page").textContent = `Page ${count(state.page)}`;
-  byId("previous").disabled = state.page === 1;
-  byId("next").disabled = hits.length <= HITS || state.page === LAST_PAGE;
   redraw(byId("facets"), ...facets);
 }
 
-async function search(at, preface = "") {
+/** A button that is disabled loses the keyboard's focus, so the other takes it. */
+function offerPages(answer) {
+  const total = answer?.distinct_total ?? answer?.total;
+  const isLast = !answer?.next || (total.exact && total.value === state.page * HITS && !hasMovedOn);
+  const buttons = [byId("previous"), byId("next")];
+  const focused = buttons.find((button) => button === document.activeElement);
+  buttons[0].disabled = state.page === 1;
+  buttons[1].disabled = isLast || state.page === LAST_PAGE;
+  if (focused?.disabled) {
+    buttons.find((button) => !button.disabled)?.focus();
+  }
+}
+
+const placeOfPage = () => (cursors[state.page] ? { after: cursors[state.page] } : { at: token });
+
+function startAgain(preface) {
+  [token, cursors, hasMovedOn] = [undefined, [], false];
+  return search({}, preface);
+}
+
+async function search(place, preface = "") {
   const turn = ++searches;
   const started = performance.now();
   mayRetry = false;
-  byId("next").disabled = true;
+  isSearching = true;
   const slow = setTimeout(() => turn === searches && show("Searching…"), SLOW_MILLIS);
-  const { answer, failure } = await api.text("/v1/search", request(at))
+  const { answer, failure } = await api.text("/v1/search", request(place))
     .then((text) => ({ answer: parse(text) }), (thrown) => ({ failure: thrown }));
   clearTimeout(slow);
   if (turn !== searches) {
     return;
   }
-  snapshot = answer?.snapshot ?? at;
+  isSearching = false;
   if (answer) {
+    token = answer.token;
+    cursors[state.page + 1] = answer.next;
+    offerPages(answer);
     show(preface + summary(answer, performance.now() - started), answer);
-  } else if (at !== undefined && failure.status === 410) {
+  } else if (place.after && !place.newest && failure.status === 410) {
+    hasMovedOn = true;
+    await search({ ...place, newest: true }, "The results have changed since the last page. ");
+  } else if (place.at && failure.status === 410) {
     // The same page of a newer snapshot would repeat or skip hits.
     state = { ...state, page: 1 };
     address.write(state, { typed: true });
-    await search(undefined, "The results have changed, so this is their first page. ");
+    await startAgain("The results have changed, so this is their first page. ");
   } else {
-    mayRetry = failure.status !== 400;
+    mayRetry = failure.status !== 400 && failure.status !== 413;
+    offerPages();
     show(failure instanceof api.Refusal ? failure.message : "No answer from this node");
   }
 }
@@ -139,7 +174,11 @@ async function search(at, preface = "") {
 /** Anything but a turn of the page starts again from the first. */
 function change(changes) {
   state = { ...state, page: 1, ...changes };
-  search("page" in changes ? snapshot : undefined);
+  if ("page" in changes) {
+    search(placeOfPage());
+  } else {
+    startAgain();
+  }
   address.write(state, { typed: "q" in changes });
 }
 
@@ -153,7 +192,7 @@ function follow(wanted) {
     select.selectedIndex = Math.max(0, [...select.options].findIndex(({ value }) => value === state[name]));
     state[name] = select.value;
   }
-  return search();
+  return startAgain();
 }
 
 function offerChoices() {
@@ -170,7 +209,7 @@ function listen() {
   }
   byId("search").addEventListener("submit", () => change({}));
   byId("previous").addEventListener("click", () => change({ page: Math.max(1, state.page - 1) }));
-  byId("next").addEventListener("click", () => change({ page: Math.min(LAST_PAGE, state.page + 1) }));
+  byId("next").addEventListener("click", () => isSearching || change({ page: Math.min(LAST_PAGE, state.page + 1) }));
   addEventListener("popstate", () => follow(address.read()));
 }
 
@@ -188,6 +227,6 @@ export async function tendSearch() {
     const typed = byId("q").value;
     follow(state ?? { ...address.read(), ...(typed ? { q: typed, page: 1 } : {}) });
   } else if (mayRetry) {
-    search(state.page === 1 ? undefined : snapshot);
+    search(state.page === 1 ? {} : placeOfPage());
   }
 }

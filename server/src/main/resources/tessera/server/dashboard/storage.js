@@ -24,6 +24,6 @@ export function showStorage(status, storage) {
 
   byId("pins-note").textContent = `hold ${bytes(status.pinned_bytes)} of ${bytes(status.disk_bytes)} on disk`;
   byId("disk").firstChild.style.width = percent(status.pinned_bytes, status.disk_bytes);
-  const lines = storage.pins.length ? storage.pins.slice(0, 4).map(describe) : ["Only the newest snapshot is kept."];
+  const lines = storage.pins.length ? storage.pins.map(describe) : ["Only the newest snapshot is kept."];
   redraw(byId("pins"), ...lines.map((line) => html("li", {}, line)));
 }

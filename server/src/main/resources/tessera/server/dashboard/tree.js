@@ -1,4 +1,4 @@
-// The relay tree, drawn from left to right. Each node links to its own dashboard.
+// The relay tree, drawn from left to right, or on a phone as an indented list. Each node links to its own dashboard.
 
 import { byId, count, duration, redraw, setText, svg } from "./dom.js";
 import { lastHeard } from "./trouble.js";
@@ -6,8 +6,12 @@ import { lastHeard } from "./trouble.js";
 const WIDTH = 164;
 const HEIGHT = 46;
 const COLUMN = WIDTH + 36;
+const INDENT = 20;
 const ROW = HEIGHT + 10;
 const NAME_LETTERS = 18;
+
+const phone = matchMedia("(max-width: 600px)");
+const left = (node) => node.column * (phone.matches ? INDENT : COLUMN);
 
 /** Gives each node a column and a row, and returns the number of rows. */
 function place(nodes) {
@@ -16,8 +20,8 @@ function place(nodes) {
   const visit = (node, column) => {
     node.column = column;
     const below = (children.get(node.name) ?? []).filter((child) => child.column === undefined);
+    node.row = below.length && !phone.matches ? rows : rows++;
     below.forEach((child) => visit(child, column + 1));
-    node.row = below.length ? below[0].row : rows++;
   };
   // Nodes that follow nobody are drawn as roots, and so is one of any that follow each other.
   const rank = (node) => (node.role === "primary" ? 0 : node.missing ? 3 : node.parent === null ? 1 : 2);
@@ -30,9 +34,9 @@ function place(nodes) {
 }
 
 function link(parent, child) {
-  const x = parent.column * COLUMN + WIDTH;
   const [from, to] = [parent, child].map((node) => node.row * ROW + HEIGHT / 2);
-  return svg("path", { d: `M${x} ${from}h18V${to}h18` });
+  const start = phone.matches ? `M${left(parent) + INDENT / 2} ${from}` : `M${left(parent) + WIDTH} ${from}h18`;
+  return svg("path", { d: `${start}V${to}H${left(child)}` });
 }
 
 function box(node, here) {
@@ -40,7 +44,7 @@ function box(node, here) {
   const state = !node.serving ? "down" : node.trouble !== null ? "troubled" : "";
   const name = node.name.length > NAME_LETTERS ? `${node.name.slice(0, NAME_LETTERS - 1)}…` : node.name;
   return svg("a", { href: `//${node.http}/`, "data-key": node.name, class: `${state} ${node.name === here ? "here" : ""}` },
-    svg("g", { transform: `translate(${node.column * COLUMN} ${node.row * ROW})` },
+    svg("g", { transform: `translate(${left(node)} ${node.row * ROW})` },
       svg("title", {}, `${node.name} at ${node.http}${node.trouble ? ` ${node.trouble}` : node.serving ? "" : " is not serving"}`),
       svg("rect", { width: WIDTH, height: HEIGHT, rx: 6 }),
       svg("circle", { cx: 14, cy: 15, r: 4 }),
@@ -52,7 +56,7 @@ function box(node, here) {
 export function showTree(cluster, here) {
   const nodes = cluster.nodes;
   const height = place(nodes) * ROW - 6;
-  const width = Math.max(...nodes.map((node) => node.column)) * COLUMN + WIDTH + 4;
+  const width = Math.max(...nodes.map(left)) + WIDTH + 4;
   const byName = new Map(nodes.map((node) => [node.name, node]));
   const tree = byId("tree");
   tree.setAttribute("viewBox", `-2 -2 ${width} ${height}`);

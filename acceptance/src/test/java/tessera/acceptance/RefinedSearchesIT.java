@@ -1,0 +1,93 @@
+package tessera.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.client.Filter;
+import tessera.client.Listing;
+import tessera.client.NodeClient;
+import tessera.client.Page;
+import tessera.client.Query;
+import tessera.client.Tessera;
+
+/** Scopes, phrases, places and the rest, as the Java client and the commands use them. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RefinedSearchesIT {
+  private static final String TABLE =
+      """
+      id,title,seller,category,price,created,popularity,place
+      berlin,Oak table lamp,a,Home/Light,20,2026-01-01T00:00:00Z,3,"52.52, 13.40"
+      potsdam,Leather lamp table,a,Home/Tables,90,2026-01-02T00:00:00Z,2,"[52.39,13.06]"
+      lima,Steel table lamp,b,Office/Light,35,2026-02-01T00:00:00Z,1,"-12.05,-77.04"
+      nowhere,Candle,b,Home/Light,2,2026-01-01T00:00:00Z,0,
+      """;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aShopSaysItsSearches(int partitions, @TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
+    try (Testbed bed = new Testbed(directory.resolve("c"), partitions, 1, Testbed.limits(15, 300, 0));
+        Tessera tessera = Tessera.connect(bed.addresses())) {
+      String to = "--to=" + bed.addresses()[0];
+      Launcher.tessera(0, "schema", "add", "place", "--type", "point", to);
+      Launcher.tessera(0, "import", Files.writeString(directory.resolve("in.csv"), TABLE), to);
+      Launcher.tessera(0, "export", directory.resolve("out.csv"), to);
+      Launcher.tessera(0, "import", directory.resolve("out.csv"), to);
+      assertThat(tessera.getFresh("berlin").orElseThrow().toString()).contains("[52.52,13.40]");
+
+      Query lamps = Query.of("lamp").fresh();
+      assertThat(ids(tessera, lamps.where(Filter.near("place", 52.4, 13, 50)).ascending("place"))).containsExactly("potsdam", "berlin");
+      assertThat(ids(tessera, lamps.within(Filter.where("seller", "a")).where(Filter.phrase("title", "table lamp")))).containsExactly("berlin");
+      assertThat(ids(tessera, lamps.where(Filter.words("title", "steel")))).containsExactly("lima");
+      assertThat(ids(tessera, Query.of("lamp -leather -oak").shopper().fresh())).containsExactly("lima");
+      Instant now = Instant.parse("2026-02-01T00:00:00Z");
+      Query ranked = lamps.byRelevance().window(1).ramp("created", now.minusSeconds(86_400), now, 100).candidates("created:desc", 1).also(Map.of("nowhere", 900));
+      assertThat(ids(tessera, ranked)).containsExactly("nowhere", "lima", "berlin", "potsdam");
+
+      Page sidebar = tessera.search(lamps.distinct("seller").histogram("price", 4).prefixFacet("category", "Office/", 5).distinctFacet("seller"));
+      assertThat(sidebar.facet("price")).extracting(Page.Bucket::count).containsExactly(2L, 0L, 0L, 1L);
+      assertThat(sidebar.facet("category")).containsExactly(new Page.Bucket("Office/Light", 1));
+      assertThat(sidebar.facet("seller")).extracting(Page.Bucket::count).containsExactly(1L, 1L);
+      Page typing = tessera.search(Query.of("lether la").typos().prefix().suggest(3).fresh());
+      assertThat(typing.corrected()).contains("leather la");
+      assertThat(typing.suggestions()).containsExactly("leather lamp");
+    }
+  }
+
+  @Test
+  void aNodeOfThePreviousReleaseRefusesWhatItWouldGetWrong(@TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
+    Release previous = Release.of(Release.THIRD);
+    try (var cluster = new MixedCluster(directory, previous, "--replicas", 2)) {
+      String upgraded = cluster.nodes.getLast();
+      for (String coordinator : cluster.coordinators) { cluster.start(coordinator, previous); }
+      for (String node : cluster.nodes) { cluster.start(node, node.equals(upgraded) ? Release.THIS : previous); }
+      cluster.awaitHealth();
+      try (var older = new NodeClient(cluster.address(cluster.nodes.getFirst()).http());
+          var newer = new NodeClient(cluster.address(upgraded).http())) {
+        String put = "{\"put\":{\"id\":ID,\"title\":\"oak lamp\",\"seller\":\"a\",\"price\":1}}\n";
+        assertThat(newer.write(put.replace("ID", "1") + put.replace("ID", "2")).isOk()).isTrue();
+        for (String members : List.of("'scope':{'seller':'a'}", "'filter':{'title':{'phrase':'oak lamp'}}", "'exclude':{'brand':{'words':'oak'}}", "'also':[{'id':1}]", "'suggest':1",
+            "'sort':'relevance','candidates':[{}]", "'sort':'relevance','boosts':[{'field':'price','from':0,'to':1,'points':1}]", "'facets':[{'field':'price','buckets':5}]")) {
+          String first = ("{'q':'lamp','limit':1," + members).replace('\'', '"');
+          var page = newer.send("POST", "/v1/search", first + ",\"fresh\":true}").json();
+          String second = first + ",\"after\":" + page.required("next") + "}";
+          assertThat(newer.send("POST", "/v1/search", second).json().at("/hits/0/id").asString()).isEqualTo("2");
+          assertThat(older.send("POST", "/v1/search", first + "}").status()).as(members).isEqualTo(400);
+        }
+        assertThat(Launcher.tessera(1, "schema", "add", "place", "--type", "point", "--to", newer.address())).contains("type");
+        assertThat(cluster.ask(upgraded, "/v1/config").toString()).doesNotContain("point");
+      }
+    }
+  }
+
+  private static List<String> ids(Tessera tessera, Query query) { return tessera.search(query).hits().stream().map(Listing::id).toList(); }
+}
