@@ -28,3 +28,14 @@ and the near ones, made of the named docs that no other part holds. Under `relev
 
 The first version scored a candidate by the key of its list's sort. The scorer reads from a hit's key how many words it lacks, so a price became a
 grade, and `words` came out as 1.5. The differential test found it on its first run.
+
+## Cost
+
+Measured as in [words by field](words-by-field.md), in microseconds a search.
+
+| | plain | shopper |
+| --- | --- | --- |
+| Without | 243, 254, 233 | 458, 681, 366 |
+| A ramp | | 646, 500, 443 |
+| And the 100 newest as candidates | | 1,391, 1,115, 1,021 |
+| `also` with 100 random ids | 419, 516, 406 | 1,375, 1,484, 1,703 |

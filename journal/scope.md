@@ -23,3 +23,17 @@ outside it does not exist.
 A search asks four kinds of question about other listings. Two count matches, and needed only that the deciding query keep its scope. The other two
 count the holders of one word, straight from its lists. Left alone, `nkie` in another shop would have kept `nkie` from finding "Nike" in this one.
 They now go through a plan when there is a scope. Partitions needed no change, since each parses the request and counts its own.
+
+## Cost
+
+Measured as in [words by field](words-by-field.md), in microseconds a search.
+
+| | plain | shopper |
+| --- | --- | --- |
+| Without | 243, 254, 233 | 458, 681, 366 |
+| A country, one of 20, as a filter | 281, 304, 281 | 479, 531, 427 |
+| The same as a scope | 375, 243, 222 | **1,469, 1,437, 1,094** |
+| One of 50,000 shops as a scope | 236, 222, 176 | 990, 1,031, 836 |
+
+The shopper's page misses the target of twice. The likely cause is the feature's own purpose: within a scope far more queries have under ten matches,
+and so go on to typos, give up words and score a window of 300.

@@ -24,3 +24,14 @@ the matches counted, hence the limit of 10,000 on `count_up_to`. A sketch would 
 
 A prefix could be a range of ordinals, as an attribute is. But each segment's caches are keyed by such ranges, and shoppers would make a new one with
 every branch of a tree. So all values are counted as before, and the prefix only chooses among those that were met.
+
+## Cost
+
+Measured as in [words by field](words-by-field.md), in microseconds a search.
+
+| | plain | shopper |
+| --- | --- | --- |
+| Without | 243, 254, 233 | 458, 681, 366 |
+| 20 buckets | 316, 353, 243 | 458, 506, 490 |
+| Distinct sellers | 270, 309, 301 | 402, 443, 575 |
+| And a facet that counts them | 898, 859, 766 | 1,031, 1,271, 1,354 |

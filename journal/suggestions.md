@@ -25,3 +25,12 @@ one either. So a word counts as meant only if its own value is indexed by it.
 
 It is allowed only under `"preset": "shopper"`, and only if no listing in the scope has that start. 0.3.0 has no preset, so no request that it takes
 finds other listings now.
+
+## Cost
+
+Measured as in [words by field](words-by-field.md), in microseconds a search.
+
+| | plain | shopper |
+| --- | --- | --- |
+| Without | 243, 254, 233 | 458, 681, 366 |
+| `"suggest": 5`, from 20 hits | 525, 519, 422 | 734, 917, 719 |

@@ -231,6 +231,15 @@ class DashboardIT {
       WebElement tree = browser.findElement(By.cssSelector(".scroll:has(#tree)"));
       assertThat(tree.getDomProperty("scrollWidth")).isEqualTo(tree.getDomProperty("clientWidth"));
 
+      String sixPins =
+          """
+          return import(new URL('storage.js', document.scripts[0].src)).then((storage) => {
+            const pins = Array(6).fill({snapshot: 1, age_ms: 1, bytes: 1});
+            storage.showStorage({pinned_bytes: 6, disk_bytes: 9}, {segments: [], index_memory_bytes: 0, pins});
+            return document.querySelectorAll('#pins li').length;
+          })""";
+      assertThat(browser.executeScript(sixPins)).isEqualTo(6L);
+
       browser.executeScript("q.value = 'jug '.repeat(20000); performance.clearResourceTimings();");
       type("q", " ");
       await("#found", notes -> notes.getFirst().contains("may hold up to"));

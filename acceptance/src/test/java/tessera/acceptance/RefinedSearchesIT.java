@@ -34,8 +34,10 @@ class RefinedSearchesIT {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void aShopSaysItsSearches(int partitions, @TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
-    try (Testbed bed = new Testbed(directory.resolve("c"), partitions, 1, Testbed.limits(15, 300, 0));
+  void aShopSaysItsSearches(int partitions, @TempDir(cleanup = ON_SUCCESS) Path directory)
+      throws Exception {
+    try (Testbed bed =
+            new Testbed(directory.resolve("c"), partitions, 1, Testbed.limits(15, 300, 0));
         Tessera tessera = Tessera.connect(bed.addresses())) {
       String to = "--to=" + bed.addresses()[0];
       Launcher.tessera(0, "schema", "add", "place", "--type", "point", to);
@@ -45,16 +47,38 @@ class RefinedSearchesIT {
       assertThat(tessera.getFresh("berlin").orElseThrow().toString()).contains("[52.52,13.40]");
 
       Query lamps = Query.of("lamp").fresh();
-      assertThat(ids(tessera, lamps.where(Filter.near("place", 52.4, 13, 50)).ascending("place"))).containsExactly("potsdam", "berlin");
-      assertThat(ids(tessera, lamps.within(Filter.where("seller", "a")).where(Filter.phrase("title", "table lamp")))).containsExactly("berlin");
+      assertThat(ids(tessera, lamps.where(Filter.near("place", 52.4, 13, 50)).ascending("place")))
+          .containsExactly("potsdam", "berlin");
+      assertThat(
+              ids(
+                  tessera,
+                  lamps
+                      .within(Filter.where("seller", "a"))
+                      .where(Filter.phrase("title", "table lamp"))))
+          .containsExactly("berlin");
       assertThat(ids(tessera, lamps.where(Filter.words("title", "steel")))).containsExactly("lima");
-      assertThat(ids(tessera, Query.of("lamp -leather -oak").shopper().fresh())).containsExactly("lima");
+      assertThat(ids(tessera, Query.of("lamp -leather -oak").shopper().fresh()))
+          .containsExactly("lima");
       Instant now = Instant.parse("2026-02-01T00:00:00Z");
-      Query ranked = lamps.byRelevance().window(1).ramp("created", now.minusSeconds(86_400), now, 100).candidates("created:desc", 1).also(Map.of("nowhere", 900));
+      Query ranked =
+          lamps
+              .byRelevance()
+              .window(1)
+              .ramp("created", now.minusSeconds(86_400), now, 100)
+              .candidates("created:desc", 1)
+              .also(Map.of("nowhere", 900));
       assertThat(ids(tessera, ranked)).containsExactly("nowhere", "lima", "berlin", "potsdam");
 
-      Page sidebar = tessera.search(lamps.distinct("seller").histogram("price", 4).prefixFacet("category", "Office/", 5).distinctFacet("seller"));
-      assertThat(sidebar.facet("price")).extracting(Page.Bucket::count).containsExactly(2L, 0L, 0L, 1L);
+      Page sidebar =
+          tessera.search(
+              lamps
+                  .distinct("seller")
+                  .histogram("price", 4)
+                  .prefixFacet("category", "Office/", 5)
+                  .distinctFacet("seller"));
+      assertThat(sidebar.facet("price"))
+          .extracting(Page.Bucket::count)
+          .containsExactly(2L, 0L, 0L, 1L);
       assertThat(sidebar.facet("category")).containsExactly(new Page.Bucket("Office/Light", 1));
       assertThat(sidebar.facet("seller")).extracting(Page.Bucket::count).containsExactly(1L, 1L);
       Page typing = tessera.search(Query.of("lether la").typos().prefix().suggest(3).fresh());
@@ -64,30 +88,51 @@ class RefinedSearchesIT {
   }
 
   @Test
-  void aNodeOfThePreviousReleaseRefusesWhatItWouldGetWrong(@TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
+  void aNodeOfThePreviousReleaseRefusesWhatItWouldGetWrong(
+      @TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
     Release previous = Release.of(Release.THIRD);
     try (var cluster = new MixedCluster(directory, previous, "--replicas", 2)) {
       String upgraded = cluster.nodes.getLast();
-      for (String coordinator : cluster.coordinators) { cluster.start(coordinator, previous); }
-      for (String node : cluster.nodes) { cluster.start(node, node.equals(upgraded) ? Release.THIS : previous); }
+      for (String coordinator : cluster.coordinators) {
+        cluster.start(coordinator, previous);
+      }
+      for (String node : cluster.nodes) {
+        cluster.start(node, node.equals(upgraded) ? Release.THIS : previous);
+      }
       cluster.awaitHealth();
       try (var older = new NodeClient(cluster.address(cluster.nodes.getFirst()).http());
           var newer = new NodeClient(cluster.address(upgraded).http())) {
         String put = "{\"put\":{\"id\":ID,\"title\":\"oak lamp\",\"seller\":\"a\",\"price\":1}}\n";
         assertThat(newer.write(put.replace("ID", "1") + put.replace("ID", "2")).isOk()).isTrue();
-        for (String members : List.of("'scope':{'seller':'a'}", "'filter':{'title':{'phrase':'oak lamp'}}", "'exclude':{'brand':{'words':'oak'}}", "'also':[{'id':1}]", "'suggest':1",
-            "'sort':'relevance','candidates':[{}]", "'sort':'relevance','boosts':[{'field':'price','from':0,'to':1,'points':1}]", "'facets':[{'field':'price','buckets':5}]")) {
+        for (String members :
+            List.of(
+                "'scope':{'seller':'a'}",
+                "'filter':{'title':{'phrase':'oak lamp'}}",
+                "'exclude':{'brand':{'words':'oak'}}",
+                "'also':[{'id':1}]",
+                "'suggest':1",
+                "'sort':'relevance','candidates':[{}]",
+                "'sort':'relevance','boosts':[{'field':'price','from':0,'to':1,'points':1}]",
+                "'facets':[{'field':'price','buckets':5}]")) {
           String first = ("{'q':'lamp','limit':1," + members).replace('\'', '"');
           var page = newer.send("POST", "/v1/search", first + ",\"fresh\":true}").json();
           String second = first + ",\"after\":" + page.required("next") + "}";
-          assertThat(newer.send("POST", "/v1/search", second).json().at("/hits/0/id").asString()).isEqualTo("2");
-          assertThat(older.send("POST", "/v1/search", first + "}").status()).as(members).isEqualTo(400);
+          assertThat(newer.send("POST", "/v1/search", second).json().at("/hits/0/id").asString())
+              .isEqualTo("2");
+          assertThat(older.send("POST", "/v1/search", first + "}").status())
+              .as(members)
+              .isEqualTo(400);
         }
-        assertThat(Launcher.tessera(1, "schema", "add", "place", "--type", "point", "--to", newer.address())).contains("type");
+        assertThat(
+                Launcher.tessera(
+                    1, "schema", "add", "place", "--type", "point", "--to", newer.address()))
+            .contains("type");
         assertThat(cluster.ask(upgraded, "/v1/config").toString()).doesNotContain("point");
       }
     }
   }
 
-  private static List<String> ids(Tessera tessera, Query query) { return tessera.search(query).hits().stream().map(Listing::id).toList(); }
+  private static List<String> ids(Tessera tessera, Query query) {
+    return tessera.search(query).hits().stream().map(Listing::id).toList();
+  }
 }

@@ -47,8 +47,13 @@ public record TextPattern(
 
   /** As {@link #isIn}, for values that are known to have the words. */
   public boolean hasSequence(List<Value> values) {
-    return sequence.isEmpty()
-        || values.stream().anyMatch(value -> isSequenceAmong(tokensOf(value.text, analysis)));
+    return sequence.isEmpty() || values.stream().anyMatch(value -> isSequenceIn(value.text));
+  }
+
+  private boolean isSequenceIn(String text) {
+    return PlainPhrase.reads(text)
+        ? PlainPhrase.isIn(text, sequence)
+        : isSequenceAmong(tokensOf(text, analysis));
   }
 
   private boolean hasWords(List<Value> values) {

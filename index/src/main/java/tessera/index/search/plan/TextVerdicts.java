@@ -15,12 +15,13 @@ import tessera.index.segment.SegmentCache;
  * text, so a verdict is true for every snapshot. Any thread.
  *
  * <p>A slot holds a verdict and 63 bits of a hash of the condition, the segment and the doc. A
- * second hash chooses the slot, and a new verdict overwrites the one there.
+ * second hash chooses a group of slots, in which a new verdict takes the place of the oldest.
  */
 final class TextVerdicts {
   static final byte UNKNOWN = 2;
 
   private static final SegmentCache.Key<AtomicLongArray> KEY = new SegmentCache.Key<>();
+  private static final int GROUP = 8;
   private static final long MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
   /**
@@ -36,15 +37,25 @@ final class TextVerdicts {
       byte[] verdicts = new byte[count];
       Arrays.fill(verdicts, UNKNOWN);
       for (int i = 0; slots != null && i < count; i++) {
-        long difference = slots.getOpaque(slotOf(docs[i], slots)) ^ tagOf(docs[i]);
-        verdicts[i] = difference >>> 1 == 0 ? (byte) difference : UNKNOWN;
+        int first = groupOf(docs[i], slots);
+        long tag = tagOf(docs[i]);
+        long verdict = UNKNOWN;
+        for (int slot = first; slot < first + GROUP; slot++) {
+          long difference = slots.getOpaque(slot) ^ tag;
+          verdict = difference >>> 1 == 0 ? difference : verdict;
+        }
+        verdicts[i] = (byte) verdict;
       }
       return verdicts;
     }
 
     void put(int doc, int verdict) {
       if (slots != null) {
-        slots.setOpaque(slotOf(doc, slots), tagOf(doc) | verdict);
+        int first = groupOf(doc, slots);
+        for (int slot = first + GROUP - 1; slot > first; slot--) {
+          slots.setOpaque(slot, slots.getOpaque(slot - 1));
+        }
+        slots.setOpaque(first, tagOf(doc) | verdict);
       }
     }
 
@@ -52,9 +63,10 @@ final class TextVerdicts {
       return (tagSeed + doc) << 1;
     }
 
-    private int slotOf(int doc, AtomicLongArray table) {
-      return (int)
-          (((slotSeed + doc) * MULTIPLIER) >>> Long.numberOfLeadingZeros(table.length() - 1L));
+    private int groupOf(int doc, AtomicLongArray table) {
+      return -GROUP
+          & (int)
+              (((slotSeed + doc) * MULTIPLIER) >>> Long.numberOfLeadingZeros(table.length() - 1L));
     }
   }
 
