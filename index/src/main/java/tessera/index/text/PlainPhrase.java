@@ -22,14 +22,11 @@ final class PlainPhrase {
 
   static {
     for (char c = 0; c < KINDS.length; c++) {
-      KINDS[c] = Ascii.isLetter(c) ? LETTER : Ascii.isDigit(c) ? DIGIT : BREAK;
+      KINDS[c] = Ascii.isLetter(c | LOWER_CASE) ? LETTER : Ascii.isDigit(c) ? DIGIT : BREAK;
     }
     KINDS['\''] = KINDS['`'] = APOSTROPHE;
     KINDS['&'] = KINDS[','] = DOUBTFUL;
-    // Folding drops some control characters, and so joins what they parted.
-    Arrays.fill(KINDS, 0, ' ', FOREIGN);
-    KINDS['\n'] = KINDS['\r'] = KINDS['\t'] = BREAK;
-    KINDS['<'] = KINDS[0x7F] = FOREIGN;
+    KINDS['<'] = FOREIGN;
   }
 
   private PlainPhrase() {}
