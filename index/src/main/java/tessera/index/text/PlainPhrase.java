@@ -1,6 +1,5 @@
 package tessera.index.text;
 
-import java.util.Arrays;
 import java.util.List;
 
 /**
