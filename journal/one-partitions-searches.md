@@ -91,4 +91,4 @@ A partition's node reads a little behind its newest patches, so it asked of each
 | idea | outcome |
 | --- | --- |
 | Read less far past the expected last match: 0.7 deviations in place of 2 | 31.1% to 31.5% of the profile. The further rounds took it back. Not committed. |
-| Load the columns of an exact count ahead | No gain that we could tell. A whole count of a common word still takes up to 60 ms. |
+| Load the columns of an exact count ahead | No gain that we could tell. It came with "Overlap the cache misses of hits' ids and facets' values", and is removed. A whole count of a common word still takes up to 60 ms. |

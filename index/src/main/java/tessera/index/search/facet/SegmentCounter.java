@@ -5,7 +5,6 @@ import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRefBuilder;
 import tessera.index.columns.KeywordColumn;
-import tessera.index.io.PrefetchBatch;
 import tessera.index.search.request.Facet;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
@@ -15,9 +14,6 @@ import tessera.index.segment.Segment;
  * ordinals spares each match the way through an {@link OrdinalMap}. One thread reuses it.
  */
 final class SegmentCounter {
-  /** About so many docs have their values in one cache line of a column. */
-  private static final int DOCS_PER_LINE = 32;
-
   private final long[] values;
   private final IntsRefBuilder ordinals = new IntsRefBuilder();
 
@@ -71,10 +67,7 @@ final class SegmentCounter {
       Facet facet = facets.get(i);
       if (facet.ranges().isEmpty()) {
         KeywordColumn column = live.segment().keywords(facet.field());
-        boolean areScattered = PrefetchBatch.areScattered(docs, count, DOCS_PER_LINE);
-        PrefetchBatch.keep(areScattered ? column.load(docs, count) : 0);
         column.locate(docs, 0, count, values);
-        PrefetchBatch.keep(areScattered ? column.loadOrdinals(values, count) : 0);
         ordinals.clear();
         OrdinalRange range = OrdinalRange.of(live.segment(), facet.field());
         range.read(column, values, 0, count, ordinals);
