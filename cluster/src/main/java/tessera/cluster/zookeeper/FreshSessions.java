@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -24,11 +25,13 @@ import tessera.cluster.net.Address;
 
 /**
  * Runs a call on every server at once, each in a new session, and takes the first answer. A lasting
- * session would wait out its timeout on a frozen server before it tried another.
+ * session would wait out its timeout on a frozen server before it tried another. Only one that has
+ * just answered is used again, since a takeover makes five calls in a row.
  */
 final class FreshSessions {
   private static final Logger LOG = LoggerFactory.getLogger(FreshSessions.class);
   private static final long PAUSE_MILLIS = 50;
+  private static final long IDLE_MILLIS = 500;
   private static final int LEAST_PATIENCE_MILLIS = 1000;
   private static final int MOST_PATIENCE_MILLIS = 8000;
   private static final int MAX_OPEN_PER_SERVER = 16;
@@ -38,7 +41,8 @@ final class FreshSessions {
     T run(ZooKeeper session) throws KeeperException, InterruptedException;
   }
 
-  private record Server(Address address, Semaphore openSessions) {}
+  private record Server(
+      Address address, Semaphore openSessions, AtomicReference<@Nullable ZooKeeper> idle) {}
 
   private final List<Server> servers;
   private final CoordinatorTls tls;
@@ -51,7 +55,10 @@ final class FreshSessions {
     this.tls = tls;
     servers =
         addresses.stream()
-            .map(address -> new Server(address, new Semaphore(MAX_OPEN_PER_SERVER)))
+            .map(
+                address ->
+                    new Server(
+                        address, new Semaphore(MAX_OPEN_PER_SERVER), new AtomicReference<>()))
             .toList();
   }
 
@@ -101,21 +108,39 @@ final class FreshSessions {
   private <T> T attempt(Server server, Call<T> call)
       throws IOException, KeeperException, InterruptedException {
 
-    server.openSessions.acquire();
-    ZooKeeper session;
+    ZooKeeper idle = server.idle.getAndSet(null);
+    ZooKeeper session = idle != null ? idle : open(server);
     try {
-      session =
-          new ZooKeeper(server.address.toString(), 2 * patienceMillis, _ -> {}, tls.clientConfig());
+      T answer = call.run(session);
+      keepBriefly(session, server);
+      return answer;
+    } catch (KeeperException | InterruptedException | RuntimeException e) {
+      // Closing is another write, and waits for the session's timeout if the server is frozen.
+      threads.execute(() -> close(session, server));
+      throw e;
+    }
+  }
+
+  private ZooKeeper open(Server server) throws IOException, InterruptedException {
+    server.openSessions.acquire();
+    try {
+      return new ZooKeeper(
+          server.address.toString(), 2 * patienceMillis, _ -> {}, tls.clientConfig());
     } catch (IOException | RuntimeException e) {
       server.openSessions.release();
       throw e;
     }
-    try {
-      return call.run(session);
-    } finally {
-      // Closing is another write, and waits for the session's timeout if the server is frozen.
-      threads.execute(() -> close(session, server));
-    }
+  }
+
+  private void keepBriefly(ZooKeeper session, Server server) {
+    boolean isKept = server.idle.compareAndSet(null, session);
+    CompletableFuture.delayedExecutor(isKept ? IDLE_MILLIS : 0, MILLISECONDS, threads)
+        .execute(
+            () -> {
+              if (!isKept || server.idle.compareAndSet(session, null)) {
+                close(session, server);
+              }
+            });
   }
 
   private static void close(ZooKeeper session, Server server) {
