@@ -17,3 +17,5 @@ It now keeps the other zone's nodes away at first. `soCanThatOfBothStandbys` sho
 
 **What is left.** No test needs the new rule for recruits: with it taken out, 13 nodes still passed. `/v1/cluster` does not say when a standby shares the primary's zone.
 Under CPU overload a near zone can be taken for far, and a standby then moves beside the primary for that time.
+
+The tester's script waits for exactly two standbys, so it no longer starts. Changed to wait for three, it held: writes were back 2.4 s after the primary's zone was lost.
