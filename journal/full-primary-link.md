@@ -17,12 +17,14 @@ One run each, on four shared cores, with the rate and the link both scaled by 2/
 
     LINK_MB=40 experiments/feeds.sh long --listings=200000 --updates=8000 --searches=0 --warm-up=30s --duration=25s
 
-| | before | after |
-| --- | --- | --- |
-| Updates taken a second, of 8,000 | 5,400 | 7,550 |
-| Searchable, p99 ms | 1,230 | 758 |
-| Segments | 85 | 60 |
-| First load, s | 81 | 63 |
+| | before | a patient first build | an impatient one | as it is |
+| --- | --- | --- | --- | --- |
+| Updates taken a second, of 8,000 | 5,400 | 7,550 | 5,990 | 7,030 |
+| Searchable, p99 ms | 1,230 | 758 | 1,410 | 1,340 |
+| Segments | 85 | 60 | 72 | 63 |
+| First load, s | 81 | 63 | 81 | 71 |
+
+The last run shared its cores with tests too.
 
 So **the target is still missed** at this scale. The log's three copies are most of what is left. Two thirds of the listings in it come from patches, and their text is already on the replicas.
 
@@ -30,4 +32,6 @@ So **the target is still missed** at this scale. The log's three copies are most
 
 - **Sharing began at nine waiting files.** In the simulator that never happened on a link of half the need, since merges that wait take more inputs each. It now goes by how late a file is.
 - **A sibling had 1 s to answer and 3 s to get a file.** Merges pile up faster than that. A standby that sent no files then cost 17 refused batches, against none without sharing, and one that got none 182 against 108.
-  It now has 0.3 s to answer, and 0.5 s for a small file unless it is delivering others. The first case then costs none. The real runs above were made before this change.
+  The impatient build gave it 0.3 s to answer, and 0.5 s for a small file unless it is delivering others. The first case then cost none.
+- **That lost nearly all of the gain.** On a full link the sibling is late for the primary's fault, so all gave each other up, and did so again the moment that they tried anew.
+  A sibling now gets its 3 s while this node's own files from the primary are late, and a new try starts the clock again.

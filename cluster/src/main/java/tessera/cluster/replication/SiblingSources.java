@@ -40,6 +40,7 @@ final class SiblingSources {
   private final Map<Member, Long> failedAt = new HashMap<>();
   private final Map<Member, Long> deliveredAt = new HashMap<>();
   private OptionalLong backlogAt = OptionalLong.empty();
+  private long parentLateAt;
   private List<Member> sharers = List.of();
 
   SiblingSources(LocalNode self) {
@@ -50,7 +51,9 @@ final class SiblingSources {
   void review(Member parent, List<Blob> lacking) {
     boolean wasSharing = !sharers.isEmpty();
     awaitedSince.keySet().retainAll(lacking);
-    failedAt.values().removeIf(at -> self.passed(AVOIDED, at));
+    if (failedAt.values().removeIf(at -> self.passed(AVOIDED, at))) {
+      restartWaits();
+    }
     deliveredAt.values().removeIf(at -> self.passed(IDLE_PATIENCE, at));
     lacking.forEach(blob -> awaitedSince.putIfAbsent(blob, self.now()));
     if (lacking.stream().anyMatch(blob -> isOverdue(blob, PROMPT, PROMPT_BYTES_PER_MILLI))) {
@@ -63,7 +66,8 @@ final class SiblingSources {
             && self.roster().standbys().size() > 1;
     sharers = shares ? self.roster().standbys() : List.of();
     if (shares && !wasSharing) {
-      awaitedSince.replaceAll((_, _) -> self.now());
+      parentLateAt = self.now();
+      restartWaits();
       LOG.info("Merges' files from {} are queueing; taking some from its standbys", parent.name());
     }
   }
@@ -77,14 +81,22 @@ final class SiblingSources {
         || failedAt.containsKey(owner)
         || self.isFar(owner)
         || self.isUnreachable(owner)) {
+      if (isOverdue(blob, PROMPT, PROMPT_BYTES_PER_MILLI)) {
+        parentLateAt = self.now();
+      }
       return parent;
     }
-    if (isOverdue(
-        blob, deliveredAt.containsKey(owner) ? PATIENCE : IDLE_PATIENCE, SLOW_BYTES_PER_MILLI)) {
+    // While the primary's files are late here, they are late at the sibling too.
+    boolean isExcused = deliveredAt.containsKey(owner) || !self.passed(PATIENCE, parentLateAt);
+    if (isOverdue(blob, isExcused ? PATIENCE : IDLE_PATIENCE, SLOW_BYTES_PER_MILLI)) {
       avoid(owner);
       return parent;
     }
     return owner;
+  }
+
+  private void restartWaits() {
+    awaitedSince.replaceAll((_, _) -> self.now());
   }
 
   private boolean isOverdue(Blob blob, Duration least, long bytesPerMilli) {
