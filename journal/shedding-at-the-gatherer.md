@@ -43,3 +43,23 @@ The known issue's 200 clients got 259 lists answered in 10 s, where two calm one
 Two partitions in three rows of real processes shed at 1,200 searches a second. At 750, one node was paused for 8 s and another killed. Once the JVMs were warm, 27 of about 34,000 searches failed:
 26 were refused by the paused node as it woke, and one got no answer at the kill. None of 1,939 checked answers was wrong. The nodes shared their cores, so **this did not test the loss of capacity**.
 A partition's other nodes must have room for its load: that is under 50% with two rows, 67% with three, and 75% with four.
+
+## At 400M listings it shed too soon
+
+Two rows of 24 partitions on virtual machines took 25,000 searches a second for 15 minutes, and shed 0.6% of them, some in every minute. A node averaged 4.3 of its 8 cores.
+
+The overloads were real. In two partitions one node lost 33 or 57% of its time to its host. The asks of the worse one did move, 19.1M to its twin against 7.8M. Still each of those four nodes took over 50 ms for more than 100,000 asks, where most did for 1,000 to 20,000.
+But the spells were short. In one driver's record, all but one refused less than 280 ms of traffic, so a queue could have carried them.
+
+We first suspected the windows of shrinking too far. In the model they kept the node 99% busy. The model's row is 35 ms away, is offered 12,000 a second, and falls six times from 14,000 to 11,000 for 2 s.
+
+| each change adds to those above | searches shed |
+| --- | --- |
+| As in that run | 11,172 |
+| Tolerate a backlog of 400 ms at the queue's pace | 3,353 |
+| Remember the pace from before the spell, and tolerate nothing just after a refusal | 1,908 |
+| Grow the window faster where the backlog is longer | 0 |
+
+The last made a lasting overload's p99 299 ms, and limiting each backlog to 3.5 s made it 483. So the tolerance ends once the *row* has been full for 3.5 s. **This has run only in the model and on one machine.**
+
+That run's median of 38 ms and p99 of 150 are not mended. Outside those partitions an ask spent 0.6 to 3.2 ms in its node on average. The rest is the slowest of 24 round trips, and those two partitions.

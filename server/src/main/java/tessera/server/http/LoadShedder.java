@@ -2,6 +2,8 @@ package tessera.server.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.LongSupplier;
+
 /**
  * Whether one queue of reads is sent more than it can answer, and which of them to refuse.
  *
@@ -26,12 +28,17 @@ final class LoadShedder {
 
   private static final long CALM_NANOS = MILLISECONDS.toNanos(250);
 
+  /** So soon after a refusal, a backlog is the same overload, and is not tolerated. */
+  private static final long RELAPSE_NANOS = MILLISECONDS.toNanos(2000);
+
   /** A queue of so few is late because the machine is slow, and refusing would not repair that. */
   private static final int SHORT_QUEUE = 8;
 
   /** The shortest that the queue was in each of the last late windows, as a ring. */
   private final int[] shortestOfLate = new int[LATE_WINDOWS_IF_GROWING];
 
+  private final LongSupplier toleratedNanos;
+  private long tolerated = SHORT_QUEUE;
   private long windowStartNanos;
   private boolean late;
   private int shortest;
@@ -43,6 +50,13 @@ final class LoadShedder {
   private long room = SHORT_QUEUE;
 
   LoadShedder(long nowNanos) {
+    this(nowNanos, () -> 0);
+  }
+
+  /** A queue that can be answered within {@code toleratedNanos} does not start the shedding. */
+  LoadShedder(long nowNanos, LongSupplier toleratedNanos) {
+    this.toleratedNanos = toleratedNanos;
+    lastRefusalNanos = nowNanos - RELAPSE_NANOS;
     windowStartNanos = nowNanos;
   }
 
@@ -59,7 +73,7 @@ final class LoadShedder {
       return false;
     }
     answered++;
-    late &= waitedNanos >= LATE_NANOS && queued >= SHORT_QUEUE;
+    late &= waitedNanos >= LATE_NANOS && queued >= tolerated;
     shortest = Math.min(shortest, queued);
     return true;
   }
@@ -78,6 +92,7 @@ final class LoadShedder {
       return;
     }
     room = nextRoom(elapsedNanos);
+    tolerated = nextTolerated(elapsedNanos, nowNanos);
     lateWindows = late && answered > 0 ? lateWindows + 1 : 0;
     shortestOfLate[lateWindows % shortestOfLate.length] = shortest;
     if (isStanding()) {
@@ -90,6 +105,16 @@ final class LoadShedder {
     late = true;
     shortest = Integer.MAX_VALUE;
     answered = 0;
+  }
+
+  private long nextTolerated(long elapsedNanos, long nowNanos) {
+    long nanos = toleratedNanos.getAsLong();
+    if (nanos == 0 || nowNanos - lastRefusalNanos < RELAPSE_NANOS) {
+      return SHORT_QUEUE;
+    }
+    // It falls slowly, since the pace is at its lowest just when the backlog grows.
+    long byPace = answered * nanos / elapsedNanos;
+    return Math.max(SHORT_QUEUE, Math.max(byPace, tolerated - Math.ceilDiv(tolerated, 32)));
   }
 
   private long nextRoom(long elapsedNanos) {

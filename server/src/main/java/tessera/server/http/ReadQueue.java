@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,16 @@ public final class ReadQueue {
 
   private final Queue<Entry> prompt = new ArrayDeque<>();
   private final Queue<Entry> late = new ArrayDeque<>();
-  private final LoadShedder shedder = new LoadShedder(System.nanoTime());
+  private final LoadShedder shedder;
+
+  ReadQueue() {
+    this(System.nanoTime(), () -> 0);
+  }
+
+  /** It sheds nothing until its backlog would take so long to answer. */
+  public ReadQueue(long nowNanos, LongSupplier toleratedNanos) {
+    shedder = new LoadShedder(nowNanos, toleratedNanos);
+  }
 
   /** Returns false if the read is to be refused at once. */
   public synchronized boolean offer(Entry entry) {
@@ -47,7 +57,7 @@ public final class ReadQueue {
     return (prompt.isEmpty() || waitedNanos > PATIENCE_NANOS ? oldest : prompt).remove().answer();
   }
 
-  synchronized int size() {
+  public synchronized int size() {
     return prompt.size() + late.size();
   }
 

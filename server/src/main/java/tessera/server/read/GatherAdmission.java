@@ -24,6 +24,8 @@ final class GatherAdmission {
   /** The news is late, so pressure that falls to this part in a step needs no more help. */
   private static final double DRAINING = 0.9;
 
+  private static final double MOST_FOR_BACKLOG = 3;
+
   /** Under this pressure the row is far from full, and the window grows by a part too. */
   private static final double SLACK = 0.25;
 
@@ -41,15 +43,23 @@ final class GatherAdmission {
   /** A request that began any later might pass its deadline when most of its work was done. */
   private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(4);
 
+  /** Of many partitions, one is often just too slow for a second or two. That passes by itself. */
+  private static final long TOLERATED_BACKLOG_NANOS = MILLISECONDS.toNanos(400);
+
+  // A spell that lasts so long, with no such break, is an overload.
+  private static final long LONGEST_SPELL_NANOS = MILLISECONDS.toNanos(3500);
+  private static final long BREAK_NANOS = SECONDS.toNanos(1);
+
   private final DoubleSupplier pressure;
   private final LongSupplier clock;
-  private final ReadQueue waiting = new ReadQueue();
+  private final ReadQueue waiting;
   private double window = UNUSED_WINDOW;
   private double lastPressure;
   private int out;
   private int mostOutInStep;
   private long stepNanos;
   private long shrunkNanos;
+  private long spellNanos;
   private boolean isAdmitting;
 
   /**
@@ -60,6 +70,7 @@ final class GatherAdmission {
     this.clock = clock;
     this.stepNanos = clock.getAsLong();
     this.shrunkNanos = stepNanos;
+    this.waiting = new ReadQueue(stepNanos, this::toleratedNanos);
   }
 
   /** For a request that has so many searches out at a time. */
@@ -80,6 +91,12 @@ final class GatherAdmission {
   /** Whether the row has time for work that may be wasted. */
   boolean hasSlack() {
     return !isFull() && pressure.getAsDouble() < SLACK;
+  }
+
+  private long toleratedNanos() {
+    return spellNanos > LONGEST_SPELL_NANOS && stepNanos - shrunkNanos <= BREAK_NANOS
+        ? 0
+        : TOLERATED_BACKLOG_NANOS;
   }
 
   private void admit(long nowNanos) {
@@ -105,11 +122,14 @@ final class GatherAdmission {
     double now = pressure.getAsDouble();
     if (now <= 1) {
       boolean hasSlack = now < SLACK || nowNanos - shrunkNanos > CALM_NANOS;
-      double grown = (window + steps) * (hasSlack ? GROWTH_WITH_SLACK : 1);
+      // The longest backlog gains most, or one gatherer would shed while the others had none.
+      double more = 1 + Math.min(MOST_FOR_BACKLOG, waiting.size() / window / 2);
+      double grown = (window + steps * more) * (hasSlack ? GROWTH_WITH_SLACK : 1);
       double used = Math.max(2 * mostOutInStep, window - steps);
       window = Math.min(grown, Math.clamp(used, UNUSED_WINDOW, LARGEST_WINDOW));
     } else if (now > DRAINING * lastPressure) {
       window = Math.max(1, Math.min(window, mostOutInStep) * SHRINK);
+      spellNanos = nowNanos - shrunkNanos > BREAK_NANOS ? 0 : spellNanos + nowNanos - shrunkNanos;
       shrunkNanos = nowNanos;
     }
     lastPressure = now;

@@ -66,6 +66,17 @@ class GatherAdmissionTest {
   }
 
   @Test
+  void spellsJustPastTheCapacityOfAFarRowShedNothing() {
+    roundTripMillis = 35;
+    run(3000, 12, 14);
+    for (int i = 0; i < 6; i++) {
+      run(2000, 12, 11);
+      run(4000, 12, 14);
+    }
+    assertThat(shed).isZero();
+  }
+
+  @Test
   void sheddingEndsWithTheOverload() {
     run(3000, 50, 10);
     run(1000, 9, 10);
