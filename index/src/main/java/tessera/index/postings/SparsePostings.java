@@ -339,11 +339,36 @@ public final class SparsePostings extends ListedPostings {
     long bits = headline == Headline.SOME ? headlineOffset : offset;
     int byBit = headline == Headline.SOME ? IN_HEADLINE : 0;
     int always = headline == Headline.ALL ? mark | IN_HEADLINE : mark;
-    for (int i = 0; i < count; i++) {
-      int index = indexOf(batch[i]);
-      int isMember = ~index >> (Integer.SIZE - 1);
-      marks[i] |= isMember & (always | (bytes.bitAt(bits, index & isMember) & byBit));
+    boolean isDone = !wide && markNarrow(batch, count, marks, always, bits, byBit);
+    for (int i = 0; !isDone && i < count; i++) {
+      int bucket = batch[i] >>> shift;
+      if (wide || bucketStart(bucket + 1) - bucketStart(bucket) > VectorProbe.SHORTS) {
+        int index = indexOf(batch[i]);
+        marks[i] |= index < 0 ? 0 : always | (bytes.bitAt(bits, index) & byBit);
+      }
     }
+  }
+
+  /** A loop with no call. Returns false if some bucket was too long for its probe. */
+  private boolean markNarrow(
+      int[] batch, int count, int[] marks, int always, long bits, int byBit) {
+    MemorySegment memory = bytes.memory();
+    int room = 0;
+    for (int i = 0; i < count; i++) {
+      int doc = batch[i];
+      long bounds = memory.get(CheckedBytes.U64, offset + (long) (doc >>> shift) * Integer.BYTES);
+      int start = (int) bounds;
+      int length = (int) (bounds >>> Integer.SIZE) - start;
+      int lane =
+          Long.numberOfTrailingZeros(
+              VectorProbe.findShort(memory, membersOffset + 2L * start, (short) doc));
+      int bit = (int) (memory.get(CheckedBytes.U64, bits + (start >>> 3)) >>> ((start & 7) + lane));
+      marks[i] |=
+          ((lane - Math.min(length, VectorProbe.SHORTS)) >> (Integer.SIZE - 1))
+              & (always | (bit & byBit));
+      room |= VectorProbe.SHORTS - length;
+    }
+    return room >= 0;
   }
 
   @Override
