@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tessera.index.Json;
 import tessera.index.SearchContext;
 import tessera.index.search.Searcher;
+import tessera.index.search.plan.DocBatch;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
@@ -103,6 +105,51 @@ class NearMatchesTest {
                   .valueStream()
                   .map(hit -> Integer.valueOf(hit.path("id").asString())))
           .containsExactlyElementsOf(matches.stream().limit(limit).toList());
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("wordSets")
+  void aShortlistHasEveryMatchOfItsGradeOrABetterOne(int set) {
+    int[] words = BitSet.valueOf(new long[] {set}).stream().toArray();
+    String q = IntStream.of(words).mapToObj(WORDS::get).collect(joining(" ", "qq ", ""));
+    JsonNode body = Json.MAPPER.createObjectNode().put("q", q).put("typos", true);
+    DocBatch batch = new DocBatch();
+    MatchTiers tiers =
+        MatchTiers.of(
+            VIEW,
+            SearchRequest.parse(body, Titles.SCHEMA).query,
+            null,
+            Census.OF_ONE_INDEX,
+            batch,
+            SearchContext.UNLIMITED);
+    tiers.decide();
+    SegmentTerms terms = tiers.queryExpansion().segments().getFirst();
+    int[] grades =
+        Stream.of(HELD)
+            .mapToInt(held -> grade(held, words) + Grade.MISSING_WORD + "qq".length())
+            .toArray();
+    int[] met =
+        IntStream.of(grades)
+            .filter(grade -> Grade.wordsMissing(grade) <= words.length)
+            .distinct()
+            .toArray();
+
+    for (int i = 0; i < met.length; i += 1 + i / 16) {
+      BitSet listed = new BitSet();
+      Shortlist test = new Shortlist(terms, met[i]);
+      for (int next = 0; next < SIZE; ) {
+        next = new WordBitmaps(terms.wordCount(), batch).shortlist(test, next, SIZE);
+        Arrays.stream(batch.docs, 0, batch.count).forEach(listed::set);
+      }
+      int worst = met[i];
+      int best = Grade.bestLacking(Grade.wordsMissing(worst));
+      assertThat(
+              IntStream.range(0, SIZE)
+                  .filter(doc -> grades[doc] >= best && grades[doc] <= worst && !listed.get(doc))
+                  .findAny())
+          .as("left out at grade %x", worst)
+          .isEmpty();
     }
   }
 
