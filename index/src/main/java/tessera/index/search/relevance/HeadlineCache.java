@@ -32,7 +32,8 @@ import tessera.index.segment.SegmentCache;
  * </pre>
  *
  * <p>New entries overwrite the oldest, and nothing is locked. A reader takes only what passes its
- * checksum, which a stale, torn or foreign entry does not. See journal/scoring-speed.md.
+ * checksum, which a stale, torn or foreign entry does not. See journal/scoring-speed.md and
+ * journal/results-page-cost.md.
  */
 final class HeadlineCache {
   private static final SegmentCache.Key<AtomicReference<@Nullable HeadlineCache>> KEY =
