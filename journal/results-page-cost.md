@@ -77,7 +77,7 @@ A search allocates 164 KB in place of 178. No site has over 5% of that.
 ## What it costs
 
 Segments, flushes and merges are as before. The headlines take up to 140 bytes a listing in place of 54, but their cap rose only from 1/28 to 1/25 of the heap's size. Kept typos take under 1/128 of the heap.
-Learning a new word now takes a short lock. Nothing was measured at 20M listings.
+Learning a new word now takes a short lock. The plain searches of `market` took 218 µs on B, before and after. Nothing was measured at 20M listings.
 
 ## What lost
 
