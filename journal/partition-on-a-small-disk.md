@@ -11,6 +11,21 @@
 
 The burst's files were probably still being deleted then, which lowers the limit. Without them arithmetic gives about 300 MiB for snapshots, so an export would just survive. That was not run.
 
+## One of 24 partitions
+
+    experiments/feeds.sh small-disk --listings=1670000 --updates=10000 --searches=0 --warm-up=0s --duration=10m
+
+That is forty times its share, so the ten minutes have the updates of nearly seven hours. In one run none was refused, and none of 1,032 answers was wrong.
+
+| minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Dead, % | 7.7 | 14.6 | 18.5 | 18.1 | 18.6 | 18.7 | 18.3 | 18.8 | 19.4 | 18.4 |
+| Segments | 21 | 19 | 25 | 18 | 17 | 20 | 24 | 26 | 19 | 24 |
+
+The index levelled off at half of the disk. Read twice a second, the disk was at most 70% full in the load and 79% afterwards, with up to a fifth of it pinned.
+The debt reached 40 segments in the load, and no more than 6 once that had been worked off. Writes stop at 64.
+26 exports expired, since a stream forty times too fast pins forty times too much. So this run says nothing about exports.
+
 ## The size of segments
 
 A merge may retire a quarter of the limit, which falls as the disk fills. So the load's first large segment has a tenth of the disk, and later ones half of that. There were ten in all.
