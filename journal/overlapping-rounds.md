@@ -29,3 +29,22 @@ The rest was their commits, and a round waits for the slowest. So the estimate o
 
 One suspect lies outside the round. A write that follows 150 ms of silence on its connection [waits one and a half round trips](feeds-front-door.md#the-wait-after-a-silence), and waiting for our own answer counts as silence.
 So once answers take 150 ms, nearly every write waits. Counting from the last answer would be sound unless the client sends requests ahead, which the server cannot see if they were lost. It stays.
+
+## Two slow spells in the fault run of 400M
+
+**A paused builder stopped its partition's writes for 3.85 s**, against a target of 3.
+
+| s | on what |
+| --- | --- |
+| 1.81 | Noticing the silence, and the poll before a claim |
+| 0.60 | The claim, the fence and the new group |
+| about 0.5 | Until a round with its lines opened. We did not find how this divides between learning of the builder and asking the held batches' clients. |
+| 0.96 | That round. The new builder's first vote took 777 ms: 200 to parse, 191 to judge and 297 to build. Its votes then averaged 22. |
+
+That vote had three seconds of writes, and ran code that the node had only rehearsed. Its host took 1% of its time, so the delay is ours, and probably the compiler's.
+After a later takeover, ten new builders' slowest votes were 60 to 374 ms. We do not know why this one was slower, and it is not mended.
+
+**After a row had been cut off, acknowledgements stayed at 190 to 350 ms for seven minutes**, against 105 to 130. That was the hosts.
+Partition 11's builder moved from a machine that lost 0 to 1% of its time to one that lost 51 to 63%, and it voted last in most of the slowest rounds.
+In the same minute the primary's machine went from losing 13% to over 50%, and its bare handshake from 1.3 ms to between 4 and 9.
+Our part is that a builder which is slow but alive keeps its role, though its first machine was back within 35 s. Handing over by the votes' times was not built.

@@ -1,9 +1,7 @@
 package tessera.store.write;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import tessera.index.memory.HeapPool;
 import tessera.store.id.Epoch;
 import tessera.store.log.Edit;
@@ -27,25 +25,11 @@ public final class DryRun {
     try (HeapPool.Account heap = HeapPool.OF_THIS_JVM.open()) {
       Batch batch = Batch.parse(ndjson, null, base.schema());
       var flush = new Flush(base, List.of(batch), _ -> false, heap);
-      if (!flush.resolve(callAll(flush.lookUps())).hasCommit()) {
+      if (!flush.resolve(FlushRun.callAll(flush.lookUps())).hasCommit()) {
         return Optional.empty();
       }
       var builds = flush.builds(kind -> new PartId(kind, Epoch.NONE, 0), base.servedMillis());
-      return Optional.of(flush.commit(callAll(builds), base.servedMillis()));
+      return Optional.of(flush.commit(FlushRun.callAll(builds), base.servedMillis()));
     }
-  }
-
-  private static <T> List<T> callAll(List<Callable<T>> jobs) {
-    List<T> results = new ArrayList<>();
-    for (Callable<T> job : jobs) {
-      try {
-        results.add(job.call());
-      } catch (RuntimeException failure) {
-        throw failure;
-      } catch (Exception failure) {
-        throw new IllegalStateException("a flush does no I/O", failure);
-      }
-    }
-    return results;
   }
 }

@@ -44,16 +44,23 @@ final class FlushRun {
   void resolve(Runnable next) {
     List<Callable<Flush.Found>> lookUps = flush.lookUps();
     if (flush.isSmall()) {
-      steps(List.of(() -> flush.resolve(callEach(lookUps))), _ -> next.run());
+      steps(List.of(() -> flush.resolve(callAll(lookUps))), _ -> next.run());
     } else {
       steps(lookUps, found -> steps(List.of(() -> flush.resolve(found)), _ -> next.run()));
     }
   }
 
-  private static <T> List<T> callEach(List<Callable<T>> jobs) throws Exception {
+  /** Runs jobs in turn, on this thread. */
+  static <T> List<T> callAll(List<Callable<T>> jobs) {
     List<T> results = new ArrayList<>();
     for (Callable<T> job : jobs) {
-      results.add(job.call());
+      try {
+        results.add(job.call());
+      } catch (RuntimeException failure) {
+        throw failure;
+      } catch (Exception failure) {
+        throw new IllegalStateException("a flush does no I/O", failure);
+      }
     }
     return results;
   }
