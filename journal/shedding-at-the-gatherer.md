@@ -63,3 +63,18 @@ We first suspected the windows of shrinking too far. In the model they kept the 
 The last made a lasting overload's p99 299 ms, and limiting each backlog to 3.5 s made it 483. So the tolerance ends once the *row* has been full for 3.5 s. **This has run only in the model and on one machine.**
 
 That run's median of 38 ms and p99 of 150 are not mended. Outside those partitions an ask spent 0.6 to 3.2 ms in its node on average. The rest is the slowest of 24 round trips, and those two partitions.
+
+## A third was shed while one row of three was cut off
+
+We suspected an uneven fall-back, since two rows had held that rate. But they were other machines, and the records point to one partition that had lost its only sound one.
+
+| partition 11 | stolen by its host | a bare round trip, ms | its node's cores: before; early in the cut |
+| --- | --- | --- | --- |
+| The node that was cut off | 6%, in the run above | 2 | 5.2; 0.2 |
+| The second, which became the builder | 57% | 15 | 2.4; 4.4 |
+| The third | 48% | 17 | 2.9; 4.2 |
+
+Those two had the slowest round trips of all that were left, and they shared the load evenly. In the run above the second had managed about 7,300 asks a second beside a saturated twin. Twice that is near the 16,000 that were answered.
+Over the whole run the third took over 20 ms for 574,000 asks, ten times the next of the 26 nodes that we could compare. The shedding began when the cut row stopped answering its own shoppers, and ended within about two seconds of that node's catching up.
+
+So this was a lack of capacity, and we changed nothing. It is inferred from the records, and was not reproduced. A partition needs room on its *slowest* nodes, and nothing yet moves a node off a slow machine.
