@@ -6,11 +6,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.sentTo;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.BackupService.Started;
 import tessera.cluster.env.Message.HoldBackup;
+import tessera.cluster.env.Message.Voted;
+import tessera.cluster.recovery.BackupRestore;
 import tessera.sim.cluster.Machine;
+import tessera.store.Store;
+import tessera.store.config.Tuning;
+import tessera.store.env.FileDisk;
+import tessera.store.env.ThreadLoop;
+import tessera.store.id.GroupId;
 import tessera.store.id.Token;
 import tessera.store.part.Blob;
 
@@ -71,13 +87,68 @@ class JointBackupTest extends PartitionScenario {
     assertThatThrownBy(() -> read(backup, files.getFirst())).hasMessageContaining("left unread");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void oneThatIsTakenInTheMidstOfARoundIsRestoredWithoutIt(int partitions, @TempDir Path directory)
+      throws Exception {
+    start();
+    save(put(A, 1), put(B, 1));
+    drop(carrying(Voted.class));
+    var _ = write(put(A2, 1), "{'put':{'id':'versioned'},'version':1}");
+    cluster.runFor(A_MOMENT);
+    Started backup = begin();
+    assertThat(backup.contents().image().blobs())
+        .anyMatch(file -> file.name().contains("prepared"));
+
+    long listings = 0;
+    for (int partition = 0; partition < partitions; partition++) {
+      Path data = Files.createDirectory(directory.resolve("partition-" + partition));
+      restore(backup, new GroupId(partition, partitions), data);
+      listings += listingsIn(data);
+    }
+    assertThat(listings).isEqualTo(3);
+  }
+
+  private void restore(Started backup, GroupId group, Path data) throws Exception {
+    var plan = new BackupRestore.Plan(backup.contents().image(), OptionalLong.empty(), 7, group, 1);
+    for (Blob file : plan.backup().blobs()) {
+      String name = plan.files().get(file.name());
+      if (name != null) {
+        Files.write(data.resolve(name), read(backup, file, Math.toIntExact(file.lengthBytes())));
+      }
+    }
+    assertThat(BackupRestore.install(data, plan, "first").group()).isEqualTo(group);
+  }
+
+  private static long listingsIn(Path data) throws IOException {
+    var listings = new CompletableFuture<Long>();
+    try (FileDisk disk = FileDisk.open(data);
+        var loop = new ThreadLoop("restored", 0, listings::completeExceptionally)) {
+      loop.execute(
+          () -> {
+            long count;
+            try (Store store =
+                Store.open(
+                    disk, loop, new Random(1), Tuning.DEFAULT, listings::completeExceptionally)) {
+              count = store.stats().listings();
+            }
+            listings.complete(count);
+          });
+      return listings.join();
+    }
+  }
+
   private Started begin() {
     return cluster.await(p.call(service -> service.backups().start()));
   }
 
   private byte[] read(Started backup, Blob file) {
+    return read(backup, file, 8);
+  }
+
+  private byte[] read(Started backup, Blob file, int bytes) {
     return cluster.await(
-        builder.call(service -> service.backups().read(backup.id(), file.name(), 0, 8, false)));
+        builder.call(service -> service.backups().read(backup.id(), file.name(), 0, bytes, false)));
   }
 
   private Machine[] firstPartition() {

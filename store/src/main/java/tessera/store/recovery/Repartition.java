@@ -113,10 +113,11 @@ public final class Repartition {
       PartId.Kind kind = PartId.parse(blob.name()).orElseThrow().kind();
       boolean isTaken =
           switch (kind) {
-            case IMAGE -> true;
+            // An open round is dropped, but its image cannot be read without its parts.
+            case IMAGE, PREPARED -> true;
             case KEYS -> group.ordersWrites();
             case SEGMENT, VERSIONS -> group.holdsListings();
-            case CHANGES, PREPARED -> false;
+            case CHANGES -> false;
           };
       if (isTaken) {
         taken.put(blob.name(), new PartId(kind, epoch, ++partsNamed));
