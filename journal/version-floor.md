@@ -71,5 +71,8 @@ Without a unit any number was taken, and new listings were then refused until th
 | Keep the newest version in every manifest, and have the primary judge | Reasoned. It is exact, but changes the checkpoint and every builder's report, for a guard against slips. |
 | **The node that takes the request samples the versions of every partition** | Chosen. It reads 128 rows of each segment at a fresh snapshot, and refuses a floor that is more than 1 above them all. |
 
+128 rows were too few. `VersionFloorIT` has one delete of version 2 among a full disk of version 1, and its floor of 3 was refused just when the operator needed it. The event loop had set that size.
+Now a thread of its own reads the rows, and stops at the first version that justifies the floor. It reads every row of a segment of up to 250,000, and a sample of that size from a larger one. Its time on a large partition was not measured.
+
 A sample can miss the very newest, and an export's floor may lie above all that is left. So `force` passes the guard, and `import` sends it.
 A slip that stays below the newest version is still taken, but keeps no new listing out. `VersionFloorIT.aFloorAboveEveryVersionNeedsForce` has the case, on one and three partitions.

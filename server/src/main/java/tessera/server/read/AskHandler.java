@@ -63,7 +63,7 @@ public final class AskHandler implements Ask.Answerer, AutoCloseable {
     switch (ask.kind()) {
       case SEARCH, FOLLOW_UP, FAR_COUNT, BRIEF_COUNT, HEAVY_SEARCH -> searches.answer(read, ask);
       case EXPORT -> exports.answer(read, ask);
-      case CENSUS -> read.answer(Census.of(read, ask.body().length > 0).toReply());
+      case CENSUS -> Census.answer(read, ask);
       case WATCH -> throw new IllegalArgumentException("the node answers a watch itself");
     }
   }

@@ -1,7 +1,10 @@
 package tessera.server.read;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -15,28 +18,54 @@ import tessera.server.http.Response;
 /**
  * What the configuration says of a snapshot's listings.
  *
- * @param newestVersion of a sample, if it was asked for and there is any. Otherwise -1.
+ * @param newestVersion of the rows that were read, or {@link #NO_VERSION}
  */
 record Census(long listings, long listingsToIndex, long versionRows, long newestVersion) {
-  private static final int SAMPLED_ROWS_PER_SEGMENT = 128;
+  static final long NO_VERSION = -1;
 
-  /** Of this node's own. */
-  static Census of(PinnedRead read, boolean readsVersions) {
+  /** A larger segment is sampled, so that a gatherer has its reply in time. */
+  private static final int MAX_ROWS_PER_SEGMENT = 250_000;
+
+  private static final Executor SCANNER =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("version-scan").daemon().factory());
+
+  /** Answers a gatherer's {@link #ofAll}. */
+  static void answer(PinnedRead read, Ask ask) {
+    ofOwn(read, ByteBuffer.wrap(ask.body()).getLong(), census -> read.answer(census.toReply()));
+  }
+
+  private static void ofOwn(PinnedRead read, long soughtVersion, Consumer<Census> then) {
+    if (soughtVersion <= NO_VERSION) {
+      then.accept(of(read, NO_VERSION));
+      return;
+    }
+    Consumer<PinnedRead> scan =
+        _ -> {
+          long newest =
+              SegmentAccess.of(read.versions(), rows -> newestIn(rows, soughtVersion, read));
+          read.resume(() -> then.accept(of(read, newest)));
+        };
+    SCANNER.execute(() -> read.run(scan));
+  }
+
+  private static Census of(PinnedRead read, long newestVersion) {
     return new Census(
         read.index().segments().stream().mapToLong(LiveSegment::liveCount).sum(),
         read.listingsToIndex(),
         read.versions().stream().mapToLong(LiveSegment::liveCount).sum(),
-        readsVersions
-            ? SegmentAccess.of(read.versions(), rows -> newestIn(rows, read.index().schema()))
-            : -1);
+        newestVersion);
   }
 
-  private static long newestIn(List<LiveSegment> segments, Schema schema) {
-    long newest = -1;
+  private static long newestIn(List<LiveSegment> segments, long sought, PinnedRead read) {
+    long newest = NO_VERSION;
+    Schema schema = read.index().schema();
     var row = new BytesRefBuilder();
-    for (LiveSegment rows : segments) {
+    for (LiveSegment rows : segments.reversed()) {
       int size = rows.segment().size();
-      for (int at = 0; at < size; at += Math.ceilDiv(size, SAMPLED_ROWS_PER_SEGMENT)) {
+      int step = Math.ceilDiv(size, MAX_ROWS_PER_SEGMENT);
+      for (int at = 0; at < size && newest < sought; at += step) {
+        read.check();
         rows.segment().stored(at, row);
         newest = Math.max(newest, FieldVersions.decode(row.get(), schema).newest());
       }
@@ -44,13 +73,19 @@ record Census(long listings, long listingsToIndex, long versionRows, long newest
     return newest;
   }
 
-  /** Goes on with that of the whole catalogue, within {@link PinnedRead#run}. */
-  static void ofAll(PinnedRead read, boolean readsVersions, Consumer<Census> then) {
+  /**
+   * Goes on with that of the whole catalogue, within {@link PinnedRead#run}.
+   *
+   * @param soughtVersion each partition reads its versions until it finds one as new
+   */
+  static void ofAll(PinnedRead read, long soughtVersion, Consumer<Census> then) {
     if (!read.isPartitioned()) {
-      then.accept(of(read, readsVersions));
+      ofOwn(read, soughtVersion, then);
       return;
     }
-    var replies = read.ask(Ask.Kind.CENSUS, new byte[read.partitionCount()][readsVersions ? 1 : 0]);
+    byte[][] bodies = new byte[read.partitionCount()][];
+    Arrays.setAll(bodies, _ -> ByteBuffer.allocate(Long.BYTES).putLong(soughtVersion).array());
+    var replies = read.ask(Ask.Kind.CENSUS, bodies);
     read.resumeAfter(
         replies,
         () ->

@@ -42,7 +42,7 @@ public final class ConfigHandler {
         read ->
             Census.ofAll(
                 read,
-                /* readsVersions= */ false,
+                Census.NO_VERSION,
                 census -> answer(read, json -> describe(read.config(), census, json))));
   }
 
@@ -102,7 +102,7 @@ public final class ConfigHandler {
         read ->
             Census.ofAll(
                 read,
-                /* readsVersions= */ true,
+                floor - 1,
                 census -> {
                   VersionFloor old = read.config().limits().floor();
                   if (Objects.requireNonNullElse(unit, old.unit()) == VersionFloor.Unit.NONE

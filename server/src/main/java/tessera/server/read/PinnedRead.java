@@ -220,6 +220,11 @@ final class PinnedRead {
             });
   }
 
+  /** Passes the read back to its event loop, to go on with a stage there. */
+  void resume(Runnable stage) {
+    resumeAfter(CompletableFuture.completedFuture(this), stage);
+  }
+
   /** Runs a stage of the read on this thread. If it throws, the read ends with the reason. */
   void run(Consumer<PinnedRead> stage) {
     try {
