@@ -12,6 +12,19 @@ import rig
 from quota import QUOTA
 
 
+def meets_quotas(cluster, primary, standbys):
+    """False if the batch ends before both standbys have met it, as when a busy machine costs the primary its role."""
+    def are_met():
+        return all(node.status().get("free_disk_bytes", 1 << 40) < 1 << 30 for node in standbys)
+
+    cluster.make_primary(primary)
+    batch = [{"put": {"id": f"k{n}", "details": os.urandom(4000).hex()}} for n in range(2800)]
+    writer = threading.Thread(target=primary.write, args=[batch], daemon=True)
+    writer.start()
+    rig.until(lambda: are_met() or not writer.is_alive(), "the standbys to meet their quotas")
+    return are_met()
+
+
 def test(cluster):
     library = os.path.join(cluster.directory, "quota.so")
     subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, "-xc", "-", "-ldl"], input=QUOTA.encode(), check=True)
@@ -20,11 +33,7 @@ def test(cluster):
         subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=200m" if node is primary else "size=16m", "tmpfs", node.data])
         node.environment["LD_PRELOAD"] = library
     cluster.start()
-    cluster.make_primary(primary)
-    batch = [{"put": {"id": f"k{n}", "details": os.urandom(4000).hex()}} for n in range(2800)]
-    threading.Thread(target=primary.write, args=[batch], daemon=True).start()
-    rig.until(lambda: all(node.status().get("free_disk_bytes", 1 << 40) < 1 << 30 for node in standbys),
-              "the standbys to meet their quotas", 60)
+    rig.until(lambda: meets_quotas(cluster, primary, standbys), "a batch to reach the standbys", 300)
     if not rig.CONTROL:
         for node in cluster.nodes:
             node.kill()
