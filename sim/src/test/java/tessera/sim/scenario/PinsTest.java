@@ -81,7 +81,6 @@ class PinsTest extends Scenario {
     readPagesAsTheirLeasesEnd(leaf());
   }
 
-  /** Its reports take longer than a step, so some read falls in the gap whatever the seed. */
   @Test
   void soIsOneOnANodeWhoseReportsAreSlow() {
     start(6, FOR_EVER, 0);
@@ -90,9 +89,21 @@ class PinsTest extends Scenario {
     readPagesAsTheirLeasesEnd(leaf);
   }
 
+  /**
+   * The primary ends leases every 250 ms. These reports take longer than that and a step together,
+   * so some read falls in the gap whatever that timer's phase.
+   */
+  @Test
+  void andOneWhoseReportsOutlastTheReclaimTimer() {
+    start(6, FOR_EVER, 0);
+    Machine leaf = leaf();
+    cluster.network().slow(packet -> packet.from().equals(leaf.name()), ofMillis(400));
+    readPagesAsTheirLeasesEnd(leaf);
+  }
+
   private void readPagesAsTheirLeasesEnd(Machine leaf) {
     Set<Optional<Code>> outcomes = new HashSet<>();
-    for (int lateMillis = -100; lateMillis < 1800; lateMillis += 50) {
+    for (int lateMillis = -100; lateMillis < 2600; lateMillis += 50) {
       Token cursor = cluster.save("paged" + lateMillis).token();
       cluster.save("later" + lateMillis);
       cluster.runFor(LEASE.plusMillis(lateMillis));
