@@ -316,7 +316,7 @@ public record Analysis(int version, List<Language> languages) {
   }
 
   /** Half a surrogate pair has no UTF-8 form, and is a space to the rules. */
-  static String wellFormed(String text) {
+  public static String wellFormed(String text) {
     return UnicodeUtil.validUTF16String(text) ? text : text.replaceAll("\\p{Cs}", " ");
   }
 }

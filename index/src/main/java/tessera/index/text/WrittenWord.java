@@ -6,13 +6,16 @@ import java.util.regex.Pattern;
 
 /**
  * A run of letters and digits in a text, which can be shown to a shopper as the index's words
- * cannot.
+ * cannot. A number such as 5.5 or 1/2 is not cut.
  *
  * @param folded without its case, accents and apostrophes, but with its plural
  */
 public record WrittenWord(int start, int end, String text, String folded) {
-  private static final Pattern WORD =
+  private static final Pattern RUN =
       Pattern.compile("[\\p{L}\\p{N}](?:[\\p{L}\\p{M}\\p{N}'’]*[\\p{L}\\p{M}\\p{N}])?");
+  private static final String IN_NUMBERS = ".,/";
+  private static final Pattern WORD =
+      Pattern.compile(RUN + "(?:(?<=\\d)[" + IN_NUMBERS + "](?=\\d)" + RUN + ")*+");
 
   public static List<WrittenWord> allIn(String text) {
     return WORD.matcher(text)
@@ -23,8 +26,20 @@ public record WrittenWord(int start, int end, String text, String folded) {
                     word.start(),
                     word.end(),
                     word.group().toLowerCase(Locale.ROOT),
-                    String.join("", Tokens.of(word.group()))))
+                    fold(word.group())))
         .filter(word -> !word.folded.isEmpty() && word.text.length() <= WordSplitter.MAX_WORD_CHARS)
         .toList();
+  }
+
+  private static String fold(String word) {
+    StringBuilder folded = new StringBuilder();
+    for (int start = 0, end = 0; end <= word.length(); end++) {
+      if (end == word.length() || IN_NUMBERS.indexOf(word.charAt(end)) >= 0) {
+        Tokens.of(word.substring(start, end)).forEach(folded::append);
+        start = Math.min(end + 1, word.length());
+        folded.append(word, end, start);
+      }
+    }
+    return folded.toString();
   }
 }

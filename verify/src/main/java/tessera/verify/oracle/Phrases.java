@@ -51,7 +51,8 @@ record Phrases(Schema schema) {
   }
 
   Reading read(JsonNode request) {
-    String q = request.path("q").asString("");
+    String given = request.path("q").asString("");
+    String q = request.has("preset") ? given.replaceAll("\\p{Cs}", " ") : given;
     List<Field> fields = schema.fields().stream().filter(Field::searched).toList();
     StringBuilder words = new StringBuilder();
     List<Operator> operators = new ArrayList<>();

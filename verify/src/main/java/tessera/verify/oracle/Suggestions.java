@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
@@ -24,7 +25,7 @@ record Suggestions(JsonNode request, Schema schema, Selection selection, List<It
       Field field, String value, WrittenWord word, List<WrittenWord> following) {}
 
   void addTo(ObjectNode answer) {
-    String q = request.path("q").asString("");
+    String q = request.path("q").asString("").replaceAll("\\p{Cs}", " ");
     List<WrittenWord> typed = WrittenWord.allIn(q);
     ArrayNode suggestions = answer.putArray("suggestions");
     if (typed.isEmpty() || typed.size() > MAX_WORDS) {
@@ -41,8 +42,15 @@ record Suggestions(JsonNode request, Schema schema, Selection selection, List<It
         selection.isUnfinished()
             ? corrected(q.substring(0, last.start()))
             : corrected(q.substring(0, last.end())) + " ";
+    List<WrittenWord> finished =
+        selection.isUnfinished() ? typed.subList(0, typed.size() - 1) : typed;
+    List<Wanted> needed =
+        finished.stream().flatMap(word -> selection.wordTyped(word.folded()).stream()).toList();
+    Predicate<Item> hasThemAll =
+        needed.stream().map(this::hasAsSuggested).reduce(_ -> true, Predicate::and);
     List<String> all =
         hits.stream()
+            .filter(hasThemAll)
             .flatMap(hit -> ending(last, hit).stream())
             .filter(ending -> !ending.isEmpty())
             .toList();
@@ -51,6 +59,24 @@ record Suggestions(JsonNode request, Schema schema, Selection selection, List<It
         .sorted(Comparator.comparingInt(ending -> -Collections.frequency(all, ending)))
         .limit(request.path("suggest").intValue())
         .forEach(ending -> suggestions.add(start + ending));
+  }
+
+  /** A word that no hit has is asked of none. */
+  private Predicate<Item> hasAsSuggested(Wanted word) {
+    Predicate<Item> hasExactly = hit -> word.isExactlyIn(selection.termsOf(hit));
+    if (hits.stream().anyMatch(hasExactly)) {
+      return hasExactly;
+    }
+    Optional<String> first =
+        hits.stream().flatMap(hit -> singularMeant(word, hit).stream()).findFirst();
+    return hit -> singularMeant(word, hit).equals(first);
+  }
+
+  private Optional<String> singularMeant(Wanted word, Item hit) {
+    return wordsOf(hit)
+        .filter(own -> isMeant(own, word))
+        .findFirst()
+        .map(own -> Plurals.fold(own.word.text()));
   }
 
   private String corrected(String text) {

@@ -32,9 +32,10 @@ public final class RandomRefinements {
 
   private ObjectNode change() {
     if (values.oneIn(values.idCount())) {
-      ObjectNode line =
-          Json.object()
-              .set("patch_where", values.oneIn(4) ? Json.object().set("$not", entry()) : entry());
+      ObjectNode where = values.oneIn(4) ? Json.object().set("$not", entry()) : entry();
+      // This selects the same, and keeps a circle with no radius or an empty text from a refusal.
+      where.putIfAbsent("id", Json.object().put("exists", true));
+      ObjectNode line = Json.object().set("patch_where", where);
       return line.set("set", Json.object().put("stock", random.nextInt(12)));
     }
     ObjectNode listing = Json.object().put("id", values.id());

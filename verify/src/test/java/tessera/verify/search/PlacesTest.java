@@ -136,6 +136,15 @@ class PlacesTest extends ShopFixture {
         "'filter':{'place':{'near':[1,2]}}", "'filter':{'place':{'near':[1,3]}}");
   }
 
+  @Test
+  void aMissingRadiusDoesNotOpenAWriteToTheWholeEarth() {
+    assertRefused(
+        "'filter':{'place':{'near':[1,2],'km':null}}",
+        "filter: field \"place\": km is null; give a number, or leave it out");
+    assertThat(asksNothing("'place':{'near':[1,2]}")).isTrue();
+    assertThat(asksNothing("'place':{'near':[1,2],'km':5}")).isFalse();
+  }
+
   private List<String> near(String circle) {
     return ids("'sort':'place:asc','filter':{'place':{'near':" + circle + "}}");
   }

@@ -1,5 +1,6 @@
 package tessera.verify.search;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.index.Refusal;
 import tessera.index.schema.Schema;
+import tessera.index.search.request.ListingFilter;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.store.read.Snapshot;
@@ -69,6 +71,11 @@ abstract class ShopFixture {
 
   List<String> ids(String members) {
     return answer(members).path("hits").findValuesAsString("id");
+  }
+
+  /** Whether a write by this filter is refused for having no condition. */
+  boolean asksNothing(String filter) {
+    return ListingFilter.parse(json(filter).toString().getBytes(UTF_8), schema()).asksNothing();
   }
 
   void assertRefused(String members, String message) {

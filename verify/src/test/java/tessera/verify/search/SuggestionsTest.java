@@ -46,6 +46,32 @@ class SuggestionsTest extends ShopFixture {
   }
 
   @Test
+  void aHitThatLacksAnotherWordSuggestsNothing() {
+    put("d", "'title':'Wi-Fi cable tester'");
+    put("e", "'title':'Faux table lamp'");
+    assertThat(suggestions("'q':'wi-f'")).containsExactly("wi-fi");
+    assertThat(suggestions("'q':'cable '")).containsExactly("cable tester");
+    assertThat(suggestions("'q':'whistel ket'")).containsExactly("whistle kettle");
+  }
+
+  @Test
+  void aNumberIsSuggestedWhole() {
+    put("d", "'title':'Drill 5.5mm, chuck 1/2, set 1,299'");
+    assertThat(suggestions("'q':'drill 5'")).containsExactly("drill 5.5mm");
+    assertThat(suggestions("'q':'chuck '")).containsExactly("chuck 1/2");
+    assertThat(suggestions("'q':'set '")).containsExactly("set 1,299");
+    assertThat(suggestions("'q':'drill 55'")).isEmpty();
+  }
+
+  @Test
+  void halfAnEmojiComesBackAsASpace() {
+    assertThat(typing("'q':'kettel\\ud83d'").path("corrected").stringValue()).isEqualTo("kettles ");
+    assertThat(typing("'q':'red -ketchup\\ud83d','explain':['c']").findValue("excluded_by"))
+        .map(JsonNode::stringValue)
+        .containsExactly("-ketchup");
+  }
+
+  @Test
   void thereIsALimit() {
     assertRefused("'suggest':21", "suggest: must be an integer from 0 to 20");
   }

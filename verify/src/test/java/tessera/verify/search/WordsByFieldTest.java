@@ -23,6 +23,14 @@ class WordsByFieldTest extends ShopFixture {
   }
 
   @Test
+  void aTextWithNoWordDoesNotOpenAWriteToEveryListing() {
+    assertThat(asksNothing("'$not':{'title':{'words':''}}")).isTrue();
+    assertThat(asksNothing("'$or':[{'stock':1},{'$not':{'title':{'phrase':' ?'}}}]")).isTrue();
+    assertThat(asksNothing("'$not':{'title':{'words':'oak'}}")).isFalse();
+    assertThat(asksNothing("'title':{'words':''}")).isFalse();
+  }
+
+  @Test
   void wordsAreThoseOfTheOneFieldInAnySpelling() {
     assertThat(ids("'filter':{'title':{'words':'leather'}}")).containsExactly("b");
     assertThat(ids("'exclude':{'brand':{'words':'leather'}}")).containsExactly("b", "c");

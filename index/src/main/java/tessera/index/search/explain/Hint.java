@@ -1,11 +1,12 @@
 package tessera.index.search.explain;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.request.Query;
+import tessera.index.text.Plurals;
 import tessera.index.text.WrittenWord;
 
 /**
@@ -38,10 +39,17 @@ public record Hint(List<String> spellings, String ending) {
     StringBuilder corrected = new StringBuilder();
     int copied = 0;
     int lastStart = 0;
+    List<Hint> agreeing = new ArrayList<>(hints);
+    int finishedCount = words.size() - (query.parsed().unfinished() == null ? 0 : 1);
     for (int i = 0; i < words.size(); i++) {
       WrittenWord word = words.get(i);
       lastStart = corrected.append(typed, copied, word.start()).length();
-      corrected.append(correctionOf(i, hints).orElse(typed.substring(word.start(), word.end())));
+      String spelling = spellingOf(i, hints);
+      boolean isKept = spelling.isEmpty() || spelling.equals(AS_TYPED);
+      corrected.append(isKept ? typed.substring(word.start(), word.end()) : spelling);
+      if (i < finishedCount) {
+        keepHolders(agreeing, i, spelling);
+      }
       copied = word.end();
     }
     String start =
@@ -50,7 +58,7 @@ public record Hint(List<String> spellings, String ending) {
       out.raw(",\"corrected\":").string(corrected.toString());
     }
     Map<String, Integer> counts = new LinkedHashMap<>();
-    hints.stream()
+    agreeing.stream()
         .filter(hint -> !hint.ending.isEmpty())
         .forEach(hint -> counts.merge(hint.ending, 1, Integer::sum));
     out.raw(",\"suggestions\":")
@@ -62,12 +70,19 @@ public record Hint(List<String> spellings, String ending) {
                 .toList());
   }
 
-  private static Optional<String> correctionOf(int word, List<Hint> hints) {
+  /** A hit that lacks a word of a suggestion is no sign that any listing has them all. */
+  private static void keepHolders(List<Hint> hints, int word, String spelling) {
+    String singular = Plurals.fold(spelling);
+    hints.removeIf(hint -> !Plurals.fold(hint.spellings.get(word)).equals(singular));
+  }
+
+  /** The one of their {@link #spellings} that stands for the page. */
+  private static String spellingOf(int word, List<Hint> hints) {
     List<String> found =
         hints.stream()
             .map(hint -> hint.spellings.get(word))
             .filter(spelling -> !spelling.isEmpty())
             .toList();
-    return found.contains(AS_TYPED) ? Optional.empty() : found.stream().findFirst();
+    return found.contains(AS_TYPED) ? AS_TYPED : found.stream().findFirst().orElse("");
   }
 }

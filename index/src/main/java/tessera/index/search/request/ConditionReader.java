@@ -78,6 +78,9 @@ final class ConditionReader {
     if (field.type() != FieldType.POINT) {
       throw RequestBody.badField(field.name(), "is not a point, so it takes no near");
     }
+    if (given.path("km").isNull()) {
+      throw RequestBody.badField(field.name(), "km is null; give a number, or leave it out");
+    }
     long centre = field.sortable(given.path("near"));
     long radius =
         new RequestBody(given, List.of("near", "km"))

@@ -1,11 +1,14 @@
 package tessera.index.search.request;
 
+import java.util.List;
 import java.util.stream.Stream;
+import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 
 /**
- * What the empty objects and lists of a valid filter leave of it. An empty object asks nothing,
- * whether it is a filter or a range, and an empty list of values is met by nothing.
+ * What the empty parts of a valid filter leave of it. An empty filter or range asks nothing, nor
+ * does a circle with no radius. An empty list of values, or a text with no word, is met by nothing.
  */
 enum EmptyFilters {
   // In this order, "and" is the least of its parts and "or" the greatest.
@@ -13,17 +16,27 @@ enum EmptyFilters {
   HAS_CONDITION,
   SELECTS_ALL;
 
-  static EmptyFilters of(JsonNode filter) {
-    return all(filter.propertyStream().map(entry -> ofEntry(entry.getKey(), entry.getValue())));
+  static EmptyFilters of(JsonNode filter, Schema schema) {
+    return all(
+        filter.propertyStream().map(entry -> ofEntry(entry.getKey(), entry.getValue(), schema)));
   }
 
-  private static EmptyFilters ofEntry(String name, JsonNode operand) {
+  private static EmptyFilters ofEntry(String name, JsonNode operand, Schema schema) {
     return switch (name) {
-      case "$and" -> all(operand.valueStream().map(EmptyFilters::of));
-      case "$or" -> any(operand.valueStream().map(EmptyFilters::of));
-      case "$not" -> of(operand).opposite();
-      default -> ofValues(operand);
+      case "$and" -> all(operand.valueStream().map(part -> of(part, schema)));
+      case "$or" -> any(operand.valueStream().map(part -> of(part, schema)));
+      case "$not" -> of(operand, schema).opposite();
+      default ->
+          operand.has("words") || operand.has("phrase")
+              ? ofText(
+                  RequestBody.field(name, schema), operand.iterator().next().stringValue(), schema)
+              : ofValues(operand);
     };
+  }
+
+  private static EmptyFilters ofText(Field field, String text, Schema schema) {
+    Condition.Text condition = new TextConditions(schema).of(List.of(field), text, false);
+    return condition.pattern().words().isEmpty() ? SELECTS_NONE : HAS_CONDITION;
   }
 
   private static EmptyFilters ofValues(JsonNode given) {
@@ -35,6 +48,9 @@ enum EmptyFilters {
       return values.isEmpty()
           ? SELECTS_NONE
           : all(values.valueStream().map(EmptyFilters::ofValues));
+    }
+    if (given.has("near")) {
+      return given.has("km") ? HAS_CONDITION : SELECTS_ALL;
     }
     return given.isObject() && given.isEmpty() ? SELECTS_ALL : HAS_CONDITION;
   }

@@ -47,7 +47,7 @@ public final class ListingFilter {
     JsonNode given = Json.read(json);
     Filter filter = new Filter(List.of(), FilterReader.read(given, schema), List.of());
     return new ListingFilter(
-        Query.of(filter, schema), EmptyFilters.of(given) == EmptyFilters.SELECTS_ALL);
+        Query.of(filter, schema), EmptyFilters.of(given, schema) == EmptyFilters.SELECTS_ALL);
   }
 
   /** Whether it is empty, or an empty part of it makes all its conditions void. */

@@ -12,6 +12,7 @@ import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.segment.IndexView;
 import tessera.index.terms.Term;
+import tessera.index.text.Analysis;
 import tessera.index.text.ParsedQuery;
 import tools.jackson.databind.JsonNode;
 
@@ -32,13 +33,14 @@ public final class Query {
   private final Optional<Also> also;
 
   Query(RequestBody body, Schema schema, Slice part) {
-    typed = body.read("q", Query::readText).orElse("");
+    String given = body.read("q", Query::readText).orElse("");
+    typed = Analysis.wellFormed(given);
     matchOptions = MatchOptions.read(body);
     operators =
         matchOptions.shopper() && QueryOperators.mayBeIn(typed)
             ? QueryOperators.read(
                 typed, schema.fields().stream().filter(Field::searched).toList(), schema)
-            : QueryOperators.none(typed);
+            : QueryOperators.none(matchOptions.shopper() ? typed : given);
     text = operators.words();
 
     parsed = schema.analysis().parse(text, matchOptions.prefix()).withWordForId();
@@ -101,6 +103,7 @@ public final class Query {
     return required().readsListings() || new Condition.Any(exclude()).readsListings();
   }
 
+  /** It can be put in an answer, since half a surrogate pair has become a space. */
   public String asTyped() {
     return typed;
   }
