@@ -59,7 +59,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- Enough to run a seed on each of 32 cores. -->
-          <argLine>${test.jvm} -Xmx8g</argLine>
+          <argLine>${test.jvm} -Xmx16g</argLine>
         </configuration>
       </plugin>
       <plugin>

@@ -20,7 +20,7 @@ public final class Campaign {
   public static final int MIN_SEEDS_FOR_COVERAGE = 500;
 
   /** Simulated disks are on the heap. Seeds with large listings are slow, and so run together. */
-  private static final long HEAP_BYTES_PER_THREAD = 250 << 20;
+  private static final long HEAP_BYTES_PER_THREAD = 500 << 20;
 
   private static final int MAX_FAILURES = 50;
   private static final int TRACE_TAIL_LINES = 150;

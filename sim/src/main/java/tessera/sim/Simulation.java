@@ -26,7 +26,7 @@ public enum Simulation {
       Throwable failure = null;
       try {
         play(world);
-      } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      } catch (RuntimeException | AssertionError | StackOverflowError | OutOfMemoryError e) {
         failure = e;
       }
       world.coverage().add("simulated seconds", world.nanos() / 1_000_000_000);
