@@ -39,9 +39,13 @@ def lost_writes(cluster, partition):
     start(partition)
     if serves_soon(first):
         return False, "the cluster went on by itself"
-    status, answer = left.ask("POST", "/v1/cluster/recover", {
-        "accept_data_loss": True, "new_cluster": True, "nodes": [node.name for node in cluster.nodes]}, 90)
-    return status != 200 or not serves_soon(first), f"the cluster waits, and recover gets {status} {answer.get('detail', '')}"
+    refusals = []
+    for way in ({}, {"new_cluster": True, "nodes": [node.name for node in cluster.nodes]}):
+        status, answer = left.ask("POST", "/v1/cluster/recover", {"accept_data_loss": True} | way, 90)
+        if status == 200:
+            return not serves_soon(first), f"recover gets {answer}"
+        refusals.append(f"{status} {answer.get('detail', '')}")
+    return True, "the cluster waits, and recover gets " + "; as a new cluster, ".join(refusals)
 
 
 def test(cluster):

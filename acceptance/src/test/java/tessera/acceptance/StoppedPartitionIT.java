@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +42,47 @@ class StoppedPartitionIT {
                 .doesNotContain("warming");
           });
     }
+  }
+
+  @Test
+  void aPartitionIsRecoveredAfterTheRecordAndAStandbysDiskAreLost() throws Exception {
+    try (var sites = new TwoSites(directory)) {
+      String clusterId = sites.init(Release.THIS, "--partitions=2");
+      start(sites, 6);
+      List<String> ids = IntStream.range(0, 20).mapToObj(number -> "a" + number).toList();
+      for (String id : ids) {
+        sites.save(1, id);
+      }
+      int builder = Eventually.first("a builder", () -> buildersAmong(sites, 5, 6));
+      sites.kill(1, 2, 3, 4, 5, 6);
+      sites.lose(TwoSites.COORDINATOR, builder == 5 ? 6 : 5);
+      sites.init(Release.THIS, "--partitions=2", "--cluster-id", clusterId);
+      start(sites, 6);
+      sites.awaitMeeting(builder, 1, 2, 3, 4, 5, 6);
+      assertThat(sites.primary(1)).isIn(1, 2);
+
+      sites.recover(0, builder);
+
+      assertThat(sites.ids(1)).containsExactlyInAnyOrderElementsOf(ids);
+      for (String id : ids) {
+        sites.save(1, id);
+      }
+    }
+  }
+
+  private static List<Integer> buildersAmong(TwoSites sites, int... nodes) {
+    List<String> builders =
+        sites
+            .view(1)
+            .path("nodes")
+            .valueStream()
+            .filter(node -> node.path("role").asString("").equals("builder"))
+            .map(node -> node.path("name").asString())
+            .toList();
+    return IntStream.of(nodes)
+        .filter(node -> builders.contains(TwoSites.name(node)))
+        .boxed()
+        .toList();
   }
 
   private static void start(TwoSites sites, int count) throws IOException {

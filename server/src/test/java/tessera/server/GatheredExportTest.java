@@ -13,6 +13,8 @@ import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.Ask;
 import tessera.cluster.api.Partitions;
 import tessera.cluster.gather.ExportShare;
@@ -29,7 +31,8 @@ class GatheredExportTest extends ServerFixture {
   private static final String DONE = "\"done\":true,\"count\":300";
 
   private final AtomicInteger waves = new AtomicInteger();
-  private final AtomicInteger asksOfSecond = new AtomicInteger();
+  private final AtomicInteger asksOfSound = new AtomicInteger();
+  private volatile int refusing;
   private volatile IntFunction<Optional<Code>> refusalOfWave = _ -> Optional.empty();
 
   @BeforeEach
@@ -39,17 +42,20 @@ class GatheredExportTest extends ServerFixture {
     restart(HttpLimits.DEFAULT, new ReadLimits(AMPLE, AMPLE, 1, 1, 2));
   }
 
-  @Test
-  void passingRefusalsChangeNoLine() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void passingRefusalsChangeNoLine(int partition) throws IOException {
+    refusing = partition;
     List<String> undisturbed = export();
     assertThat(undisturbed.getLast()).contains(DONE);
-    int needed = asksOfSecond.getAndSet(0);
+    int needed = asksOfSound.getAndSet(0);
     for (Code code : List.of(Code.OVERLOADED, Code.LAGGING)) {
+      waves.set(0);
       refusalOfWave = wave -> Optional.of(code).filter(_ -> wave % 3 != 0);
       List<String> lines = export();
       assertThat(lines.getLast()).contains(DONE);
       assertThat(lines).isEqualTo(undisturbed);
-      assertThat(asksOfSecond.getAndSet(0)).as("asks of the sound partition").isEqualTo(needed);
+      assertThat(asksOfSound.getAndSet(0)).as("asks of the sound partition").isEqualTo(needed);
     }
   }
 
@@ -97,7 +103,7 @@ class GatheredExportTest extends ServerFixture {
     }
   }
 
-  /** This node is the first, whose waves are counted and refused, and the second is empty. */
+  /** This node is the first, and the second is empty. The waves of one are counted and refused. */
   private final class TwoPartitions implements Partitions {
     private final CompletableFuture<Ask.Answerer> own = new CompletableFuture<>();
 
@@ -109,11 +115,13 @@ class GatheredExportTest extends ServerFixture {
     @Override
     public CompletableFuture<byte[][]> ask(
         Ask.Kind kind, Token snapshot, boolean isNamedByClient, byte[][] bodies) {
-      asksOfSecond.addAndGet(bodies[1] == null ? 0 : 1);
+      asksOfSound.addAndGet(bodies[1 - refusing] == null ? 0 : 1);
       Optional<Code> refusal =
-          bodies[0] == null ? Optional.empty() : refusalOfWave.apply(waves.incrementAndGet());
+          bodies[refusing] == null
+              ? Optional.empty()
+              : refusalOfWave.apply(waves.incrementAndGet());
       if (refusal.isPresent()) {
-        return failedFuture(refusal.get().because("partition 0 refuses"));
+        return failedFuture(refusal.get().because("a partition refuses"));
       }
       byte[] empty = BytesRef.deepCopyOf(new ExportShare().end(true)).bytes;
       return own.join()

@@ -62,7 +62,8 @@ final class OneOrderOfRounds implements Invariant {
   }
 
   /**
-   * Only the first round after a forced recovery may take seqs with no lines and no configuration.
+   * Only the first round after a forced recovery may take seqs with no lines and no configuration,
+   * and only up to a thousand times its epoch.
    */
   List<History.SeqJump> seqJumps() {
     return decided.stream()
@@ -72,6 +73,7 @@ final class OneOrderOfRounds implements Invariant {
                 SeqJump.isForcedBetween(
                     round.number() == 1 ? Epoch.NONE : round(round.number() - 1).epoch(),
                     round.epoch()))
+        .filter(round -> round.lastSeq() == 1000 * round.epoch().value())
         .map(round -> new History.SeqJump(round.firstSeq() - 1, round.lastSeq()))
         .toList();
   }
