@@ -61,7 +61,8 @@ class StoppedPartitionIT {
       sites.awaitMeeting(builder, 1, 2, 3, 4, 5, 6);
       assertThat(sites.primary(1)).isIn(1, 2);
 
-      sites.recover(0, builder);
+      assertThat(sites.recover(0, builder))
+          .contains(TwoSites.name(builder) + " is now the builder");
 
       assertThat(sites.ids(1)).containsExactlyInAnyOrderElementsOf(ids);
       for (String id : ids) {

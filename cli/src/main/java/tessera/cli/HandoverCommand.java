@@ -28,8 +28,12 @@ final class HandoverCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     JsonNode answer = target.ask(client -> client.handOver(successor));
-    String role = answer.has("builder") ? "builder" : "primary";
-    spec.commandLine().getOut().println(answer.path(role).asString() + " is now the " + role + ".");
+    spec.commandLine().getOut().println(newLeaderIn(answer));
     return 0;
+  }
+
+  static String newLeaderIn(JsonNode answer) {
+    String role = answer.has("builder") ? "builder" : "primary";
+    return answer.path(role).asString() + " is now the " + role + ".";
   }
 }

@@ -64,7 +64,7 @@ final class RecoverCommand implements Callable<Integer> {
         new NodeClient(target.address.toString(), PATIENCE, target.login.credentials())) {
       JsonNode answer = target.require(client, this::send).json();
       PrintWriter out = spec.commandLine().getOut();
-      out.println(answer.path("primary").asString() + " is now the primary.");
+      out.println(HandoverCommand.newLeaderIn(answer));
       if (newCluster) {
         out.printf(
             "This is cluster %s. Reconnect the applications, and start any other nodes on empty directories.%n",

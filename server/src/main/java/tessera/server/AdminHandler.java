@@ -104,10 +104,7 @@ final class AdminHandler {
         SETTLING,
         caller ->
             exchange.respondWhen(
-                service
-                    .handOver(successor, caller)
-                    .thenCompose(
-                        name -> service.status().thenCompose(node -> nameLeader(name, node))),
+                service.handOver(successor, caller).thenCompose(this::nameLeader),
                 answer -> answer));
   }
 
@@ -143,12 +140,12 @@ final class AdminHandler {
         caller ->
             exchange.respondWhen(
                 newCluster
-                    ? service.foundCluster(nodes, mayGiveUp, caller)
-                    : service.forceRecovery(mayGiveUp, caller),
-                primary ->
-                    newCluster
-                        ? Response.json(namingCluster().put("primary", primary))
-                        : namePrimary(primary)));
+                    ? service
+                        .foundCluster(nodes, mayGiveUp, caller)
+                        .thenApply(
+                            primary -> Response.json(namingCluster().put("primary", primary)))
+                    : service.forceRecovery(mayGiveUp, caller).thenCompose(this::nameLeader),
+                response -> response));
   }
 
   private static Set<String> takeNames(Arguments arguments, String member) {
@@ -172,7 +169,11 @@ final class AdminHandler {
     return group.holdsListings() ? group.partition() : null;
   }
 
-  /** A handover's answer names the primary, and the new builder if that is what changed. */
+  /** Names the primary, and the new builder if that is what changed. */
+  private CompletableFuture<Response> nameLeader(String name) {
+    return service.status().thenCompose(asked -> nameLeader(name, asked));
+  }
+
   private CompletableFuture<Response> nameLeader(String name, NodeStatus asked) {
     if (!asked.group().isPartitioned()) {
       return CompletableFuture.completedFuture(namePrimary(name));

@@ -793,7 +793,7 @@ components:
             required: [primary]
             properties:
               primary: {type: [string, "null"]}
-              builder: {type: string, description: Only after a handover within a partition.}
+              builder: {type: string, description: Only after a handover or a recovery within a partition.}
               cluster_id: {type: string, description: Only of a new cluster.}
     Problem:
       description: A refusal.
