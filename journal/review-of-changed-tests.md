@@ -158,3 +158,25 @@ A second model found the case real and the excuse too wide. It now holds only fo
 
 The same model reviewed two more. `PartialWindow` accepted the order of scores even where a *known* hit was a guess, which must put the exact matches first. A test showed that, and it is mended. Where only an unknown match could be the guess, both orders remain possible.
 `1c308203` only adds conditions for giving a log up, and each doubt, such as an unreadable header or a missing file, keeps the log. It needed no change.
+
+## From `a0bc4e29` to `2d501234`
+
+A model that wrote none of them read every change to an existing test, checker, oracle, fault model, weakening and known-issue case. Nobody else has checked its own four changes.
+
+| test | how it checked less | now |
+| --- | --- | --- |
+| `GatheredExportTest` | A refusal used to strike both partitions, and then struck only the one with listings. So no reply with listings was ever kept while another ask was repeated. | It runs once for each. |
+| `stopped_partition.py lost-record` | Its replacement is a simulation, so no test recovered a partition with real processes. | `StoppedPartitionIT` does, in two rows. |
+| `partition-loss-needs-backup` | It asked only for `new_cluster`, which partitions always refuse. It would have gone on failing after a fix. | It tries a plain recovery first. |
+| `OneOrderOfRounds.seqJumps` | The checker excused whatever gap in seq the recovered primary had chosen. | Only a jump to a thousand times the epoch. |
+
+| change | verdict |
+| --- | --- |
+| `fresh_with_lone_primary.py`, now in `LonePrimaryTest` | **It checks less:** the coordinators are simulated. Its limit is tighter, and a real one needs a quiet machine. Accepted. |
+| `dashboard.py`, now in `DashboardIT` | **It checks less:** the six pins are made up. The fault was in drawing them. Accepted. The other six faults each have an assertion. |
+| `GroupRecovery`'s 15 minutes of trouble | They excuse only renewals of pins, and the clients stop at the blackout. Accepted. |
+| `gathered_overload.py`, `mistyped_floor.py`, `stopped_partition.py unnamed` | Each is now an acceptance test that is as strict. |
+| `restart_before_quota_takeover.py` | It repeats only its set-up. The fault and the verdict are the same. |
+| `RecordLoss`, `PassedPrimaryIsIdle`, `OneHistory`, `NearMatchesTest`, `PinsTest` | Stricter. |
+| `GroupsTest`, `VectorProbeTest`, `PackedTokensTest`, `ConnectionTest`, `MainTest`, the oracle | They follow a changed behaviour exactly. |
+| The three edited weakenings | They keep their symptoms. |
