@@ -159,7 +159,7 @@ A second model found the case real and the excuse too wide. It now holds only fo
 The same model reviewed two more. `PartialWindow` accepted the order of scores even where a *known* hit was a guess, which must put the exact matches first. A test showed that, and it is mended. Where only an unknown match could be the guess, both orders remain possible.
 `1c308203` only adds conditions for giving a log up, and each doubt, such as an unreadable header or a missing file, keeps the log. It needed no change.
 
-## From `a0bc4e29` to `2d501234`
+## From `a0bc4e29` to `0c9693df`
 
 A model that wrote none of them read every change to an existing test, checker, oracle, fault model, weakening and known-issue case. Nobody else has checked its own four changes.
 
