@@ -13,14 +13,14 @@ After every node was killed, groups were recovered by force without their leader
 
 ## The promises
 
-These are the sums of six runs, which committed 3,764 batches.
+These are the sums of six runs, which committed 3,764 batches. A short seventh, with the final checker, held throughout, restore included.
 
 | promise | checks | broken |
 | --- | --- | --- |
 | Saved: seq has no gap but at a recovery, and follows real time | 3,764 | 0 |
 | `missing`, `stale`, `matched` and `rejected` are right, and each `if` held | 3,764 | 0 |
 | A key has one final answer, also when it is settled | over 5,000 | 0 |
-| One prefix: gets, searches with totals and facets, exports | 11,108; 20,586; 236 | 0 |
+| One prefix: gets, searches with totals and facets, exports | 10,542; 20,586; 236 | 0 |
 | `fresh` has every acknowledged write | 9,404 | 0 |
 | A token's write is seen | 4,899 | 0 |
 | Lag is bounded | 5,210 | 0 |
