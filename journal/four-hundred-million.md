@@ -155,3 +155,11 @@ Updates held, acknowledged in 431 ms and searchable in 1,130 at p99. No lower ra
 - I expected the load to be the hard target, from 131,000 a second on one machine. On separate ones the bound was how much the primary and the loaders let wait.
 - The depth rehearsal's 520 µs overstated the cost. With 2 partitions each counts and collects far more of a search than with 24.
 - I expected the faults to test the takeovers. Those were mostly in time. What failed was shedding.
+
+### Causes, from the records
+
+None of these was reproduced or mended.
+
+- **The third that was shed:** the cut left partition 11 with two machines whose hosts took 57% and 48% (`shedding-at-the-gatherer.md`). So the shedding was probably right, and I was wrong to blame it.
+- **The slower acknowledgements after it:** that partition's new builder was one of those two. A builder that is slow but alive is never replaced.
+- **The 3.85 s:** 1.81 s to notice, 0.60 to take over, about 0.5 to open a round, and 0.96 for that round, in which the new builder's first vote took 777 ms.

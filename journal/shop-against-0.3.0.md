@@ -18,3 +18,19 @@ The medians' ratio is 1.46. The first error of each run that had any was a 429.
 
 - **The held rate fails by shedding.** In the four shortest runs the replica used 3.6 or 3.7 cores at 70% of its mean capacity, against 3.0 in the other two. Those four also ended with the most on their disks. So we suspect a large merge, but did not profile it.
 - **The worst time until searchable grew**, from 200 to 256 ms to 258, 491 and 515 ms. Large merges now give way to reads and are warmed before their swap, which may be why.
+
+## Again, at aec9e46b
+
+This is after the changes of `results-page-cost.md`, `one-partitions-searches.md` and `the-first-warming.md`, with less inlining, and with the new kinds of search. The method is the same, with seed 73.
+The runs measure those changes only together.
+
+| in order | waited for the host, s | flat out, for each core | at 70% of that | worst time to searchable, ms | first load, s |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 0.5 | 744 | missed after 7 s | 259 | 51 |
+| new | 0.7 | 1,306 | held, p99 14.5 ms | 358 | 44 |
+| 0.3.0 | 0.4 | 784 | missed after 31 s | 85 | 40 |
+| new | 0.4 | 1,292 | held, p99 19.2 ms, 309 refused | 116 | 35 |
+| 0.3.0 | 0.3 | 788 | missed after 33 s | 157 | 38 |
+| new | 121 | 1,023 | missed after 9 s | 404 | 53 |
+
+The medians differ by 1.65 times, against a target of 3. None of 39,399 checked answers was wrong.
