@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.env.IntervalTimer;
@@ -70,6 +71,9 @@ public final class FailureDetector {
   /** For each other standby, by name, how many calls in a row it has not answered. */
   private final Map<String, Integer> unansweredCalls = new TreeMap<>();
 
+  /** The roster under which the awaited poll began. */
+  private @Nullable Roster askedUnder;
+
   private boolean busy;
   private boolean closed;
 
@@ -96,6 +100,7 @@ public final class FailureDetector {
       busy = true;
       quietSince = self.now();
       Roster roster = self.roster();
+      askedUnder = roster;
       context.poller().ask(whomToAsk(), patience, nodeReports -> polled(roster, nodeReports));
     }
   }
@@ -182,6 +187,10 @@ public final class FailureDetector {
   }
 
   private void polled(Roster roster, Map<Member, NodeReport> nodeReports) {
+    if (!roster.equals(askedUnder)) {
+      return;
+    }
+    askedUnder = null;
     busy = false;
     if (closed || !roster.equals(self.roster()) || !isSilent()) {
       return;
@@ -201,7 +210,7 @@ public final class FailureDetector {
       patience = Collections.min(List.of(patience.plus(POLL), LONGEST_POLL));
       if (rereading.isDue()) {
         // Or the group has changed, and the only node that knew is gone.
-        context.coordination().read(_ -> {});
+        context.coordination().read(_ -> startOverIfStandbysChanged(roster));
       }
       if (complaints.isDue()) {
         LOG.warn(
@@ -214,6 +223,18 @@ public final class FailureDetector {
           roster.primary().map(this::describeSilence).orElse("there is no primary"),
           nodeReports.keySet().stream().map(Member::name).toList());
       claimIf(witnesses, read -> read.equals(roster) && isSilent());
+    }
+  }
+
+  /** The evidence fell short of a group that is no more, so the links are not to blame. */
+  private void startOverIfStandbysChanged(Roster weighed) {
+    Roster known = self.roster();
+    if (known.epoch().equals(weighed.epoch()) && !known.standbys().equals(weighed.standbys())) {
+      patience = POLL;
+      if (weighed.equals(askedUnder)) {
+        askedUnder = null;
+        busy = false;
+      }
     }
   }
 

@@ -40,6 +40,35 @@ class FoundBySimulationTest {
   @AutoClose private final World world = new World(1);
 
   @Test
+  void aTakeoverWastesNoPollOnAGroupThatHasJustGrown() {
+    // Whether the survivors have heard of the new group depends on the network's delays.
+    for (int seed = 1; seed <= 8; seed++) {
+      try (World each = new World(seed)) {
+        loseTwoAsAFourthIsListed(each);
+      }
+    }
+  }
+
+  private static void loseTwoAsAFourthIsListed(World world) {
+    Cluster cluster = Cluster.running(world, Layout.of(4));
+    Machine primary = cluster.primary();
+    Machine late = cluster.standbys().getLast();
+    late.kill();
+    cluster.runFor(ofSeconds(10));
+    assertThat(cluster.standbys()).hasSize(2);
+    Machine standby = cluster.standbys().getFirst();
+    late.start();
+    cluster.await("it is listed", () -> cluster.coordinator().roster().lists(late.name()));
+    var before = cluster.coordinator().roster().epoch();
+    primary.cutPower();
+    standby.cutPower();
+
+    cluster.runFor(ofMillis(2500));
+
+    assertThat(cluster.coordinator().roster().epoch()).as("the epoch claimed").isNotEqualTo(before);
+  }
+
+  @Test
   void aNodeFollowsTheNextRunOfAParentThatItHadShunned() {
     Cluster cluster = Cluster.running(world, Layout.of(2));
     Machine primary = cluster.primary();
