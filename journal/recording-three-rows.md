@@ -48,3 +48,10 @@ These are the sums of six runs, which committed 3,764 batches. A short seventh, 
 
 The flood reached 2,048 searches a second in all, so waves were probably never batched. Hedges and an export's repeated asks were provoked, but not counted.
 There was no power loss, no TLS and no recovery that gives writes up. No time of a takeover was judged, and a 412 was not checked against the model. There is no feed of changes.
+
+## Repeated after the last fix (c0994d48)
+
+Seven faults ran on one cluster: the primary and a builder killed, a builder paused and cut off, a row cut off, and old and empty disks. Every promise held over 667 batches, and no gap in writes passed 2.5 s.
+
+Three more clusters had run just before, at a load average of 180 on 32 cores. They showed no loss or wrong answer, and only the known jump in seq after a restore.
+One ran out of time after five of its twelve faults. In it, killing the primary stopped writes for 31 s. We put that down to the load, but did not trace it.
