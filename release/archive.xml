@@ -15,6 +15,7 @@
         <include>bin/lib.sh</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>examples/**</include>
         <include>journal/**</include>
         <include>ARCHITECTURE.md</include>
       </includes>

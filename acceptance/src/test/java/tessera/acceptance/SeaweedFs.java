@@ -33,7 +33,8 @@ final class SeaweedFs implements AutoCloseable {
     String cache =
         System.getenv().getOrDefault("XDG_CACHE_HOME", System.getenv("HOME") + "/.cache");
     Path weed = Path.of(cache, "tessera/seaweedfs/bin/weed");
-    Assumptions.assumeTrue(Files.isExecutable(weed), "SeaweedFS is missing; .ci/run installs it");
+    Assumptions.assumeTrue(
+        Files.isExecutable(weed), "SeaweedFS is missing; bin/test installs it with micromamba");
     this.directory = Files.createDirectories(directory);
     Files.writeString(
         directory.resolve("s3.json"),

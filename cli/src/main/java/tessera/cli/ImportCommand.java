@@ -33,9 +33,10 @@ import tessera.client.Written;
     sortOptions = false,
     description = "Put the listings of a CSV, TSV, JSON, NDJSON or XML file, which may be gzipped.")
 final class ImportCommand implements Callable<Integer> {
-  /** The ledger reports invalid rows, with their lines. */
-  private static final Writer.Options WRITING =
-      Writer.Options.DEFAULT.batchesInFlight(16).onInvalid((_, _) -> {});
+  // Batches in flight, of 512 KiB each. A primary lets in 6 MiB for each further partition.
+  private static final int FEWEST_BATCHES = 16;
+  private static final int BATCHES_PER_PARTITION = 12;
+  private static final int MOST_BATCHES = 96;
 
   /** For the batches in flight when it is stopped. In an outage they would take a minute. */
   private static final Duration STOP_PATIENCE = Duration.ofSeconds(5);
@@ -122,11 +123,18 @@ final class ImportCommand implements Callable<Integer> {
       throws IOException {
     try (var cluster = ClusterConnection.to(target);
         var importer = new Importer(file, layout, dialect, mode, cluster.schema(), progress);
-        Writer writer = cluster.tessera().writer(WRITING)) {
+        Writer writer = cluster.tessera().writer(writerOptions())) {
       ExistingListings existing = ExistingListings.of(cluster.tessera());
       return importer.run(
           fromLine, existing, dryRun ? ImportCommand::pretend : writer::submit, report);
     }
+  }
+
+  /** The ledger reports invalid rows, with their lines. */
+  private Writer.Options writerOptions() throws IOException {
+    int partitions = target.ask(NodeClient::status).path("partitions").asInt(1);
+    int batches = Math.min(MOST_BATCHES, FEWEST_BATCHES + (partitions - 1) * BATCHES_PER_PARTITION);
+    return Writer.Options.DEFAULT.batchesInFlight(batches).onInvalid((_, _) -> {});
   }
 
   private void sayWhereToGoOn(ImportReport report, Progress progress) {

@@ -228,12 +228,12 @@ final class Rig implements AutoCloseable {
   void copy(Rig parent) {
     Image image = parent.image();
     image.blobs().forEach(blob -> fetch(blob, parent));
-    store.install(image);
+    store.recovery().install(image);
   }
 
   Image image() {
     CompletableFuture<Optional<Image>> image = new CompletableFuture<>();
-    store.image(image::complete);
+    store.images().image(image::complete);
     loop.settle();
     return image.resultNow().orElseThrow();
   }

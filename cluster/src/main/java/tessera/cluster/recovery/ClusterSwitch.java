@@ -22,9 +22,10 @@ public record ClusterSwitch(NodeContext context, SnapshotSelector reads) {
     Store store = self.store();
     ClusterOrigin origin = record.origin();
     return origin != null
-        && origin.admits(store.clusterId(), self.member(), store.validEnd().beforeOpening())
+        && origin.admits(
+            store.clusterId(), self.member(), store.recovery().validEnd().beforeOpening())
         && record.roster().epoch().leapsFrom(self.epoch())
-        && !store.hasFallback();
+        && !store.recovery().hasFallback();
   }
 
   /** The node must neither lead nor follow a parent. */
@@ -33,10 +34,10 @@ public record ClusterSwitch(NodeContext context, SnapshotSelector reads) {
     LOG.warn("Leaving cluster {}, as an operator has asked", store.clusterId());
     context.freshness().forget();
     reads.forgetFloor();
-    if (!store.isDamaged()) {
+    if (!store.recovery().isDamaged()) {
       // What a failed recovery has left holds no write, and would outrank the best log.
       store.truncateAfter(
-          store.validEnd().beforeOpening().position().max(store.committed().position()));
+          store.recovery().validEnd().beforeOpening().position().max(store.committed().position()));
       store.syncNow();
     }
     store.moveTo(record.clusterId(), record.roster().epoch());

@@ -87,7 +87,7 @@ public record TextPattern(
     return token.charAt(0) == folded.charAt(0) && Plurals.fold(token).equals(folded);
   }
 
-  private static List<String> tokensOf(String text, Analysis analysis) {
+  static List<String> tokensOf(String text, Analysis analysis) {
     return Tokens.of(analysis.shown(Analysis.wellFormed(text)));
   }
 }

@@ -1,7 +1,6 @@
 package tessera.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -9,7 +8,6 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.Test;
 import tessera.index.Json;
-import tessera.index.Refusal;
 import tessera.index.SearchContext;
 import tessera.index.memory.HeapBudget;
 import tessera.index.search.answer.JsonOutput;
@@ -65,11 +63,11 @@ class GatheredFacetsTest {
   }
 
   @Test
-  void refusesOnlyAFacetWhoseValuesMustAllBeSentAndDoNotFit() {
+  void noPartitionSendsMoreThanItsShareAtOnce() {
     assertThat(gather("brand")).contains("{\"value\":\"b9\",\"count\":800}");
-    assertThatThrownBy(() -> gather("seller"))
-        .isInstanceOf(Refusal.class)
-        .hasMessageStartingWith("facets: a partition would have to send over 32 KiB");
+    assertThat(gather("seller"))
+        .contains(
+            "[{\"value\":\"a seller's name 0\",\"count\":4},{\"value\":\"a seller's name 1\",\"count\":4},");
   }
 
   private String gather(String field) {
@@ -85,6 +83,7 @@ class GatheredFacetsTest {
       for (Gather.Ask ask : asks) {
         BytesRefBuilder reply = new BytesRefBuilder();
         searcher.reply(partition, ask.bytes(), SearchContext.UNLIMITED, reply);
+        assertThat(reply.length()).isLessThanOrEqualTo(32 << 10);
         gather.accept(ask.partition(), reply.toBytesRef().bytes);
       }
     }

@@ -2,6 +2,7 @@ package tessera.sim.chaos;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tessera.sim.client.Clients;
 import tessera.sim.cluster.Cluster;
@@ -61,16 +62,20 @@ public final class ClusterSimulation {
   private final FaultModel model;
   private final Recovery recovery;
 
-  private ClusterSimulation(World world) {
+  private ClusterSimulation(World world, UnaryOperator<Layout> adapt) {
     this.world = world;
     dice = world.dice().fork();
-    cluster = new Cluster(world, Layout.draw(dice));
+    cluster = new Cluster(world, adapt.apply(Layout.draw(dice)));
     model = new FaultModel(cluster);
     recovery = new Recovery(cluster, dice);
   }
 
   public static void run(World world) {
-    new ClusterSimulation(world).run();
+    run(world, UnaryOperator.identity());
+  }
+
+  static void run(World world, UnaryOperator<Layout> adapt) {
+    new ClusterSimulation(world, adapt).run();
   }
 
   static void startUnevenly(Cluster cluster, Dice dice) {

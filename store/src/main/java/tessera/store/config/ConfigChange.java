@@ -24,11 +24,14 @@ public sealed interface ConfigChange {
   /** Refuses a change that a primary of the previous release could not decode, or make safely. */
   default void requireFormats(Config config) {}
 
-  /** A schema's JSON, or a refusal if some node may not know one of its types. */
+  /** A schema's JSON, or a refusal if some node may not know all that it uses. */
   private static String readableByAll(Schema schema, Config config) {
     if (config.formats().mayHavePreviousRelease()
         && schema.fields().stream().anyMatch(field -> field.type() == FieldType.POINT)) {
       throw Formats.needsThisRelease("a field of type point");
+    }
+    if (config.formats().mayHavePreviousRelease() && schema.extraLists().count() > 0) {
+      throw Formats.needsThisRelease("index_by_field or index_phrases");
     }
     return schema.toJson();
   }
@@ -125,7 +128,8 @@ public sealed interface ConfigChange {
       @Nullable Long maxPinnedBytes,
       @Nullable Duration keepDeletes,
       @Nullable Long versionFloor,
-      VersionFloor.@Nullable Unit versionUnit)
+      VersionFloor.@Nullable Unit versionUnit,
+      @Nullable Long keepChangesBytes)
       implements ConfigChange {
     public SetLimits(
         @Nullable Duration maxLag,
@@ -133,11 +137,15 @@ public sealed interface ConfigChange {
         @Nullable Duration maxPinAge,
         @Nullable Long maxPinnedBytes,
         @Nullable Duration keepDeletes) {
-      this(maxLag, pinLease, maxPinAge, maxPinnedBytes, keepDeletes, null, null);
+      this(maxLag, pinLease, maxPinAge, maxPinnedBytes, keepDeletes, null, null, null);
     }
 
     public static SetLimits ofFloor(@Nullable Long value, VersionFloor.@Nullable Unit unit) {
-      return new SetLimits(null, null, null, null, null, value, unit);
+      return new SetLimits(null, null, null, null, null, value, unit, null);
+    }
+
+    public static SetLimits ofKeptChanges(long bytes) {
+      return new SetLimits(null, null, null, null, null, null, null, bytes);
     }
 
     @Override
@@ -153,7 +161,8 @@ public sealed interface ConfigChange {
               Objects.requireNonNullElse(maxPinnedBytes, old.maxPinnedBytes()),
               old.nodesPerDisk(),
               Objects.requireNonNullElse(keepDeletes, old.keepDeletes()),
-              floorAfter(old.floor(), nextSeq)));
+              floorAfter(old.floor(), nextSeq),
+              Objects.requireNonNullElse(keepChangesBytes, old.keptChangesBytes())));
     }
 
     private VersionFloor floorAfter(VersionFloor old, long nextSeq) {
@@ -176,6 +185,9 @@ public sealed interface ConfigChange {
       if ((versionFloor != null || versionUnit != null)
           && config.formats().mayHavePreviousRelease()) {
         throw Formats.needsThisRelease("the version floor");
+      }
+      if (keepChangesBytes != null && config.formats().mayHavePreviousRelease()) {
+        throw Formats.needsThisRelease("keep_changes_bytes");
       }
     }
 

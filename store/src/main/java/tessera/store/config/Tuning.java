@@ -117,58 +117,32 @@ public record Tuning(
   }
 
   public Tuning withSnapshotHeapBytes(long bytes) {
-    return new Tuning(
-        flushInterval,
-        logFileBytes,
-        inlineMergeBytes,
-        mergeWidth,
-        checkpointBytes,
-        bytes,
-        bulkStepListings,
-        lateChangesBytes,
-        standbys,
-        lightMergeWidth);
+    return with(bytes, bulkStepListings, standbys, lightMergeWidth);
   }
 
   public Tuning withBulkStepListings(int listings) {
-    return new Tuning(
-        flushInterval,
-        logFileBytes,
-        inlineMergeBytes,
-        mergeWidth,
-        checkpointBytes,
-        snapshotHeapBytes,
-        listings,
-        lateChangesBytes,
-        standbys,
-        lightMergeWidth);
+    return with(snapshotHeapBytes, listings, standbys, lightMergeWidth);
   }
 
   public Tuning withStandbys(int most) {
-    return new Tuning(
-        flushInterval,
-        logFileBytes,
-        inlineMergeBytes,
-        mergeWidth,
-        checkpointBytes,
-        snapshotHeapBytes,
-        bulkStepListings,
-        lateChangesBytes,
-        most,
-        lightMergeWidth);
+    return with(snapshotHeapBytes, bulkStepListings, most, lightMergeWidth);
   }
 
   private Tuning withLightMergeWidth(int width) {
+    return with(snapshotHeapBytes, bulkStepListings, standbys, width);
+  }
+
+  private Tuning with(long heapBytes, int stepListings, int mostStandbys, int lightWidth) {
     return new Tuning(
         flushInterval,
         logFileBytes,
         inlineMergeBytes,
         mergeWidth,
         checkpointBytes,
-        snapshotHeapBytes,
-        bulkStepListings,
+        heapBytes,
+        stepListings,
         lateChangesBytes,
-        standbys,
-        width);
+        mostStandbys,
+        lightWidth);
   }
 }

@@ -10,6 +10,7 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.OutputStreamDataOutput;
+import tessera.index.io.BackgroundWork;
 import tessera.index.io.CorruptDataException;
 import tessera.index.updates.Deletes;
 import tessera.index.updates.PatchSet;
@@ -72,7 +73,13 @@ public record SegmentTrailer(long offset, int listings, int deletes, Extent chan
         in.readBytes(legacy, 0, legacy.length);
         return new PatchSet(legacy);
       }
-      PatchSet.readInPieces(in, in::remainingBytes, patches::apply);
+      PatchSet.readInPieces(
+          in,
+          in::remainingBytes,
+          piece -> {
+            patches.apply(piece);
+            BackgroundWork.giveWay();
+          });
       return PatchSet.EMPTY;
     } catch (IOException malformed) {
       throw new UncheckedIOException(malformed);

@@ -17,10 +17,8 @@ import tessera.index.write.Document;
 final class FlushMemory {
   private static final long BATCH_BYTES = HeapBudget.OF_THIS_JVM.indexingBytes();
 
-  private static final int WORST_GROWTH = Document.WORST_GROWTH;
-
-  /** So little is safe whatever it holds, and is left for the builders to analyse in parallel. */
-  private static final long UNSEEN_BYTES = BATCH_BYTES / 2 / WORST_GROWTH;
+  /** Text that takes so little even at worst is left for the builders to analyse in parallel. */
+  private static final long UNSEEN_BYTES = BATCH_BYTES / 2;
 
   /** A look-up analyses no more than this ahead. Those of a flush come to what fills it. */
   static final long LOOK_UP_BYTES = BATCH_BYTES / 2 / Flush.MAX_JOBS;
@@ -80,8 +78,8 @@ final class FlushMemory {
       Document document = slot.pending.document();
       if (listing != null && document == null) {
         work.analyse(listing, schema);
-        if (mayStayUnseen(unseen + listing.stored().length, buildBytes)) {
-          unseen += listing.stored().length;
+        if (mayStayUnseen(unseen + worstBytes(listing, schema), buildBytes)) {
+          unseen += worstBytes(listing, schema);
         } else {
           document = Document.of(listing, schema);
           slot.pending = slot.pending.rewritten(listing, document);
@@ -91,14 +89,14 @@ final class FlushMemory {
       if (listing != null && next != null) {
         Listing again = listing.under(next);
         work.analyse(again, next);
-        if (mayStayUnseen(unseen + listing.stored().length, buildBytes)) {
-          unseen += listing.stored().length;
+        if (mayStayUnseen(unseen + worstBytes(listing, next), buildBytes)) {
+          unseen += worstBytes(listing, next);
         } else {
           buildBytes += Document.of(again, next).buildBytes();
         }
       }
       require(buildBytes);
-      long ownBytes = buildBytes + WORST_GROWTH * unseen;
+      long ownBytes = buildBytes + unseen;
       heap.cover(takenBytes + Math.min(ownBytes, HeapBudget.OF_THIS_JVM.batchBytes()));
     }
     takenBytes += buildBytes;
@@ -106,6 +104,10 @@ final class FlushMemory {
   }
 
   private boolean mayStayUnseen(long unseen, long buildBytes) {
-    return unseen <= UNSEEN_BYTES && heap.tryCover(takenBytes + buildBytes + WORST_GROWTH * unseen);
+    return unseen <= UNSEEN_BYTES && heap.tryCover(takenBytes + buildBytes + unseen);
+  }
+
+  private static long worstBytes(Listing listing, Schema schema) {
+    return (long) Document.worstGrowth(schema) * listing.stored().length;
   }
 }

@@ -117,9 +117,15 @@ record Suggestions(JsonNode request, Schema schema, Selection selection, List<It
   }
 
   private String next(List<WrittenWord> words) {
+    Phrases phrases = new Phrases(schema);
     boolean startsWithStopWord =
         !words.isEmpty()
-            && schema.analysis().parse(words.getFirst().text() + " x", false).words().size() == 1;
+            && phrases
+                    .analysisOf(phrases.searchedBy(request))
+                    .parse(words.getFirst().text() + " x", false)
+                    .words()
+                    .size()
+                == 1;
     return String.join(
         " ", words.stream().limit(startsWithStopWord ? 2 : 1).map(WrittenWord::text).toList());
   }
@@ -132,7 +138,7 @@ record Suggestions(JsonNode request, Schema schema, Selection selection, List<It
   private Stream<Occurrence> wordsOf(Item hit) {
     List<Occurrence> all = new ArrayList<>();
     int chars = 0;
-    for (Field field : schema.fields().stream().filter(Field::searched).toList()) {
+    for (Field field : new Phrases(schema).searchedBy(request)) {
       for (JsonNode value : new Filters(schema).values(hit, field.name())) {
         String text = value.stringValue();
         if (chars + text.length() <= MAX_CHARS) {

@@ -7,6 +7,7 @@ import tessera.index.SearchContext;
 import tessera.index.listing.StoredText;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.schema.SearchedFields;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.fuzzy.QueryTerms;
 import tessera.index.search.request.Query;
@@ -27,7 +28,7 @@ public final class HintReader {
   private final Analysis analysis;
   private final QueryTerms sought;
   private final SearchContext context;
-  private final List<Field> fields;
+  private final SearchedFields searched;
   private final List<WrittenWord> typed;
   private final boolean isUnfinished;
   private final boolean endsWithAWord;
@@ -37,7 +38,7 @@ public final class HintReader {
     this.sought = sought;
     this.context = context;
     analysis = schema.analysis();
-    fields = schema.fields().stream().filter(Field::searched).toList();
+    searched = query.searched();
     typed = Hint.wordsOf(query);
     isUnfinished = query.parsed().unfinished() != null;
     endsWithAWord = !typed.isEmpty() && query.asTyped().substring(typed.getLast().end()).isBlank();
@@ -62,7 +63,7 @@ public final class HintReader {
   private List<Value> valuesOf(BytesRef listing) {
     List<Value> values = new ArrayList<>();
     int left = MAX_CHARS;
-    for (Field field : fields) {
+    for (Field field : searched.fields()) {
       for (String text : stored.of(listing, field)) {
         if (text.length() <= left) {
           values.add(new Value(field, text));
@@ -114,7 +115,7 @@ public final class HintReader {
       return "";
     }
     String next = words.getFirst().text();
-    boolean isStopWord = analysis.parse(next + " x", false).words().size() == 1;
+    boolean isStopWord = searched.analysis().parse(next + " x", false).words().size() == 1;
     return isStopWord && words.size() > 1 ? next + " " + words.get(1).text() : next;
   }
 

@@ -39,6 +39,11 @@ final class QuerySynonyms {
     }
   }
 
+  /** Null if a cursor's take their place. */
+  @Nullable Synonyms rules() {
+    return rules;
+  }
+
   /** As {@link Synonyms#forEachOf}. */
   void forEach(Consumer<Synonym> found, Consumer<Synonym> completed) {
     if (rules == null) {

@@ -3,6 +3,7 @@ package tessera.index.search.fuzzy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,10 @@ final class TypoCandidates extends WordExpansion {
   TypoCandidates(IndexView view, List<Term> terms, UnionScratch scratch) {
     super(view, scratch);
     this.terms = terms;
-    count = terms.size();
-    finder = count > FEW ? TermFinder.of(view, terms) : TermFinder.ofEach(view, terms);
+    List<Term> sought = new ArrayList<>(terms.size());
+    terms.forEach(term -> term.addTo(sought, view.searched()));
+    count = sought.size();
+    finder = count > FEW ? TermFinder.of(view, sought) : TermFinder.ofEach(view, sought);
   }
 
   boolean includes(String word) {
@@ -61,6 +64,6 @@ final class TypoCandidates extends WordExpansion {
   @Override
   WordLists find(int index) {
     finder.findEachIn(index);
-    return WordLists.ofTerms(finder, index, count, scratch);
+    return WordLists.of(finder.lists(index, 0, count), scratch);
   }
 }

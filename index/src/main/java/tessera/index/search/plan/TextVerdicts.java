@@ -1,6 +1,5 @@
 package tessera.index.search.plan;
 
-import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 import tessera.index.memory.HeapBudget;
@@ -31,12 +30,14 @@ final class TextVerdicts {
    */
   record Known(@Nullable AtomicLongArray slots, long tagSeed, long slotSeed) {
     /**
-     * For each doc 1, 0 or {@link #UNKNOWN}. No look-up waits for another, so their misses overlap.
+     * Puts 1 or 0 in place of {@link #UNKNOWN} where it can. No look-up waits for another, so their
+     * misses overlap.
      */
-    byte[] of(int[] docs, int count) {
-      byte[] verdicts = new byte[count];
-      Arrays.fill(verdicts, UNKNOWN);
-      for (int i = 0; slots != null && i < count; i++) {
+    void fill(byte[] verdicts, int[] docs) {
+      for (int i = 0; slots != null && i < verdicts.length; i++) {
+        if (verdicts[i] != UNKNOWN) {
+          continue;
+        }
         int first = groupOf(docs[i], slots);
         long tag = tagOf(docs[i]);
         long verdict = UNKNOWN;
@@ -46,7 +47,6 @@ final class TextVerdicts {
         }
         verdicts[i] = (byte) verdict;
       }
-      return verdicts;
     }
 
     void put(int doc, int verdict) {

@@ -14,6 +14,7 @@ public final class ExportRequest {
   private static final List<String> MEMBERS =
       List.of(
           "q",
+          "in",
           "prefix",
           "typos",
           "match",
@@ -48,13 +49,13 @@ public final class ExportRequest {
   /**
    * As {@link SearchRequest#meaningIn}.
    *
-   * @param misfits the field whose misfits are all that is exported, or nothing
+   * @param selection names what else narrows the export, such as a field with misfits
    */
-  public long meaningIn(IndexView view, String misfits) {
+  public long meaningIn(IndexView view, String selection) {
     Fingerprint meaning = new Fingerprint();
     meaning.add(fingerprint);
     query.addMeaningIn(view, meaning);
-    meaning.add(misfits);
+    meaning.add(selection);
     return meaning.value();
   }
 
