@@ -35,7 +35,6 @@ class GatherCost {
 
   final Http http = new Http();
   final AtomicLong failed = new AtomicLong();
-  final Map<String, Integer> shoppers = new java.util.concurrent.ConcurrentSkipListMap<>();
   long searches;
   final List<String> row = new ArrayList<>();
   Market market;
@@ -67,8 +66,6 @@ class GatherCost {
           flooded / SECONDS,
           rates[1],
           each);
-      System.out.println("RESULT " + shoppers);
-      shoppers.clear();
     }
     System.exit(0);
   }
@@ -131,18 +128,12 @@ class GatherCost {
     for (long end = due + SECONDS * 1_000_000_000L; rate > 0 && System.nanoTime() < end; ) {
       due += (long) (ThreadLocalRandom.current().nextExponential() * 1e9 / rate);
       LockSupport.parkNanos(due - System.nanoTime());
-      String body = bodies.get();
-      var request = Request.post("/v1/search", body);
+      var request = Request.post("/v1/search", bodies.get());
       connections.acquireUninterruptibly();
       long start = System.nanoTime();
       http.send(row.get(ThreadLocalRandom.current().nextInt(row.size())), request)
           .thenAccept(
               reply -> {
-                if (failed == this.failed) {
-                  boolean isPrompt = reply.isOk() && System.nanoTime() - start <= 20_000_000;
-                  String kind = body.contains("count_up_to") ? "exact counts" : "others";
-                  shoppers.merge(kind + (isPrompt ? " in time" : " late"), 1, Integer::sum);
-                }
                 if (reply.isOk()) {
                   took.add(System.nanoTime() - start);
                 } else {

@@ -90,7 +90,6 @@ public final class RecordedStream {
   static final ThreadLocal<BytesRefBuilder> ANSWER = ThreadLocal.withInitial(BytesRefBuilder::new);
 
   static tessera.index.segment.SegmentCache shared;
-  static IndexView lastOfFirstPlay;
 
   public static void main(String[] args) throws Exception {
     if (args[0].equals("record")) {
@@ -162,8 +161,6 @@ public final class RecordedStream {
     long first = next.get();
     long commits = 0;
     long segments = 0;
-    int largest = 0;
-    long warmedAt = 0;
     try (var in =
         new DataInputStream(
             new BufferedInputStream(Files.newInputStream(tape.resolve("records"))))) {
@@ -173,16 +170,16 @@ public final class RecordedStream {
         if (!(record.edit() instanceof tessera.store.log.Edit.Commit)) {
           continue;
         }
-        if (isSecond && commits > warmedAt && (commits - warmedAt) % 25 == 0) {
+        if (isSecond && commits > 0 && commits % 25 == 0) {
           Tally mix = TALLIES.remove("~mix");
           System.out.printf("%d ", mix.nanos.sum() / 1000 / mix.count.sum());
-          if (warmedAt > 0 && commits - warmedAt >= 50 * Integer.getInteger("coldSeconds", 10)) {
+          if (commits >= 50 * Integer.getInteger("coldSeconds", 10)) {
             break;
           }
         }
         if (++commits == (isSecond ? 1 : WARM_UP_SECONDS * 50L)) {
           TALLIES.clear();
-          System.err.println(isSecond ? "second" : "warm");
+          System.err.println("warm");
         }
         long end = first + commits * SEARCHES / 50;
         try (Snapshot snapshot = store.snapshots().newest()) {
@@ -196,16 +193,10 @@ public final class RecordedStream {
                       whole.segments().stream()
                           .filter(live -> live.segment().size() >= LEAST_SEGMENT)
                           .toList());
-          lastOfFirstPlay = isSecond ? lastOfFirstPlay : view;
-          int sizeBefore = largest;
-          largest = view.segments().getFirst().segment().size();
-          if (isSecond && largest != sizeBefore && largest > CATALOGUE.listings() / 2) {
+          if (isSecond && commits == 1) {
             long until = System.nanoTime() + Long.getLong("warmMillis", 0) * 1_000_000;
-            int count = SegmentWarmer.warm(view.segments().getFirst(), lastOfFirstPlay, () -> System.nanoTime() < until);
-            System.out.printf("%nWarmed by %d, %d ms early%n", count, (until - System.nanoTime()) / 1_000_000);
-            Thread.sleep(Long.getLong("attachMillis", 0));
-            warmedAt = commits;
-            TALLIES.clear();
+            int count = SegmentWarmer.warm(view.segments().getFirst(), view, () -> System.nanoTime() < until);
+            System.out.println("warmed by " + count);
           }
           segments += view.segments().size();
           if (Boolean.getBoolean("sizes") && commits % 100 == 0) {
@@ -229,8 +220,6 @@ public final class RecordedStream {
                 tally.bytes.sum() / 1e3 / tally.count.sum()));
     System.out.printf(
         "%d commits, %.1f segments, %x%n", commits, (double) segments / commits, CHECKSUM.sum());
-    System.out.printf(
-        "compiled for %d ms%n", ManagementFactory.getCompilationMXBean().getTotalCompilationTime());
     on(loop, Executors.callable(store::close));
   }
 

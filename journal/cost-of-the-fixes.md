@@ -60,4 +60,4 @@ Both gaps are about 60 ms longer, and within their targets of 1 and 2.5 s. No ot
 
 None of 11,502 checked answers was wrong. The worst run also missed 0.15% of its searches.
 The rate still rose in the last 10 s of every warm-up, so the compiler had not settled, and these figures show only the direction.
-The guesses cost [8% of the engine's time on `market`, and 55% on real queries](bugs/joined-words-lose-hits.md). Why there are more segments in all three runs was not traced.
+The guesses cost [8% of the engine's time on `market`, and 55% on real queries](bug-joined-words-lose-hits.md). Why there are more segments in all three runs was not traced.

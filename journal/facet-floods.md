@@ -43,13 +43,3 @@ The table for one partition is of a budget for each thread. With one for the nod
 
 On starved nodes, the slow log showed searches that had run for 60 ms of 6 s. A search that loses its core overran its slice by the clock, and started again in a pool that gives way to everything.
 `SliceTimer` now counts the thread's own time. We expected that to shorten the 17 s for which eight cold JVMs on four cores shed most searches. **It did not**, so that was probably the compilers. It stays for hosts that steal time.
-
-## With partitions, the late searches are not the exact counts
-
-We had blamed the shoppers' own exact counts. Counting by kind showed that **this guess was wrong**. In three spans with a flood of 400, 20 to 49 exact counts were late or failed, of 12,000 searches. So were 253 to 819 of the others.
-The p99 was 25 to 43 ms, against 7.5 with no flood.
-
-The gatherers hold a flood back by turns, so a partition's queue of long searches comes and goes, and long tries begin again in between. We tried remembering a flood for a second
-(the commit "Try remembering a flood of far counts for a second"). With a flood of 100 the p99 was 22 ms against 46, but with 400 it was 41 to 75. The machine's load was about 70. We removed it.
-
-This rig cannot settle the matter. Each of its nodes believes that it has two cores, and gives heavy work one of them, while all six and the driver share four. The target is still not shown to be met.

@@ -42,12 +42,3 @@ In the load of 400M the three ended within a second of each other.
 ## Left
 
 `tessera import` keeps 8 MiB in flight, whatever the partitions. By arithmetic, 220 ms a batch then allow some 70,000 listings a second, so a large load needs several imports at once.
-
-## The import's window
-
-It now keeps 6 MiB more in flight for each further partition, which is what the primary always lets in, up to 48 MiB. The writer's rule of order is the same: no two batches in flight share an id.
-A window that grew until it met refusals would need no number of partitions, but every refused batch has crossed the link in vain.
-
-Against a stand-in that answers each batch after 220 ms, 1.5M listings of 540 bytes went at 64,600 and 64,100 a second with the old window, and 105,000 and 107,000 with the new, by turns on four crowded cores.
-The window would allow 400,000, so reading the file is probably the limit now, and a large load still gains from several imports at once.
-Ninety-six batches of tiny or huge rows could fill the command's heap, so a writer also stops at 160,000 operations or 64 MiB in flight.

@@ -10,11 +10,11 @@ The whole run takes 46 to 66 machines for over an hour. Two short rehearsals com
 1. **Width:** 20 partitions and 2 rows, with few listings. How fast does one primary load them? What does the slowest of 20 builders cost an acknowledgement?
    What does asking 20 machines cost a search, before the engine does any work?
 2. **Depth:** 2 partitions of 20M listings. Does a partition fit its disk during the load? How many searches a second does it hold on these processors?
-3. **The run:** does 400M meet its targets, and keep the promises under faults?
+3. **The run:** does 400M meet the targets of the brief, and keep the promises under faults?
 
 ## The rehearsals (d8df4f4e; 56 machines at most, 15 minutes, 92 core-hours)
 
-**The machines are not what the design assumed.** They are virtual, on shared hosts, and their traffic passes a tunnel in user space.
+**The machines are not what the research assumed.** They are virtual, on shared hosts, and their traffic passes a tunnel in user space.
 Of the time that a machine wanted to run, its host took 1% to 50%, with a median of 27%. The tunnel took 0.8 to 1 core under load.
 A bare TCP handshake between two of them took:
 

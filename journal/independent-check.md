@@ -1,7 +1,7 @@
 # A second checker
 
 The simulator and the fault runs share one oracle, written by those who wrote the product. A misreading that both have cannot show there.
-So a model that had not read the code wrote another from the documents. [The results](runs/independent-check.md) are in the manual.
+So a model that had not read the code wrote another from the documents. [The results](../docs/independent-check.md) are in the manual.
 
 ## Design
 

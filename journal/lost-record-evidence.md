@@ -2,9 +2,9 @@
 
 ## The problem
 
-Four bugs let a second history begin under the first one's id once the coordinators' record was gone or old: [`rolled-back-record`](bugs/rolled-back-record.md),
-[`unnamed-group-is-passed`](bugs/unnamed-group-is-passed.md), [`old-init-begins-empty-history`](bugs/old-init-begins-empty-history.md) and
-[`old-node-rewrites-lost-record`](bugs/old-node-rewrites-lost-record.md). Each trusted what the answering nodes knew, and those can all be stale.
+Four bugs let a second history begin under the first one's id once the coordinators' record was gone or old: [`rolled-back-record`](bug-rolled-back-record.md),
+[`unnamed-group-is-passed`](bug-unnamed-group-is-passed.md), [`old-init-begins-empty-history`](bug-old-init-begins-empty-history.md) and
+[`old-node-rewrites-lost-record`](bug-old-node-rewrites-lost-record.md). Each trusted what the answering nodes knew, and those can all be stale.
 
 ## The rule
 

@@ -31,23 +31,3 @@ The debt reached 40 segments in the load, and no more than 6 once that had been 
 A merge may retire a quarter of the limit, which falls as the disk fills. So the load's first large segment has a tenth of the disk, and later ones half of that. There were ten in all.
 Fewer would [make searches cheaper](search-across-partitions.md#one-large-partition), by about 4% for each. But every segment must one day be rewritten alone, and the largest is already as much as the pins allow. So the cap stays.
 By arithmetic, a disk of three times the index has room for both.
-
-## Room for one rewrite
-
-`SmallDiskTest` reproduces the expiry: on a disk that is 72% full, rewriting the largest segment ends an export that is two seconds old, though three times that segment is free.
-The automatic limit was half of what live data and the headroom leave, and the largest segment was sized when far more was left.
-
-| option | verdict |
-| --- | --- |
-| Smaller segments | Reasoned. Every search pays, and the segments that exist stay. |
-| Put the rewrite off while pins are held | Reasoned. With exports always running, it never comes. |
-| Let old snapshots use the headroom | Reasoned. They could then keep out the next rewrite, which is what frees a disk. |
-| Add the largest part's size to the limit | Built in "Let old snapshots outlive the rewrite of the largest segment". A heavy stream then pinned that room too, and `aCatalogueOfHalfTheDiskIsRewrittenForEver` had a write refused. |
-| **Raise the limit to 1.5 times the largest part, where that leaves the headroom** | Built. Merges are still sized by the old figure, or the segments would grow with it. |
-
-| the export survives on a disk that is this full | 55 to 70% | 72 to 80% | 82% |
-| --- | --- | --- | --- |
-| Before | yes | no | no |
-| Now | yes | yes | no |
-
-Beyond 80%, the old segment and the headroom hardly fit together, and writes come first. For the run above, arithmetic gives a limit of about 350 MiB instead of 236. It was not repeated.

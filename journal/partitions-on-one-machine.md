@@ -20,7 +20,7 @@ The load took 289 s, or 131,000 listings a second. None of 1,438 checked answers
 | 2 | 28 / 65 / 287 | 80 | 2.3 / 9.6 | 11.8 | 8.4% | 0.60, 1.50, 0.98 |
 | 3 | 28 / 68 / 152 | 92 | 2.4 / 9.8 | 14.5 | 10.3% | 0.60, 1.50, 0.99 |
 
-No write or search was missed in those minutes, and each exported over 39,800 of the wanted 40,000 listings a second. **But 36 exports failed**, counting the warm-up, and the benchmark then kept neither their times nor their reasons. A small run then found [a likely cause](bugs/shed-ask-cuts-export.md).
+No write or search was missed in those minutes, and each exported over 39,800 of the wanted 40,000 listings a second. **But 36 exports failed**, counting the warm-up, and the benchmark then kept neither their times nor their reasons. A small run then found [a likely cause](bug-shed-ask-cuts-export.md).
 
 ## What it does not show
 

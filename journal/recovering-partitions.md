@@ -37,6 +37,3 @@ Seed 238 found that an emptied node, placed in another group once the placements
 
 - A real loss is refused, and needs a backup. So does a piece that no node has a sound copy of.
 - Rule 4 is kept in memory, and rule 2 hears only nodes that run. If the primary's group really has lost a round, a node that returns with it and leads its partition stops that partition: it votes on nothing, and no read reaches its seq. This is reasoned, and has no test.
-
-**Weighed again for 0.4.0, and left open** as `partition-loss-needs-backup`. The standby that survives may be of any age, and the other partitions have long reclaimed that round's state, so there is no common round to go back to.
-Going forward means a record that skips trimmed rounds. It would tear their batches, and could skip a change of schema that the partition's segments were never indexed for. A backup loses more writes, but whole ones.

@@ -37,20 +37,3 @@ Measured as in [words by field](words-by-field.md), in microseconds a search.
 
 The shopper's page misses the target of twice. The likely cause is the feature's own purpose: within a scope far more queries have under ten matches,
 and so go on to typos, give up words and score a window of 300.
-
-## Near matches within the scope
-
-That guess was half right. A profile showed that the pass which finds and grades near matches knew nothing of the scope. It graded listings of every country, stopped when the whole
-catalogue had enough, and so had found too few. Each level was then read again for the count, and once more for the page.
-
-Now the pass takes the scope's shortest list: a keyword's, or a phrase's pairs. If that is short, its members are probed. Otherwise it masks the words' bitmaps before any doc is graded.
-So such levels are true only within the scope, and are cached only under a key that has it. A scope of several values, or of a range, gets none of this.
-
-Measured as in [lists for phrases](phrase-and-field-lists.md), for a shopper's recurring queries:
-
-| microseconds | no scope | a country | a shop |
-| --- | --- | --- | --- |
-| Before, three runs | 475, 484, 415 | 1,460, 1,517, 1,455 | 1,184, 1,303, 1,263 |
-| After, two runs | 447, 477 | 842, 978 | 724, 680 |
-
-A country is still at the limit of twice: 1.5 to 2.2 times over all runs. A quarter of its time is now scoring, mostly of listings that no other country's search has read.

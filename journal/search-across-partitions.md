@@ -5,7 +5,7 @@
 An answer must be the same bytes for any number of partitions, and 400M listings are 16 of them. Three things in a search depend on the whole catalogue:
 
 - **What matches.** Typos count only if fewer than ten listings match exactly. Further typos are tried for a word that no listing has. Linking words, and the words of `most`, are given up by counts too.
-  An early spike let each partition decide, and spoilt 1.5% of pages. Deciding at the gatherer took it up to three rounds, with the decisions written twice.
+  The research's spike let each partition decide, and spoilt 1.5% of pages. Deciding at the gatherer took it up to three rounds, with the decisions written twice.
 - **What is on the page.** Pins, `distinct` and the window of relevance work on the merged order, and a score has a part that compares its rank with the window's.
 - **What the facets cover:** the first 1,000 matches in rank order, wherever they lie.
 
@@ -19,7 +19,7 @@ An answer must be the same bytes for any number of partitions, and 400M listings
 | The page | `Pager` runs over a `HitSource`: one index, or the partitions' merged hits. The merged source throws where the order is not known yet, and the same `Pager` goes on after the next round. |
 | Shares | A partition is asked for its mean share plus 3.3 deviations and 2: 7 of 20 hits, or 90 of 1,000 matches. One that falls short is asked for more. |
 | The facets' cut | A partition counts the first 35 of its matches, which very likely lie before the cut. It sends the next 55 with their ranks, ids and values. The gatherer finds the cut among those, and checks that it falls inside each partition's range. The doubtful range grows as the root of `count_up_to`. |
-| Many values | A partition lists all its values if it has up to 512, and else its 64 commonest. The last count bounds the others. The gatherer asks for 16 times as many unless those bounds prove the first ten. We had first thought that every value must be sent. |
+| Many values | A partition lists all its values if it has up to 512, and else its 64 commonest. The last count bounds the others. The gatherer asks for 16 times as many unless those bounds prove the first ten. The research had said that every value must be sent. |
 | Listings | The likely hits come with their JSON and highlights in the first round. |
 
 A `scope` would change only which matches `MatchTiers.deciding` counts. Further candidates for the window, or ids from a vector engine, would be further methods of `HitSource`, as pins are.
@@ -98,7 +98,7 @@ The slow one was probably the kernel compacting memory, which we did not confirm
 
 ## Where partitions and one index differ
 
-The gatherer holds all partitions' counts at once, so each may send its share of 64 MiB. An exact facet over millions of equally common values needs more, and is refused, where one index counts up to 2M values. That was [mended later](bugs/wide-facet-refused-with-partitions.md).
+The gatherer holds all partitions' counts at once, so each may send its share of 64 MiB. An exact facet over millions of equally common values needs more, and is refused, where one index counts up to 2M values.
 A facet with clear leaders is answered even past 2M values in all. So `HeapBudget.facetValues` did not have to rise for the 2M sellers of 400M listings.
 
 The random differential tests passed at their first run. Reading found one fault that they had no case for. Under the first release's rules a facet that drops a filter gives up words by itself, and its questions had the same names as the search's.

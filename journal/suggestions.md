@@ -21,13 +21,6 @@ keys, admission and limits. Each hit's hint travels with its listing, so partiti
 A node's list of a word's typos may hold words that no listing has, and which those are differs between nodes. A written word need not be an indexed
 one either. So a word counts as meant only if its own value is indexed by it.
 
-## The route came after all
-
-A search box that wants only suggestions had to know five members, and to download hits that it threw away. `/v1/suggest` spells its request out as that search before the key's
-restrictions are applied, and leaves the hits out of the answer. So the feared second set of keys, admission and limits was not needed, and partitions see an ordinary search.
-
-It reads 50 hits in `best_match`, and gives up no word. With `most`, a stray word that no listing has would be kept in every suggestion. The route itself was not timed.
-
 ## A typo in a start of four letters
 
 It is allowed only under `"preset": "shopper"`, and only if no listing in the scope has that start. 0.3.0 has no preset, so no request that it takes

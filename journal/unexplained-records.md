@@ -14,7 +14,7 @@ Over the last 24 minutes the primary had 5.9 to 8.2 GB of anonymous memory with 
 
 ## Simulation
 
-Seeds 0 to 19,999 passed on `c2a8421c`. On `92e31f92` one had failed, [through a fault of the test](bugs/impatient-simulated-seller.md).
+Seeds 0 to 19,999 passed on `c2a8421c`. On `92e31f92` one had failed, [through a fault of the test](bug-impatient-simulated-seller.md).
 
 ## Failures at 70% of the peak
 

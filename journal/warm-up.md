@@ -114,41 +114,3 @@ The rehearsal used to end when the compilers went quiet, which under writes they
 Speed alone would not do: it stands still for seconds while methods queue, as at 1,826, 1,771, 1,479 and 1,477 µs in a run that ended near 800. So the compilers must also be using under three quarters of a core. It still ends after 20 s at the latest.
 
 **The aim of 80% of full speed within 15 s is missed.** It took about 25 s here. Real searches still gain for some 8 s after the rehearsal, with little compiling. We did not find out how much of that is cold caches.
-
-### A second try, with less inlining
-
-The first trial of JDK 25's cache had the usual inlining, so we tried again with ours. The rig was the same, with `HeldRate` searching flat out from the 14th second. Each row is one run, and the final speed was 21,000 to 24,000 a second unless it says otherwise.
-
-| options | 17,000 a second after, s |
-| --- | --- |
-| As shipped | 27 |
-| Four optimising compilers, with thresholds a third as high | 26 |
-| Four, with `FreqInlineSize=50` and `InlineSmallCode=500` | 23, but it levelled off at about 19,000 |
-| Those, with two shoppers, lower thresholds and `MaxInlineLevel=9` | 22, and it levelled off at 17,000 |
-| Four, two shoppers, and a cache of classes and profiles from a run of the same searches | 25 |
-| The first compiler alone | Never: 1,200 a second |
-
-The last row is the reason. Vectors and memory segments are some eighteen times slower without the optimising compiler, so a node is slow until nearly all of the engine has been through it.
-The JVM listens after 3 s. The compiler's 20 s and the rehearsal's slow searches then share four cores. None of these was kept, and the aim is still missed. It needs compiled code that outlasts a restart, which JDK 25 does not keep.
-
-## Cold after a first load
-
-Nodes rehearsed only once a first load had ended. On a quiet machine, shoppers who came just then had 37,000 to 66,000 searches refused in the first 10 to 15 s.
-But a follower only copies finished segments during a load, and has cores to spare. So it now rehearses then too, for up to a minute. Primaries and builders still wait.
-Any rehearsal also pauses while real reads are waiting, since it had been taking their cores and the compilers'.
-
-A standby on two cores was given 1.5M listings, and then at once 1,500 searches and 15,000 updates a second. The primary and the loader used those two cores too, and two more. Each row is one run, on a crowded machine.
-
-| | the load took | refused in the next 30 s | p99 under 20 ms after |
-| --- | --- | --- | --- |
-| A rehearsal after the load | 35 s | 24,397 | over 30 s |
-| And one of 20 s during it | 40 s | 8,779 | 21 s |
-| **Up to 60 s during it, and pausing for real reads** | 47 s | 52 | 5 s |
-
-So where a cluster's nodes share too few cores, as on a laptop, a large first load pays for the compiling that used to follow it. We did not measure a load whose followers have cores of their own.
-
-In a later run the rehearsal during the load ended after 557 searches, each still taking 5 ms. One shopper had left the compilers idle, and that passed for the end. On a node that is ready already, it now takes 10,000 searches at least.
-
-`capacity` also showed a p99 of about 200 ms in its first measured spell, for searches and acknowledgements alike, where 0.3.0 with its own driver had 12 to 17 ms for searches. In two runs here all acknowledgements stopped for 0.7 s just as that spell began.
-In the one whose log we read, the searches' p99 was 640 ms, but the replica logged no request of 250 ms. **The stall was the driver's:** it loaded the text analysis for the first answer that it kept.
-It now does that beforehand. In one pair of small runs against the same server, the searches' p99 went from 362 to 38 ms, and the acknowledgements' from 432 to 85.

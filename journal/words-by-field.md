@@ -41,9 +41,7 @@ A phrase of the title meets it once its verdicts are kept. A quoted one does not
 descriptions, and counting to 1,000 reads them all. Where stored listings are on the disk it will be worse, which was not measured. If phrases turn out to be common,
 positions or indexed pairs of neighbours are the next step.
 
-## `in` was not built at first
-
-It and the pairs [came later](phrase-and-field-lists.md). This is how it stood.
+## `in` is not built
 
 It would keep `q` itself to some fields. Near matches are graded from bitmaps of whole lists, so reading stored text there means reading every holder of every word.
 Filtering afterwards is cheap but wrong under `most`: a listing with a word in another field would be dropped, and one without that word kept. It needs lists by field.

@@ -15,7 +15,6 @@
         <include>bin/lib.sh</include>
         <include>deploy/**</include>
         <include>docs/**</include>
-        <include>examples/**</include>
         <include>journal/**</include>
         <include>ARCHITECTURE.md</include>
       </includes>

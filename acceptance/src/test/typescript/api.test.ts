@@ -74,13 +74,6 @@ test("a listing is named by a parameter", async () => {
   assert.deepEqual((await ok(api.DELETE("/v1/listings", { params: { ...params, header: newKey() } }))).missing, []);
 });
 
-test("a query is completed", async () => {
-  const query = { q: "red ket", in: ["title", "brand"], limit: 3, ...fresh };
-  assert.deepEqual((await ok(api.POST("/v1/suggest", { body: query }))).suggestions, ["red kettle"]);
-  assert.deepEqual((await ok(api.GET("/v1/suggest", { params: { query } }))).suggestions, ["red kettle"]);
-  assert((await api.OPTIONS("/v1/suggest")).response.ok);
-});
-
 test("a search pages, counts and facets", async () => {
   const body: Schemas["SearchRequest"] = {
     q: "rad kettel",

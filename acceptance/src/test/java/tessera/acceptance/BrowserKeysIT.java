@@ -82,9 +82,6 @@ class BrowserKeysIT {
       for (String target : List.of("/v1/gets", "/v1/export", "/v1/backup")) {
         assertThat(web.send("POST", target, "{}").code()).as(target).isEqualTo("forbidden");
       }
-      String since = Json.object().set("since", web.search("{}").json().get("token")).toString();
-      assertThat(web.send("POST", "/v1/export", since).code()).isEqualTo("forbidden");
-      assertThat(web.search(since).code()).isEqualTo("invalid_request");
       aPageSearches(origin, "https://" + admin.address(), key);
     } finally {
       shop.stop(0);
@@ -110,11 +107,6 @@ class BrowserKeysIT {
                     Testbed.fresh().put("q", "zi").put("prefix", true).put("suggest", 5).toString())
                 .text())
         .contains("\"suggestions\":[\"zither\"]");
-    assertThat(web.send("GET", "/v1/suggest?q=zi&in=title,brand", "").text())
-        .endsWith(",\"suggestions\":[\"zither\"]}")
-        .doesNotContain("hits");
-    assertThat(web.send("POST", "/v1/suggest", "{\"q\":\"zi\",\"filter\":{\"stock\":1}}").text())
-        .contains("not one of the key's");
     List<JsonNode> before = answers(web, searches);
     assertThat(before).filteredOn(answer -> !answer.path("hits").isEmpty()).hasSizeGreaterThan(30);
     assertThat(before)

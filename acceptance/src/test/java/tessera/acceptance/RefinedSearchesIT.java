@@ -1,7 +1,6 @@
 package tessera.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
 import java.nio.file.Files;
@@ -19,7 +18,6 @@ import tessera.client.Listing;
 import tessera.client.NodeClient;
 import tessera.client.Page;
 import tessera.client.Query;
-import tessera.client.Suggestions;
 import tessera.client.Tessera;
 
 /** Scopes, phrases, places and the rest, as the Java client and the commands use them. */
@@ -86,23 +84,6 @@ class RefinedSearchesIT {
       Page typing = tessera.search(Query.of("lether la").typos().prefix().suggest(3).fresh());
       assertThat(typing.corrected()).contains("leather la");
       assertThat(typing.suggestions()).containsExactly("leather lamp");
-      assertThat(tessera.suggest(Query.of("lether la").fresh()))
-          .isEqualTo(new Suggestions(typing.corrected(), typing.suggestions()));
-      Query start = Query.of("l").fresh();
-      assertThat(tessera.suggest(start).queries()).containsExactly("lamp", "leather");
-      assertThat(tessera.suggest(start.limit(1)).queries()).containsExactly("lamp");
-      assertThat(tessera.suggest(start.within(Filter.where("seller", "b"))).queries())
-          .containsExactly("lamp");
-      assertThatThrownBy(() -> tessera.suggest(start.facets("seller")))
-          .hasMessageContaining("unknown member");
-
-      assertThat(ids(tessera, lamps.in("title", "brand"))).hasSize(3);
-      Query inTitles = Query.of("\"oak table lamp\"").shopper().in("title").fresh();
-      assertThatThrownBy(() -> tessera.search(inTitles)).hasMessageContaining("index_by_field");
-      String lists = "{\"index_by_field\": true, \"index_phrases\": true}";
-      Launcher.tessera(
-          0, "reindex", "--schema", Files.writeString(directory.resolve("lists.json"), lists), to);
-      assertThat(ids(tessera, inTitles)).containsExactly("berlin");
     }
   }
 
@@ -128,7 +109,6 @@ class RefinedSearchesIT {
                 "'scope':{'seller':'a'}",
                 "'filter':{'title':{'phrase':'oak lamp'}}",
                 "'exclude':{'brand':{'words':'oak'}}",
-                "'in':['title','brand']",
                 "'also':[{'id':1}]",
                 "'suggest':1",
                 "'sort':'relevance','candidates':[{}]",
@@ -147,13 +127,7 @@ class RefinedSearchesIT {
                 Launcher.tessera(
                     1, "schema", "add", "place", "--type", "point", "--to", newer.address()))
             .contains("type");
-        Path lists =
-            Files.writeString(
-                directory.resolve("lists.json"), "{\"index_phrases\": true, \"analysis\": 3}");
-        assertThat(Launcher.tessera(1, "reindex", "--schema", lists, "--to", newer.address()))
-            .contains("index_phrases");
-        assertThat(cluster.ask(upgraded, "/v1/config").toString())
-            .doesNotContain("point", "index_phrases");
+        assertThat(cluster.ask(upgraded, "/v1/config").toString()).doesNotContain("point");
       }
     }
   }

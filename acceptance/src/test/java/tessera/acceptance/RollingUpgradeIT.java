@@ -19,9 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.bench.cluster.Await;
 import tessera.client.NodeClient;
-import tessera.client.Reply;
 import tessera.verify.history.History;
-import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 
 class RollingUpgradeIT extends Upgrade {
@@ -50,10 +48,6 @@ class RollingUpgradeIT extends Upgrade {
     replaceWithEmpty(last, previous);
     makePrimary(last);
     assertNothingIsForgotten("late under an old primary");
-    String mixed = newestToken();
-    assertThat(statusOfChangesSince(mixed, last)).isEqualTo(400);
-    assertThat(statusOfChangesSince(mixed, first)).isEqualTo(410);
-    assertThat(keepChanges(first).text()).contains("needs every node to run this release");
     // The first goes back, with all that it wrote as a new primary and as a new replica.
     replace(first, previous);
     makePrimary(first);
@@ -80,34 +74,6 @@ class RollingUpgradeIT extends Upgrade {
     assertThePreviousReleaseRefusesToCopyInto(first);
     assertNothingIsForgotten("late at the end");
     assertPromisesKept();
-
-    assertThat(keepChanges(first).status()).isEqualTo(200);
-    String upgraded = newestToken();
-    shop.update();
-    assertThat(statusOfChangesSince(mixed, first)).isEqualTo(410);
-    assertThat(statusOfChangesSince(upgraded, first)).isEqualTo(200);
-  }
-
-  private String newestToken() throws Exception {
-    return send(primary(), "POST", "/v1/search", Testbed.fresh())
-        .json()
-        .required("token")
-        .asString();
-  }
-
-  private int statusOfChangesSince(String token, String node) throws Exception {
-    return send(node, "POST", "/v1/export", Testbed.fresh().put("since", token)).status();
-  }
-
-  private Reply keepChanges(String node) throws Exception {
-    return send(
-        node, "PATCH", "/v1/config/limits", Json.object().put("keep_changes_bytes", 1 << 20));
-  }
-
-  private Reply send(String node, String method, String path, JsonNode body) throws Exception {
-    try (var client = new NodeClient(http(node))) {
-      return client.send(method, path, body.toString());
-    }
   }
 
   @Override

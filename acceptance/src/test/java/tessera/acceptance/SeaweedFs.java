@@ -33,8 +33,7 @@ final class SeaweedFs implements AutoCloseable {
     String cache =
         System.getenv().getOrDefault("XDG_CACHE_HOME", System.getenv("HOME") + "/.cache");
     Path weed = Path.of(cache, "tessera/seaweedfs/bin/weed");
-    Assumptions.assumeTrue(
-        Files.isExecutable(weed), "SeaweedFS is missing; bin/test installs it with micromamba");
+    Assumptions.assumeTrue(Files.isExecutable(weed), "SeaweedFS is missing; .ci/run installs it");
     this.directory = Files.createDirectories(directory);
     Files.writeString(
         directory.resolve("s3.json"),

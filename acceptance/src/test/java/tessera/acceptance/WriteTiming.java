@@ -36,8 +36,7 @@ import tessera.store.write.WriteOutcome;
 /**
  * Drives one store with the reference writes, committing each record as soon as it is synced. The
  * arguments are an empty directory, the listings to load, the merge width, the updates to time, and
- * their rate a second, or 0 for as fast as it takes them. {@code -DkeepChanges=BYTES} keeps
- * changes.
+ * their rate a second, or 0 for as fast as it takes them.
  */
 public final class WriteTiming {
   private static final Schema SCHEMA = Schema.listings();
@@ -80,8 +79,7 @@ public final class WriteTiming {
             });
     store.join(1);
     store.promise(new Epoch(1));
-    Limits limits = Limits.DEFAULT.keepingChanges(Long.getLong("keepChanges", 0));
-    writer = store.lead(new Config(SCHEMA.toJson(), limits), false, this::commit);
+    writer = store.lead(new Config(SCHEMA.toJson(), Limits.DEFAULT), false, this::commit);
     writer.start();
     commit();
     tend();

@@ -33,10 +33,9 @@ import tessera.client.Written;
     sortOptions = false,
     description = "Put the listings of a CSV, TSV, JSON, NDJSON or XML file, which may be gzipped.")
 final class ImportCommand implements Callable<Integer> {
-  // Batches in flight, of 512 KiB each. A primary lets in 6 MiB for each further partition.
-  private static final int FEWEST_BATCHES = 16;
-  private static final int BATCHES_PER_PARTITION = 12;
-  private static final int MOST_BATCHES = 96;
+  /** The ledger reports invalid rows, with their lines. */
+  private static final Writer.Options WRITING =
+      Writer.Options.DEFAULT.batchesInFlight(16).onInvalid((_, _) -> {});
 
   /** For the batches in flight when it is stopped. In an outage they would take a minute. */
   private static final Duration STOP_PATIENCE = Duration.ofSeconds(5);
@@ -123,18 +122,11 @@ final class ImportCommand implements Callable<Integer> {
       throws IOException {
     try (var cluster = ClusterConnection.to(target);
         var importer = new Importer(file, layout, dialect, mode, cluster.schema(), progress);
-        Writer writer = cluster.tessera().writer(writerOptions())) {
+        Writer writer = cluster.tessera().writer(WRITING)) {
       ExistingListings existing = ExistingListings.of(cluster.tessera());
       return importer.run(
           fromLine, existing, dryRun ? ImportCommand::pretend : writer::submit, report);
     }
-  }
-
-  /** The ledger reports invalid rows, with their lines. */
-  private Writer.Options writerOptions() throws IOException {
-    int partitions = target.ask(NodeClient::status).path("partitions").asInt(1);
-    int batches = Math.min(MOST_BATCHES, FEWEST_BATCHES + (partitions - 1) * BATCHES_PER_PARTITION);
-    return Writer.Options.DEFAULT.batchesInFlight(batches).onInvalid((_, _) -> {});
   }
 
   private void sayWhereToGoOn(ImportReport report, Progress progress) {

@@ -20,7 +20,6 @@ import tessera.cluster.env.NodeSettings;
 import tessera.cluster.net.Address;
 import tessera.cluster.runtime.RunningNode;
 import tessera.cluster.zookeeper.CoordinatorTls;
-import tessera.index.io.HeapPages;
 import tessera.index.text.Analysis;
 import tessera.server.HttpServer;
 import tessera.server.ListenerSettings;
@@ -144,7 +143,6 @@ final class NodeCommand implements Callable<Integer> {
       LoggerFactory.getLogger(NodeCommand.class)
           .info("{} listens for clients on {} and for nodes on {}", name, http, peer);
       server.setSlowThreshold(slowRequest);
-      HeapPages.keepBacked();
       coordinators.secureOwnership(tls, insecureOption.secrets, data);
       awaitSignal();
       server.drain(drainDelay);

@@ -13,7 +13,6 @@ final class ExportLeg implements AutoCloseable {
   private static final String LISTING = "{\"listing\":";
   private static final String VERSIONS = "{\"versions\":";
 
-  private static final String DELETED = "{\"deleted\":";
   private static final String EARLY = ",\"early\":";
 
   sealed interface Line {}
@@ -69,7 +68,7 @@ final class ExportLeg implements AutoCloseable {
   Line next() throws IOException {
     String line = upcoming.isEmpty() ? readLine() : upcoming;
     upcoming = "";
-    if (line.startsWith(LISTING) || line.startsWith(VERSIONS) || line.startsWith(DELETED)) {
+    if (line.startsWith(LISTING) || line.startsWith(VERSIONS)) {
       // A proxy may end a cut response as if it were whole. Another line proves that this one is.
       upcoming = readLine();
       return new Item(listing(line));
@@ -107,9 +106,6 @@ final class ExportLeg implements AutoCloseable {
   private static Listing listing(String line) {
     if (line.startsWith(LISTING)) {
       return new Listing(line.substring(LISTING.length(), line.length() - 1), null);
-    }
-    if (line.startsWith(DELETED)) {
-      return new Listing("{\"id\":" + line.substring(DELETED.length()), null, /* deleted= */ true);
     }
     try (JsonParser parser = Reply.JSON.createParser(line)) {
       parser.nextToken();

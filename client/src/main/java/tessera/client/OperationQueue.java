@@ -18,10 +18,6 @@ final class OperationQueue {
   private static final int MAX_BATCH_OPERATIONS = 10_000;
   private static final int MIN_BATCH_BYTES = 512 << 10;
 
-  // No further batch goes while so much is in flight. Tiny or huge operations would fill the heap.
-  private static final int MAX_OPERATIONS_IN_FLIGHT = 16 * MAX_BATCH_OPERATIONS;
-  private static final long MAX_BYTES_IN_FLIGHT = 64 << 20;
-
   /** What a primary takes without shedding any, however busy it is. */
   private static final int WINDOW_BYTES = 4 << 20;
 
@@ -42,8 +38,6 @@ final class OperationQueue {
   private final int mostInFlight;
   private int mayBeInFlight = 1;
   private long queuedBytes;
-  private long bytesInFlight;
-  private int operationsInFlight;
   private long added;
 
   OperationQueue(int batchesInFlight) {
@@ -75,8 +69,6 @@ final class OperationQueue {
     Entry head = queued.peek();
     return head != null
         && inFlight.size() < mayBeInFlight
-        && operationsInFlight < MAX_OPERATIONS_IN_FLIGHT
-        && bytesInFlight < MAX_BYTES_IN_FLIGHT
         && !batchById.containsKey(head.operation.id());
   }
 
@@ -95,8 +87,6 @@ final class OperationQueue {
       bytes += next.sizeBytes();
     }
     queuedBytes -= bytes;
-    bytesInFlight += bytes;
-    operationsInFlight += batch.size();
     inFlight.add(name);
     return batch;
   }
@@ -107,8 +97,6 @@ final class OperationQueue {
     } else if (took.compareTo(SLOW) > 0) {
       mayBeInFlight = Math.max(mayBeInFlight / 2, 1);
     }
-    bytesInFlight -= batch.stream().mapToLong(entry -> entry.operation.sizeBytes()).sum();
-    operationsInFlight -= batch.size();
     inFlight.remove(batch.get(0).number);
     batch.forEach(entry -> batchById.remove(entry.operation.id()));
   }

@@ -33,14 +33,6 @@ public final class Query {
   }
 
   /**
-   * Looks for the words only in these fields and those of earlier calls. They must be just the
-   * headline fields, unless the schema has {@code index_by_field}.
-   */
-  public Query in(String... fields) {
-    return withMore("in", List.of(fields));
-  }
-
-  /**
    * Keeps the listings whose field has any of the values: strings, numbers, times or {@link
    * Range}s. Each field may be named once.
    */
@@ -318,15 +310,6 @@ public final class Query {
   /** Exports only one of so many disjoint slices, counted from 0. */
   public Query part(int index, int parts) {
     return once("part", List.of(index, parts));
-  }
-
-  /**
-   * Exports only what has changed after the {@link ExportStream#token} of an earlier export, in the
-   * order of ids. A listing that is gone, or no longer passes the filters, {@link
-   * Listing#isDeleted}. It is refused with status 410 unless all those changes are known.
-   */
-  public Query since(String token) {
-    return with("since", token);
   }
 
   /** Exports each listing with its {@link Listing#versions}. */

@@ -54,14 +54,6 @@ public sealed class Session permits Tessera {
     return MultiSearch.pagesOf(read(joined, terms -> fetch(Request.searches(terms.toString()))));
   }
 
-  /**
-   * Completes what a shopper has typed so far. The query may have a scope, filters, {@link
-   * Query#in}, and as its {@link Query#limit} the number of suggestions, which is 5 by default.
-   */
-  public Suggestions suggest(Query typed) {
-    return Suggestions.of(read(typed, terms -> fetch(Request.suggest(terms.toString()))));
-  }
-
   public Optional<Listing> get(String id) {
     return get(id, Query.all());
   }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.admin.AdminRequests;
@@ -41,6 +42,7 @@ import tessera.cluster.env.Message.Invite;
 import tessera.cluster.env.Message.Latest;
 import tessera.cluster.env.Message.Leave;
 import tessera.cluster.env.Message.Leaving;
+import tessera.cluster.env.Message.LogEnd;
 import tessera.cluster.env.Message.NodeReport;
 import tessera.cluster.env.Message.Outdated;
 import tessera.cluster.env.Message.Probe;
@@ -93,6 +95,8 @@ import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
+import tessera.store.id.LogPosition;
+import tessera.store.log.ValidLogEnd;
 
 /**
  * One member of a cluster: it routes messages and time to its parts, and holds one {@link
@@ -117,7 +121,6 @@ public final class Node implements Network.Listener, AutoCloseable {
   private final StatusCollector statusCollector;
   private final AdminRequests admin;
   private final Readiness readiness;
-  private final NodeReporter reporter;
   private final Service service;
   private final PeerGate gate;
   private RoleState roleState;
@@ -160,7 +163,6 @@ public final class Node implements Network.Listener, AutoCloseable {
             new RecordAssembler(self),
             new BlobFetcher(self, store.blobs(), this::roleState),
             new GroupAgreement(self, freshness, this::roleState));
-    reporter = new NodeReporter(context, readiness);
     files = new FileService(self);
     reads = new SnapshotSelector(self, commonSeq, latest);
     gatherer = new Gatherer(context, environment.asks(), reads, readiness::takesAsks);
@@ -191,7 +193,7 @@ public final class Node implements Network.Listener, AutoCloseable {
   }
 
   private RoleState firstRoleState() {
-    return store.recovery().isDamaged() ? new Repairing(context) : new Replica(context);
+    return store.isDamaged() ? new Repairing(context) : new Replica(context);
   }
 
   /** Recovers the store and joins the cluster, always as a replica. Call it on the loop. */
@@ -296,7 +298,6 @@ public final class Node implements Network.Listener, AutoCloseable {
           Message.Propose _,
           Message.SendAhead _,
           Message.AskProgress _,
-          Message.TooSlow _,
           Message.Voted _,
           Message.Progress _ -> {
         if (roleState instanceof Primary leader) {
@@ -440,7 +441,49 @@ public final class Node implements Network.Listener, AutoCloseable {
   }
 
   private NodeReport nodeReport(long id) {
-    return reporter.report(id, roleState);
+    // A node that stands aside hears no primary, and would take old news for a sign of life.
+    long heardNanos =
+        roleState instanceof Inactive ? Long.MAX_VALUE : context.freshness().silentNanos();
+    long silentNanos = roleState.isMakingHeadway() ? 0 : heardNanos;
+    String trouble = trouble();
+    ValidLogEnd end = store.validEnd();
+    return new NodeReport(
+        id,
+        self.roster(),
+        new LogEnd(
+            end.last(),
+            trouble == null && !store.hasFallback() ? store.retainedAfter() : LogPosition.START),
+        silentNanos,
+        trouble == null
+            && context.coordination().isInTouch()
+            && roleState.hearsTheGroup()
+            && roleState.hardship().isEmpty(),
+        store.isShortOfDisk(),
+        roleState.role(),
+        trouble == null && context.commonSeq().isServing(),
+        context.freshness().lagNanos(),
+        roleState.parent().map(Member::name).orElse(null),
+        trouble,
+        self.reads(),
+        readiness.health(roleState.hardship().orElse(null)),
+        end.beforeOpening(),
+        store.isUnderQuota() ? true : null,
+        store.unloggedAncestor().orElse(null),
+        roleState.unheardStandbys());
+  }
+
+  /** Why a takeover cannot count on this node, if it cannot. */
+  private @Nullable String trouble() {
+    if (roleState instanceof Inactive inactive) {
+      return inactive.trouble();
+    }
+    if (context.fallback().isKeptForAnother()) {
+      return "is copying the log of a forced recovery";
+    }
+    if (store.isDiskHung()) {
+      return "has a disk that hangs";
+    }
+    return self.isLeaving(member()) ? "is stopping" : null;
   }
 
   /** Any thread. */
@@ -454,7 +497,7 @@ public final class Node implements Network.Listener, AutoCloseable {
   }
 
   private void repair(CorruptDataException damage) {
-    store.recovery().repairs().examine(damage);
+    store.repairs().examine(damage);
     if (!(roleState instanceof Repairing)) {
       LOG.error("Standing aside for a repair: {}", damage.getMessage());
       if (roleState instanceof Primary primary) {
@@ -566,7 +609,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     @Override
     public void install(Image image) {
       reads.rememberFloor();
-      store.recovery().install(image);
+      store.install(image);
       if (store.committed().equals(image.at())) {
         LOG.info("Installed a copy at record {}", image.at());
       } else {
@@ -578,13 +621,13 @@ public final class Node implements Network.Listener, AutoCloseable {
 
     @Override
     public void repaired() {
-      if (store.recovery().isDamaged()) {
-        store.recovery().reopen();
+      if (store.isDamaged()) {
+        store.reopen();
       }
       if (store.diskId() != self.member().diskId()) {
         renew();
       }
-      if (!store.recovery().isDamaged()) {
+      if (!store.isDamaged()) {
         LOG.info("Nothing is damaged any more; the log ends at {}", store.last());
         follow();
       }
@@ -596,7 +639,7 @@ public final class Node implements Network.Listener, AutoCloseable {
       reads.rememberFloor();
       context.freshness().forget();
       follow();
-      store.recovery().reset();
+      store.reset();
       renew();
     }
 
@@ -604,7 +647,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     public void fallBack() {
       context.freshness().forget();
       follow();
-      store.recovery().fallBack();
+      store.fallBack();
       renew();
       moveTo(firstRoleState());
     }

@@ -14,8 +14,6 @@ import java.util.stream.IntStream;
 import tessera.index.io.CorruptDataException;
 import tessera.index.text.Synonyms;
 import tessera.index.updates.PatchSet;
-import tessera.store.changes.ChangeHistory;
-import tessera.store.changes.IdRun;
 import tessera.store.checkpoint.CheckpointCodec;
 import tessera.store.config.AncestorCluster;
 import tessera.store.config.Config;
@@ -87,7 +85,7 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
                   round.number(),
                   List.of(round)),
               new Manifest.Settings(
-                  new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT.keepingChanges(1 << 20)),
+                  new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT),
                   Shop.SCHEMA,
                   null,
                   Synonyms.NONE,
@@ -96,7 +94,6 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
                   List.of(segment.delete(new int[] {1, 7}).patch(PatchSets.sound())),
                   List.of(),
                   3,
-                  new ChangeHistory(List.of(new IdRun(segment.part(), segmentFile, 5)), 2),
                   new Prepared(prepare, List.of(segment))));
       DataFile file = scratch.create("checkpoint");
       CheckpointCodec.write(manifest, CheckpointCodec.Use.ANY_NODE, file, () -> false);

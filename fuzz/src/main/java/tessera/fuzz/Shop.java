@@ -49,8 +49,6 @@ final class Shop {
           {"q": "\\"red kettle\\" -oak stel", "preset": "shopper", "prefix": true, "suggest": 3, \
           "scope": {"title": {"words": "kettle"}}, "also": [{"id": "k3", "points": 5}]}""",
           """
-          {"q": "red ketle", "in": ["title", "brand"], "typos": true, "highlight": ["description"]}""",
-          """
           {"sort": "relevance", "window": 1, "candidates": [{"sort": "price:asc", "limit": 2}], \
           "boosts": [{"field": "price", "from": 50, "to": 1.5, "points": 9}], \
           "exclude": {"description": {"phrase": "cup of tea"}}}""",

@@ -42,26 +42,15 @@ final class ConfigChangeHandler {
             takeDuration(arguments, "max_lag_ms"),
             takeDuration(arguments, "pin_lease_ms"),
             takeDuration(arguments, "max_pin_age_ms"),
-            takeBytes(
-                arguments,
-                "max_pinned_bytes",
-                Limits.MIN_PINNED_BYTES,
-                MAX_PINNED_BYTES,
-                "half of the free space"),
+            takePinnedBytes(arguments),
             takeDuration(arguments, "keep_deletes_ms"),
             floor.isPresent() ? floor.getAsLong() : null,
-            takeUnit(arguments),
-            takeBytes(
-                arguments,
-                "keep_changes_bytes",
-                Limits.MIN_KEPT_CHANGES_BYTES,
-                Limits.MAX_KEPT_CHANGES_BYTES,
-                "none"));
+            takeUnit(arguments));
     boolean isForced = arguments.takeFlag("force");
     arguments.refuseRest();
     if (change.equals(new ConfigChange.SetLimits(null, null, null, null, null))) {
       throw INVALID_REQUEST.because(
-          "body: needs max_lag_ms, pin_lease_ms, max_pin_age_ms, max_pinned_bytes, keep_deletes_ms, keep_changes_bytes, version_floor or version_unit");
+          "body: needs max_lag_ms, pin_lease_ms, max_pin_age_ms, max_pinned_bytes, keep_deletes_ms, version_floor or version_unit");
     }
     if (floor.isEmpty() || isForced) {
       submit(exchange, change);
@@ -144,12 +133,11 @@ final class ConfigChangeHandler {
     return millis.isPresent() ? Duration.ofMillis(millis.getAsLong()) : null;
   }
 
-  private static @Nullable Long takeBytes(
-      Arguments arguments, String name, long least, long most, String meaningOfZero) {
-    OptionalLong bytes = arguments.takeNumber(name, most);
-    if (bytes.orElse(0) > 0 && bytes.getAsLong() < least) {
+  private static @Nullable Long takePinnedBytes(Arguments arguments) {
+    OptionalLong bytes = arguments.takeNumber("max_pinned_bytes", MAX_PINNED_BYTES);
+    if (bytes.orElse(0) > 0 && bytes.getAsLong() < Limits.MIN_PINNED_BYTES) {
       throw INVALID_REQUEST.because(
-          "%s: must be at least %d MiB, or 0 for %s".formatted(name, least >> 20, meaningOfZero));
+          "max_pinned_bytes: must be at least 1 MiB, or 0 for half of the free space");
     }
     return bytes.isPresent() ? bytes.getAsLong() : null;
   }

@@ -19,8 +19,7 @@ final class ProxyGuard {
   private static final String VOUCHER = "Tessera-Proxy-Safe";
 
   /** The starts of the paths whose GET takes arguments. */
-  private static final List<String> READS =
-      List.of("/v1/search", "/v1/suggest", ListingIds.PATH, "/v1/config");
+  private static final List<String> READS = List.of("/v1/search", ListingIds.PATH, "/v1/config");
 
   private record Hazard(String word, Predicate<Exchange> isIn, Response refusal) {
     Hazard(String word, Predicate<Exchange> isIn, String advice) {

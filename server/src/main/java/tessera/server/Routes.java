@@ -70,9 +70,7 @@ final class Routes implements Application {
     add(SEARCH, "GET", "/v1/search", "search", queued(searches::search));
     add(SEARCH, "POST", "/v1/search", "search", queued(searches::search));
     add(SEARCH, "POST", "/v1/searches", "searches", queued(searches::searches));
-    add(SEARCH, "GET", "/v1/suggest", "suggest", queued(searches::suggest));
-    add(SEARCH, "POST", "/v1/suggest", "suggest", queued(searches::suggest));
-    for (String path : List.of("/v1/search", "/v1/searches", "/v1/suggest")) {
+    for (String path : List.of("/v1/search", "/v1/searches")) {
       add(PUBLIC, "OPTIONS", path, PREFLIGHT, exchange -> exchange.respond(MAY_SEND_A_KEY));
     }
     add(SEARCH, "POST", "/v1/gets", "gets", queued(searches::gets));

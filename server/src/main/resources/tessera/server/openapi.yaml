@@ -47,7 +47,6 @@ paths:
       summary: Search, with the members as parameters
       parameters:
         - {name: q, in: query, schema: {type: string}}
-        - {name: in, in: query, explode: false, schema: {type: array, items: {type: string}}}
         - {name: preset, in: query, schema: {type: string, enum: [shopper]}}
         - {name: prefix, in: query, schema: {type: boolean}}
         - {name: typos, in: query, schema: {type: boolean}}
@@ -118,49 +117,6 @@ paths:
                   snapshot: {$ref: "#/components/schemas/Seq"}
                   token: {$ref: "#/components/schemas/Token"}
                   results: {type: array, items: {$ref: "#/components/schemas/Result"}}
-        default: {$ref: "#/components/responses/Problem"}
-
-  /v1/suggest:
-    options:
-      operationId: preflightSuggest
-      tags: [reads]
-      summary: A browser's CORS preflight, which passes if some key has its origin
-      security: []
-      responses:
-        "200":
-          description: Empty.
-          content:
-            text/plain:
-              schema: {type: string}
-    post:
-      operationId: suggest
-      tags: [reads]
-      summary: Complete what a shopper has typed so far, from the listings that match it best
-      requestBody:
-        content:
-          application/json:
-            schema: {$ref: "#/components/schemas/SuggestRequest"}
-      responses:
-        "200": {$ref: "#/components/responses/Suggestions"}
-        default: {$ref: "#/components/responses/Problem"}
-    get:
-      operationId: simpleSuggest
-      tags: [reads]
-      summary: The same, with the members as parameters
-      parameters:
-        - {name: q, in: query, schema: {type: string}}
-        - {name: in, in: query, explode: false, schema: {type: array, items: {type: string}}}
-        - {name: typos, in: query, schema: {type: boolean}}
-        - {name: scope, in: query, description: As JSON., schema: {type: string}}
-        - {name: filter, in: query, description: As JSON., schema: {type: string}}
-        - {name: exclude, in: query, description: As JSON., schema: {type: string}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 20}}
-        - $ref: "#/components/parameters/token"
-        - $ref: "#/components/parameters/at"
-        - $ref: "#/components/parameters/fresh"
-        - $ref: "#/components/parameters/wait_ms"
-      responses:
-        "200": {$ref: "#/components/responses/Suggestions"}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/gets:
@@ -496,8 +452,6 @@ paths:
               properties:
                 fields: {$ref: "#/components/schemas/NewFields"}
                 analysis: {type: integer, minimum: 1, maximum: 4, description: The newest by default.}
-                index_by_field: {type: boolean}
-                index_phrases: {type: boolean}
                 rank: {type: string, description: "It cannot change, but a whole schema file may be sent."}
       responses:
         "200": {$ref: "#/components/responses/Reconfigured"}
@@ -799,18 +753,6 @@ components:
             additionalProperties: true
 
   responses:
-    Suggestions:
-      description: The completions, the commonest first.
-      content:
-        application/json:
-          schema:
-            type: object
-            required: [snapshot, token, suggestions]
-            properties:
-              snapshot: {$ref: "#/components/schemas/Seq"}
-              token: {$ref: "#/components/schemas/Token"}
-              corrected: {type: string, description: "`q` with its typos mended, if it had any."}
-              suggestions: {type: array, items: {type: string}}
     Found:
       description: The listing. An absent one gets 404, which names its snapshot too.
       content:
@@ -1027,7 +969,6 @@ components:
       description: What a search and an export have in common.
       properties:
         q: {type: string, description: Words that must each be in some searched field.}
-        in: {$ref: "#/components/schemas/SearchedFields"}
         prefix: {type: boolean, description: The last word may be the start of a word.}
         typos: {type: boolean, description: Words may be slightly misspelt.}
         match:
@@ -1056,25 +997,6 @@ components:
       allOf:
         - $ref: "#/components/schemas/Search"
         - $ref: "#/components/schemas/Terms"
-    SuggestRequest:
-      allOf:
-        - $ref: "#/components/schemas/Terms"
-        - type: object
-          properties:
-            q: {type: string, description: What has been typed so far.}
-            in: {$ref: "#/components/schemas/SearchedFields"}
-            typos: {type: boolean, description: "Default: true."}
-            scope: {$ref: "#/components/schemas/Conditions"}
-            filter: {$ref: "#/components/schemas/Conditions"}
-            exclude: {$ref: "#/components/schemas/Conditions"}
-            limit: {type: integer, minimum: 0, maximum: 20, description: "Default: 5."}
-    SearchedFields:
-      type: array
-      minItems: 1
-      items: {type: string}
-      description: >-
-        The fields in which `q` looks, with their stop words and stems. They must be just the headline
-        fields, unless the schema has `index_by_field`. Default: all that are searched.
     SearchesRequest:
       allOf:
         - $ref: "#/components/schemas/Terms"
@@ -1141,7 +1063,7 @@ components:
             scores: {type: boolean, description: "With `relevance`, give each hit's score and its parts."}
             pinned:
               $ref: "#/components/schemas/Ids"
-              description: Up to 100 listings that come first if they pass the filters, and any quotes and minus signs of `q`.
+              description: Up to 100 listings that come first if they pass the filters, whatever `q` is.
             highlight: {type: array, items: {type: string}, description: Searched fields in which to mark the words.}
             suggest: {type: integer, minimum: 0, maximum: 20, description: "Give `corrected`, and up to so many `suggestions`."}
             explain:
@@ -1304,11 +1226,6 @@ components:
             misfits:
               type: string
               description: Only the listings whose value for this added field does not fit its type, and so is not indexed.
-            since:
-              type: string
-              description: >-
-                The `token` of an earlier export. Only the listings that were changed or deleted after it come, in the order of their ids.
-                It needs the limit `keep_changes_bytes`, gets 410 unless all those changes are known, and cannot go with `q`, `versions`, `deleted` or `misfits`.
     Versions:
       type: object
       properties:
@@ -1336,10 +1253,6 @@ components:
           properties:
             listing: {$ref: "#/components/schemas/Listing"}
             versions: {$ref: "#/components/schemas/Versions"}
-        - type: object
-          required: [deleted]
-          properties:
-            deleted: {type: string, description: 'With `since`, the id of a changed listing that is absent, or does not pass the filters.'}
         - type: object
           required: [cursor]
           properties:
@@ -1403,7 +1316,6 @@ components:
         max_pin_age_ms: {type: integer, format: int64}
         max_pinned_bytes: {type: integer, format: int64, description: 0 is half of the space that live data and the headroom leave free.}
         keep_deletes_ms: {type: integer, format: int64, description: 'How far the version floor stays behind the clock, if `version_unit` is not `none`.'}
-        keep_changes_bytes: {type: integer, format: int64, description: 'How much each partition keeps of the ids of changed listings, from 1 MiB to 16 GiB. A new cluster has 0, and keeps none.'}
         version_floor:
           type: integer
           format: int64
@@ -1427,8 +1339,6 @@ components:
         fields: {type: object, additionalProperties: {$ref: "#/components/schemas/Field"}}
         rank: {type: string}
         analysis: {type: integer, description: "The version of the rules for text. An answer leaves it out if it is 1, though in a file that means the newest."}
-        index_by_field: {type: boolean, description: "Each searched field has lists of its own, so `in` may name any."}
-        index_phrases: {type: boolean, description: "Neighbouring words have lists, so a phrase seldom reads stored text."}
     Config:
       type: object
       required: [snapshot, token, limits, schema, schema_since, adding]

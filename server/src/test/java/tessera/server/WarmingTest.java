@@ -79,19 +79,6 @@ class WarmingTest extends ServerFixture {
   }
 
   @Test
-  void aFollowerRehearsesWhileItsCatalogueIsStillBeingLoaded() throws IOException {
-    stock(LARGE - 1, 0);
-    server.warm(new Warmup.Limits(LARGE, Duration.ofSeconds(1)));
-    await("a first look", () -> looks.get() > 0);
-    await(
-        "a rehearsal, though every look finds it larger",
-        () -> {
-          stock(2 * LARGE + 10 * Math.min(looks.get(), LARGE), 0);
-          return searches.get() > 0;
-        });
-  }
-
-  @Test
   void aPrimaryWhoseCatalogueGrowsLargeDoesNotRehearse() throws Exception {
     service.role = Role.PRIMARY;
     stock(LARGE - 1, 0);

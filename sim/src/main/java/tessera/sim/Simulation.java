@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tessera.sim.chaos.ChangesSimulation;
 import tessera.sim.chaos.ClusterSimulation;
 import tessera.sim.chaos.PartitionedSimulation;
 import tessera.sim.store.StoreSimulation;
@@ -15,7 +14,6 @@ import tessera.sim.world.World;
 public enum Simulation {
   CLUSTER,
   PARTITIONS,
-  CHANGES,
   STORE;
 
   /** How one seed went. Equal seeds give equal fingerprints. */
@@ -46,7 +44,6 @@ public enum Simulation {
     return switch (this) {
       case CLUSTER -> ClusterSimulation.REQUIRED_COVERAGE;
       case PARTITIONS -> PartitionedSimulation.REQUIRED_COVERAGE;
-      case CHANGES -> ChangesSimulation.REQUIRED_COVERAGE;
       case STORE -> StoreSimulation.REQUIRED_COVERAGE;
     };
   }
@@ -55,7 +52,6 @@ public enum Simulation {
     switch (this) {
       case CLUSTER -> ClusterSimulation.run(world);
       case PARTITIONS -> PartitionedSimulation.run(world);
-      case CHANGES -> ChangesSimulation.run(world);
       case STORE -> new StoreSimulation(world).run();
     }
   }

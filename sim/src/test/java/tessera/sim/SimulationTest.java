@@ -14,7 +14,7 @@ class SimulationTest {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   @ParameterizedTest
-  @CsvSource({"CLUSTER, 300", "PARTITIONS, 110", "CHANGES, 20", "STORE, 100"})
+  @CsvSource({"CLUSTER, 300", "PARTITIONS, 110", "STORE, 100"})
   void everySeedPasses(Simulation simulation, int seedsPerCore) {
     int count = Math.max(Campaign.MIN_SEEDS_FOR_COVERAGE, seedsPerCore * CORES);
     Campaign campaign = Campaign.run(simulation, 0, count, Campaign.usualThreads(), _ -> {});
@@ -31,14 +31,7 @@ class SimulationTest {
 
   /** Identity hashes and the order of {@code Set.of} differ from one JVM to the next. */
   @ParameterizedTest
-  @CsvSource({
-    "CLUSTER, 1",
-    "CLUSTER, 2",
-    "PARTITIONS, 1",
-    "PARTITIONS, 2",
-    "CHANGES, 1",
-    "STORE, 1"
-  })
+  @CsvSource({"CLUSTER, 1", "CLUSTER, 2", "PARTITIONS, 1", "PARTITIONS, 2", "STORE, 1"})
   void anotherJvmPrintsTheSameTrace(Simulation simulation, long seed) throws Exception {
     List<String> trace = new ArrayList<>();
     long fingerprint = simulation.run(seed, trace::add).fingerprint();

@@ -1,15 +1,23 @@
 package tessera.store;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.index.io.CorruptDataException;
+import tessera.index.segment.SegmentCache;
 import tessera.store.blob.BlobStore;
 import tessera.store.blob.DeltaCache;
+import tessera.store.checkpoint.Backup;
+import tessera.store.checkpoint.Image;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
 import tessera.store.config.Tuning;
@@ -17,28 +25,47 @@ import tessera.store.context.StoreContext;
 import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop;
+import tessera.store.file.DataDirectory;
+import tessera.store.file.FileLease;
+import tessera.store.file.Jobs;
+import tessera.store.file.UnknownFormatException;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.identity.IdentityFile;
 import tessera.store.log.Edit;
+import tessera.store.log.Log;
 import tessera.store.log.LogRecord;
+import tessera.store.log.LogRecovery;
 import tessera.store.log.RecordReader;
 import tessera.store.log.SeqJump;
+import tessera.store.log.ValidLogEnd;
+import tessera.store.maintenance.Maintenance;
 import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Manifest;
+import tessera.store.manifest.ManifestLog;
 import tessera.store.manifest.Prepared;
 import tessera.store.part.Blob;
 import tessera.store.part.Blobs;
+import tessera.store.part.Part;
 import tessera.store.part.PartId;
+import tessera.store.part.StoredPart;
 import tessera.store.read.SnapshotRegistry;
+import tessera.store.read.SnapshotState;
 import tessera.store.read.Snapshots;
 import tessera.store.read.StorageReport;
+import tessera.store.recovery.DamagedStore;
+import tessera.store.recovery.Repartition;
+import tessera.store.recovery.StoreRecovery;
+import tessera.store.repair.Repairer;
 import tessera.store.round.Attempt;
 import tessera.store.round.Builders;
 import tessera.store.round.Round;
+import tessera.store.space.DiskCapacity;
+import tessera.store.space.DiskSpace;
 import tessera.store.write.EpochWriter;
+import tessera.store.write.LogWriter;
 import tessera.store.write.PartitionWriter;
 import tessera.store.write.ReclaimPolicy;
 import tessera.store.write.StoreWriter;
@@ -51,14 +78,28 @@ import tessera.store.write.StoreWriter;
  * other I/O failure ends the process.
  */
 public final class Store implements AutoCloseable {
-  private final CurrentLog current;
+  private static final Logger LOG = LoggerFactory.getLogger(Store.class);
+  private static final Duration HUNG = Duration.ofSeconds(5);
+
   private final StoreContext context;
   private final IdentityFile identity;
   private final BlobStore blobs;
   private final SnapshotRegistry kept;
-  private final Recoverer recovery;
-  private final Images images;
-  private final DiskHealth disk;
+  private final StoreRecovery recovery;
+  private final Repairer repairs;
+  private volatile Maintenance maintenance;
+
+  /**
+   * What the disk holds, while damage keeps it from being recovered. The store then seems empty.
+   */
+  private @Nullable DamagedStore damagedStore;
+
+  /** The log that the store can go back to, and the epoch that was promised when it was left. */
+  private record Fallback(ValidLogEnd end, Epoch since) {}
+
+  private @Nullable Fallback fallback;
+  private ValidLogEnd validEnd = new ValidLogEnd(LogId.START, LogId.START);
+  private @Nullable LogWriter writer;
   private long merges;
 
   private Store(
@@ -67,19 +108,38 @@ public final class Store implements AutoCloseable {
       RandomGenerator random,
       Tuning tuning,
       Consumer<CorruptDataException> onDamage) {
-    current = new CurrentLog(disk, loop, tuning, onDamage);
-    context = current.context;
-    identity = current.identity;
-    blobs = current.blobs;
-    kept = current.kept;
-    recovery = new Recoverer(current, disk, random);
-    images = new Images(current);
-    this.disk = new DiskHealth(context, identity);
+    Jobs jobs = new Jobs(loop);
+    identity = new IdentityFile(disk);
+    context =
+        new StoreContext(
+            jobs,
+            new DataDirectory(disk, jobs),
+            new DiskSpace(disk, tuning.logFileBytes()),
+            tuning,
+            damage -> report(damage, onDamage));
+    kept =
+        new SnapshotRegistry(
+            identity::clusterId,
+            identity::groupId,
+            loop::nanos,
+            tuning.snapshotHeapBytes(),
+            new SegmentCache(context.directory().memoryBudget()::newSharedArena));
+    blobs = new BlobStore(context, () -> manifestLog().committed().parts(), kept::newestIndex);
+    recovery = new StoreRecovery(context, identity, blobs, kept, random);
+    recovery.switchToFallback();
+    if (identity.diskId() == 0) {
+      LogRecovery.findDiskId(context)
+          .ifPresentOrElse(identity::adoptOrphan, recovery::switchToEmpty);
+    }
+    repairs =
+        new Repairer(
+            context, disk, blobs, () -> damagedStore != null ? damagedStore : maintenance());
+    maintenance = recover();
   }
 
   /**
    * Recovers what the disk holds, and applies the records that it knows to be committed. If damage
-   * prevents that, the store {@linkplain Recoverer#isDamaged is damaged}.
+   * prevents that, the store {@linkplain #isDamaged is damaged}.
    *
    * @param onDamage told when a checksum fails in the background, or in a call on the loop
    */
@@ -90,8 +150,33 @@ public final class Store implements AutoCloseable {
       Tuning tuning,
       Consumer<CorruptDataException> onDamage) {
     Store store = new Store(disk, loop, random, tuning, onDamage);
-    store.recovery.startUnlessDamaged();
+    store.startUnlessDamaged();
     return store;
+  }
+
+  /**
+   * Whether recovery waits for {@link #repairs}. Until then the store seems empty, though it keeps
+   * its disk id and its files, and nothing may be appended or installed.
+   */
+  public boolean isDamaged() {
+    return damagedStore != null;
+  }
+
+  /** Whether it {@linkplain #isDamaged is damaged}, and its log ends before any write. */
+  public boolean isDamagedBeforeAnyWrite() {
+    return damagedStore != null && damagedStore.holdsNoWrite(repairs.wanted());
+  }
+
+  /**
+   * Recovers a damaged store again, once nothing is wanted for its repair. It may find more damage.
+   */
+  public void reopen() {
+    maintenance = recover();
+    startUnlessDamaged();
+  }
+
+  public Repairer repairs() {
+    return repairs;
   }
 
   /** The cluster that this disk belongs to, or 0 before {@link #join}. */
@@ -116,7 +201,7 @@ public final class Store implements AutoCloseable {
 
   /** Durably passes the disk, with its log, to a new cluster, and promises that one's epoch. */
   public void moveTo(long clusterId, Epoch epoch) {
-    current.requireNoWriter();
+    requireNoWriter();
     identity.noteAncestor(unloggedAncestor().orElse(clusterId()));
     identity.moveTo(clusterId, epoch);
   }
@@ -125,12 +210,12 @@ public final class Store implements AutoCloseable {
   public Optional<Long> unloggedAncestor() {
     return Optional.of(identity.ancestorId())
         .filter(id -> id != 0 && id != clusterId())
-        .filter(id -> !current.manifestLog().committed().history().ancestorIds().contains(id));
+        .filter(id -> !manifestLog().committed().history().ancestorIds().contains(id));
   }
 
   /** A random id that lasts until the store knowingly loses records. */
   public long diskId() {
-    return current.diskId();
+    return identity.diskId() + identity.logMarker().losses();
   }
 
   /** The newest epoch that was promised. */
@@ -145,39 +230,39 @@ public final class Store implements AutoCloseable {
 
   /** The last record. The store holds every file that its records need. */
   public LogId last() {
-    return current.log().last();
+    return log().last();
   }
 
   /** The log is synced up to here. */
   public LogPosition durable() {
-    return current.log().durable();
+    return log().durable();
   }
 
   /** The last record that was applied and is readable. */
   public LogId committed() {
-    return current.committed();
+    return manifestLog().committed().id();
   }
 
   /**
    * The last round that is committed here: as decided, or in a partition as published. Any thread.
    */
   public long committedRound() {
-    return current.manifestLog().committed().round();
+    return manifestLog().committed().round();
   }
 
   /** In a partition: the attempt at the next round whose {@code PREPARE} is committed, if any. */
   public Optional<Attempt> preparedAttempt() {
-    return Optional.ofNullable(current.manifestLog().committed().prepared()).map(Prepared::attempt);
+    return Optional.ofNullable(manifestLog().committed().prepared()).map(Prepared::attempt);
   }
 
   /** In the primary's group: the committed rounds that some partition may lack, up to the last. */
   public List<Round> untrimmedRounds() {
-    return current.manifestLog().committed().log().untrimmed();
+    return manifestLog().committed().log().untrimmed();
   }
 
   /** Every record after this one can be read, with the files that it needs. */
   public LogPosition retainedAfter() {
-    return current.log().retainedAfter();
+    return log().retainedAfter();
   }
 
   /** Whether this log has or had that very record, and so all that came before it. */
@@ -188,19 +273,19 @@ public final class Store implements AutoCloseable {
 
   /** The epoch of any record up to the last, retained or not. */
   public Epoch epochAt(LogPosition position) {
-    return current.manifestLog().epochAt(position);
+    return manifestLog().epochAt(position);
   }
 
   /**
    * A record after {@link #retainedAfter}. Throws {@link CorruptDataException} if it is damaged.
    */
   public LogRecord read(LogPosition position) {
-    return reportingDamage(() -> current.log().read(position));
+    return reportingDamage(() -> log().read(position));
   }
 
   /** The same record in pieces. Damage is for the caller to report. */
   public RecordReader reader(LogPosition position) {
-    return current.log().reader(position);
+    return log().reader(position);
   }
 
   /**
@@ -208,9 +293,9 @@ public final class Store implements AutoCloseable {
    * deletes and merges. Its primary may have logged it before any node knew of the quota.
    */
   public void requireRoomUnderQuota(LogRecord record) {
-    if (disk.isUnderQuota()
+    if (isUnderQuota()
         && (record.edit() instanceof Edit.Commit || record.edit() instanceof Edit.Prepare)
-        && !current.manifestLog().fits(record.edit())) {
+        && !manifestLog().fits(record.edit())) {
       context.space().refused();
       throw new DiskFullException("the log");
     }
@@ -221,9 +306,16 @@ public final class Store implements AutoCloseable {
    * held.
    */
   public void append(LogRecord record) {
-    current.requireNoWriter();
-    recovery.beforeAppending(record);
-    current.manifestLog().append(record);
+    requireNoWriter();
+    if (fallback != null
+        && !fallback.since().isAfter(record.id().epoch())
+        && !(record.edit() instanceof Edit.Lead
+            || record.edit() instanceof Edit.Configure
+            || record.edit() instanceof Edit.Ancestors)) {
+      // It is past the opening of its epoch, and may be acknowledged.
+      dropFallback();
+    }
+    manifestLog().append(record);
   }
 
   /**
@@ -240,18 +332,18 @@ public final class Store implements AutoCloseable {
 
   /** Durably drops the records after this position, none of which may be committed. */
   public void truncateAfter(LogPosition position) {
-    current.requireNoWriter();
-    current.manifestLog().truncateAfter(position);
+    requireNoWriter();
+    manifestLog().truncateAfter(position);
   }
 
   /** Syncs, off the loop, at least all that is appended now. Calls that overlap share a sync. */
   public void sync(Runnable done) {
-    current.log().sync(done);
+    log().sync(done);
   }
 
   /** Syncs the log before it returns. */
   public void syncNow() {
-    current.log().syncNow();
+    log().syncNow();
   }
 
   /** Applies and publishes the records up to here, unless it has. Never fails for lack of room. */
@@ -259,16 +351,16 @@ public final class Store implements AutoCloseable {
     if (!position.isAfter(committed().position())) {
       return;
     }
-    long mergesBefore = current.manifestLog().merges();
+    long mergesBefore = manifestLog().merges();
     try {
-      current.manifestLog().commit(position);
+      manifestLog().commit(position);
     } catch (CorruptDataException damage) {
       context.onDamage().accept(damage);
     }
-    merges += current.manifestLog().merges() - mergesBefore;
-    current.maintenance().onCommit();
-    if (current.writer != null && current.writer.isOpen()) {
-      current.writer.onCommit();
+    merges += manifestLog().merges() - mergesBefore;
+    maintenance.onCommit();
+    if (writer != null && writer.isOpen()) {
+      writer.onCommit();
     }
   }
 
@@ -278,7 +370,7 @@ public final class Store implements AutoCloseable {
    */
   public void publishEarly() {
     try {
-      current.manifestLog().publishEarly(kept::publishEarly);
+      manifestLog().publishEarly(kept::publishEarly);
     } catch (CorruptDataException damage) {
       context.onDamage().accept(damage);
     }
@@ -291,7 +383,7 @@ public final class Store implements AutoCloseable {
 
   /** The committed configuration, once there is one. */
   public Optional<Config> config() {
-    return Optional.of(current.manifestLog().committed())
+    return Optional.of(manifestLog().committed())
         .filter(Manifest::isReadable)
         .map(Manifest::config);
   }
@@ -303,7 +395,7 @@ public final class Store implements AutoCloseable {
         return Optional.of(group.clone());
       }
     }
-    return current.manifestLog().committed().group().map(edit -> edit.group().clone());
+    return manifestLog().committed().group().map(edit -> edit.group().clone());
   }
 
   /**
@@ -325,25 +417,19 @@ public final class Store implements AutoCloseable {
    */
   public StoreWriter lead(
       Config initial, List<Long> ancestors, boolean forced, Builders builders, Runnable onAppend) {
-    current.requireNoWriter();
+    requireNoWriter();
     SeqJump ifForced = groupId().isPartitioned() ? SeqJump.BY_ROUND : SeqJump.BY_EPOCH;
     SeqJump jump = forced ? ifForced : SeqJump.NONE;
     LogTail tail =
         reportingDamage(
             () ->
                 LogTail.open(
-                    context,
-                    current.manifestLog(),
-                    promised(),
-                    initial,
-                    ancestors,
-                    jump,
-                    onAppend));
-    current.writer =
+                    context, manifestLog(), promised(), initial, ancestors, jump, onAppend));
+    writer =
         groupId().ordersWrites()
             ? new EpochWriter(context, tail, kept, blobs, clusterId(), builders)
             : new PartitionWriter(context, tail, kept, blobs, groupId());
-    return current.writer;
+    return writer;
   }
 
   /**
@@ -353,12 +439,11 @@ public final class Store implements AutoCloseable {
    * @param parent the cluster that the log is from. Without it the new one has no ancestors.
    */
   public void openRestored(Config config, OptionalLong parent) {
-    current.requireNoWriter();
+    requireNoWriter();
     parent.ifPresent(identity::noteAncestor);
     List<Long> ancestors = parent.stream().boxed().toList();
     LogTail tail =
-        LogTail.open(
-            context, current.manifestLog(), promised(), config, ancestors, SeqJump.NONE, () -> {});
+        LogTail.open(context, manifestLog(), promised(), config, ancestors, SeqJump.NONE, () -> {});
     if (parent.isEmpty()) {
       tail.append(new Edit.Ancestors(List.of()), List.of());
     }
@@ -369,27 +454,15 @@ public final class Store implements AutoCloseable {
     tail.close();
   }
 
-  public Recoverer recovery() {
-    return recovery;
-  }
-
-  public Images images() {
-    return images;
-  }
-
-  public DiskHealth disk() {
-    return disk;
-  }
-
   public Snapshots snapshots() {
     return kept;
   }
 
   /** On a replica: gives up the snapshots that are past the limits on age and bytes. */
   public void enforcePinLimits() {
-    if (current.manifestLog().committed().isReadable()) {
+    if (manifestLog().committed().isReadable()) {
       ReclaimPolicy.enforce(
-          kept, current.manifestLog().committed(), context.space(), context.jobs().nanos());
+          kept, manifestLog().committed(), context.space().freeBytes(), context.jobs().nanos());
     }
   }
 
@@ -406,18 +479,255 @@ public final class Store implements AutoCloseable {
     blobs.dropSparesOtherThan(wanted);
   }
 
+  /**
+   * The blobs of the newest state that have a file of their own: worth copying before taking an
+   * image.
+   */
+  public List<Blob> largeBlobs() {
+    return manifestLog().committed().parts().stream()
+        .map(StoredPart::part)
+        .filter(part -> !part.inline())
+        .map(Part::blob)
+        .toList();
+  }
+
+  /**
+   * Makes an image of the newest committed state, off the loop. Its blobs stay until it is
+   * reclaimed.
+   */
+  public void image(Consumer<Optional<Image>> done) {
+    maintenance.image(manifestLog().committed(), /* isForPeer= */ true, done);
+  }
+
+  /** As {@link #image}, but its blobs stay until the backup is released. */
+  public void backUp(Consumer<Optional<Backup>> done) {
+    backUp(manifestLog().committed(), done);
+  }
+
+  /** The same, of the state after a round. There is none unless a kept snapshot has it. */
+  public void backUpRound(long round, Consumer<Optional<Backup>> done) {
+    kept.states().stream()
+        .map(SnapshotState::manifest)
+        .filter(state -> state.round() == round)
+        .reduce((_, later) -> later)
+        .ifPresentOrElse(
+            state -> backUp(state, done),
+            () -> context.jobs().later(() -> done.accept(Optional.empty())));
+  }
+
+  private void backUp(Manifest manifest, Consumer<Optional<Backup>> done) {
+    FileLease meanwhile = new FileLease(manifest.files());
+    maintenance.image(
+        manifest,
+        /* isForPeer= */ false,
+        made -> {
+          done.accept(
+              made.filter(image -> blobs.holds(image.checkpoint()))
+                  .map(image -> new Backup(blobs, clusterId(), manifest, image)));
+          meanwhile.release();
+        });
+  }
+
+  /**
+   * Durably replaces log and state with an image, whose blobs must all be held and which is after
+   * {@link #committed}. Revokes older snapshots and renews the disk id.
+   */
+  public void install(Image image) {
+    requireNoWriter();
+    if (!image.at().position().isAfter(committed().position())) {
+      throw new IllegalArgumentException("image " + image.at() + " is not after " + committed());
+    }
+    recovery.switchTo(image);
+    maintenance.stop();
+    maintenance = recovery.recoverOrStartEmpty(context.onDamage());
+    if (!committed().equals(image.at())) {
+      blobs.survey();
+    }
+    maintenance.start(this::leads);
+  }
+
+  /** Durably gives a new store its group's share of a backup, whose files are in its directory. */
+  public void install(Repartition share) {
+    requireNoWriter();
+    recovery.switchTo(share);
+    maintenance.stop();
+    maintenance = recovery.recover();
+    maintenance.start(this::leads);
+  }
+
+  /**
+   * Gives up the log and every snapshot, after damage, and renews the disk id. Keeps the cluster
+   * id, the promise, and as blobs the files that prove to be sound. No writer may be open.
+   */
+  public void reset() {
+    requireNoWriter();
+    recovery.switchToEmpty();
+    maintenance.stop();
+    damagedStore = null;
+    repairs.forget();
+    maintenance = recovery.recover();
+    blobs.survey();
+    maintenance.start(this::leads);
+  }
+
+  /** How far the log is sound, even while the store is damaged. With a fallback, that log. */
+  public ValidLogEnd validEnd() {
+    if (fallback != null) {
+      return fallback.end();
+    }
+    if (damagedStore != null) {
+      return damagedStore.validEnd();
+    }
+    if (!validEnd.last().equals(last())) {
+      try {
+        validEnd = ValidLogEnd.of(last(), committed().position(), log()::read);
+      } catch (CorruptDataException damaged) {
+        return new ValidLogEnd(last(), last());
+      }
+    }
+    return validEnd;
+  }
+
+  /**
+   * Keeps the present log and its files through any {@link #reset} or {@link #install}, unless one
+   * is kept already. The store goes back to it at {@link #fallBack}, or when it is next opened. It
+   * is dropped on request, or when a record is appended that follows the promised epoch's opening.
+   */
+  public void keepFallback() {
+    if (fallback == null) {
+      identity.keepFallback();
+      context.directory().spareAll();
+      fallback = new Fallback(validEnd(), promised());
+    }
+  }
+
+  public boolean hasFallback() {
+    return fallback != null;
+  }
+
+  /** Durably gives up the fallback, and frees its room. */
+  public void dropFallback() {
+    identity.dropFallback();
+    context.directory().spareNone();
+    fallback = null;
+  }
+
+  /** Goes back to the fallback and its disk id, as a restart would. It may then be damaged. */
+  public void fallBack() {
+    requireNoWriter();
+    maintenance.stop();
+    repairs.forget();
+    recovery.switchToFallback();
+    context.directory().spareNone();
+    fallback = null;
+    reopen();
+  }
+
+  /**
+   * Goes on without those of the named pieces that are damaged, as a new history of the promised
+   * epoch, with a new disk id, and {@linkplain #keepFallback keeps a fallback}. If it meets other
+   * damage it gives up nothing, and is damaged.
+   *
+   * @return whether it did
+   */
+  public boolean salvage(Set<String> mayGiveUp) {
+    requireNoWriter();
+    boolean isFirst = fallback == null;
+    keepFallback();
+    boolean switched = switchToSalvage(mayGiveUp);
+    if (isFirst && !switched) {
+      dropFallback();
+    }
+    return switched;
+  }
+
+  private boolean switchToSalvage(Set<String> mayGiveUp) {
+    boolean givesUpAll =
+        repairs.wanted().contains(Repairer.CHECKPOINT)
+            && mayGiveUp.contains(Repairer.CHECKPOINT.name());
+    maintenance.stop();
+    repairs.forget();
+    boolean switched = false;
+    try {
+      if (givesUpAll) {
+        recovery.switchToEmpty();
+      } else {
+        recovery.switchToSalvage(mayGiveUp, promised());
+      }
+      switched = true;
+    } catch (CorruptDataException damage) {
+      damagedStore = recovery.damagedStore();
+      if (damage.source().equals(LogRecovery.HOLE)) {
+        repairs.lackOwnFile(damage);
+      }
+      if (!repairs.wanted().isEmpty() || repairs.examineNow(damage)) {
+        maintenance = recovery.placeholder();
+        return false;
+      }
+      LOG.error("Cannot go on without {}: {}", mayGiveUp, damage.getMessage());
+    } catch (DiskFullException full) {
+      LOG.error("No room to go on without {}", mayGiveUp);
+    }
+    reopen();
+    return switched;
+  }
+
   /** Whether files that were found on the disk are still being checked, and so are not held yet. */
   public boolean isSurveying() {
     return blobs.isSurveying();
   }
 
+  /** Whether a sync has been under way for this long. */
+  public boolean isSyncingFor(Duration time) {
+    return context.jobs().syncingFor().filter(taken -> taken.compareTo(time) >= 0).isPresent();
+  }
+
+  public boolean isDiskHung() {
+    return isSyncingFor(HUNG);
+  }
+
+  /** Starts a sync unless one is under way, so that a disk which hangs is seen to. */
+  public void probeDisk() {
+    if (context.jobs().syncingFor().isEmpty()) {
+      context
+          .jobs()
+          .run(
+              Loop.Lane.SYNC,
+              List.of(),
+              Executors.callable(identity::touch),
+              _ -> {},
+              context::absorb);
+    }
+  }
+
+  /** Whether a primary on this disk would refuse all writes but deletes. */
+  public boolean isShortOfDisk() {
+    return context.space().isShort();
+  }
+
+  /**
+   * Whether it does so as the primary, for its own disk or for what it takes its standbys' to be.
+   */
+  public boolean takesOnlyDeletes() {
+    return context.space().takesOnlyDeletes();
+  }
+
+  /** Whether a write has met a quota, so that the ballast is lent to deletes and merges. */
+  public boolean isUnderQuota() {
+    return context.space().hasQuota();
+  }
+
+  public DiskCapacity capacity() {
+    return context.space().capacity();
+  }
+
   /** Whether the segments that it last recovered are still being loaded. Any thread. */
   public boolean isLoading() {
-    return current.maintenance().isLoading();
+    return maintenance.isLoading();
   }
 
   public StoreStats stats() {
-    Manifest newest = current.manifestLog().committed();
+    Manifest newest = manifestLog().committed();
     return new StoreStats(
         newest.seq(),
         kept.oldest().orElse(newest).seq(),
@@ -425,22 +735,22 @@ public final class Store implements AutoCloseable {
         newest.segments().size(),
         merges,
         context.directory().usedBytes() + context.space().ballastBytes() + identity.sizeBytes(),
-        current.maintenance().pinnedBytes(),
+        maintenance.pinnedBytes(),
         context.space().freeBytes(),
-        disk.isShort(),
+        isShortOfDisk(),
         newest.versionBytes(),
         newest.isReadable() ? newest.config().limits().floor().value() : 0,
-        current.writer == null ? 0 : current.writer.mergeDebt());
+        writer == null ? 0 : writer.mergeDebt());
   }
 
   public StorageReport storage() {
-    Set<PartId> merging = current.writer == null ? Set.of() : current.writer.merging();
+    Set<PartId> merging = writer == null ? Set.of() : writer.merging();
     return new StorageReport(
-        current.manifestLog().committed().segments().stream()
+        manifestLog().committed().segments().stream()
             .map(segment -> StorageReport.Segment.of(segment, merging.contains(segment.id())))
             .toList(),
         kept.pins(),
-        context.directory().memoryUse(current.manifestLog().committed().files()));
+        context.directory().memoryUse(manifestLog().committed().files()));
   }
 
   /** Releases files and memory without writing anything, as the end of the process would. */
@@ -449,11 +759,65 @@ public final class Store implements AutoCloseable {
     if (context.jobs().isStopped()) {
       return;
     }
-    current.maintenance().stop();
+    maintenance.stop();
     kept.revokeAll();
     context.jobs().stop(context.directory()::close);
     context.space().close();
     identity.close();
+  }
+
+  private Maintenance recover() {
+    damagedStore = null;
+    try {
+      return recovery.recover();
+    } catch (CorruptDataException damage) {
+      damagedStore = recovery.damagedStore();
+      if (repairs.examineNow(damage)) {
+        LOG.error("Recovery waits for a repair: {}", damage.getMessage());
+        return recovery.placeholder();
+      }
+      if (PartId.parse(damage.source()).isPresent()) {
+        throw new UnknownFormatException(
+            damage.source() + " is sound, but of a format that this release does not read");
+      }
+      LOG.error("This log cannot be recovered: {}", damage.getMessage());
+      repairs.lackOwnFile(damage);
+      if (repairs.wanted().contains(Repairer.CHECKPOINT)) {
+        damagedStore = damagedStore.withoutLog();
+      }
+      return recovery.placeholder();
+    }
+  }
+
+  private void startUnlessDamaged() {
+    if (damagedStore == null) {
+      blobs.survey();
+      maintenance.start(this::leads);
+    } else {
+      context.space().refresh(/* mayGrow= */ false);
+    }
+  }
+
+  private Maintenance maintenance() {
+    return maintenance;
+  }
+
+  private ManifestLog manifestLog() {
+    return maintenance.manifestLog();
+  }
+
+  private Log log() {
+    return manifestLog().log();
+  }
+
+  private boolean leads() {
+    return writer != null && writer.isOpen();
+  }
+
+  private void requireNoWriter() {
+    if (leads()) {
+      throw new IllegalStateException("a writer is open");
+    }
   }
 
   private <T> T reportingDamage(Supplier<T> action) {
@@ -463,5 +827,18 @@ public final class Store implements AutoCloseable {
       context.onDamage().accept(damage);
       throw damage;
     }
+  }
+
+  /** Damage to data that has since been given up is no longer news. */
+  private void report(CorruptDataException damage, Consumer<CorruptDataException> onDamage) {
+    long damagedDisk = diskId();
+    context
+        .jobs()
+        .later(
+            () -> {
+              if (diskId() == damagedDisk) {
+                onDamage.accept(damage);
+              }
+            });
   }
 }

@@ -65,7 +65,7 @@ class DeadFilesTest {
       rig.lead();
       for (int stock = 0; stock < 10; stock++) {
         rig.save(puts(0, 10, stock));
-        rig.store.images().backUp(made -> made.orElseThrow().release());
+        rig.store.backUp(made -> made.orElseThrow().release());
         rig.loop.settle();
       }
       rig.loop.pass(Duration.ofSeconds(2));

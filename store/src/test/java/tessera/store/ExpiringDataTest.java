@@ -13,7 +13,7 @@ import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,13 +30,18 @@ class ExpiringDataTest {
   private static final String PUT = "{'put':{'id':'k%d','stock':1},'version':%d}\n";
 
   private final Random random = new Random(1);
-  @AutoClose private Rig rig;
+  private Rig rig;
 
   @BeforeEach
   void lead(@TempDir Path directory) {
     rig = new Rig(directory.resolve("primary")).lead();
     rig.quota.leaveFree(DISK_BYTES);
     rig.rest();
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
   }
 
   @ParameterizedTest

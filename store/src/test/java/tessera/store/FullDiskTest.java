@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,13 +29,19 @@ import tessera.store.log.LogRecord;
 import tessera.store.write.WriteOutcome;
 
 class FullDiskTest {
-  @AutoClose private Rig primary;
-  @AutoClose private Rig replica;
+  private Rig primary;
+  private Rig replica;
 
   @BeforeEach
   void open(@TempDir Path directory) {
     primary = new Rig(directory.resolve("primary")).lead();
     replica = new Rig(directory.resolve("replica"));
+  }
+
+  @AfterEach
+  void close() {
+    primary.close();
+    replica.close();
   }
 
   @Test

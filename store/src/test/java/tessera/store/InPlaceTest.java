@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,11 +27,16 @@ import tessera.store.write.WriteOutcome;
 
 /** Changes that are made without indexing the listing again. */
 class InPlaceTest {
-  @AutoClose private Rig rig;
+  private Rig rig;
 
   @BeforeEach
   void lead(@TempDir Path directory) {
     rig = new Rig(directory).lead();
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
   }
 
   @Test

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,13 +27,18 @@ import tessera.store.read.Snapshot;
 class KeptHeapTest {
   private static final long LIMIT_BYTES = 8 << 20;
 
-  @AutoClose private Rig rig;
+  private Rig rig;
 
   @BeforeEach
   void open(@TempDir Path directory) {
     rig = new Rig(directory.resolve("node"));
     rig.tuning = Tuning.DEFAULT.withSnapshotHeapBytes(LIMIT_BYTES);
     rig.restart();
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
   }
 
   @ParameterizedTest
@@ -78,10 +83,10 @@ class KeptHeapTest {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     Blob retired = new Blob("segment-1-999999", 1000, 1);
     List<Optional<byte[]>> answers = new ArrayList<>();
-    rig.store.recovery().repairs().read(retired, 0, 1000, answers::add);
+    rig.store.repairs().read(retired, 0, 1000, answers::add);
 
     long beforeBytes = threads.getCurrentThreadAllocatedBytes();
-    rig.store.recovery().repairs().read(retired, 0, 1000, answers::add);
+    rig.store.repairs().read(retired, 0, 1000, answers::add);
     assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(32 << 10);
     rig.loop.settle();
     assertThat(answers).containsExactly(Optional.empty(), Optional.empty());

@@ -15,7 +15,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,14 +35,20 @@ class LateChangesTest {
   private static final long RECORD_BYTES = Rig.SMALL.lateChangesBytes();
 
   private final Map<String, Long> stock = new TreeMap<>();
-  @AutoClose private Rig primary;
-  @AutoClose private Rig replica;
+  private Rig primary;
+  private Rig replica;
   private int revision = 1;
 
   @BeforeEach
   void open(@TempDir Path home) {
     primary = new Rig(home.resolve("primary"));
     replica = new Rig(home.resolve("replica"));
+  }
+
+  @AfterEach
+  void close() {
+    primary.close();
+    replica.close();
   }
 
   @ParameterizedTest

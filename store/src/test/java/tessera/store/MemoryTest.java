@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -52,7 +52,7 @@ class MemoryTest {
           "{\"q\":\"%s\",\"prefix\":true,\"typos\":true,\"facets\":[\"brand\"]}");
 
   @TempDir Path path;
-  @AutoClose private Rig rig;
+  private Rig rig;
   private MemoryUse ample;
 
   @BeforeEach
@@ -65,6 +65,11 @@ class MemoryTest {
     ample = use();
     assertThat(view().segments()).hasSize(1);
     assertThat(largest().paging().mayBeOnDisk()).isTrue();
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
   }
 
   @Test

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,11 +36,16 @@ class OddDataTest {
   private static final String LONG_TAG = "<" + "a".repeat(16_383) + "😀 Red kettle<br>";
 
   @TempDir Path directory;
-  @AutoClose private Rig rig;
+  private Rig rig;
 
   @BeforeEach
   void lead() {
     rig = new Rig(directory.resolve("primary")).lead();
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
   }
 
   @ParameterizedTest

@@ -311,7 +311,7 @@ class PartitionWriterTest {
   @Test
   void aShortDiskTakesDeletesAndAFullOneStillPublishes() {
     primary.save(builder, IDS.stream().skip(3).limit(100).map(id -> put(id, 1)).collect(joining()));
-    for (long free = 4 << 20; !builder.store.disk().isShort(); free -= free / 8) {
+    for (long free = 4 << 20; !builder.store.isShortOfDisk(); free -= free / 8) {
       builder.quota.leaveFree(free);
       builder.loop.pass(Duration.ofSeconds(1));
     }

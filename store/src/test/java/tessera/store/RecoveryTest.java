@@ -15,7 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,13 +35,18 @@ import tessera.store.read.StorageReport;
 import tessera.store.repair.Repairer;
 
 class RecoveryTest {
-  @AutoClose private Rig rig;
+  private Rig rig;
   private long diskId;
 
   @BeforeEach
   void open(@TempDir Path directory) {
     rig = new Rig(directory.resolve("node")).lead();
     diskId = rig.store.diskId();
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
   }
 
   @Test
@@ -103,11 +108,9 @@ class RecoveryTest {
     flip(log, offsetOf(last, log) + 20);
     rig.open();
 
-    assertThat(rig.store.recovery().isDamaged()).isTrue();
+    assertThat(rig.store.isDamaged()).isTrue();
     assertThat(rig.store.diskId()).isEqualTo(diskId);
-    assertThat(rig.store.recovery().repairs().wanted())
-        .extracting(Blob::name)
-        .containsExactly("record-3");
+    assertThat(rig.store.repairs().wanted()).extracting(Blob::name).containsExactly("record-3");
   }
 
   @ParameterizedTest
@@ -119,9 +122,9 @@ class RecoveryTest {
     List<String> left = rig.files("");
     rig.open();
 
-    assertThat(rig.store.recovery().repairs().wanted()).containsExactly(Repairer.CHECKPOINT);
+    assertThat(rig.store.repairs().wanted()).containsExactly(Repairer.CHECKPOINT);
     assertThat(rig.files("")).containsAll(left);
-    rig.store.recovery().reset();
+    rig.store.reset();
     assertStartedEmpty();
   }
 
@@ -141,7 +144,7 @@ class RecoveryTest {
   @Test
   void aBackupsFileThatIsAnotherUsersRepairsOnceItCanBeRead() throws IOException {
     load();
-    Blob segment = rig.store.images().largeBlobs().getFirst();
+    Blob segment = rig.store.largeBlobs().getFirst();
     String rescue = "%s.%08x".formatted(segment.name(), segment.checksum());
     rig.store.close();
     Files.move(rig.path.resolve(segment.name()), rig.path.resolve(rescue));
@@ -149,14 +152,14 @@ class RecoveryTest {
     rig.quota.unreadable.add(rescue);
     rig.open();
 
-    rig.store.recovery().repairs().lookInDirectory();
+    rig.store.repairs().lookInDirectory();
     rig.loop.settle();
-    assertThat(rig.store.recovery().repairs().wanted()).containsExactly(segment);
+    assertThat(rig.store.repairs().wanted()).containsExactly(segment);
 
     rig.quota.unreadable.clear();
-    rig.store.recovery().repairs().lookInDirectory();
+    rig.store.repairs().lookInDirectory();
     rig.loop.settle();
-    assertThat(rig.store.recovery().repairs().wanted()).isEmpty();
+    assertThat(rig.store.repairs().wanted()).isEmpty();
     assertThat(rig.path.resolve(rescue)).doesNotExist();
   }
 
@@ -165,7 +168,7 @@ class RecoveryTest {
   void aSegmentThatIsGoneOrCutShortIsRepairedFromACopy(int lengthLeft) throws IOException {
     load();
     Map<String, Long> stock = rig.stock();
-    Blob segment = rig.store.images().largeBlobs().getFirst();
+    Blob segment = rig.store.largeBlobs().getFirst();
     Path file = rig.path.resolve(segment.name());
     byte[] copy = Files.readAllBytes(file);
     rig.store.close();
@@ -175,10 +178,10 @@ class RecoveryTest {
     }
 
     rig.open();
-    assertThat(rig.store.recovery().repairs().wanted()).containsExactly(segment);
-    rig.store.recovery().repairs().write(segment, copy, () -> {});
+    assertThat(rig.store.repairs().wanted()).containsExactly(segment);
+    rig.store.repairs().write(segment, copy, () -> {});
     rig.loop.settle();
-    rig.store.recovery().reopen();
+    rig.store.reopen();
 
     assertThat(rig.stock()).isEqualTo(stock);
     assertThat(rig.store.diskId()).isEqualTo(diskId);
@@ -229,11 +232,11 @@ class RecoveryTest {
   @Test
   void aResetKeepsOnlyTheBlobsThatAreSound() throws IOException {
     load();
-    List<Blob> blobs = rig.store.images().largeBlobs();
+    List<Blob> blobs = rig.store.largeBlobs();
     assertThat(blobs).hasSizeGreaterThan(1);
     flip(blobs.getFirst().name(), 100);
     rig.writer.close();
-    rig.store.recovery().reset();
+    rig.store.reset();
     rig.loop.pass(Duration.ofSeconds(10));
 
     assertStartedEmpty();
@@ -301,13 +304,11 @@ class RecoveryTest {
     }
 
     rig.open();
-    assertThat(rig.store.recovery().repairs().wanted())
-        .extracting(Blob::name)
-        .containsExactly("log");
-    assertThat(rig.store.recovery().validEnd().last()).isEqualTo(kept);
+    assertThat(rig.store.repairs().wanted()).extracting(Blob::name).containsExactly("log");
+    assertThat(rig.store.validEnd().last()).isEqualTo(kept);
 
     rig.store.promise(new Epoch(10_000));
-    assertThat(rig.store.recovery().salvage(Set.of("log"))).isTrue();
+    assertThat(rig.store.salvage(Set.of("log"))).isTrue();
     assertThat(rig.stock()).containsOnlyKeys("a");
 
     rig.store.close();
@@ -331,16 +332,14 @@ class RecoveryTest {
     rig.open();
     rig.restart();
 
-    assertThat(rig.store.recovery().repairs().wanted())
-        .extracting(Blob::name)
-        .containsExactly("identity");
+    assertThat(rig.store.repairs().wanted()).extracting(Blob::name).containsExactly("identity");
     assertThat(rig.store.diskId()).as("that of a witness").isNotEqualTo(diskId);
     rig.store.promise(new Epoch(10_000));
-    assertThat(rig.store.recovery().salvage(Set.of("identity"))).isTrue();
+    assertThat(rig.store.salvage(Set.of("identity"))).isTrue();
     assertThat(rig.stock()).isEqualTo(stock);
 
     rig.restart();
-    assertThat(rig.store.recovery().isDamaged()).as("whether the salvage is undone").isTrue();
+    assertThat(rig.store.isDamaged()).as("whether the salvage is undone").isTrue();
   }
 
   @ParameterizedTest
@@ -385,19 +384,19 @@ class RecoveryTest {
     rig.save(put("c", 1));
     loseWithItsFrame(kept.position().next());
 
-    assertThat(rig.store.recovery().repairs().wanted())
+    assertThat(rig.store.repairs().wanted())
         .extracting(Blob::name)
         .containsExactly("records-4-4-1");
-    assertThat(rig.store.recovery().validEnd().last()).isEqualTo(kept);
+    assertThat(rig.store.validEnd().last()).isEqualTo(kept);
     assertThat(rig.store.diskId()).isEqualTo(diskId);
 
     rig.store.promise(new Epoch(10_000));
-    assertThat(rig.store.recovery().salvage(Set.of("records-4-4-1"))).isTrue();
+    assertThat(rig.store.salvage(Set.of("records-4-4-1"))).isTrue();
     assertThat(rig.store.diskId()).isNotEqualTo(diskId);
     assertThat(rig.stock()).containsOnlyKeys("a");
 
     rig.restart();
-    assertThat(rig.store.recovery().isDamaged()).as("whether the salvage is undone").isTrue();
+    assertThat(rig.store.isDamaged()).as("whether the salvage is undone").isTrue();
     assertThat(rig.store.diskId()).isEqualTo(diskId);
   }
 

@@ -56,7 +56,7 @@ class ReplicationTest {
       }
     }
     assertThat(primary.stock()).isEqualTo(expected);
-    assertThat(primary.store.images().largeBlobs()).isNotEmpty();
+    assertThat(primary.store.largeBlobs()).isNotEmpty();
     assertThat(primary.store.stats().segments()).isLessThan(16);
     assertThat(replica.files("checkpoint")).hasSize(1);
   }
@@ -100,7 +100,7 @@ class ReplicationTest {
   @Test
   void aBlobWithAWrongByteIsDroppedAndCanBeCopiedAgain() {
     write(60);
-    Blob blob = primary.store.images().largeBlobs().getFirst();
+    Blob blob = primary.store.largeBlobs().getFirst();
     byte[] bytes = primary.read(blob, 0, (int) blob.lengthBytes());
     bytes[50] ^= 1;
     replica.store.blobs().write(blob, bytes, () -> {});

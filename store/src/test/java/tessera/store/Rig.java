@@ -228,12 +228,12 @@ final class Rig implements AutoCloseable {
   void copy(Rig parent) {
     Image image = parent.image();
     image.blobs().forEach(blob -> fetch(blob, parent));
-    store.recovery().install(image);
+    store.install(image);
   }
 
   Image image() {
     CompletableFuture<Optional<Image>> image = new CompletableFuture<>();
-    store.images().image(image::complete);
+    store.image(image::complete);
     loop.settle();
     return image.resultNow().orElseThrow();
   }

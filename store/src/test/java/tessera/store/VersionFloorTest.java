@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,11 +37,16 @@ class VersionFloorTest {
   private static final Formats NEWEST = Formats.Range.THIS_RELEASE.newest();
 
   @TempDir Path directory;
-  @AutoClose private Rig rig;
+  private Rig rig;
 
   @BeforeEach
   void lead() {
     rig = new Rig(directory.resolve("primary")).lead();
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
   }
 
   @Test

@@ -12,7 +12,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,11 +33,16 @@ class VersionsTest {
       new Limits(Duration.ofSeconds(5), Duration.ofSeconds(1), Duration.ofSeconds(5), 0, 1);
 
   @TempDir Path directory;
-  @AutoClose private Rig rig;
+  private Rig rig;
 
   @BeforeEach
   void lead() {
     rig = new Rig(directory.resolve("primary")).lead(LIMITS, false);
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
   }
 
   @Test

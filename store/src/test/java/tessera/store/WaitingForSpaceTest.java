@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,7 +33,7 @@ class WaitingForSpaceTest {
       """;
   private static final String TOO_MANY = puts(1000, 8000, 0);
 
-  @AutoClose private Rig rig;
+  private Rig rig;
 
   @BeforeEach
   void deleteAndPatchEarly(@TempDir Path directory) {
@@ -47,6 +47,11 @@ class WaitingForSpaceTest {
     write(
         "{'delete':{'id':'sold'},'version':5}\n{'patch':{'id':'waiting','stock':7},'version':5}",
         null);
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
   }
 
   @ParameterizedTest

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,7 +24,7 @@ import tessera.store.write.WriteOutcome.Saved;
 @Timeout(value = 60, threadMode = ThreadMode.SEPARATE_THREAD)
 class WorkLimitTest {
   @TempDir Path directory;
-  @AutoClose private Rig rig;
+  private Rig rig;
 
   @BeforeEach
   void lead() {
@@ -32,6 +32,11 @@ class WorkLimitTest {
     // Only this analysis reads HTML again.
     rig.schema = Rig.SCHEMA.changedBy("{\"analysis\":2}");
     rig.lead();
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
   }
 
   @ParameterizedTest

@@ -101,8 +101,6 @@ final class Sample {
     this.watch = watch;
     oracle = new Oracle(schema);
     watchedIds.addAll(alsoWatchedIds);
-    // Or the first answer to be kept would load the analysis, while all others wait to be timed.
-    var _ = schema.analysis().parse("the café's 2 kettles", false);
   }
 
   /** Whether the compact JSON is that of a watched listing. */

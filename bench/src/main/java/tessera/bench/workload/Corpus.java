@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import tessera.verify.oracle.Json;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /**
@@ -56,23 +55,14 @@ public record Corpus(List<Row> rows, List<List<String>> queries) {
         record.findField("category").orElse(""));
   }
 
-  /** Most words recur, so they are shared. */
   private static List<String> words(String text) {
-    return WORD.matcher(text)
-        .results()
-        .map(MatchResult::group)
-        .map(Corpus::escaped)
-        .map(String::intern)
-        .toList();
+    return WORD.matcher(text).results().map(MatchResult::group).map(Corpus::escaped).toList();
   }
 
-  static String unescaped(String escaped) {
-    return Json.parse('"' + escaped + '"').asString();
-  }
-
-  static String escaped(String text) {
+  /** Most words recur, so they are shared. */
+  private static String escaped(String word) {
     var escaped = new StringBuilder();
-    JsonStringEncoder.getInstance().quoteAsString(text, escaped);
-    return escaped.toString();
+    JsonStringEncoder.getInstance().quoteAsString(word, escaped);
+    return escaped.toString().intern();
   }
 }

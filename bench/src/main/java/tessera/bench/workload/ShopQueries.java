@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import tessera.bench.workload.MarketListings.Product;
+import tessera.verify.oracle.Json;
 
 /** What shoppers type. A few queries are very popular, and most are rare. */
 final class ShopQueries {
@@ -43,7 +44,7 @@ final class ShopQueries {
     List<String> words =
         fromFile ? given.get((int) zipf(r, given.size(), SKEW)) : describing(wanted, ofQuery);
     String escaped = String.join(" ", words.subList(0, Math.min(words.size(), MAX_WORDS)));
-    return new Intent(asTyped(Corpus.unescaped(escaped), r), wanted, !fromFile);
+    return new Intent(asTyped(Json.parse('"' + escaped + '"').asString(), r), wanted, !fromFile);
   }
 
   /** Words that only watched listings have, if its title has any, and otherwise any words. */

@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import tessera.bench.engine.Engine;
 import tessera.bench.engine.Engine.Ack;
 import tessera.bench.engine.Engine.Answer;
 import tessera.bench.engine.Engine.Outcome;
 import tessera.bench.engine.Query;
+import tessera.bench.engine.Scan;
 import tessera.bench.engine.Update;
 import tessera.index.schema.Schema;
 import tessera.verify.oracle.Json;
@@ -86,7 +88,7 @@ class SampleTest {
 
   /** Leaves it to the test to answer writes. */
   private record Unanswering(boolean hasSnapshots, List<CompletableFuture<Ack>> acks)
-      implements LoneEngine {
+      implements Engine {
     @Override
     public CompletableFuture<Ack> write(List<Update> updates, String idempotencyKey) {
       acks.add(new CompletableFuture<>());
@@ -94,7 +96,32 @@ class SampleTest {
     }
 
     @Override
+    public Server primary() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public List<Server> replicas() {
+      return List.of();
+    }
+
+    @Override
+    public int saturatingUpdates() {
+      return 1;
+    }
+
+    @Override
     public CompletableFuture<Answer> read(Server server, Query query) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Scan export(Server server, String request) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Stats stats(Server server) {
       throw new UnsupportedOperationException();
     }
   }

@@ -7,14 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tessera.bench.engine.Engine;
 import tessera.bench.engine.Engine.Answer;
 import tessera.bench.engine.Query;
+import tessera.bench.engine.Scan;
 import tessera.bench.engine.Update;
 import tessera.index.schema.Schema;
 import tessera.verify.oracle.Json;
@@ -181,7 +184,7 @@ class SampledSearchTest {
     }
   }
 
-  private record Whole(Oracle oracle) implements LoneEngine {
+  private record Whole(Oracle oracle) implements Engine {
     ObjectNode answer(Query query) {
       var request = Json.parse(query.argument());
       long at = oracle.seq();
@@ -203,6 +206,31 @@ class SampledSearchTest {
     @Override
     public boolean hasSnapshots() {
       return true;
+    }
+
+    @Override
+    public Server primary() {
+      return new Server("", OptionalLong.empty());
+    }
+
+    @Override
+    public List<Server> replicas() {
+      return List.of();
+    }
+
+    @Override
+    public int saturatingUpdates() {
+      return 1;
+    }
+
+    @Override
+    public Scan export(Server server, String request) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Stats stats(Server server) {
+      return Stats.UNKNOWN;
     }
   }
 }

@@ -15,7 +15,6 @@ import tessera.cluster.api.BackupService.Started;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.AskBackup;
-import tessera.cluster.env.Timeouts;
 import tessera.cluster.read.SnapshotSelector;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
@@ -27,9 +26,9 @@ import tessera.store.file.Checksums;
 public final class BackupSessions {
   private static final Logger LOG = LoggerFactory.getLogger(BackupSessions.class);
   private static final int MOST = 2;
-  static final Duration IDLE_LIMIT = Timeouts.DEFAULT.backup().idle();
+  static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
   private static final Duration WATCH_INTERVAL = Duration.ofMillis(250);
-  private static final Duration CATCH_UP = Timeouts.DEFAULT.backup().catchUp();
+  private static final Duration CATCH_UP = Duration.ofSeconds(5);
   private static final ReadConsistency FRESH =
       new ReadConsistency(List.of(), OptionalLong.empty(), true, CATCH_UP).withChanges();
 
@@ -53,7 +52,7 @@ public final class BackupSessions {
             caughtUp -> {
               caughtUp.close();
               CompletableFuture<Started> result = new CompletableFuture<>();
-              self.loop().execute(() -> begin(self.store().images()::backUp, result));
+              self.loop().execute(() -> begin(self.store()::backUp, result));
               return result;
             });
   }
@@ -67,7 +66,7 @@ public final class BackupSessions {
 
   private void beginAt(long round, long since, CompletableFuture<Started> result) {
     if (self.store().committedRound() >= round) {
-      begin(done -> self.store().images().backUpRound(round, done), result);
+      begin(done -> self.store().backUpRound(round, done), result);
     } else if (self.passed(CATCH_UP, since)) {
       result.completeExceptionally(Code.TOO_STALE.because("this node is behind"));
     } else {
@@ -147,7 +146,7 @@ public final class BackupSessions {
       return;
     }
     boolean idle = self.passed(IDLE_LIMIT, found.usedAt());
-    if (idle || self.store().disk().isShort()) {
+    if (idle || self.store().isShortOfDisk()) {
       LOG.warn(
           "Giving up the backup of snapshot {}: {}",
           found.backup().contents().snapshot().seq(),

@@ -35,7 +35,7 @@ public final class GroupDirectory {
   private static final Duration FORGET_AFTER = Duration.ofMinutes(1);
 
   /** For how long the registry keeps a run that has ended. */
-  private static final Duration SESSION = Timeouts.DEFAULT.registry().session();
+  private static final Duration SESSION = Duration.ofSeconds(15);
 
   private record Sighting(Member member, long at) {}
 

@@ -65,7 +65,7 @@ public sealed interface Message {
       case Forward _, Settle _, Reconfigure _, Relay _ -> true;
       case Wanted _, AskWanted _, Forwarded _, Bounced _, Working _ -> true;
       case Deliver _, Propose _, SendAhead _, AskProgress _, Voted _, Progress _ -> true;
-      case AskAgreement _, Agreement _, TooSlow _ -> true;
+      case AskAgreement _, Agreement _ -> true;
       case AskVouch _, Vouch _, AskLatest _, Latest _ -> true;
       case HoldBackup _, HoldingBackup _, HeldBackup _ -> true;
       case AskBackup _, BackupBytes _, EndBackup _ -> true;
@@ -514,19 +514,7 @@ public sealed interface Message {
 
   record Propose(Proposal proposal) implements Message {}
 
-  /** It has no cost if its time says nothing about the builder's speed. */
-  record Voted(Vote vote, @Nullable VoteCost cost) implements Message {}
-
-  /**
-   * What only the builder knows about the time that a vote took.
-   *
-   * @param builtBytes the size of the parts that it built
-   * @param standbyNanos how long it waited for its standbys after its own sync
-   */
-  record VoteCost(long builtBytes, long standbyNanos) {}
-
-  /** Asks the builder of this epoch to hand over, since it is far slower than the others. */
-  record TooSlow(Epoch epoch) implements Message {}
+  record Voted(Vote vote) implements Message {}
 
   /**
    * The primary's heartbeat to a builder.

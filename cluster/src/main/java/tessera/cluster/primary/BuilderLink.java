@@ -8,14 +8,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
-import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.Leader;
 import tessera.cluster.group.Member;
 import tessera.store.id.Epoch;
@@ -38,18 +36,15 @@ final class BuilderLink implements Builders.Builder {
   private static final Logger LOG = LoggerFactory.getLogger(BuilderLink.class);
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration SILENT = Duration.ofMillis(250);
-  private static final Duration BEFORE_ALARM = Duration.ofSeconds(5);
   private static final int MOST_QUESTIONS = 256;
 
   /** A question in line, with what had been sent before it. */
   private record Question(long id, long deliveredRound, @Nullable Attempt attempt) {}
 
   private final LocalNode self;
-  private final Freshness freshness;
   private final GroupId group;
   private final IntervalTimer polling;
   private final IntervalTimer complaints;
-  private final SlowBuilderDetector slowness;
   private final Deque<Question> questions = new ArrayDeque<>();
 
   /** By batch, the last round for which the builder should have its lines. */
@@ -67,27 +62,17 @@ final class BuilderLink implements Builders.Builder {
   private boolean hasReported;
   private boolean isAble;
   private long ableAt;
-
-  /**
-   * Since when a builder that can commit has reported a round from which this log does not lead on.
-   */
-  private OptionalLong atOddsSince = OptionalLong.empty();
-
   private long deliveredRound;
   private long publishedRound;
   private @Nullable Proposal proposal;
   private Epoch proposedIn = Epoch.NONE;
-  private long proposedAt;
   private @Nullable Vote vote;
-  private VoteTimes voteTimes = new VoteTimes();
 
-  BuilderLink(LocalNode self, Freshness freshness, GroupId group) {
+  BuilderLink(LocalNode self, GroupId group) {
     this.self = self;
-    this.freshness = freshness;
     this.group = group;
     this.polling = new IntervalTimer(self, POLL);
     this.complaints = new IntervalTimer(self, Duration.ofSeconds(10));
-    this.slowness = new SlowBuilderDetector(group.partition());
     this.ableAt = self.now();
   }
 
@@ -128,7 +113,6 @@ final class BuilderLink implements Builders.Builder {
   public void propose(Proposal next) {
     proposal = next;
     proposedIn = epoch();
-    proposedAt = self.now();
     vote = null;
     deliver();
     send(new Message.Propose(withoutKnownLines(next)));
@@ -174,28 +158,13 @@ final class BuilderLink implements Builders.Builder {
       reportId = self.nextId();
       hasReported = false;
       isAble = false;
-      atOddsSince = OptionalLong.empty();
       proposal = null;
       questions.clear();
       knownUntilRound.clear();
-      voteTimes = new VoteTimes();
-      slowness.onNewBuilder();
     }
     if (polling.isDue() || isNew) {
       ask(kept);
     }
-  }
-
-  VoteTimes voteTimes() {
-    return voteTimes;
-  }
-
-  /** Compares this builder's votes with those of all, and starts the next window. */
-  void endWindow(List<VoteTimes> all) {
-    if (slowness.judge(voteTimes, all)) {
-      send(new Message.TooSlow(epoch()));
-    }
-    voteTimes = new VoteTimes();
   }
 
   /** Sends the committed rounds that the builder has not been sent. */
@@ -212,12 +181,8 @@ final class BuilderLink implements Builders.Builder {
     if (builder == null || !from.equals(builder.member())) {
       return;
     }
-    if (message instanceof Message.Voted(Vote cast, Message.VoteCost cost)
-        && cast.attempt().equals(awaited())) {
+    if (message instanceof Message.Voted(Vote cast) && cast.attempt().equals(awaited())) {
       vote = cast;
-      if (proposal != null && cost != null) {
-        voteTimes.add(proposal, self.now() - proposedAt, cost);
-      }
     } else if (message instanceof Message.Progress progress) {
       if (reportId < progress.id() && progress.id() <= lastAskedId) {
         onReport(progress);
@@ -255,12 +220,9 @@ final class BuilderLink implements Builders.Builder {
       deliveredRound = Math.max(hasReported ? deliveredRound : 0, report.loggedRound());
       hasReported = true;
       deliver();
-    }
-    if (canFollow || !progress.canCommit()) {
-      atOddsSince = OptionalLong.empty();
-    } else if (atOddsSince.isEmpty()) {
-      atOddsSince = OptionalLong.of(self.now());
-    } else if (showsLoss(atOddsSince.getAsLong()) && complaints.isDue()) {
+    } else if (progress.canCommit()
+        && self.passed(SILENT.multipliedBy(20), ableAt)
+        && complaints.isDue()) {
       LOG.error(
           "Partition {} is at round {}, but this primary can only go on from rounds {} to {}. One of them has lost committed writes, so writes stop. Restore the cluster from a backup",
           group.partition(),
@@ -268,11 +230,6 @@ final class BuilderLink implements Builders.Builder {
           trimmed,
           last);
     }
-  }
-
-  /** Unless this primary has vouched since, the rounds that it lacks may be its successor's. */
-  private boolean showsLoss(long since) {
-    return self.passed(BEFORE_ALARM, since) && freshness.lagNanos() < self.now() - since;
   }
 
   private void resendWhatWasLost(Message.Progress answer) {

@@ -2,10 +2,8 @@ package tessera.cluster.primary;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
-import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.Member;
 import tessera.store.round.Builders;
 import tessera.store.round.KeptBatch;
@@ -15,21 +13,16 @@ import tessera.store.round.KeptBatch;
  */
 final class BuilderLinks implements Builders {
   private final List<BuilderLink> links;
-  private final IntervalTimer windows;
   private Runnable onNews = () -> {};
   private @Nullable KeptBatch kept;
 
-  BuilderLinks(LocalNode self, Freshness freshness) {
+  BuilderLinks(LocalNode self) {
     links =
         self.group().holdsListings()
             ? List.of()
             : self.group().partitionGroups().stream()
-                .map(group -> new BuilderLink(self, freshness, group))
+                .map(group -> new BuilderLink(self, group))
                 .toList();
-    windows =
-        new IntervalTimer(
-            self,
-            self.tuning().flushInterval().multipliedBy(SlowBuilderDetector.INTERVALS_PER_WINDOW));
   }
 
   @Override
@@ -49,10 +42,6 @@ final class BuilderLinks implements Builders {
 
   void tick() {
     links.forEach(link -> link.tick(kept));
-    if (windows.isDue()) {
-      List<VoteTimes> all = links.stream().map(BuilderLink::voteTimes).toList();
-      links.forEach(link -> link.endWindow(all));
-    }
     onNews.run();
   }
 

@@ -68,7 +68,7 @@ final class ChildDiskSpace {
     }
     long logBytes = Objects.requireNonNullElse(child.report().logBytes(), 0L);
     return OptionalLong.of(
-        new DiskCapacity(diskBytes, logBytes).forLikeOf(self.store().disk().capacity()));
+        new DiskCapacity(diskBytes, logBytes).forLikeOf(self.store().capacity()));
   }
 
   boolean isShort(Member node) {

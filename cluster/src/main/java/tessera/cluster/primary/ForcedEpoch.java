@@ -47,7 +47,7 @@ final class ForcedEpoch {
   ForcedEpoch(NodeContext context) {
     this.context = context;
     this.self = context.self();
-    this.adopted = self.store().recovery().validEnd().last();
+    this.adopted = self.store().validEnd().last();
     this.polling = new IntervalTimer(self, Duration.ofMillis(500));
     this.startedAt = self.now();
     this.accompaniedAt = startedAt;

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,7 +20,6 @@ import tessera.cluster.env.Message.FreshnessProof;
 import tessera.cluster.env.Message.HandOver;
 import tessera.cluster.env.Message.Invite;
 import tessera.cluster.env.Message.TakeOver;
-import tessera.cluster.env.Timeouts;
 import tessera.cluster.fresh.SentTimes;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Member;
@@ -48,18 +46,18 @@ public final class Primary implements RoleState {
   private static final Logger LOG = LoggerFactory.getLogger(Primary.class);
 
   /** With no word from a commit set for this long, writes are refused rather than left in doubt. */
-  private static final Duration UNCONFIRMED = Timeouts.DEFAULT.failover().unconfirmed();
+  private static final Duration UNCONFIRMED = Duration.ofSeconds(1);
 
   /** Served time stops this soon after the standbys fall silent. */
   private static final Duration LATELY = Duration.ofMillis(250);
 
   /** Taking writes again while the successor is about to claim would leave those in doubt. */
-  private static final Duration HANDOVER = Timeouts.DEFAULT.handover().limit();
+  private static final Duration HANDOVER = Duration.ofSeconds(5);
 
   /**
    * A change of the group would defeat a successor's claim, so a handover puts it off this long.
    */
-  private static final Duration RECORD_LEFT_ALONE = Timeouts.DEFAULT.handover().recordLeftAlone();
+  private static final Duration RECORD_LEFT_ALONE = Duration.ofSeconds(1);
 
   private record Handover(Member successor, long since, IntervalTimer repeat) {}
 
@@ -109,7 +107,7 @@ public final class Primary implements RoleState {
     boolean forced = roster.forcedIn().equals(roster.epoch());
     this.forcedEpoch = forced ? new ForcedEpoch(context) : null;
     Config initial = claim.record().config();
-    this.builders = new BuilderLinks(self, context.freshness());
+    this.builders = new BuilderLinks(self);
     this.writer =
         store.lead(
             initial.withFormats(initial.formats().min(self.reads().newest())),
@@ -117,22 +115,21 @@ public final class Primary implements RoleState {
             forced,
             builders,
             this::onAppend);
+    this.voter =
+        writer instanceof PartitionWriter own
+            ? new RoundVoter(self, own, this, context.transitions()::committed)
+            : null;
     this.rooms = new ChildDiskSpace(self, context.children(), writer::wouldFitIn);
     this.choice = new StandbySelector(self, context.children(), rooms, recruits);
     this.formats = new FormatUpgrader(context, writer);
     this.standbys = new Standbys(context, roster, store.last().position(), lease, new Regrouping());
     this.backpressure = new StandbyBackpressure(self);
-    Consumer<Member> handOver = successor -> onMessage(self.member(), new HandOver(successor));
-    this.health = new PrimaryHealth(context, writer, standbys, handOver);
-    this.voter =
-        writer instanceof PartitionWriter own
-            ? new RoundVoter(
-                self,
-                own,
-                this,
-                new SuccessorSelector(context, standbys, handOver),
-                context.transitions()::committed)
-            : null;
+    this.health =
+        new PrimaryHealth(
+            context,
+            writer,
+            standbys,
+            successor -> onMessage(self.member(), new HandOver(successor)));
     this.merges = new MergeGate(self, context.children(), standbys);
     store.sync(this::commit);
   }
@@ -280,11 +277,7 @@ public final class Primary implements RoleState {
     switch (message) {
       case Ack _ when isListed() -> commit();
       case Ack _ -> regroup();
-      case Message.Deliver _,
-          Message.Propose _,
-          Message.SendAhead _,
-          Message.AskProgress _,
-          Message.TooSlow _
+      case Message.Deliver _, Message.Propose _, Message.SendAhead _, Message.AskProgress _
           when voter != null ->
           voter.onMessage(from, message);
       case Message.Voted _, Message.Progress _ -> builders.onMessage(from, message);
@@ -349,15 +342,8 @@ public final class Primary implements RoleState {
   private void onAppend() {
     if (!closed) {
       context.children().feedAll();
-      store.sync(this::onSynced);
+      store.sync(this::commit);
     }
-  }
-
-  private void onSynced() {
-    if (voter != null) {
-      voter.onSynced();
-    }
-    commit();
   }
 
   /** Commits what is durable on a commit set, once that includes a record of this epoch. */

@@ -13,7 +13,6 @@ import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.NodeReport;
 import tessera.cluster.env.Message.TakeOver;
-import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.ElectionQuorum;
 import tessera.cluster.group.Member;
 import tessera.cluster.replication.Child;
@@ -32,7 +31,7 @@ final class PrimaryHealth {
   private static final Duration POLL = Duration.ofSeconds(1);
 
   /** Longer than a standby takes to find that its own disk hangs. */
-  private static final Duration STUCK = Timeouts.DEFAULT.failover().stuck();
+  private static final Duration STUCK = Duration.ofSeconds(15);
 
   /** Longer than old snapshots and merges usually take to give their room back. */
   private static final Duration SHORT = Duration.ofSeconds(20);
@@ -69,7 +68,7 @@ final class PrimaryHealth {
 
   /** What keeps it from committing, if anything does. */
   Optional<String> ailment() {
-    if (store.disk().isHung()) {
+    if (store.isDiskHung()) {
       return Optional.of("its disk hangs");
     }
     return self.passed(STUCK, movedAt) ? Optional.of("no standby takes its log") : Optional.empty();
@@ -78,7 +77,7 @@ final class PrimaryHealth {
   void tick() {
     noteProgress();
     // Its log files may hold records that were dropped, and so seem not to fit its standbys.
-    if (!store.disk().takesOnlyDeletes()) {
+    if (!store.takesOnlyDeletes()) {
       noShorterAt = self.now();
     }
     if (!polling.isDue()) {
@@ -86,10 +85,9 @@ final class PrimaryHealth {
     }
     if (self.passed(POLL, commitsFlowedAt)) {
       // A flush that hangs in a read logs nothing, so no sync would show it.
-      store.disk().probe();
+      store.probeDisk();
     }
-    if (!standbys.listed().isEmpty()
-        && (ailment().isPresent() || store.disk().takesOnlyDeletes())) {
+    if (!standbys.listed().isEmpty() && (ailment().isPresent() || store.takesOnlyDeletes())) {
       context.poller().ask(standbys.listed(), POLL, this::polled);
     }
   }
@@ -174,7 +172,7 @@ final class PrimaryHealth {
         .map(Map.Entry::getKey);
   }
 
-  static boolean isFit(@Nullable NodeReport nodeReport) {
+  private static boolean isFit(@Nullable NodeReport nodeReport) {
     return nodeReport != null && nodeReport.coordinated() && !nodeReport.shortOfDisk();
   }
 }

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Member;
 import tessera.store.env.Loop;
 
@@ -16,10 +15,10 @@ import tessera.store.env.Loop;
  * which also counts a machine's sleep.
  */
 final class PrimaryLease {
-  static final Duration TERM = Timeouts.DEFAULT.lease().term();
+  static final Duration TERM = Duration.ofSeconds(30);
 
   /** How long another node waits for a term to end, since its clock may run faster. */
-  static final Duration TERM_AND_MARGIN = TERM.plus(Timeouts.DEFAULT.lease().margin());
+  static final Duration TERM_AND_MARGIN = TERM.plusSeconds(3);
 
   private final Loop loop;
 

@@ -3,10 +3,10 @@ package tessera.cluster.primary;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
 import tessera.cluster.group.Member;
-import tessera.store.id.Epoch;
 import tessera.store.round.LinesAhead;
 import tessera.store.round.Proposal;
 import tessera.store.round.Round;
@@ -24,22 +24,14 @@ final class RoundVoter {
   private final LocalNode self;
   private final PartitionWriter writer;
   private final Primary leader;
-  private final SuccessorSelector successors;
   private final Runnable onReadable;
   private long committedRound;
   private long movedAt;
-  private long syncedAt;
 
-  RoundVoter(
-      LocalNode self,
-      PartitionWriter writer,
-      Primary leader,
-      SuccessorSelector successors,
-      Runnable onReadable) {
+  RoundVoter(LocalNode self, PartitionWriter writer, Primary leader, Runnable onReadable) {
     this.self = self;
     this.writer = writer;
     this.leader = leader;
-    this.successors = successors;
     this.onReadable = onReadable;
     this.movedAt = self.now();
   }
@@ -59,28 +51,20 @@ final class RoundVoter {
     }
   }
 
-  /** This node's own disk has synced more of the log. */
-  void onSynced() {
-    syncedAt = self.now();
-  }
-
   void onMessage(Member from, Message message) {
+    Consumer<Vote> cast = vote -> self.send(from, new Message.Voted(vote));
     switch (message) {
       case Message.Deliver(List<Round> rounds) -> writer.deliver(rounds);
       case Message.Propose(Proposal proposal) when canCommit() -> {
         writer.setOutrunningAStandby(leader.isOutrunningAStandby());
-        writer.propose(proposal, vote -> cast(from, vote));
+        writer.propose(proposal, cast);
       }
       case Message.SendAhead(List<LinesAhead> lines) -> writer.parseAhead(lines);
       case Message.AskProgress ask -> {
-        Optional.ofNullable(ask.awaited())
-            .flatMap(writer::voteOn)
-            .ifPresent(vote -> self.send(from, new Message.Voted(vote, null)));
+        Optional.ofNullable(ask.awaited()).flatMap(writer::voteOn).ifPresent(cast);
         Optional.ofNullable(ask.kept()).ifPresent(writer::keepOnly);
         self.send(from, new Message.Progress(ask.id(), writer.report(), canCommit()));
       }
-      case Message.TooSlow(Epoch epoch) when epoch.equals(self.epoch()) && canCommit() ->
-          successors.handOverIfAnyIsFit();
       default -> {}
     }
   }
@@ -89,18 +73,7 @@ final class RoundVoter {
     return writer.loss().map(why -> "cannot go on: " + why);
   }
 
-  private void cast(Member primary, Vote vote) {
-    Message.VoteCost cost = null;
-    if (!writer.hasLongWork()) {
-      cost = new Message.VoteCost(writer.builtBytes(), vote.prepared() ? self.now() - syncedAt : 0);
-    }
-    if (vote.prepared()) {
-      successors.onVote();
-    }
-    self.send(primary, new Message.Voted(vote, cost));
-  }
-
   private boolean canCommit() {
-    return leader.writer().isPresent() && writer.loss().isEmpty() && !self.store().disk().isHung();
+    return leader.writer().isPresent() && writer.loss().isEmpty() && !self.store().isDiskHung();
   }
 }

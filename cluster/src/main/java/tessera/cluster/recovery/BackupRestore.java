@@ -124,8 +124,7 @@ public final class BackupRestore {
     Epoch epoch = plan.epoch();
     OptionalLong parent = plan.parent;
     store.join(plan.clusterId, plan.group);
-    plan.share()
-        .ifPresentOrElse(store.recovery()::install, () -> store.recovery().install(plan.backup));
+    plan.share().ifPresentOrElse(store::install, () -> store.install(plan.backup));
     Config saved = store.config().orElseThrow();
     Config config = saved.withLimits(saved.limits().withNodesPerDisk(plan.nodesPerDisk));
     if (plan.group.isPartitioned()) {

@@ -22,10 +22,9 @@ public record ClusterSwitch(NodeContext context, SnapshotSelector reads) {
     Store store = self.store();
     ClusterOrigin origin = record.origin();
     return origin != null
-        && origin.admits(
-            store.clusterId(), self.member(), store.recovery().validEnd().beforeOpening())
+        && origin.admits(store.clusterId(), self.member(), store.validEnd().beforeOpening())
         && record.roster().epoch().leapsFrom(self.epoch())
-        && !store.recovery().hasFallback();
+        && !store.hasFallback();
   }
 
   /** The node must neither lead nor follow a parent. */
@@ -34,10 +33,10 @@ public record ClusterSwitch(NodeContext context, SnapshotSelector reads) {
     LOG.warn("Leaving cluster {}, as an operator has asked", store.clusterId());
     context.freshness().forget();
     reads.forgetFloor();
-    if (!store.recovery().isDamaged()) {
+    if (!store.isDamaged()) {
       // What a failed recovery has left holds no write, and would outrank the best log.
       store.truncateAfter(
-          store.recovery().validEnd().beforeOpening().position().max(store.committed().position()));
+          store.validEnd().beforeOpening().position().max(store.committed().position()));
       store.syncNow();
     }
     store.moveTo(record.clusterId(), record.roster().epoch());

@@ -19,7 +19,6 @@ import tessera.cluster.election.Candidate;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.LogEnd;
 import tessera.cluster.env.Message.NodeReport;
-import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Coordinator.Sighting;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.FencedNodes;
@@ -54,12 +53,11 @@ public final class ForcedRecovery {
 
   private static final Duration POLL = Duration.ofSeconds(3);
   private static final int MOST_TRIES = 3;
-  private static final int MOST_REPAIRS = 8;
   private static final Duration RECHECK = Duration.ofMillis(25);
   private static final Duration BETWEEN_POLLS = Duration.ofMillis(250);
 
   /** Longer than a dead node stays in the registry. */
-  private static final Duration ROLL_CALL = Timeouts.DEFAULT.registry().rollCall();
+  private static final Duration ROLL_CALL = Duration.ofSeconds(20);
 
   private static final Logger LOG = LoggerFactory.getLogger(ForcedRecovery.class);
 
@@ -77,7 +75,6 @@ public final class ForcedRecovery {
   private long startedAt;
   private boolean salvaged;
   private int tries;
-  private int repairs;
 
   /** What to do if the claim fails, as it does when the best log does not continue this one. */
   private String retry = "try again";
@@ -308,7 +305,7 @@ public final class ForcedRecovery {
   }
 
   private Optional<String> objectionToSalvage() {
-    List<Blob> lost = self.store().recovery().repairs().wanted();
+    List<Blob> lost = self.store().repairs().wanted();
     if (lost.isEmpty()) {
       return Optional.of("this node is still checking its files");
     }
@@ -347,7 +344,6 @@ public final class ForcedRecovery {
                 switch (part.kind()) {
                   case KEYS -> "idempotency keys";
                   case VERSIONS -> "versions";
-                  case IDS -> "the feed of changes";
                   case CHANGES -> "changes, without which their segment goes too";
                   case SEGMENT, PREPARED, IMAGE -> "listings";
                 })
@@ -409,7 +405,7 @@ public final class ForcedRecovery {
               LOG.warn("An operator gives up {}", mayGiveUp);
               boolean switched = context.fallback().salvage(mayGiveUp, heard, result);
               salvaged |= switched;
-              if (++tries <= MOST_TRIES && (switched || self.store().recovery().isDamaged())) {
+              if (++tries <= MOST_TRIES && (switched || self.store().isDamaged())) {
                 // Other damage may have come to light, which a peer may be able to repair.
                 callRollAgain(silentNodes);
               } else {
@@ -432,9 +428,6 @@ public final class ForcedRecovery {
       self.loop().schedule(RECHECK, () -> awaitPrimaryAfter(before, silentNodes));
     } else if (salvaged && context.fallback().isKept() && roleState.get() instanceof Repairing) {
       // Undoing the salvage would hide this damage again, and the operator could never name it.
-      callRollAgain(silentNodes);
-    } else if (!salvaged && roleState.get() instanceof Repairing && ++repairs <= MOST_REPAIRS) {
-      // Copying to a standby reads files that were at rest. A peer may mend what it finds there.
       callRollAgain(silentNodes);
     } else {
       fail(

@@ -85,7 +85,7 @@ public final class Repairing implements Inactive {
   public Repairing(NodeContext context) {
     this.context = context;
     this.self = context.self();
-    this.repairs = self.store().recovery().repairs();
+    this.repairs = self.store().repairs();
     this.damagedCopies = repairs.damagedCopies();
     this.fetcher = new BlobFetcher(self, repairs, () -> this);
     this.rounds = new IntervalTimer(self, BETWEEN_ROUNDS);
@@ -262,7 +262,7 @@ public final class Repairing implements Inactive {
   private boolean isDispensable(Map<Member, NodeReport> nodeReports, Set<Member> damaged) {
     // A log that cannot be opened names no group, and the coordinators' may have gone back.
     if (self.roster().members().isEmpty() || self.epoch().isAfter(self.roster().epoch())) {
-      return self.store().recovery().isDamagedBeforeAnyWrite();
+      return self.store().isDamagedBeforeAnyWrite();
     }
     List<Member> after = new ArrayList<>();
     nodeReports.forEach(

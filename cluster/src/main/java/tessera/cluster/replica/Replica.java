@@ -24,7 +24,6 @@ import tessera.cluster.env.Message.Probe;
 import tessera.cluster.env.Message.ProbeReply;
 import tessera.cluster.env.Message.SubtreeReport;
 import tessera.cluster.env.Message.TakeOver;
-import tessera.cluster.env.Timeouts;
 import tessera.cluster.fresh.SentTimes;
 import tessera.cluster.group.Member;
 import tessera.cluster.role.NodeContext;
@@ -36,7 +35,7 @@ import tessera.store.space.DiskCapacity;
 /** Follows the log through a parent, probes for freshness, and stands ready to take over. */
 public final class Replica implements RoleState {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-  private static final Duration HEARTBEAT = Timeouts.DEFAULT.tree().heartbeat();
+  private static final Duration HEARTBEAT = Duration.ofMillis(100);
 
   private final NodeContext context;
   private final LocalNode self;
@@ -234,7 +233,7 @@ public final class Replica implements RoleState {
             : to.offers();
     boolean mayStandBy =
         role() == Role.STANDBY || self.primary().filter(to.parent()::equals).isPresent();
-    DiskCapacity capacity = self.store().disk().capacity();
+    DiskCapacity capacity = self.store().capacity();
     Long diskBytes = mayStandBy ? capacity.totalBytes() : null;
     Long logBytes = mayStandBy ? capacity.logBytes() : null;
     List<Long> read = pin.isPresent() ? pins.unansweredReads() : null;

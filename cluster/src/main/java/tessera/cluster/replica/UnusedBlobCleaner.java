@@ -34,7 +34,7 @@ final class UnusedBlobCleaner {
   void review(List<Blob> wanted, long lagNanos) {
 
     wanted.forEach(blob -> offeredAt.put(blob, self.now()));
-    if (self.store().disk().isShort()) {
+    if (self.store().isShortOfDisk()) {
       // The records that would show what is still needed may be waiting for this very room.
       offeredAt.keySet().retainAll(wanted);
       self.store().dropSparesOtherThan(wanted);

@@ -16,7 +16,6 @@ import tessera.cluster.env.Message.Decline;
 import tessera.cluster.env.Message.Follow;
 import tessera.cluster.env.Message.RecordPiece;
 import tessera.cluster.env.Message.SubtreeReport;
-import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Member;
 import tessera.store.Store;
 import tessera.store.id.LogId;
@@ -38,7 +37,7 @@ public final class Child {
    */
   private static final long FIRST_WINDOW_BYTES = 256 << 10;
 
-  private static final Duration SILENT = Timeouts.DEFAULT.tree().silentChild();
+  private static final Duration SILENT = Duration.ofSeconds(1);
 
   /** After this long a child that was late with a file is given another chance. */
   private static final Duration LATE_FOR = Duration.ofSeconds(5);

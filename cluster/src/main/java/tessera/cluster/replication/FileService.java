@@ -52,13 +52,13 @@ public final class FileService {
   }
 
   public void onAskFileList(Member from, AskFileList ask) {
-    self.send(from, new Message.FileList(ask.id(), self.store().images().largeBlobs(), formats()));
+    self.send(from, new Message.FileList(ask.id(), self.store().largeBlobs(), formats()));
   }
 
   public void onAskImage(Member from, AskImage ask) {
     Asker asker = new Asker(from, ask.id());
     if (awaitingImages.add(asker)) {
-      self.store().images().image(made -> answer(asker, made));
+      self.store().image(made -> answer(asker, made));
     }
   }
 
@@ -73,7 +73,6 @@ public final class FileService {
 
   private void sendWhole(Member to, AskChunk ask) {
     self.store()
-        .recovery()
         .repairs()
         .read(
             ask.blob(),

@@ -65,7 +65,7 @@ public final class StateTransfer {
     StoreStats own = self.store().stats();
     long arrivedBytes = wanted().stream().mapToLong(self.store().blobs()::received).sum();
     return bytesOf(wanted()) - arrivedBytes > own.freeBytes() + own.pinnedBytes()
-        && (self.store().recovery().hasFallback()
+        && (self.store().hasFallback()
             || (own.segments() > 0 && bytesOf(round()) < own.freeBytes() + own.diskBytes()));
   }
 

@@ -241,7 +241,7 @@ public final class Subscription {
     }
     if (standby && matched.isAfter(store.durable())) {
       store.sync(this::acknowledge);
-    } else if (!store.disk().isSyncingFor(OVERDUE) || !matched.isAfter(store.durable())) {
+    } else if (!store.isSyncingFor(OVERDUE) || !matched.isAfter(store.durable())) {
       // Or a standby that was dropped for its disk would seem level, and be chosen again.
       acknowledge();
     }

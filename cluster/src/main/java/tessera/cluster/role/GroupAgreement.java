@@ -160,7 +160,7 @@ public final class GroupAgreement {
   /** Empty if the log is damaged. */
   private Optional<RoundsEnd> ownEnd() {
     Store store = self.store();
-    if (store.recovery().isDamaged()) {
+    if (store.isDamaged()) {
       return Optional.empty();
     }
     var end =

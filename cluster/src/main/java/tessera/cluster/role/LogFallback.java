@@ -49,7 +49,7 @@ public final class LogFallback {
 
   /** Whether this node keeps a log beside the one that it works on. */
   public boolean isKept() {
-    return self.store().recovery().hasFallback();
+    return self.store().hasFallback();
   }
 
   /** Whether it keeps one for another node's recovery. */
@@ -60,7 +60,7 @@ public final class LogFallback {
   /** Salvages the log, for as long as the request is under way. Gives whether it did. */
   public boolean salvage(Set<String> mayGiveUp, Set<String> asked, Future<?> request) {
     cause = new Salvage(request, Set.copyOf(asked));
-    boolean switched = self.store().recovery().salvage(mayGiveUp);
+    boolean switched = self.store().salvage(mayGiveUp);
     if (switched) {
       transitions.repaired();
     }
@@ -73,7 +73,7 @@ public final class LogFallback {
     if (leader.isPresent() && !isKept()) {
       cause = new Copy(leader.get());
       invitedAt = self.now();
-      self.store().recovery().keepFallback();
+      self.store().keepFallback();
       LOG.warn("Keeping this log until the recovery by {} has succeeded", leader.get().name());
     }
   }
@@ -95,7 +95,7 @@ public final class LogFallback {
   /** Must run before the primary of a new roster can commit. */
   public void onRoster() {
     if (isKept() && self.roster().members().stream().limit(1).anyMatch(leader()::equals)) {
-      self.store().recovery().dropFallback();
+      self.store().dropFallback();
     }
   }
 

@@ -41,35 +41,6 @@ public final class WriteAdmission {
   private static final Duration REMIND_EVERY = Duration.ofSeconds(3);
   private static final Duration REMIND_FOR = Duration.ofMinutes(5);
 
-  private sealed interface Verdict {}
-
-  private record Shed(WriteOutcome reason) implements Verdict {}
-
-  /** All that one batch holds until it is answered. */
-  private final class Reservation implements Verdict {
-    private final WriteBudget.Share share;
-    private final HeapPool.Account body;
-    private final HeapPool.Account lines = self.loop().heap().open();
-    private final WriteBacklog.Entry entry;
-
-    Reservation(WriteBudget.Share share, HeapPool.Account body, WriteBacklog.Entry entry) {
-      this.share = share;
-      this.body = body;
-      this.entry = entry;
-    }
-
-    void leaveBacklog() {
-      backlog.remove(entry, self.now());
-      share.giveBack();
-    }
-
-    void close() {
-      leaveBacklog();
-      body.close();
-      lines.close();
-    }
-  }
-
   private final LocalNode self;
   private final Supplier<Optional<Primary>> primary;
   private final BatchParser parser;
@@ -99,10 +70,72 @@ public final class WriteAdmission {
       reply.accept(new Bounced(write.id()));
       return;
     }
-    switch (admit(sender, write.body())) {
-      case Shed(WriteOutcome reason) -> reply.accept(answer(write.id(), reason));
-      case Reservation room -> parse(sender, write, room, reply);
+    if (primary.get().filter(Primary::isOutrunningAStandby).isPresent()) {
+      reply.accept(answer(write.id(), STANDBY_BEHIND));
+      return;
     }
+    WriteBudget.Share share =
+        backlog.sheds(self.now()) ? null : budget.tryTake(write.body()).orElse(null);
+    if (share == null) {
+      reply.accept(answer(write.id(), WriteBudget.SPENT));
+      return;
+    }
+    // This node's own clients' bodies have been counted by its server.
+    HeapPool.Account body = self.loop().heap().open();
+    if (!sender.equals(self.name()) && !body.resize(write.body().length)) {
+      share.giveBack();
+      reply.accept(answer(write.id(), WriteBudget.SPENT));
+      return;
+    }
+    HeapPool.Account lines = self.loop().heap().open();
+    WriteBacklog.Entry entry = backlog.add(write.body(), self.now());
+    Consumer<Message> finish =
+        message -> {
+          backlog.remove(entry, self.now());
+          share.giveBack();
+          body.close();
+          lines.close();
+          reply.accept(message);
+        };
+    Consumer<Batch> start =
+        batch -> {
+          if (batch.isBulk()) {
+            // Its wait says nothing of how far behind the other writes are.
+            backlog.remove(entry, self.now());
+            share.giveBack();
+            submitBulk(sender, write, batch, finish, reply);
+          } else {
+            backlog.restore(entry);
+            submit(sender, write, batch, finish, reply);
+          }
+        };
+    Schema schema;
+    long listingBytes;
+    try (Snapshot newest = self.store().snapshots().newest()) {
+      schema = newest.index().schema();
+      listingBytes = meanListingBytes(newest.index().segments());
+    }
+    int partitions = self.group().partitions();
+    parser.add(
+        write.body().length,
+        () ->
+            Batch.parse(
+                write.body(), write.key(), write.onInvalidOrRefuse(), schema, partitions, lines),
+        batch -> {
+          if (!backlog.takesRewrites(entry, batch.rewrites() * listingBytes, self.now())) {
+            finish.accept(answer(write.id(), MUCH_TO_INDEX));
+            return;
+          }
+          lateRequests.admit(
+              write.id(),
+              write.wantedAt(),
+              reply,
+              () -> start.accept(batch),
+              () -> finish.accept(new Bounced(write.id())));
+          // Its sender may be dead, and waiting for that is no load.
+          lateRequests.ifSlowToAnswer(write.id(), () -> backlog.remove(entry, self.now()));
+        },
+        failure -> finish.accept(answer(write.id(), refusalFor(failure))));
   }
 
   /** As for a batch. A change is never shed, since it may be what ends an overload. */
@@ -127,74 +160,6 @@ public final class WriteAdmission {
 
   public void onWanted(Message.Wanted answer) {
     lateRequests.onWanted(answer);
-  }
-
-  private Verdict admit(String sender, byte[] batch) {
-    if (primary.get().filter(Primary::isOutrunningAStandby).isPresent()) {
-      return new Shed(STANDBY_BEHIND);
-    }
-    WriteBudget.Share share = backlog.sheds(self.now()) ? null : budget.tryTake(batch).orElse(null);
-    if (share == null) {
-      return new Shed(WriteBudget.SPENT);
-    }
-    // This node's own clients' bodies have been counted by its server.
-    HeapPool.Account body = self.loop().heap().open();
-    if (!sender.equals(self.name()) && !body.resize(batch.length)) {
-      share.giveBack();
-      return new Shed(WriteBudget.SPENT);
-    }
-    return new Reservation(share, body, backlog.add(batch, self.now()));
-  }
-
-  private void parse(String sender, Forward write, Reservation room, Consumer<Message> reply) {
-    Consumer<Message> finish =
-        message -> {
-          room.close();
-          reply.accept(message);
-        };
-    Consumer<Batch> start =
-        batch -> {
-          if (batch.isBulk()) {
-            // Its wait says nothing of how far behind the other writes are.
-            room.leaveBacklog();
-            submitBulk(sender, write, batch, finish, reply);
-          } else {
-            backlog.restore(room.entry);
-            submit(sender, write, batch, finish, reply);
-          }
-        };
-    Schema schema;
-    long listingBytes;
-    try (Snapshot newest = self.store().snapshots().newest()) {
-      schema = newest.index().schema();
-      listingBytes = meanListingBytes(newest.index().segments());
-    }
-    int partitions = self.group().partitions();
-    parser.add(
-        write.body().length,
-        () ->
-            Batch.parse(
-                write.body(),
-                write.key(),
-                write.onInvalidOrRefuse(),
-                schema,
-                partitions,
-                room.lines),
-        batch -> {
-          if (!backlog.takesRewrites(room.entry, batch.rewrites() * listingBytes, self.now())) {
-            finish.accept(answer(write.id(), MUCH_TO_INDEX));
-            return;
-          }
-          lateRequests.admit(
-              write.id(),
-              write.wantedAt(),
-              reply,
-              () -> start.accept(batch),
-              () -> finish.accept(new Bounced(write.id())));
-          // Its sender may be dead, and waiting for that is no load.
-          lateRequests.ifSlowToAnswer(write.id(), () -> backlog.remove(room.entry, self.now()));
-        },
-        failure -> finish.accept(answer(write.id(), refusalFor(failure))));
   }
 
   private Forwarded answer(long id, WriteOutcome outcome) {

@@ -22,7 +22,6 @@ import tessera.cluster.env.Message.Forward;
 import tessera.cluster.env.Message.Forwarded;
 import tessera.cluster.env.Message.Reconfigure;
 import tessera.cluster.env.Message.Wanted;
-import tessera.cluster.env.Timeouts;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.Leader;
 import tessera.cluster.group.Member;
@@ -45,7 +44,7 @@ public final class WriteForwarder {
   private static final Duration HOLD = Duration.ofSeconds(1);
 
   /** How long a write is held through a handover, which takes seconds when the cores are busy. */
-  private static final Duration HANDOVER_HOLD = Timeouts.DEFAULT.handover().heldWrite();
+  private static final Duration HANDOVER_HOLD = Duration.ofSeconds(8);
 
   /** A primary that has bounced one batch is spared the others for this long. */
   private static final Duration AFTER_BOUNCE = Duration.ofMillis(100);
@@ -63,17 +62,11 @@ public final class WriteForwarder {
   private static final Duration LAST_WORDS_AFTER_HANDOVER = Duration.ofSeconds(3);
 
   /** A primary that has not vouched for this long is sent nothing, which keeps outcomes certain. */
-  private static final Duration DOUBTED = Timeouts.DEFAULT.failover().unconfirmed();
+  private static final Duration DOUBTED = Duration.ofSeconds(1);
 
   private static final WriteOutcome NO_PRIMARY =
       new WriteOutcome.Refused(
           Code.UNAVAILABLE, "there is no primary with a standby; the batch was not applied");
-
-  /**
-   * For what the formats forbid, on a node that is too far behind to know whether they have risen.
-   */
-  private static final WriteOutcome.Refused BEHIND =
-      new WriteOutcome.Refused(Code.UNAVAILABLE, "this node has not caught up");
 
   /**
    * A batch or a change of the configuration, as its message under any id.
@@ -140,15 +133,13 @@ public final class WriteForwarder {
   /** Any thread. */
   public CompletableFuture<WriteOutcome> write(
       byte[] body, @Nullable String key, OnInvalid onInvalid, Caller caller) {
-    boolean isCurrent = freshness.isServing();
     if (onInvalid == OnInvalid.SKIP
         && self.store()
             .config()
             .map(Config::formats)
             .filter(Formats::mayHavePreviousRelease)
             .isPresent()) {
-      return CompletableFuture.completedFuture(
-          isCurrent ? refused(Formats.needsThisRelease("invalid=skip")) : BEHIND);
+      return CompletableFuture.completedFuture(refused(Formats.needsThisRelease("invalid=skip")));
     }
     return write(body, key, onInvalid, caller, () -> {});
   }
@@ -179,11 +170,10 @@ public final class WriteForwarder {
   /** Any thread. */
   public CompletableFuture<WriteOutcome> reconfigure(
       ConfigChange change, @Nullable String key, Caller caller) {
-    boolean isCurrent = freshness.isServing();
     try {
       self.store().config().ifPresent(change::requireFormats);
     } catch (Refusal refusal) {
-      return CompletableFuture.completedFuture(isCurrent ? refused(refusal) : BEHIND);
+      return CompletableFuture.completedFuture(refused(refusal));
     }
     CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
     send(
@@ -196,11 +186,10 @@ public final class WriteForwarder {
 
   /** Any thread. */
   public CompletableFuture<WriteOutcome> settle(String key) {
-    boolean isCurrent = freshness.isServing();
     Formats formats = self.store().config().map(Config::formats).orElse(null);
     CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
-    if (formats == null || (formats.mayHavePreviousRelease() && !isCurrent)) {
-      result.complete(unsettled(BEHIND.detail()));
+    if (formats == null) {
+      result.complete(unsettled("this node has not caught up"));
     } else if (formats.mayHavePreviousRelease()) {
       result.complete(refused(Formats.needsThisRelease("settling a key")));
     } else {

@@ -2,20 +2,26 @@ package tessera.index.listing;
 
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 
 /** A line's {@code add}: how much each of some numbers is to change by. Immutable. */
 public final class Increments {
+  /** A whole float below this is written without a point or an exponent. */
+  private static final double PLAIN_BELOW = 1e15;
+
   /** Each amount is {@linkplain Field#sortable sortable}. */
   private final Map<Field, Long> amounts = new LinkedHashMap<>();
 
@@ -28,7 +34,7 @@ public final class Increments {
       Field field =
           schema
               .field(entry.getKey())
-              .filter(named -> named.type().isAdditive())
+              .filter(Increments::canAddTo)
               .orElseThrow(
                   () -> refusal(entry.getKey(), "is no decimal, integer or number of the schema"));
       if (set.stream().anyMatch(member -> member.tag() == field.ordinal())) {
@@ -65,10 +71,32 @@ public final class Increments {
     return listing.number(field).orElse(0);
   }
 
+  private static boolean canAddTo(Field field) {
+    return field.type() == FieldType.DECIMAL
+        || field.type() == FieldType.INTEGER
+        || field.type() == FieldType.NUMBER;
+  }
+
   private static String sum(Field field, long before, long amount) {
-    return field
-        .sum(before, amount)
-        .orElseThrow(() -> refusal(field.name(), "the sum is out of range").at("add"));
+    if (field.type() == FieldType.NUMBER) {
+      double sum =
+          NumericUtils.sortableLongToDouble(before) + NumericUtils.sortableLongToDouble(amount);
+      if (Double.isInfinite(sum)) {
+        throw outOfRange(field);
+      }
+      return sum == Math.rint(sum) && Math.abs(sum) < PLAIN_BELOW
+          ? Long.toString((long) sum)
+          : Double.toString(sum);
+    }
+    try {
+      return BigDecimal.valueOf(Math.addExact(before, amount), field.places()).toPlainString();
+    } catch (ArithmeticException overflow) {
+      throw outOfRange(field);
+    }
+  }
+
+  private static Refusal outOfRange(Field field) {
+    return refusal(field.name(), "the sum is out of range").at("add");
   }
 
   private static Refusal refusal(String field, String cause) {

@@ -69,7 +69,7 @@ final class RestoredVersions {
     long leastBytes = 0;
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       require(!name.equals("id"), "cannot give the id a version");
-      ValueReader.requireWholeCharacters(name, name);
+      LineReader.requireWholeCharacters(name, name);
       fields.put(StoredMember.escape(name), readVersion(name));
       leastBytes += schema.field(name).isPresent() ? 0 : LEAST_FIELD_BYTES + name.length();
       if (leastBytes > OperationReader.MAX_VERSIONS_BYTES) {

@@ -105,11 +105,6 @@ public record HeapBudget(long heapBytes) {
     return Math.min(512 << 20, cacheBytes());
   }
 
-  /** What queries were found to match. That too lies off the heap. */
-  public long queryCacheBytes() {
-    return Math.min(512 << 20, cacheBytes());
-  }
-
   /** The typed words whose typos are kept, in under 1 KiB each. It is a power of two. */
   public int cachedTypoWords() {
     return Integer.highestOneBit(Math.clamp(heapBytes >> 17, 1, 1 << 17));

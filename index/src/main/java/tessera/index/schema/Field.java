@@ -4,8 +4,8 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.util.Optional;
 import java.util.OptionalLong;
+import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
@@ -30,8 +30,11 @@ public record Field(
     boolean headline,
     int places,
     @Nullable Language language) {
-  static final BigDecimal MIN = BigDecimal.valueOf(Long.MIN_VALUE);
-  static final BigDecimal MAX = BigDecimal.valueOf(Long.MAX_VALUE);
+  private static final int LONG_DIGITS = 19;
+  private static final BigDecimal BEYOND_LONG = BigDecimal.TEN.pow(LONG_DIGITS);
+  private static final BigDecimal FRACTION = new BigDecimal("0.1");
+  private static final BigDecimal MIN = BigDecimal.valueOf(Long.MIN_VALUE);
+  private static final BigDecimal MAX = BigDecimal.valueOf(Long.MAX_VALUE);
 
   /**
    * Reads a JSON value of this numeric field as a long that sorts as the value does.
@@ -44,20 +47,25 @@ public record Field(
 
   /** As {@link #sortable(JsonNode)}, given the value's JSON, but a time without its quotes. */
   public long sortable(String literal) {
-    return type.codec().sortable(this, literal);
-  }
-
-  /** A number that is in proportion to the value which a sortable one stands for. */
-  public BigDecimal amountOf(long sortable) {
-    return type.codec().amountOf(sortable);
-  }
-
-  /**
-   * The JSON of the sum of two sortable values, if this {@linkplain FieldType#isAdditive additive}
-   * field can hold it.
-   */
-  public Optional<String> sum(long first, long second) {
-    return ((NumericCodec.Additive) type.codec()).sum(this, first, second);
+    return switch (type) {
+      case DECIMAL, INTEGER -> exactUnits(literal);
+      case TIME -> Times.epochMicros(literal).orElseThrow(this::wrongType);
+      case NUMBER -> {
+        double value = Double.parseDouble(literal);
+        if (Double.isInfinite(value)) {
+          throw refusal(Json.excerpt(literal) + " is out of range");
+        }
+        yield sortable(value);
+      }
+      case POINT -> {
+        int comma = literal.indexOf(',');
+        yield point(
+            literal.substring(1, comma), literal.substring(comma + 1, literal.length() - 1));
+      }
+      case BOOLEAN -> Boolean.parseBoolean(literal) ? 1 : 0;
+      case ID, TEXT, KEYWORD, ATTRIBUTES ->
+          throw new IllegalStateException(name + " is not numeric");
+    };
   }
 
   /** The value of this point field, given the JSON of two numbers. */
@@ -71,6 +79,10 @@ public record Field(
       throw wrongType();
     }
     return point(pair.get(0).asString(), pair.get(1).asString());
+  }
+
+  private static long sortable(double value) {
+    return value == 0 ? 0 : NumericUtils.doubleToSortableLong(value); // -0.0 is 0
   }
 
   /** The least sortable value that is above the bound, or equal if inclusive; empty if none is. */
@@ -113,8 +125,15 @@ public record Field(
     return refusal("must be " + type.expectation());
   }
 
+  /** Where a bound falls among the sortable values: it may be between two, or beyond them all. */
   private BigDecimal placeOf(JsonNode bound) {
-    return type.codec().placeOf(this, literal(bound));
+    String literal = literal(bound);
+    return switch (type) {
+      case DECIMAL, INTEGER -> units(literal);
+      case NUMBER -> BigDecimal.valueOf(sortable(Double.parseDouble(literal)));
+      case TIME, BOOLEAN, POINT, ID, TEXT, KEYWORD, ATTRIBUTES ->
+          BigDecimal.valueOf(sortable(literal));
+    };
   }
 
   private String literal(JsonNode value) {
@@ -124,16 +143,50 @@ public record Field(
 
   /** Refuses a token that cannot be a value of this numeric field, whatever its text. */
   public void requireKind(JsonToken token) {
-    if (!type.codec().takes(token)) {
+    boolean suits =
+        switch (type) {
+          case TIME -> token == JsonToken.VALUE_STRING;
+          case BOOLEAN -> token.isBoolean();
+          default -> token.isNumeric();
+        };
+    if (!suits) {
       throw wrongType();
     }
   }
 
-  Refusal outOfRange(String literal) {
-    return refusal(Json.excerpt(literal) + " is out of range");
+  private long exactUnits(String literal) {
+    BigDecimal units = units(literal);
+    if (units.compareTo(MIN) < 0 || units.compareTo(MAX) > 0) {
+      throw refusal(Json.excerpt(literal) + " is out of range");
+    }
+    try {
+      return units.longValueExact();
+    } catch (ArithmeticException e) {
+      throw type == FieldType.INTEGER
+          ? wrongType()
+          : refusal(Json.excerpt(literal) + " has more than " + places + " decimal places");
+    }
   }
 
-  Refusal refusal(String cause) {
+  /**
+   * A number counted in this field's last decimal place. One that is vast or minute is replaced by
+   * a modest one that lies among the longs as it does: rounding 1e999999999 would take hours.
+   */
+  private BigDecimal units(String literal) {
+    BigDecimal value;
+    try {
+      value = new BigDecimal(literal);
+    } catch (NumberFormatException e) {
+      throw refusal(Json.excerpt(literal) + " is out of range");
+    }
+    long wholeDigits = (long) value.precision() - value.scale() + places;
+    if (wholeDigits > 0 && wholeDigits <= LONG_DIGITS) {
+      return value.movePointRight(places);
+    }
+    return (wholeDigits > 0 ? BEYOND_LONG : FRACTION).multiply(BigDecimal.valueOf(value.signum()));
+  }
+
+  private Refusal refusal(String cause) {
     return INVALID_REQUEST.because(cause).at("field " + Json.excerpt(name));
   }
 }

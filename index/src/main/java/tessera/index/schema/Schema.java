@@ -5,12 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
-import tessera.index.schema.SearchedFields.Lists;
 import tessera.index.text.Analysis;
 
 /** The indexed fields of a cluster's listings. Immutable; equal schemas have equal JSON. */
@@ -39,21 +39,20 @@ public final class Schema {
   private final List<Field> fields;
   private final Map<String, Field> byName = new HashMap<>();
   private final Field rank;
-  private final SearchedFields searched;
-  private final ExtraLists extraLists;
+  private final Analysis analysis;
   private final String json;
   private final long fingerprint;
   private final byte[][] jsonLabels;
 
-  Schema(List<Field> fields, Field rank, int analysisVersion, ExtraLists extraLists) {
+  Schema(List<Field> fields, Field rank, int analysisVersion) {
     this.fields = List.copyOf(fields);
     this.rank = rank;
-    this.extraLists = extraLists;
-    searched =
-        SearchedFields.of(
-            fields.stream().filter(Field::searched).toList(), Lists.SHARED, analysisVersion);
+    analysis =
+        new Analysis(
+            analysisVersion,
+            fields.stream().map(Field::language).filter(Objects::nonNull).distinct().toList());
     fields.forEach(field -> byName.put(field.name(), field));
-    json = SchemaFile.write(fields, rank, analysisVersion, extraLists);
+    json = SchemaFile.write(fields, rank, analysisVersion);
     // A schema's names have no character that JSON escapes.
     jsonLabels =
         fields.stream()
@@ -137,28 +136,7 @@ public final class Schema {
   }
 
   public Analysis analysis() {
-    return searched.analysis();
-  }
-
-  public ExtraLists extraLists() {
-    return extraLists;
-  }
-
-  /** All those in which {@code q} looks by default. */
-  public SearchedFields searched() {
-    return searched;
-  }
-
-  /** Takes some of those, in order. */
-  public SearchedFields searched(List<Field> some) {
-    if (some.size() == searched.fields().size()) {
-      return searched;
-    }
-    Lists lists =
-        some.equals(fields.stream().filter(Field::headline).toList())
-            ? Lists.HEADLINE
-            : extraLists.byField() ? Lists.OWN : Lists.NONE;
-    return SearchedFields.of(some, lists, analysis().version());
+    return analysis;
   }
 
   @Override

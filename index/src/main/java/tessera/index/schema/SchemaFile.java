@@ -20,16 +20,13 @@ import tools.jackson.databind.node.ObjectNode;
  * <pre>
  * {"fields": {NAME: {"type": TYPE, "searched": BOOL, "headline": BOOL, "places": INT,
  *                    "language": CODE}, ...},
- *  "rank": NAME, "analysis": INT, "index_by_field": BOOL, "index_phrases": BOOL}
+ *  "rank": NAME, "analysis": INT}
  * </pre>
  */
 final class SchemaFile {
   private static final Field ID = new Field(0, "id", FieldType.ID, false, false, 0, null);
   private static final Pattern NAME = Pattern.compile("[\\p{L}_][\\p{L}\\p{M}\\p{N}_-]{0,63}");
-  private static final String BY_FIELD = "index_by_field";
-  private static final String PHRASES = "index_phrases";
-  private static final List<String> MEMBERS =
-      List.of("fields", "rank", "analysis", BY_FIELD, PHRASES);
+  private static final List<String> MEMBERS = List.of("fields", "rank", "analysis");
   private static final int MAX_PLACES = 18;
 
   private SchemaFile() {}
@@ -39,7 +36,7 @@ final class SchemaFile {
    * what the first release lacked is left out unless it is used, since segments name their schema
    * by a hash of this text.
    */
-  static String write(List<Field> fields, Field rank, int analysis, ExtraLists extra) {
+  static String write(List<Field> fields, Field rank, int analysis) {
     ObjectNode file = Json.MAPPER.createObjectNode();
     ObjectNode definitions = file.putObject("fields");
     for (Field field : fields) {
@@ -56,12 +53,6 @@ final class SchemaFile {
       }
     }
     file.put("rank", rank.name());
-    if (extra.byField()) {
-      file.put(BY_FIELD, true);
-    }
-    if (extra.phrases()) {
-      file.put(PHRASES, true);
-    }
     return (analysis == Analysis.OLDEST_VERSION ? file : file.put("analysis", analysis)).toString();
   }
 
@@ -87,13 +78,12 @@ final class SchemaFile {
     require(
         fields.size() <= Schema.MAX_FIELDS,
         "a schema may have up to " + Schema.MAX_FIELDS + " fields");
-    ExtraLists extra = new ExtraLists(flag(file, BY_FIELD, false), flag(file, PHRASES, false));
     String rank = file.path("rank").stringValue("");
     return fields.stream()
         .filter(field -> field.name().equals(rank) && field.type().isOrdered())
         .filter(field -> field.type() != FieldType.BOOLEAN)
         .findFirst()
-        .map(field -> new Schema(fields, field, analysis, extra))
+        .map(field -> new Schema(fields, field, analysis))
         .orElseThrow(
             () ->
                 INVALID_REQUEST.because(

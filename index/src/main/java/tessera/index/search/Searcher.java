@@ -45,7 +45,7 @@ public final class Searcher {
     this(HeapBudget.OF_THIS_JVM);
   }
 
-  public Searcher(HeapBudget budget) {
+  Searcher(HeapBudget budget) {
     this.budget = budget;
   }
 

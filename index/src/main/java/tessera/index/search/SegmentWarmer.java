@@ -10,12 +10,10 @@ import tessera.index.SearchContext;
 import tessera.index.io.BackgroundWork;
 import tessera.index.memory.AllocationMeter;
 import tessera.index.search.answer.DeferredHits;
-import tessera.index.search.fuzzy.PrefixWarmer;
 import tessera.index.search.request.RecentSearches;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.SegmentCache;
 
 /**
  * Puts {@link RecentSearches} to a segment that is not yet in use, so that they build its tables.
@@ -25,9 +23,6 @@ public final class SegmentWarmer {
   /** No budget counts these searches' heap, so one that takes more is dropped. */
   private static final long MAX_SEARCH_BYTES = 16 << 20;
 
-  /** A large segment's facet rows would otherwise be begun only as the replays end. */
-  private static final int SEARCH_WEIGHT = 16;
-
   private SegmentWarmer() {}
 
   /**
@@ -36,23 +31,6 @@ public final class SegmentWarmer {
    * @param index any snapshot that has the segment's schema. Its segments are not read.
    */
   public static int warm(LiveSegment segment, IndexView index, BooleanSupplier mayGoOn) {
-    PrefixWarmer starts = new PrefixWarmer(segment.segment(), index);
-    SegmentCache cache = segment.segment().cache();
-    cache.setSearchWeight(SEARCH_WEIGHT);
-    try {
-      int count = replay(segment, index, starts, mayGoOn);
-      while (count > 0 && mayGoOn.getAsBoolean() && starts.step()) {
-        BackgroundWork.giveWay();
-      }
-      return count;
-    } finally {
-      cache.setSearchWeight(1);
-    }
-  }
-
-  /** The time may end before either is done, so searches and starts take turns. */
-  private static int replay(
-      LiveSegment segment, IndexView index, PrefixWarmer starts, BooleanSupplier mayGoOn) {
     // A list of a snapshot's class, which List.of would not give: see UniformContext.
     IndexView alone = index.with(Stream.of(segment).toList());
     RecentSearches recent = RecentSearches.of(index);
@@ -76,7 +54,6 @@ public final class SegmentWarmer {
       } catch (Refusal | CancellationException dropped) {
         // It is too costly, or the schema has changed since.
       }
-      var _ = starts.step();
       BackgroundWork.giveWay();
     }
     return count;

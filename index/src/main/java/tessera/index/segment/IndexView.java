@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.Function;
 import tessera.index.io.CheckedBytes;
 import tessera.index.schema.Schema;
-import tessera.index.schema.SearchedFields;
 import tessera.index.text.Synonyms;
 
 /**
@@ -13,24 +12,13 @@ import tessera.index.text.Synonyms;
  * @param cache what searches keep about the whole index, which its snapshots share
  * @param countsWithinFilters whether {@code most} gives up words by the matches that pass the
  *     filters
- * @param searched the fields in which the words of a query are sought
  */
 public record IndexView(
     Schema schema,
     List<LiveSegment> segments,
     Synonyms synonyms,
     SegmentCache cache,
-    boolean countsWithinFilters,
-    SearchedFields searched) {
-  public IndexView(
-      Schema schema,
-      List<LiveSegment> segments,
-      Synonyms synonyms,
-      SegmentCache cache,
-      boolean countsWithinFilters) {
-    this(schema, segments, synonyms, cache, countsWithinFilters, schema.searched());
-  }
-
+    boolean countsWithinFilters) {
   public IndexView(
       Schema schema, List<LiveSegment> segments, Synonyms synonyms, SegmentCache cache) {
     this(schema, segments, synonyms, cache, false);
@@ -46,14 +34,7 @@ public record IndexView(
 
   /** The same snapshot, through other readers of its segments. */
   public IndexView with(List<LiveSegment> readers) {
-    return new IndexView(schema, readers, synonyms, cache, countsWithinFilters, searched);
-  }
-
-  /** The same snapshot, as if only some fields were searched. */
-  public IndexView searching(SearchedFields some) {
-    return some.areAll()
-        ? this
-        : new IndexView(schema, segments, synonyms, cache, countsWithinFilters, some);
+    return new IndexView(schema, readers, synonyms, cache, countsWithinFilters);
   }
 
   /** False if a search may have to wait for the disk before it has found its hits. */

@@ -2,7 +2,6 @@ package tessera.index.segment;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.BlockBatch;
@@ -149,18 +148,6 @@ public final class TermFinder {
   public @Nullable Postings postings(int segment, int term) {
     long location = locations[segment * terms.length + term];
     return TermLocation.open(location, dictionaries[segment].listContext());
-  }
-
-  /** Those that a segment has of so many terms, from an index on. */
-  public List<Postings> lists(int segment, int firstTerm, int count) {
-    List<Postings> lists = new ArrayList<>(count);
-    for (int term = firstTerm; term < firstTerm + count; term++) {
-      Postings list = postings(segment, term);
-      if (list != null) {
-        lists.add(list);
-      }
-    }
-    return lists;
   }
 
   /** About what share of the listings have a term. It is 0 if that is not known: most are rare. */

@@ -20,19 +20,12 @@ public final class WordIterator {
   private final TermDictionary.Cursor cursor;
   private final BytesRefBuilder key = new BytesRefBuilder();
   private final BytesRefBuilder sought = new BytesRefBuilder();
-  private final int textOffset;
   private boolean ended;
 
   public WordIterator(Segment segment) {
-    this(segment, new BytesRef(new byte[] {Term.WORD}));
-  }
-
-  /** Walks through the words whose keys have this {@link Term#head}. */
-  public WordIterator(Segment segment, BytesRef head) {
-    textOffset = head.length;
     dictionary = segment.dictionary();
     cursor = dictionary.cursor();
-    sought.append(head);
+    sought.append((byte) Term.WORD);
   }
 
   /** Moves to the first word that has this start, and returns whether there is one. */
@@ -41,7 +34,7 @@ public final class WordIterator {
   }
 
   private boolean seekStart(BytesRef start, int blockBefore) {
-    sought.setLength(textOffset);
+    sought.setLength(Term.KIND_BYTES);
     sought.append(start);
     int stride = blockBefore == NO_BLOCK ? dictionary.blockCount() : 1;
     cursor.moveBefore(Math.max(0, lastBlockUpToSought(blockBefore, stride)));
@@ -104,7 +97,7 @@ public final class WordIterator {
   }
 
   private boolean hasDigit() {
-    for (int i = textOffset; i < key.length(); i++) {
+    for (int i = Term.KIND_BYTES; i < key.length(); i++) {
       if (key.byteAt(i) >= '0' && key.byteAt(i) <= '9') {
         return true;
       }

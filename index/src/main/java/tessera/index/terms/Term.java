@@ -1,28 +1,21 @@
 package tessera.index.terms;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.HashIndex;
 import tessera.index.schema.Field;
-import tessera.index.schema.Schema;
-import tessera.index.schema.SearchedFields;
 
 /**
  * A key into the term dictionary, hashed once and then looked up in every segment. Immutable.
  *
  * <p>A key is one byte for its kind, then its text. The kind of a keyword is its field's ordinal.
- * Words take 0, the ordinal of {@code id}, which has no terms. The two kinds of {@link
- * tessera.index.schema.ExtraLists} follow every ordinal, and have their field's before the text.
+ * Words take 0, the ordinal of {@code id}, which has no terms.
  */
 public final class Term {
   public static final int KIND_BYTES = 1;
   public static final int WORD = 0;
-  public static final int WORD_OF_FIELD = Schema.MAX_FIELDS;
-  public static final int PAIR = WORD_OF_FIELD + 1;
 
   // These end the keys of starts. UTF-8 has no such bytes, and none that sorts after them.
   private static final byte AND_MORE = (byte) 0xFF;
@@ -37,15 +30,9 @@ public final class Term {
   private final long tail;
 
   private Term(int kind, BytesRef text) {
-    this(kind, kind, text);
-  }
-
-  private Term(int kind, int ordinal, BytesRef text) {
-    int textOffset = textOffsetOf(kind);
-    key = new byte[textOffset + text.length];
-    key[textOffset - 1] = (byte) ordinal;
+    key = new byte[KIND_BYTES + text.length];
     key[0] = (byte) kind;
-    System.arraycopy(text.bytes, text.offset, key, textOffset, text.length);
+    System.arraycopy(text.bytes, text.offset, key, KIND_BYTES, text.length);
     hash = HashIndex.hash(key, 0, key.length);
     long last = 0;
     for (int i = key.length - 1; i >= Math.max(0, key.length - Long.BYTES); i--) {
@@ -81,48 +68,13 @@ public final class Term {
     return new Term(field.ordinal(), value);
   }
 
-  /** One of a field's {@link tessera.index.text.TokenPairs}. */
-  public static Term pair(Field field, String pair) {
-    return new Term(PAIR, field.ordinal(), new BytesRef(pair));
-  }
-
-  /** The terms under which some fields have this word or start. */
-  public List<Term> in(SearchedFields searched) {
-    List<Term> terms = new ArrayList<>(searched.listsPerWord());
-    addTo(terms, searched);
-    return terms;
-  }
-
-  /** Appends those. */
-  public void addTo(List<Term> terms, SearchedFields searched) {
-    if (!searched.haveOwnLists()) {
-      terms.add(this);
-      return;
-    }
-    BytesRef text = new BytesRef(key, KIND_BYTES, key.length - KIND_BYTES);
-    searched.fields().forEach(field -> terms.add(new Term(WORD_OF_FIELD, field.ordinal(), text)));
-  }
-
-  public static int textOffsetOf(int kind) {
-    return kind < WORD_OF_FIELD ? KIND_BYTES : KIND_BYTES + 1;
-  }
-
-  public static boolean isKeyword(BytesRef key) {
-    return kindOf(key) != WORD && kindOf(key) < WORD_OF_FIELD;
-  }
-
   public static int kindOf(BytesRef key) {
     return Byte.toUnsignedInt(key.bytes[key.offset]);
   }
 
   /** The text of a {@link #start}. */
   public BytesRef startText() {
-    return new BytesRef(key, head().length, key.length - head().length - 1);
-  }
-
-  /** What its key has before the text. */
-  public BytesRef head() {
-    return new BytesRef(key, 0, textOffsetOf(Byte.toUnsignedInt(key[0])));
+    return new BytesRef(key, KIND_BYTES, key.length - KIND_BYTES - 1);
   }
 
   /** Whether this is a {@link #start} of a word. */

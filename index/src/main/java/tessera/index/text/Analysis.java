@@ -184,19 +184,15 @@ public record Analysis(int version, List<Language> languages) {
       indexWords(text, language, sink);
       return true;
     } catch (RuntimeException | StackOverflowError fault) {
-      reportFirst(fault, text);
+      if (!HAS_FAILED.getAndSet(true)) {
+        System.getLogger(Analysis.class.getName())
+            .log(
+                System.Logger.Level.ERROR,
+                "A text could not be analysed whole, and may lack words. No later one is reported: "
+                    + Json.excerpt(text.utf8ToString()),
+                fault);
+      }
       return false;
-    }
-  }
-
-  static void reportFirst(Throwable fault, BytesRef text) {
-    if (!HAS_FAILED.getAndSet(true)) {
-      System.getLogger(Analysis.class.getName())
-          .log(
-              System.Logger.Level.ERROR,
-              "A text could not be analysed whole, and may lack words. No later one is reported: "
-                  + Json.excerpt(text.utf8ToString()),
-              fault);
     }
   }
 

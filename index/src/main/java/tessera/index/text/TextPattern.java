@@ -87,7 +87,7 @@ public record TextPattern(
     return token.charAt(0) == folded.charAt(0) && Plurals.fold(token).equals(folded);
   }
 
-  static List<String> tokensOf(String text, Analysis analysis) {
+  private static List<String> tokensOf(String text, Analysis analysis) {
     return Tokens.of(analysis.shown(Analysis.wellFormed(text)));
   }
 }

@@ -3,7 +3,7 @@ package tessera.index.text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
@@ -12,7 +12,7 @@ import java.util.function.IntPredicate;
  *
  * <p>The index has no positions, so it cannot tell whether two parts are neighbours. Guesses that
  * prose would often meet by chance therefore count only in the headline. See
- * journal/bugs/joined-words-lose-hits.md.
+ * journal/bug-joined-words-lose-hits.md.
  */
 public final class WordGuesses {
   private static final int MIN_JOINED_LETTERS = 5;
@@ -61,18 +61,11 @@ public final class WordGuesses {
       return true;
     }
 
-    /** The same test, of both parts of a word. */
-    default boolean mayBothBeHeld(String word, int cut) {
-      return mayBeHeld(word, cut, word.length(), "") && mayBeHeld(word, 0, cut, "");
-    }
-
     /**
-     * What a guesser makes of the quick tests. It may first be tried with another sieve, so that
-     * this one can prepare for all the tests at once.
+     * Hears ahead of the quick tests, so that it can prepare for all at once. They are put to any
+     * sieve that it chooses, which must pass the ends of words and nothing else.
      */
-    default List<Alternative> guessesOf(Function<Sieve, List<Alternative>> guesser) {
-      return guesser.apply(this);
-    }
+    default void expect(Consumer<Sieve> tests) {}
 
     /** Whether a word with no digit may start so. It takes four letters or more. */
     default boolean mayBeStart(String start) {
@@ -89,27 +82,24 @@ public final class WordGuesses {
 
   /** Those of a query under analysis 2 or later, less some that can find nothing. */
   public static List<Alternative> of(ParsedQuery query, Analysis analysis, Sieve sieve) {
-    List<Alternative> all;
-    if (analysis.languages().isEmpty()) {
-      all = sieve.guessesOf(tests -> withOtherEndings(respellings(query, tests), query, tests));
-    } else {
-      // What is no word may still have the stem of one.
-      all = respellings(query, Sieve.NONE);
+    sieve.expect(
+        listener -> {
+          var _ = joinsAndSplits(query.typed(), listener);
+          var _ = withOtherEndings(query, listener);
+        });
+    // What is no word may still have the stem of one.
+    List<Alternative> all =
+        joinsAndSplits(query.typed(), analysis.languages().isEmpty() ? sieve : Sieve.NONE);
+    all.addAll(query.fallbacks());
+    if (!analysis.languages().isEmpty()) {
       addStems(all, analysis.languages(), sieve);
-      all.addAll(sieve.guessesOf(tests -> withOtherEndings(new ArrayList<>(), query, tests)));
     }
+    all.addAll(withOtherEndings(query, sieve));
     return all.isEmpty() ? all : sifted(all, sieve);
   }
 
-  private static List<Alternative> respellings(ParsedQuery query, Sieve sieve) {
-    List<Alternative> all = joinsAndSplits(query.typed(), sieve);
-    all.addAll(query.fallbacks());
-    return all;
-  }
-
-  /** Adds to the list, and returns it. */
-  private static List<Alternative> withOtherEndings(
-      List<Alternative> all, ParsedQuery query, Sieve sieve) {
+  private static List<Alternative> withOtherEndings(ParsedQuery query, Sieve sieve) {
+    List<Alternative> all = new ArrayList<>();
     for (int place = 0; place < query.words().size(); place++) {
       QueryWord word = query.words().get(place);
       if (mayBeSplit(word)) {
@@ -218,7 +208,9 @@ public final class WordGuesses {
 
   private static void addSplits(TypedWord typed, Sieve sieve, List<Alternative> guesses) {
     String word = typed.word().typed();
-    for (WordSplit split : splitsOf(typed.word(), cut -> sieve.mayBothBeHeld(word, cut))) {
+    IntPredicate mayBeHeld =
+        cut -> sieve.mayBeHeld(word, cut, word.length(), "") && sieve.mayBeHeld(word, 0, cut, "");
+    for (WordSplit split : splitsOf(typed.word(), mayBeHeld)) {
       List<String> parts = List.of(split.first().word(), split.second().word());
       guesses.add(new Alternative(typed.place(), typed.place() + 1, parts, split.needsHeadline()));
     }
@@ -232,12 +224,14 @@ public final class WordGuesses {
     String word = mayBeSplit(whole) ? whole.typed() : "";
     boolean letters = !Ascii.hasDigit(word);
     for (int cut = 1; cut < word.length() - 1; cut++) {
-      if (letters ? !(areWords(word, cut) && mayCut.test(cut)) : !Ascii.isDigitAt(word, cut - 1)) {
+      if (letters ? !mayCut.test(cut) : !Ascii.isDigitAt(word, cut - 1)) {
         continue;
       }
       String first = word.substring(0, cut);
       String second = word.substring(cut);
-      if (letters ? !Character.isLowSurrogate(word.charAt(cut)) : areCodes(first, second)) {
+      if (letters
+          ? areWords(first, second) && !Character.isLowSurrogate(word.charAt(cut))
+          : areCodes(first, second)) {
         boolean isCommon = letters && (isInAnyProse(first) || isInAnyProse(second));
         splits.add(new WordSplit(QueryWord.of(first), QueryWord.of(second), isCommon));
       }
@@ -280,10 +274,10 @@ public final class WordGuesses {
     return word.spelt() && word.typed().length() <= MAX_SPLIT_LETTERS;
   }
 
-  private static boolean areWords(String word, int cut) {
-    return word.length() - cut >= MIN_PART_LETTERS
-        ? cut >= MIN_PART_LETTERS || SHORT_PARTS.contains(word.substring(0, cut))
-        : cut >= MIN_PART_LETTERS && SHORT_ENDS.contains(word.substring(cut));
+  private static boolean areWords(String first, String second) {
+    return second.length() >= MIN_PART_LETTERS
+        ? first.length() >= MIN_PART_LETTERS || SHORT_PARTS.contains(first)
+        : first.length() >= MIN_PART_LETTERS && SHORT_ENDS.contains(second);
   }
 
   private static boolean isInAnyProse(String part) {

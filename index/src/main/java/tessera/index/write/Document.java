@@ -17,13 +17,14 @@ import tessera.index.memory.HeapBudget;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.terms.Term;
-import tessera.index.text.TokenPairs;
+import tessera.index.text.Analysis;
 
 /**
  * A listing, analysed and ready for a segment. Immutable, so many threads can prepare them at once.
  */
 public final class Document {
-  private static final int WORST_GROWTH_OF_WORDS = 1_000;
+  /** No text's {@link #buildBytes} are known to be more than so many times its own. */
+  public static final int WORST_GROWTH = 1_000;
 
   /** If every term is new: its share of {@link TermOccurrences}, and of what sorts the terms. */
   private static final int OCCURRENCE_BYTES = 64;
@@ -58,7 +59,6 @@ public final class Document {
 
   private final BytesRefBuilder terms = new BytesRefBuilder();
   private final long buildBytes;
-  private final boolean swollen;
   private int termCount;
 
   private Document(Listing listing, Schema schema) {
@@ -68,14 +68,13 @@ public final class Document {
     packed = listing.packed();
     large = listing.isLarge();
     numbers = new long[2 * schema.fields().size()];
-    int textBytes = listing.stored().length * (1 + schema.extraLists().count());
-    ShortBytes.reserve(terms, textBytes * 5 / 4); // Enough for most text.
+    ShortBytes.reserve(terms, listing.stored().length * 5 / 4); // Enough for most text.
     setNumber(schema.rank(), 0);
     listing.visit(
         new Listing.Visitor() {
           @Override
           public void string(Field field, BytesRef value) {
-            addTerms(field, value, schema);
+            addTerms(field, value, schema.analysis());
           }
 
           @Override
@@ -83,10 +82,6 @@ public final class Document {
             setNumber(field, sortable);
           }
         });
-    if (schema.extraLists().phrases()) {
-      addPairs(schema);
-    }
-    swollen = terms.length() > 4L * textBytes;
     rank = number(schema.rank()).orElseThrow();
     buildBytes =
         (long) HeapBudget.BUILD_COPIES * listing.stored().length
@@ -104,11 +99,6 @@ public final class Document {
     return new Document(listing, schema);
   }
 
-  /** No text's {@link #buildBytes} are known to be more than so many times its own. */
-  public static int worstGrowth(Schema schema) {
-    return WORST_GROWTH_OF_WORDS * (1 + schema.extraLists().count());
-  }
-
   public Listing listing() {
     return listing;
   }
@@ -120,7 +110,7 @@ public final class Document {
 
   /** Whether its terms are so much larger than it that they are better made again than kept. */
   public boolean isSwollen() {
-    return swollen;
+    return terms.length() > 4 * listing.stored().length;
   }
 
   byte[] id() {
@@ -194,50 +184,26 @@ public final class Document {
     numbers[2 * field.ordinal() + 1] = sortable;
   }
 
-  private void addTerms(Field field, BytesRef value, Schema schema) {
+  private void addTerms(Field field, BytesRef value, Analysis analysis) {
     if (field.type().hasKeywords()) {
-      addTerm(field.ordinal(), field, value, false);
+      addTerm(field.ordinal(), value, false);
     }
     if (field.searched()) {
-      boolean byField = schema.extraLists().byField();
-      schema
-          .analysis()
-          .indexWordsDespiteFaults(value, field.language(), word -> addWord(field, word, byField));
+      analysis.indexWordsDespiteFaults(
+          value, field.language(), word -> addTerm(Term.WORD, word, field.headline()));
     }
   }
 
-  private void addWord(Field field, BytesRef word, boolean byField) {
-    addTerm(Term.WORD, field, word, field.headline());
-    if (byField) {
-      addTerm(Term.WORD_OF_FIELD, field, word, field.headline());
-    }
-  }
-
-  /** A pair's headline bit says whether it is firm. */
-  private void addPairs(Schema schema) {
-    BytesRefBuilder utf8 = new BytesRefBuilder();
-    for (Field field : schema.searched().fields()) {
-      TokenPairs.index(
-          listing.strings(field),
-          schema.analysis(),
-          (pair, isFirm) -> {
-            utf8.copyChars(pair);
-            addTerm(Term.PAIR, field, utf8.get(), isFirm);
-          });
-    }
-  }
-
-  private void addTerm(int kind, Field field, BytesRef text, boolean headline) {
+  private void addTerm(int kind, BytesRef text, boolean headline) {
     if (termsBuildBytes() > MAX_BUILD_BYTES) {
       return; // It will be refused. Throwing here would count as a fault of the analysis.
     }
-    int keyLength = Objects.checkIndex(Term.textOffsetOf(kind) + text.length, Short.MAX_VALUE);
+    int keyLength = Objects.checkIndex(Term.KIND_BYTES + text.length, Short.MAX_VALUE);
     int header = (keyLength << 1) | (headline ? 1 : 0);
     int at = terms.length();
-    int textAt = at + TERM_HEADER_BYTES + Term.textOffsetOf(kind);
+    int textAt = at + TERM_HEADER_BYTES + Term.KIND_BYTES;
     byte[] bytes = ShortBytes.reserve(terms, TERM_HEADER_BYTES + keyLength);
     BitUtil.VH_LE_SHORT.set(bytes, at, (short) header);
-    bytes[textAt - 1] = (byte) field.ordinal(); // Where a key has none, its kind goes there.
     bytes[at + TERM_HEADER_BYTES] = (byte) kind;
     if (text.offset + text.length + ShortBytes.SLACK <= text.bytes.length) {
       ShortBytes.copy(text.bytes, text.offset, bytes, textAt, text.length);

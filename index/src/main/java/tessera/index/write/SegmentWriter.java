@@ -35,7 +35,6 @@ import tessera.index.text.Analysis;
  * unused     contents only: an offset, at which format 4 had a section
  * words      the {@linkplain PostingsWriter lists} of words
  * keywords   for each keyword field, its lists and its {@linkplain KeywordColumnWriter column}
- * extra      any {@link tessera.index.schema.ExtraLists}
  * terms      the {@linkplain TermDictionaryWriter dictionary}
  * </pre>
  */
@@ -133,11 +132,6 @@ public final class SegmentWriter {
       if (field.type().hasKeywords()) {
         column.finish(out, dictionary.termCount());
       }
-    }
-    for (;
-        key != null && schema.extraLists().count() > 0 && !Term.isKeyword(key);
-        key = source.nextTerm(postings)) {
-      dictionary.add(key, postings);
     }
     if (key != null) {
       throw new IllegalArgumentException("a listing was analysed for another schema");

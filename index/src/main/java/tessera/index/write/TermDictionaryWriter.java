@@ -79,7 +79,7 @@ final class TermDictionaryWriter {
       starts.add(key, postings);
     }
     beginEntry(key);
-    appendPostings(postings, Term.isKeyword(key));
+    appendPostings(postings, Term.kindOf(key) != Term.WORD);
   }
 
   /** Takes the next term, whose list has been written. */

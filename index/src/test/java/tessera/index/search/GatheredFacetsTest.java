@@ -1,6 +1,7 @@
 package tessera.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -8,6 +9,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.Test;
 import tessera.index.Json;
+import tessera.index.Refusal;
 import tessera.index.SearchContext;
 import tessera.index.memory.HeapBudget;
 import tessera.index.search.answer.JsonOutput;
@@ -63,11 +65,11 @@ class GatheredFacetsTest {
   }
 
   @Test
-  void noPartitionSendsMoreThanItsShareAtOnce() {
+  void refusesOnlyAFacetWhoseValuesMustAllBeSentAndDoNotFit() {
     assertThat(gather("brand")).contains("{\"value\":\"b9\",\"count\":800}");
-    assertThat(gather("seller"))
-        .contains(
-            "[{\"value\":\"a seller's name 0\",\"count\":4},{\"value\":\"a seller's name 1\",\"count\":4},");
+    assertThatThrownBy(() -> gather("seller"))
+        .isInstanceOf(Refusal.class)
+        .hasMessageStartingWith("facets: a partition would have to send over 32 KiB");
   }
 
   private String gather(String field) {
@@ -83,7 +85,6 @@ class GatheredFacetsTest {
       for (Gather.Ask ask : asks) {
         BytesRefBuilder reply = new BytesRefBuilder();
         searcher.reply(partition, ask.bytes(), SearchContext.UNLIMITED, reply);
-        assertThat(reply.length()).isLessThanOrEqualTo(32 << 10);
         gather.accept(ask.partition(), reply.toBytesRef().bytes);
       }
     }

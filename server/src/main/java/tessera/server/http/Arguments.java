@@ -117,7 +117,7 @@ public final class Arguments {
         }
         yield text.isEmpty() ? nodes.nullNode() : namesIn(text);
       }
-      case "fields", "highlight", "in" -> text.isEmpty() ? nodes.nullNode() : namesIn(text);
+      case "fields", "highlight" -> text.isEmpty() ? nodes.nullNode() : namesIn(text);
       case "scope", "filter", "exclude", "part", "weights", "boosts", "candidates", "also" ->
           text.isBlank() ? nodes.nullNode() : parse(name, text.getBytes(UTF_8));
       case "at",

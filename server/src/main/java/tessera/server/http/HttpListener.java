@@ -17,6 +17,7 @@ import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.AttributeKey;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -28,7 +29,6 @@ import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.apache.lucene.util.IOUtils;
 import tessera.cluster.net.Encryption;
 import tessera.index.memory.HeapBudget;
 import tessera.index.memory.HeapPool;
@@ -180,7 +180,7 @@ public final class HttpListener implements AutoCloseable {
   private ServerBootstrap bootstrap() {
     return new ServerBootstrap()
         .group(acceptor, loops)
-        .channelFactory(ClientChannel.Acceptor::new)
+        .channel(NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.SO_BACKLOG, NetUtil.SOMAXCONN)
         .option(
@@ -234,7 +234,7 @@ public final class HttpListener implements AutoCloseable {
       }
     }
     heap.close();
-    IOUtils.closeWhileHandlingException(ClientChannel.socketOf(channel));
+    channel.unsafe().closeForcibly();
     return false;
   }
 

@@ -25,11 +25,7 @@ final class HttpLoop extends SingleThreadIoEventLoop {
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(1);
   private static final long LONGEST_ROUND_NANOS = MILLISECONDS.toNanos(10);
 
-  /** Shorter waits are usual on a busy node, and background work could never wait them all out. */
-  private static final long BACKLOG_NANOS = MILLISECONDS.toNanos(2);
-
   private final HttpLoops group;
-  private final CoreBalancer.Seat seat;
   private final ReadQueue reads = new ReadQueue();
   private final Queue<Runnable> deferred = new ArrayDeque<>();
   private final Queue<Runnable> flushes = new ArrayDeque<>();
@@ -41,13 +37,11 @@ final class HttpLoop extends SingleThreadIoEventLoop {
 
   private long answeredUntilNanos;
   private boolean behind;
-  private boolean hasBacklog;
   private volatile boolean idle = true;
 
-  HttpLoop(HttpLoops group, Executor executor, IoHandlerFactory transport, CoreBalancer.Seat seat) {
+  HttpLoop(HttpLoops group, Executor executor, IoHandlerFactory transport) {
     super(group, executor, transport);
     this.group = group;
-    this.seat = seat;
   }
 
   /** Queues a read, or returns false if it is to be refused at once. */
@@ -111,9 +105,6 @@ final class HttpLoop extends SingleThreadIoEventLoop {
     runAll(flushes);
     afterPoll.addAll(beforePoll);
     beforePoll.clear();
-    if (!unfinished) {
-      seat.rest();
-    }
     idle = !unfinished;
     return ranTasks;
   }
@@ -133,9 +124,6 @@ final class HttpLoop extends SingleThreadIoEventLoop {
     if (behind) {
       group.wakeIdle(queued / 2);
     }
-    long nowNanos = System.nanoTime();
-    setBacklog(behind && reads.longestWaitNanos(nowNanos) > BACKLOG_NANOS);
-    seat.work(behind || unfinished, nowNanos);
   }
 
   /** Returns whether the round's time ran out. */
@@ -166,13 +154,6 @@ final class HttpLoop extends SingleThreadIoEventLoop {
     if (behind != now) {
       behind = now;
       group.setBehind(this, now);
-      setBacklog(false);
-    }
-  }
-
-  private void setBacklog(boolean now) {
-    if (hasBacklog != now) {
-      hasBacklog = now;
       BackgroundWork.setBacklog(now);
     }
   }

@@ -15,16 +15,12 @@ final class HttpLoops extends MultiThreadIoEventLoopGroup {
   private final Set<HttpLoop> behind = ConcurrentHashMap.newKeySet();
 
   HttpLoops(int threads, IoHandlerFactory transport) {
-    super(
-        threads,
-        new DefaultThreadFactory("http"),
-        transport,
-        new CoreBalancer(CoreAffinity.ofThisSystem()));
+    super(threads, new DefaultThreadFactory("http"), transport);
   }
 
   @Override
-  protected IoEventLoop newChild(Executor executor, IoHandlerFactory transport, Object... shared) {
-    return new HttpLoop(this, executor, transport, ((CoreBalancer) shared[0]).newSeat());
+  protected IoEventLoop newChild(Executor executor, IoHandlerFactory transport, Object... unused) {
+    return new HttpLoop(this, executor, transport);
   }
 
   void setBehind(HttpLoop loop, boolean isBehind) {

@@ -7,6 +7,7 @@ import static java.lang.invoke.MethodType.methodType;
 import static java.time.temporal.ChronoUnit.MICROS;
 
 import io.netty.channel.Channel;
+import io.netty.channel.nio.AbstractNioChannel;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -14,6 +15,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.nio.channels.SelectableChannel;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 
@@ -46,7 +48,7 @@ record TcpInfo(Duration roundTrip, boolean hasPeerClosed) {
       return UNKNOWN;
     }
     try (Arena arena = Arena.ofConfined()) {
-      int descriptor = (int) DESCRIPTOR.invokeExact(ClientChannel.socketOf(channel));
+      int descriptor = (int) DESCRIPTOR.invokeExact(socketOf(channel));
       MemorySegment info = arena.allocate(RTT_OFFSET + Integer.BYTES, Integer.BYTES);
       MemorySegment length = arena.allocateFrom(JAVA_INT, (int) info.byteSize());
       int failed = (int) GET_OPTION.invokeExact(descriptor, IPPROTO_TCP, TCP_INFO, info, length);
@@ -63,10 +65,14 @@ record TcpInfo(Duration roundTrip, boolean hasPeerClosed) {
   /** What has arrived and not been read. Call it on the channel's loop. */
   static long unreadBytes(Channel channel) {
     try {
-      return ClientChannel.socketOf(channel).socket().getInputStream().available();
+      return ((SocketChannel) socketOf(channel)).socket().getInputStream().available();
     } catch (IOException closed) {
       return 0;
     }
+  }
+
+  private static SelectableChannel socketOf(Channel channel) {
+    return ((AbstractNioChannel) channel).unsafe().ch();
   }
 
   /** How long to wait for what the peer's kernel sends in reply. */
@@ -79,7 +85,7 @@ record TcpInfo(Duration roundTrip, boolean hasPeerClosed) {
     try {
       return MethodHandles.lookup()
           .findVirtual(Class.forName("sun.nio.ch.SelChImpl"), "getFDVal", methodType(int.class))
-          .asType(methodType(int.class, SocketChannel.class));
+          .asType(methodType(int.class, SelectableChannel.class));
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("the JVM needs the options of bin/jvm.options", e);
     }

@@ -8,7 +8,6 @@ import tessera.cluster.gather.ExportShare;
 import tessera.index.Json;
 import tessera.index.memory.AllocationMeter;
 import tessera.server.http.Response;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A partition's side of an export, and the request that it is sent. */
@@ -22,7 +21,6 @@ final class AskedExport {
     ParsedExport.Extras extras = export.extras();
     ObjectNode all = Json.MAPPER.createObjectNode().setAll(export.members());
     all.put("versions", extras.versions()).put("deleted", extras.deleted());
-    all.put("since", extras.sinceSeq());
     return Json.MAPPER.writeValueAsBytes(all.put("misfits", extras.misfits()));
   }
 
@@ -30,22 +28,20 @@ final class AskedExport {
     var parsing = AllocationMeter.started();
     var wanted = ExportShare.Wanted.decode(ask.body());
     var members = (ObjectNode) Json.MAPPER.readTree(wanted.request());
-    JsonNode since = members.remove("since");
     var extras =
         new ParsedExport.Extras(
             members.remove("versions").booleanValue(),
             members.remove("deleted").booleanValue(),
-            members.remove("misfits").stringValue(null),
-            since == null || since.isNull() ? null : since.longValue());
+            members.remove("misfits").stringValue(null));
     ParsedExport export = ParsedExport.of(members, extras, read);
     parsing.stop();
     var share = new ExportShare();
-    ParsedExport.Place after = export.placeOf(wanted.after());
-    ExportText lines =
-        export.isOfChanges()
-            ? new ChangeLines(export, after, limiter, share)
-            : new ExportLines(
-                export, after, limiter, new ExportLines.Asked(wanted.decisions(), share));
+    var lines =
+        new ExportLines(
+            export,
+            export.placeOf(wanted.after()),
+            limiter,
+            new ExportLines.Asked(wanted.decisions(), share));
     long endNanos = System.nanoTime() + SHARE_NANOS;
     try (SearchMemory.Account account = memory.open()) {
       do {

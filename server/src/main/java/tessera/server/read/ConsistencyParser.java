@@ -63,20 +63,6 @@ final class ConsistencyParser {
     return consistencyParser.agreed();
   }
 
-  /** Takes the token after which changes are wanted, if there is one. The snapshot must hold it. */
-  @Nullable Long takeSinceSeq(Arguments arguments) {
-    String since = arguments.takeText("since");
-    if (since == null) {
-      return null;
-    }
-    try {
-      tokens.add(Token.parse(since));
-    } catch (Refusal malformed) {
-      throw INVALID_REQUEST.because("since: must be the token that an export returned");
-    }
-    return tokens.getLast().seq();
-  }
-
   /** Has the read go on from the cursor, in its snapshot or else in the newest. */
   void follow(@Nullable Cursor cursor, boolean inNewest) {
     newest |= inNewest;

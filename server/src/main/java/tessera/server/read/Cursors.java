@@ -42,7 +42,7 @@ record Cursors(Token snapshot, LongSupplier meaning, boolean differs) {
       throw INVALID_REQUEST.because(
           "after: is the cursor of another request, or a change of the schema has"
               + " given this one another meaning; q, how it is matched, scope, filter, exclude, what orders"
-              + " the hits, distinct, part, since and misfits must not change");
+              + " the hits, distinct, part and misfits must not change");
     }
     return cursor.place();
   }

@@ -49,16 +49,12 @@ public final class ExportHandler implements AutoCloseable {
     Arguments arguments = Arguments.of(exchange);
     parsing.stop();
     Cursor cursor = ConsistencyParser.takeCursor(arguments);
-    var consistency = new ConsistencyParser(arguments);
-    consistency.follow(cursor, /* inNewest= */ false);
-    Long sinceSeq = consistency.takeSinceSeq(arguments);
-    ReadConsistency terms = consistency.agreed();
+    ReadConsistency terms = ConsistencyParser.take(arguments, cursor, /* newest= */ false);
     var extras =
         new ParsedExport.Extras(
             arguments.takeFlag("versions"),
             arguments.takeFlag("deleted"),
-            arguments.takeText("misfits"),
-            sinceSeq);
+            arguments.takeText("misfits"));
     PinnedRead.start(
         service,
         exchange,
@@ -67,9 +63,7 @@ public final class ExportHandler implements AutoCloseable {
           Supplier<ExportStream> parser =
               () -> parse(exchange, read, arguments.rest(), extras, cursor, parsing.bytes());
           // The cursors of an export with words may take a search to choose.
-          if (sinceSeq != null
-              || arguments.rest().has("q")
-              || ParsePolicy.mayBeSlow(arguments.rest(), read.index())) {
+          if (arguments.rest().has("q") || ParsePolicy.mayBeSlow(arguments.rest(), read.index())) {
             parsers.execute(() -> read.run(_ -> admitOnLoop(read, parser.get())));
           } else {
             admit(parser.get());
@@ -104,13 +98,7 @@ public final class ExportHandler implements AutoCloseable {
     ExportText lines =
         read.isPartitioned()
             ? new GatheredLines(export, place, share)
-            : export.isOfChanges()
-                ? new ChangeLines(export, after, share, null)
-                : new ExportLines(export, after, share, null);
-    if (export.isOfChanges()) {
-      // So that a refusal is the status of the response, and not its last line.
-      lines.prepare(read);
-    }
+            : new ExportLines(export, after, share, null);
     return new ExportStream(
         exchange, read, lines, pool, memory.open(), membersBytes + parsing.bytes());
   }

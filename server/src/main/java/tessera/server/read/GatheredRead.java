@@ -184,17 +184,11 @@ final class GatheredRead implements SearchContext {
     byte[][] replies = wave.replies.resultNow();
     for (int partition = 0; partition < replies.length; partition++) {
       if (replies[partition] != null) {
+        replyBytes += replies[partition].length;
         wave.gather.accept(partition, replies[partition]);
       }
     }
-    long bytes = sizeOf(replies);
-    boolean areKept = wave.gather.keepsReplies();
-    replyBytes += bytes;
     ask(wave.gather, Ask.Kind.FOLLOW_UP);
-    if (!areKept) {
-      replyBytes -= bytes;
-      var _ = heldReplies.add(-bytes);
-    }
   }
 
   private void ask(Gather<?> gather, Ask.Kind ifLight) {
@@ -215,17 +209,13 @@ final class GatheredRead implements SearchContext {
     return work.mayBeCostly() ? Ask.Kind.FAR_COUNT : ifLight;
   }
 
-  private static long sizeOf(byte[][] replies) {
+  /** Any thread. A wave counts its replies only until it ends, and the read keeps them longer. */
+  private void hold(byte[][] replies) {
     long bytes = 0;
     for (byte[] reply : replies) {
       bytes += reply == null ? 0 : reply.length;
     }
-    return bytes;
-  }
-
-  /** Any thread. A wave counts its replies only until it ends, and the read keeps them longer. */
-  private void hold(byte[][] replies) {
-    if (!heldReplies.add(sizeOf(replies)) && !read.isReleased()) {
+    if (!heldReplies.add(bytes) && !read.isReleased()) {
       read.giveUp(
           Problem.of(
               Refusal.Code.OVERLOADED, "this node has too little memory free for so large a read"));

@@ -99,7 +99,7 @@ final class KeyRestriction {
               .map(Field::name)
               .forEach(this::requireVisible);
       case "scope", "filter", "exclude" -> checkFilter(value);
-      case "fields", "in" -> checkEach(value, this::requireVisible);
+      case "fields" -> checkEach(value, this::requireVisible);
       case "field", "facets", "distinct", "highlight", "boosts", "candidates" ->
           checkEach(value, this::checkFieldOrAttribute);
       case "sort" -> checkEach(value, this::checkSortKey);

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.SearchContext;
 import tessera.index.memory.HeapBudget;
-import tessera.index.schema.Schema;
 import tessera.index.search.gather.Gather;
 import tessera.index.search.request.GetsRequest;
 import tessera.index.search.request.RecentSearches;
@@ -43,15 +42,11 @@ final class Pages implements ReadWork, GatheredWork {
     Part gather(JsonNode members, PinnedRead read);
   }
 
-  private interface Parser {
-    SearchRequest parse(JsonNode members, Schema schema);
-  }
-
   private record Hits(
       SearchRequest request, Cursors cursors, @Nullable Cursor cursor, @Nullable SearchAfter after)
       implements Page {
-    static Hits of(Search search, Parser parser, IndexView view, PinnedRead read) {
-      SearchRequest request = parser.parse(search.members(), view.schema());
+    static Hits of(Search search, IndexView view, PinnedRead read) {
+      SearchRequest request = SearchRequest.parse(search.members(), view.schema());
       RecentSearches.of(view).note(request, search.members());
       var cursors =
           new Cursors(
@@ -149,18 +144,13 @@ final class Pages implements ReadWork, GatheredWork {
   }
 
   static Pages one(Search search, PinnedRead read) {
-    return new Pages(List.of(sourceOf(search, SearchRequest::parse, read)), /* asList= */ false);
-  }
-
-  static Pages suggestions(Search search, PinnedRead read) {
-    return new Pages(
-        List.of(sourceOf(search, SearchRequest::parseForSuggestions, read)), /* asList= */ false);
+    return new Pages(List.of(sourceOf(search, read.index(), read)), /* asList= */ false);
   }
 
   static Pages all(List<Search> searches, PinnedRead read) {
+    IndexView view = read.index();
     return new Pages(
-        searches.stream().map(search -> sourceOf(search, SearchRequest::parse, read)).toList(),
-        /* asList= */ true);
+        searches.stream().map(search -> sourceOf(search, view, read)).toList(), /* asList= */ true);
   }
 
   static Pages gets(JsonNode members, PinnedRead read) {
@@ -173,12 +163,11 @@ final class Pages implements ReadWork, GatheredWork {
     return new Pages(List.of(source), /* asList= */ false);
   }
 
-  private static Source sourceOf(Search search, Parser parser, PinnedRead read) {
-    IndexView view = read.index();
+  private static Source sourceOf(Search search, IndexView view, PinnedRead read) {
     return new Source(
         search.members(),
         ParsePolicy.mayBeSlow(search.members(), view),
-        () -> Hits.of(search, parser, view, read));
+        () -> Hits.of(search, view, read));
   }
 
   static String placeOf(int index) {

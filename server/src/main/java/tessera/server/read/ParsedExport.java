@@ -4,7 +4,6 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.SearchContext;
@@ -32,26 +31,17 @@ record ParsedExport(
    *
    * @param versions whether listings come with their versions
    * @param deleted whether the remembered deletes follow them
-   * @param sinceSeq if there is one, only the changes after it are sent
    */
-  record Extras(
-      boolean versions, boolean deleted, @Nullable String misfits, @Nullable Long sinceSeq) {}
+  record Extras(boolean versions, boolean deleted, @Nullable String misfits) {}
 
-  /**
-   * The tombstone is null until the listings have ended. Changes have only an id. At the start all
-   * are null.
-   */
-  record Place(
-      @Nullable SearchAfter listing, @Nullable Tombstone tombstone, @Nullable BytesRef changedId)
+  /** The tombstone is null until the listings have ended. At the start both are. */
+  record Place(@Nullable SearchAfter listing, @Nullable Tombstone tombstone)
       implements Comparable<Place> {
-    static final Place START = new Place(null, null, null);
+    static final Place START = new Place(null, null);
 
     /** Takes places that lie after the start. */
     @Override
     public int compareTo(Place other) {
-      if (changedId != null && other.changedId != null) {
-        return changedId.compareTo(other.changedId);
-      }
       if (tombstone != null && other.tombstone != null) {
         int order = Long.compare(other.tombstone.deletedMillis(), tombstone.deletedMillis());
         return order != 0 ? order : tombstone.id().compareTo(other.tombstone.id());
@@ -66,12 +56,7 @@ record ParsedExport(
     Schema schema = read.index().schema();
     ExportRequest request = ExportRequest.parse(members, schema);
     MisfitFinder finder = extras.misfits == null ? null : finderOf(extras.misfits, schema);
-    if (extras.sinceSeq != null) {
-      requireFitForChanges(request, extras);
-    }
-    String selection =
-        extras.sinceSeq == null ? Objects.toString(extras.misfits, "") : "since " + extras.sinceSeq;
-    long meaning = request.meaningIn(read.index(), selection);
+    long meaning = request.meaningIn(read.index(), Objects.toString(extras.misfits, ""));
     var cursors = new Cursors(read.token(), () -> meaning, !request.query.words().isEmpty());
     return new ParsedExport(members, extras, request, finder, cursors);
   }
@@ -89,29 +74,12 @@ record ParsedExport(
         members, extras, request, finder, cursors.under(read.config().formats(), matchesAsBefore));
   }
 
-  boolean isOfChanges() {
-    return extras.sinceSeq != null;
-  }
-
   Place placeOf(byte @Nullable [] encoded) {
     if (encoded == null) {
       return Place.START;
     }
-    if (isOfChanges()) {
-      return new Place(null, null, new BytesRef(encoded));
-    }
     Tombstone reached = extras.deleted ? Tombstone.decode(encoded) : null;
-    return new Place(reached == null ? request.place(encoded) : null, reached, null);
-  }
-
-  /** What words match, and the versions, can change while a listing does not. */
-  private static void requireFitForChanges(ExportRequest request, Extras extras) {
-    if (!request.query.asTyped().isEmpty()
-        || extras.versions
-        || extras.deleted
-        || extras.misfits != null) {
-      throw INVALID_REQUEST.because("since: cannot go with q, versions, deleted or misfits");
-    }
+    return new Place(reached == null ? request.place(encoded) : null, reached);
   }
 
   private static MisfitFinder finderOf(String name, Schema schema) {

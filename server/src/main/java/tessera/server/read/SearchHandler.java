@@ -9,7 +9,6 @@ import tessera.cluster.api.Ask;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Service;
 import tessera.index.Refusal;
-import tessera.index.search.request.SuggestRequest;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 
@@ -66,19 +65,6 @@ public final class SearchHandler implements AutoCloseable {
         exchange,
         terms,
         read -> schedule(exchange, read, Pages.one(restricted(search, exchange, read), read)));
-  }
-
-  public void suggest(Exchange exchange) {
-    Arguments arguments = Arguments.of(exchange);
-    ReadConsistency terms = ConsistencyParser.take(arguments, null, /* newest= */ false);
-    Search search =
-        new Search(null, /* newest= */ false, SuggestRequest.asSearch(arguments.rest()));
-    PinnedRead.start(
-        service,
-        exchange,
-        terms,
-        read ->
-            schedule(exchange, read, Pages.suggestions(restricted(search, exchange, read), read)));
   }
 
   public void searches(Exchange exchange) {

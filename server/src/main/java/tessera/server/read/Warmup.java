@@ -15,7 +15,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +24,9 @@ import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Role;
 import tessera.cluster.api.Service;
 import tessera.index.Refusal;
-import tessera.index.io.BackgroundWork;
 import tessera.index.schema.Field;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
-import tessera.store.id.GroupId;
 import tessera.store.read.Snapshot;
 import tessera.store.write.DryRun;
 
@@ -39,8 +36,7 @@ import tessera.store.write.DryRun;
  * serves. Only readiness waits for this. Reads are answered, and roles are taken, regardless.
  *
  * <p>A node that starts with a small catalogue rehearses once that has been loaded up, unless it is
- * the primary. A follower also rehearses during the load, since shoppers may come as soon as that
- * ends. It stays ready meanwhile, since all the nodes reach that point together.
+ * the primary. It stays ready meanwhile, since all the nodes reach that point together.
  */
 public final class Warmup implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Warmup.class);
@@ -57,9 +53,6 @@ public final class Warmup implements AutoCloseable {
 
   private static final int SEARCHES_PER_BATCH = 50;
 
-  /** Nothing waits for a rehearsal during a load, and it may get little of the cores. */
-  private static final int LONGER_IN_LOAD = 3;
-
   /** A catalogue is being loaded while it grows by one part in so many between two looks. */
   private static final int LOADING_PART = 200;
 
@@ -73,19 +66,12 @@ public final class Warmup implements AutoCloseable {
     public static final Limits DEFAULT = new Limits(250_000, Duration.ofSeconds(20));
   }
 
-  private enum Occasion {
-    NONE,
-    DURING_LOAD,
-    LAST
-  }
-
   private final Service service;
   private final AtomicInteger batchesLeft = new AtomicInteger(BATCHES);
   private volatile Limits limits = Limits.DEFAULT;
   private volatile @Nullable Thread thread;
   private volatile boolean admitted;
   private boolean rehearsed;
-  private boolean rehearsedInLoad;
   private long lastListings;
   private volatile boolean closed;
 
@@ -123,15 +109,11 @@ public final class Warmup implements AutoCloseable {
       try {
         // Searching segments that are not yet loaded would have the wrong code compiled.
         if (service.isServing() && !service.isLoading()) {
-          Occasion occasion = occasion();
-          if (occasion != Occasion.NONE) {
+          if (isDue()) {
             try (SelfClient client = self.open()) {
-              rehearse(
-                  client,
-                  limits.longest().multipliedBy(occasion == Occasion.LAST ? 1 : LONGER_IN_LOAD));
+              rehearse(client, limits.longest());
             }
-            rehearsedInLoad = true;
-            rehearsed = occasion == Occasion.LAST;
+            rehearsed = true;
           }
           admitted = true;
         }
@@ -146,26 +128,24 @@ public final class Warmup implements AutoCloseable {
     }
   }
 
-  private Occasion occasion() {
+  /** Not during a load, which needs the cores and leaves other segments behind. */
+  private boolean isDue() {
     long listings = withNewest(Warmup::listingsIn);
     boolean growing = admitted && listings - lastListings > listings / LOADING_PART;
     lastListings = listings;
-    if (listings < limits.fewestListings()) {
-      return Occasion.NONE;
-    } else if (growing) {
-      // A rehearsal takes half of the cores, which only a follower can spare during a load.
-      return rehearsedInLoad || mayLead(_ -> true) ? Occasion.NONE : Occasion.DURING_LOAD;
-    }
-    // A builder has only a share of the writes, and its row waits for its answers.
-    return admitted && mayLead(GroupId::ordersWrites) ? Occasion.NONE : Occasion.LAST;
+    return listings >= limits.fewestListings() && !growing && !(admitted && mayBePrimary());
   }
 
-  private boolean mayLead(Predicate<GroupId> groups) {
+  /**
+   * A rehearsal takes half of the cores, which a primary that is ready needs for its writes. A
+   * builder has only a share of those, and its row waits for its answers.
+   */
+  private boolean mayBePrimary() {
     return service
         .status()
         .handle(
             (status, failure) ->
-                failure != null || (status.role() == Role.PRIMARY && groups.test(status.group())))
+                failure != null || (status.role() == Role.PRIMARY && status.group().ordersWrites()))
         .completeOnTimeout(true, ACT_NANOS, NANOSECONDS)
         .join();
   }
@@ -181,7 +161,7 @@ public final class Warmup implements AutoCloseable {
             .toList();
     long searches = 0;
     var progress = new WarmupProgress();
-    while (!(admitted ? progress.hasLevelledOffAfter(searches) : progress.hasLevelledOff())
+    while (!progress.hasLevelledOff()
         && !closed
         && System.nanoTime() - startNanos < longest.toNanos()) {
       long beforeMillis = compiledMillis();
@@ -211,10 +191,6 @@ public final class Warmup implements AutoCloseable {
         logNanos.accept(Math.log1p((double) (System.nanoTime() - sentNanos)));
         if (logNanos.getCount() % SEARCHES_PER_BATCH == 1) {
           rehearseWrite(shopper);
-        }
-        // Real shoppers who are waiting warm the node as well.
-        while (BackgroundWork.hasBacklog() && System.nanoTime() - end < 0) {
-          LockSupport.parkNanos(POLL_NANOS);
         }
       }
     } catch (IOException e) {

@@ -15,9 +15,6 @@ final class WarmupProgress {
    */
   private static final double BUSY_COMPILER_CORES = 0.75;
 
-  /** A method that a search calls once is optimised after about half as many. */
-  static final long FEWEST_SEARCHES = 10_000;
-
   private final List<Double> searchNanos = new ArrayList<>();
   private boolean areCompilersBusy;
 
@@ -35,11 +32,6 @@ final class WarmupProgress {
     return earlier >= 0
         && !areCompilersBusy
         && searchNanos.getLast() > (1 - LEAST_GAIN) * searchNanos.get(earlier);
-  }
-
-  /** For a few shoppers, who can leave the compilers idle though little has been compiled. */
-  boolean hasLevelledOffAfter(long searches) {
-    return searches >= FEWEST_SEARCHES && hasLevelledOff();
   }
 
   /** A typical search's microseconds in each second. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
@@ -24,7 +25,7 @@ class RetransmitDetectorTest {
             ServerSocketChannel.open()
                 .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         var socket = SocketChannel.open(server.getLocalAddress())) {
-      var channel = new ClientChannel(null, socket);
+      var channel = new NioSocketChannel(socket);
       channel.pipeline().addLast(new RetransmitDetector());
       loops.register(channel).sync();
       Callable<Duration> trail = () -> RetransmitDetector.trailOn(channel);

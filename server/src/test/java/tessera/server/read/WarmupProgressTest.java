@@ -27,14 +27,4 @@ class WarmupProgressTest {
     }
     return progress;
   }
-
-  @Test
-  void aFewSlowSearchesBesideIdleCompilersAreNotTheEnd() {
-    var slow = new WarmupProgress();
-    for (int micros : new int[] {14_825, 6_765, 5_274, 6_163, 4_931, 6_253}) {
-      slow.secondPassed(micros * 1e3, 0.5);
-    }
-    assertThat(slow.hasLevelledOffAfter(557)).isFalse();
-    assertThat(slow.hasLevelledOffAfter(WarmupProgress.FEWEST_SEARCHES)).isTrue();
-  }
 }

@@ -2,7 +2,6 @@ package tessera.sim.chaos;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tessera.sim.client.Clients;
 import tessera.sim.cluster.Cluster;
@@ -62,20 +61,16 @@ public final class ClusterSimulation {
   private final FaultModel model;
   private final Recovery recovery;
 
-  private ClusterSimulation(World world, UnaryOperator<Layout> adapt) {
+  private ClusterSimulation(World world) {
     this.world = world;
     dice = world.dice().fork();
-    cluster = new Cluster(world, adapt.apply(Layout.draw(dice)));
+    cluster = new Cluster(world, Layout.draw(dice));
     model = new FaultModel(cluster);
     recovery = new Recovery(cluster, dice);
   }
 
   public static void run(World world) {
-    run(world, UnaryOperator.identity());
-  }
-
-  static void run(World world, UnaryOperator<Layout> adapt) {
-    new ClusterSimulation(world, adapt).run();
+    new ClusterSimulation(world).run();
   }
 
   static void startUnevenly(Cluster cluster, Dice dice) {

@@ -182,10 +182,9 @@ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
 
   /** That node has the best log, and it is damaged, or the asked one is damaged or behind. */
   private Machine requireReasonToSend(Machine asked, Machine named, String advice) {
-    LogId end = named.store().recovery().validEnd().last();
+    LogId end = named.store().validEnd().last();
     boolean isBest =
-        reachable().stream()
-            .allMatch(each -> each.store().recovery().validEnd().last().compareTo(end) <= 0);
+        reachable().stream().allMatch(each -> each.store().validEnd().last().compareTo(end) <= 0);
     boolean isBehind = named.store().retainedAfter().isAfter(asked.store().committed().position());
     if (!isBest || (named.takesPart() && asked.takesPart() && !isBehind)) {
       throw cluster.stuck("%s wrongly says: %s".formatted(asked, advice));
@@ -233,8 +232,7 @@ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
 
   private Set<String> consent(Set<String> off) {
     boolean allAreEmpty =
-        reachable().stream()
-            .allMatch(each -> each.store().recovery().validEnd().last().equals(LogId.START));
+        reachable().stream().allMatch(each -> each.store().validEnd().last().equals(LogId.START));
     Set<String> consent = new HashSet<>(off);
     if (allAreEmpty) {
       consent.add("catalogue");

@@ -52,9 +52,7 @@ record GroupRecovery(Cluster cluster, Dice dice) {
     for (int tries = 0; tries < MOST_TRIES && !isLed(group); tries++) {
       Machine best =
           group.running().stream()
-              .max(
-                  Comparator.comparing(
-                      machine -> machine.store().recovery().validEnd().beforeOpening()))
+              .max(Comparator.comparing(machine -> machine.store().validEnd().beforeOpening()))
               .orElseThrow();
       CompletableFuture<String> result = best.call(Service::forceRecovery);
       cluster.world().runUntil(result::isDone, PATIENCE);

@@ -251,7 +251,7 @@ final class Injector {
   private Runnable rot(Machine victim, Machine spared) {
     List<String> files =
         victim.disk().list().stream()
-            .filter(name -> Stream.of("segment-", "keys-", "ids-").anyMatch(name::startsWith))
+            .filter(name -> name.startsWith("segment-") || name.startsWith("keys-"))
             .toList();
     if (files.isEmpty()) {
       return () -> {};

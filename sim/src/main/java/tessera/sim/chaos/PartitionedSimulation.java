@@ -2,7 +2,6 @@ package tessera.sim.chaos;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tessera.sim.client.Clients;
 import tessera.sim.cluster.Cluster;
@@ -49,22 +48,16 @@ public final class PartitionedSimulation {
   private final Cluster cluster;
   private final Recovery recovery;
 
-  private PartitionedSimulation(World world, UnaryOperator<Layout> adapt) {
+  private PartitionedSimulation(World world) {
     this.world = world;
     dice = world.dice().fork();
     int rows = dice.pick(List.of(2, 2, 3, 3, 3, 3, 4, 5));
-    cluster =
-        new Cluster(
-            world, adapt.apply(Layout.draw(dice)).withNodes(rows).withPartitions(PARTITIONS));
+    cluster = new Cluster(world, Layout.draw(dice).withNodes(rows).withPartitions(PARTITIONS));
     recovery = new Recovery(cluster, dice);
   }
 
   public static void run(World world) {
-    run(world, UnaryOperator.identity());
-  }
-
-  static void run(World world, UnaryOperator<Layout> adapt) {
-    new PartitionedSimulation(world, adapt).run();
+    new PartitionedSimulation(world).run();
   }
 
   private void run() {

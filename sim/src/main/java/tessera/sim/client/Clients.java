@@ -41,9 +41,6 @@ public final class Clients {
       exporters.add(new Exporter(market));
     }
     new Shopper(market).start();
-    if (cluster.layout().limits().keptChangesBytes() > 0) {
-      new ChangeFollower(market).start();
-    }
   }
 
   /** For a cluster that is on this release's formats, and will stay on them. */

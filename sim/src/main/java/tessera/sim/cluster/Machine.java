@@ -421,7 +421,7 @@ public final class Machine {
             !isRunning()
                 ? "paused"
                 : !takesPart()
-                    ? "wanting " + store.recovery().repairs().wanted()
+                    ? "wanting " + store.repairs().wanted()
                     : isServing() ? "serving" : "not serving",
             store.promised(),
             store.last(),

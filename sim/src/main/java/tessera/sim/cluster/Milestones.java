@@ -3,7 +3,6 @@ package tessera.sim.cluster;
 import java.util.HashMap;
 import java.util.Map;
 import tessera.cluster.env.Message.Chunk;
-import tessera.cluster.env.Message.TooSlow;
 import tessera.cluster.group.Roster;
 import tessera.sim.world.Coverage;
 import tessera.sim.world.SimulatedLoop;
@@ -27,9 +26,6 @@ final class Milestones implements Invariant {
         .network()
         .observe(
             packet -> {
-              if (packet.message() instanceof TooSlow && group.ordersWrites()) {
-                coverage.count("slow builders asked to hand over");
-              }
               if (packet.message() instanceof Chunk chunk
                   && chunk.bytes().length > 0
                   && packet.envelope().from().group().equals(group)) {

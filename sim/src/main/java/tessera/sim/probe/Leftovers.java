@@ -48,7 +48,7 @@ public final class Leftovers {
       leftovers.add("data in the log after the checkpoint at " + store.retainedAfter());
     }
     // A small part stays in the log file in which it arrived, and each restart begins a new file.
-    int smallParts = parts.size() - store.images().largeBlobs().size();
+    int smallParts = parts.size() - store.largeBlobs().size();
     long records = store.last().position().value() - store.retainedAfter().value();
     if (logs.size() > smallParts + Math.max(records, LOG_FILES_IN_USE)) {
       leftovers.addAll(logs);

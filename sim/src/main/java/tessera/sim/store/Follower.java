@@ -91,10 +91,10 @@ final class Follower {
     Image wanted = image;
     if (wanted == null) {
       awaited = source;
-      source.loop().execute(() -> source.store().images().image(this::imageMade));
+      source.loop().execute(() -> source.store().image(this::imageMade));
     } else if (holdsAll(wanted.blobs(), source)) {
       world.note(() -> "installs " + wanted);
-      process.store().recovery().install(wanted);
+      process.store().install(wanted);
       image = null;
       world.coverage().count("images installed");
     }

@@ -213,7 +213,7 @@ public final class StoreSimulation {
     world.runFor(waitForSpares ? Leftovers.SPARE_LIFETIME : Duration.ofSeconds(5));
     for (StoreProcess process : List.of(follower.process(), leader.process())) {
       CompletableFuture<Optional<Image>> made = new CompletableFuture<>();
-      process.loop().execute(() -> process.store().images().image(made::complete));
+      process.loop().execute(() -> process.store().image(made::complete));
       await("an image is made", () -> made.isDone() && process.loop().isIdle());
       List<String> left =
           Leftovers.find(process.store(), process.disk(), made.join().orElseThrow(), waitForSpares);

@@ -168,7 +168,7 @@ class FoundBySimulationTest {
     cluster.save("missed");
     cluster.runFor(ofMillis(300));
 
-    Blob held = cluster.primary().store().images().largeBlobs().getFirst();
+    Blob held = cluster.primary().store().largeBlobs().getFirst();
     SimulatedNetwork.Rule image =
         cluster
             .network()

@@ -73,7 +73,7 @@ class AfterFailedSyncTest extends Scenario {
     start(3);
     writeFor(ofSeconds(1));
     cluster.runFor(A_WHILE);
-    String name = s2.store().images().largeBlobs().getFirst().name();
+    String name = s2.store().largeBlobs().getFirst().name();
     byte[] sound = s2.disk().bytes(name);
     s2.flipByte(name, 300);
     s2.disk().failNextSyncOf(name);

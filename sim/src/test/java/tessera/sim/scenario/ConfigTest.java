@@ -1,6 +1,5 @@
 package tessera.sim.scenario;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.around;
@@ -9,10 +8,7 @@ import static tessera.sim.cluster.Cluster.carrying;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.api.Caller;
 import tessera.cluster.env.Message.Reconfigure;
-import tessera.index.Refusal.Code;
-import tessera.index.listing.OnInvalid;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
@@ -95,44 +91,17 @@ class ConfigTest extends Scenario {
 
   @Test
   void aLowerLagLimitIsNotEvenSentToAPrimaryThatMayBeOfThePreviousRelease() {
-    startThePreviousRelease();
+    cluster = new Cluster(world, Layout.of(3));
+    cluster.machines().forEach(each -> each.install(Formats.Range.PREVIOUS_RELEASE));
+    cluster.machines().forEach(Machine::start);
+    cluster.awaitHealthy();
+    cast();
     List<?> sent = watch(carrying(Reconfigure.class));
 
     var refused = (WriteOutcome.Refused) cluster.await(cluster.setLimits(s1, OTHER));
 
     assertThat(refused.detail()).contains("needs every node to run this release");
     assertThat(sent).isEmpty();
-  }
-
-  @Test
-  void aDiskFromBeforeTheFormatsRoseRefusesNothingForGood() {
-    startThePreviousRelease();
-    var old = s1.backup();
-    cluster.machines().forEach(each -> each.install(Formats.Range.THIS_RELEASE));
-    cluster.machines().forEach(Machine::restart);
-    cluster.runFor(ofSeconds(90));
-    assertThat(s1.store().config().orElseThrow().formats().mayHavePreviousRelease()).isFalse();
-    drop(around(s1));
-    s1.rollBack(old);
-    s1.start();
-    cluster.runFor(ofSeconds(1));
-    byte[] batch = "{\"put\":{\"id\":1}}".getBytes(UTF_8);
-
-    assertThat(
-            List.of(
-                s1.call(service -> service.write(batch, "key", OnInvalid.SKIP, Caller.PATIENT)),
-                s1.call(service -> service.settle("key")),
-                cluster.setLimits(s1, OTHER)))
-        .map(outcome -> ((WriteOutcome.Refused) cluster.await(outcome)).code())
-        .containsExactly(Code.UNAVAILABLE, Code.OUTCOME_UNKNOWN, Code.UNAVAILABLE);
-  }
-
-  private void startThePreviousRelease() {
-    cluster = new Cluster(world, Layout.of(3));
-    cluster.machines().forEach(each -> each.install(Formats.Range.PREVIOUS_RELEASE));
-    cluster.machines().forEach(Machine::start);
-    cluster.awaitHealthy();
-    cast();
   }
 
   @Test

@@ -101,7 +101,7 @@ class ElectionQuorumTest extends GroupOfThreeScenario {
     start(3);
     writeFor(ofSeconds(1));
     cluster.runFor(A_WHILE);
-    String file = s1.store().images().largeBlobs().getFirst().name();
+    String file = s1.store().largeBlobs().getFirst().name();
     saveOnlyOn(s1);
     cutFromCoordinator(p);
     long diskId = s1.store().diskId();

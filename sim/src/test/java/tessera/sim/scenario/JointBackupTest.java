@@ -23,7 +23,6 @@ import tessera.cluster.env.Message.Voted;
 import tessera.cluster.recovery.BackupRestore;
 import tessera.sim.cluster.Machine;
 import tessera.store.Store;
-import tessera.store.config.ConfigChange.SetLimits;
 import tessera.store.config.Tuning;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
@@ -93,18 +92,6 @@ class JointBackupTest extends PartitionScenario {
   void oneThatIsTakenInTheMidstOfARoundIsRestoredWithoutIt(int partitions, @TempDir Path directory)
       throws Exception {
     start();
-    backUpInARoundAndRestore(partitions, directory);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void soItIsIfChangesAreKept(int partitions, @TempDir Path directory) throws Exception {
-    start();
-    cluster.await(p.call(node -> node.reconfigure(SetLimits.ofKeptChanges(1 << 20))));
-    backUpInARoundAndRestore(partitions, directory);
-  }
-
-  private void backUpInARoundAndRestore(int partitions, Path directory) throws Exception {
     save(put(A, 1), put(B, 1));
     drop(carrying(Voted.class));
     var _ = write(put(A2, 1), "{'put':{'id':'versioned'},'version':1}");

@@ -78,7 +78,7 @@ class LostSectorTest extends Scenario {
     cluster.machines().forEach(each -> zero(each, 8));
     boot(p, s1, s2);
     cluster.runFor(A_WHILE);
-    String lost = p.store().recovery().repairs().wanted().getFirst().name();
+    String lost = p.store().repairs().wanted().getFirst().name();
     assertThatExceptionOfType(Refusal.class)
         .isThrownBy(() -> cluster.await(p.call(Service::forceRecovery)))
         .withMessageContaining("--give-up " + lost);

@@ -279,13 +279,13 @@ class NewClusterTest extends GroupOfThreeScenario {
   void aDamagedLastLogIsSalvagedOnceItsLostPieceIsNamed() {
     start(3);
     cluster.leaveFaultModel();
-    while (s1.store().images().largeBlobs().isEmpty()) {
+    while (s1.store().largeBlobs().isEmpty()) {
       writeFor(ofSeconds(1));
     }
     cluster.runFor(A_WHILE);
     Token last = cluster.save(W).token();
     cluster.awaitHealthy();
-    String piece = s1.store().images().largeBlobs().getFirst().name();
+    String piece = s1.store().largeBlobs().getFirst().name();
     cluster.machines().forEach(Machine::kill);
     s1.disk().delete(piece);
     s2.wipe();

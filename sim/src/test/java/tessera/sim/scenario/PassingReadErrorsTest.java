@@ -55,7 +55,7 @@ class PassingReadErrorsTest extends Scenario {
     start(3);
     writeFor(ofSeconds(2));
     cluster.runFor(A_WHILE);
-    String file = s1.store().images().largeBlobs().getFirst().name();
+    String file = s1.store().largeBlobs().getFirst().name();
     byte[] sound = s1.disk().bytes(file);
     var random = new Random(1);
     s1.disk().failReads(name -> name.startsWith("scratch-") && random.nextDouble() < failing);
@@ -79,7 +79,7 @@ class PassingReadErrorsTest extends Scenario {
     int[] reads = {0};
     s1.disk().failReads(name -> name.startsWith("scratch-") && ++reads[0] % 5 == 0);
     var passed = new CompletableFuture<Boolean>();
-    s1.loop().execute(() -> s1.store().recovery().repairs().examineAgain(passed::complete));
+    s1.loop().execute(() -> s1.store().repairs().examineAgain(passed::complete));
     cluster.await("the trial ends", passed::isDone);
 
     assertThat(passed).isCompletedWithValue(false);

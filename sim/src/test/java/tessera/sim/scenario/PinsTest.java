@@ -600,7 +600,7 @@ class PinsTest extends Scenario {
     start(5, FOR_EVER, 0);
     r.wipe();
     long lastRoundBytes = 8 * cluster.layout().tuning().logFileBytes();
-    while (p.store().images().largeBlobs().stream().mapToLong(Blob::lengthBytes).sum()
+    while (p.store().largeBlobs().stream().mapToLong(Blob::lengthBytes).sum()
         < 2 * lastRoundBytes) {
       writeFor(TWO_LEASES);
     }

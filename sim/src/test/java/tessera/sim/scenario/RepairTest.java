@@ -170,7 +170,7 @@ class RepairTest extends Scenario {
     var chunks = drop(carrying(Chunk.class));
     boot(p, s1);
 
-    assertThat(s1.store().recovery().isDamaged()).isTrue();
+    assertThat(s1.store().isDamaged()).isTrue();
     assertWaits(s2, s1);
     chunks.lift();
     assertRecoversWith(W);
@@ -189,7 +189,7 @@ class RepairTest extends Scenario {
     flipRecordAtRest(s2, positions.get(2));
 
     cluster.machines().forEach(Machine::start);
-    assertThat(cluster.machines()).allMatch(each -> each.store().recovery().isDamaged());
+    assertThat(cluster.machines()).allMatch(each -> each.store().isDamaged());
 
     assertRecoversWith(W);
     assertStaysRepaired(diskIds);
@@ -267,31 +267,6 @@ class RepairTest extends Scenario {
   }
 
   @Test
-  void aForcedRecoveryOutlastsDamageThatItsNodeFindsAfterTheClaim() {
-    start(5);
-    Blob file = largeFile();
-    cluster.save(W);
-    cluster.awaitHealthy();
-    cluster.runFor(A_WHILE);
-    cluster.machines().forEach(Machine::kill);
-    boot(s1, r);
-    cluster.runFor(A_WHILE);
-    var before = roster().epoch();
-    var _ = drop(logTo(r));
-    var recovery = s1.call(Service::forceRecovery);
-    cluster.await("the claim is recorded", () -> roster().epoch().isAfter(before));
-    cluster.runFor(ofSeconds(1));
-    assertThat(recovery).isNotDone();
-
-    s1.flipByte(file.name(), BODY);
-    s1.service().reportDamage(new CorruptDataException(file.name(), "wrong checksum"));
-    cluster.heal();
-
-    assertThat(cluster.await(recovery)).isEqualTo(s1.name());
-    assertRecoversWith(W);
-  }
-
-  @Test
   void whenEveryCopyOfAFileIsLostTheClusterWaitsAndNoNodeGivesUpItsLog() {
     start(3);
     Blob file = largeFile();
@@ -330,7 +305,7 @@ class RepairTest extends Scenario {
     cluster.machines().forEach(Machine::restart);
     flipRecordAtRest(opener, config);
     opener.start();
-    assertThat(opener.store().recovery().isDamaged()).isTrue();
+    assertThat(opener.store().isDamaged()).isTrue();
 
     recover();
   }
@@ -358,7 +333,7 @@ class RepairTest extends Scenario {
     cluster.runFor(ofSeconds(40));
 
     assertThat(diskIds()).as("the disk ids").isEqualTo(diskIds);
-    assertThat(cluster.machines()).allMatch(each -> each.store().recovery().isDamaged());
+    assertThat(cluster.machines()).allMatch(each -> each.store().isDamaged());
   }
 
   @Test
@@ -494,7 +469,7 @@ class RepairTest extends Scenario {
   private Blob largeFile() {
     writeFor(ofSeconds(1));
     cluster.runFor(A_WHILE);
-    return p.store().images().largeBlobs().getFirst();
+    return p.store().largeBlobs().getFirst();
   }
 
   private void damage(Machine machine, Blob file) {

@@ -156,7 +156,7 @@ class SalvageTest extends GroupOfThreeScenario {
     boot(s1, s2);
     cluster.runFor(ofSeconds(2));
     var answer = s1.call(service -> service.forceRecovery(Set.of(lost)));
-    cluster.await("the salvage", () -> !s1.store().recovery().isDamaged());
+    cluster.await("the salvage", () -> !s1.store().isDamaged());
     s2.kill();
     assertThatExceptionOfType(Refusal.class).isThrownBy(() -> cluster.await(answer));
 
@@ -189,9 +189,7 @@ class SalvageTest extends GroupOfThreeScenario {
     boot(p);
     cluster.runFor(A_WHILE);
 
-    assertThat(p.store().recovery().isDamaged())
-        .as("whether it still has its damaged log")
-        .isTrue();
+    assertThat(p.store().isDamaged()).as("whether it still has its damaged log").isTrue();
     assertRefused(s1, Set.of(), "send the request to " + p);
     force(p, Set.of(lost));
     assertListings(listings - files.getLast().listings());
@@ -361,7 +359,7 @@ class SalvageTest extends GroupOfThreeScenario {
     boot(s1, r);
     cluster.runFor(ofSeconds(2));
     var answer = s1.call(service -> service.forceRecovery(Set.of(lost)));
-    cluster.await("the salvage", () -> !s1.store().recovery().isDamaged());
+    cluster.await("the salvage", () -> !s1.store().isDamaged());
     return answer;
   }
 
@@ -394,7 +392,7 @@ class SalvageTest extends GroupOfThreeScenario {
   @InBothGroups
   void aBackupsFileRepairsEveryNodeUnderTheNameThatItHasThere() {
     load();
-    Blob lost = p.store().images().largeBlobs().getFirst();
+    Blob lost = p.store().largeBlobs().getFirst();
     byte[] bytes = p.disk().bytes(lost.name());
     String inBackup = "%s.%08x".formatted(lost.name(), lost.checksum());
     cluster.machines().forEach(Machine::kill);
@@ -454,10 +452,10 @@ class SalvageTest extends GroupOfThreeScenario {
   }
 
   private Blob saveALargeFile() {
-    while (s2.store().images().largeBlobs().isEmpty()) {
+    while (s2.store().largeBlobs().isEmpty()) {
       writeFor(ofSeconds(1));
     }
-    return s2.store().images().largeBlobs().getLast();
+    return s2.store().largeBlobs().getLast();
   }
 
   private void force(Machine through, Set<String> mayGiveUp) {

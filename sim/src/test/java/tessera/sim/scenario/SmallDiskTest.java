@@ -22,7 +22,6 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.store.config.Limits;
 import tessera.store.config.Tuning;
-import tessera.store.read.Snapshot;
 import tessera.store.read.StorageReport;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
@@ -42,27 +41,6 @@ class SmallDiskTest extends Scenario {
 
     for (int batch = 0; batch < 10 * listings / BATCH; batch++) {
       assertThat(write(_ -> put(random.nextInt(listings)))).isInstanceOf(Saved.class);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {72, 76})
-  void anExportOutlivesTheRewriteOfTheLargestSegment(int percentFull) {
-    startOnSmallDisks();
-    growTo(DISK_BYTES * percentFull / 100);
-    cluster.runFor(ofSeconds(10));
-    long largestBytes = largestSegmentBytes();
-
-    // Every third listing, the oldest first, until that segment is the most wasteful one.
-    for (int from = 0; largestSegmentBytes() == largestBytes; from += 3 * BATCH) {
-      assertThat(from).isLessThan(listings);
-      int first = from;
-      try (Snapshot export = cluster.read(s1, after(cluster.save("latest").token()))) {
-        assertThat(write(i -> "{\"delete\":{\"id\":\"k%d\"}}".formatted(first + 3 * i)))
-            .isInstanceOf(Saved.class);
-        cluster.runFor(ofSeconds(2));
-        assertThat(export.isRevoked()).as("whether the export has expired").isFalse();
-      }
     }
   }
 
@@ -306,13 +284,6 @@ class SmallDiskTest extends Scenario {
     WriteOutcome outcome = write(i -> put(listings + i));
     listings += outcome instanceof Saved ? BATCH : 0;
     return outcome;
-  }
-
-  private long largestSegmentBytes() {
-    return p.store().storage().segments().stream()
-        .mapToLong(StorageReport.Segment::bytes)
-        .max()
-        .orElseThrow();
   }
 
   private long segmentBytes() {

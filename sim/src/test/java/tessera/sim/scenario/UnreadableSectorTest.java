@@ -108,7 +108,7 @@ class UnreadableSectorTest extends Scenario {
   private Blob largeFile() {
     writeFor(ofSeconds(2));
     cluster.runFor(A_WHILE);
-    return p.store().images().largeBlobs().stream()
+    return p.store().largeBlobs().stream()
         .max(Comparator.comparingLong(Blob::lengthBytes))
         .orElseThrow();
   }

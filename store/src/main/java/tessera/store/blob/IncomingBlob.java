@@ -35,9 +35,7 @@ final class IncomingBlob {
   /**
    * A smaller file is soon done, and searches gain more by its merge than they lose to its copy.
    */
-  private static final long LARGE_IN_INLINE_MERGES = 32;
-
-  private static final long LEAST_WARMED_IN_INLINE_MERGES = 128;
+  private static final long LARGE_IN_INLINE_MERGES = 128;
 
   /**
    * Warming may take this share of the time that the copy took, which is what its merge waits for.
@@ -115,10 +113,7 @@ final class IncomingBlob {
     Callable<Optional<SealedFile>> job = () -> write(chunk);
     if (blob.lengthBytes() / LARGE_IN_INLINE_MERGES >= context.tuning().inlineMergeBytes()) {
       Optional<IndexView> index = newestIndex.get();
-      job =
-          () ->
-              BackgroundWork.call(
-                  () -> write(chunk).map(whole -> warmed(whole, index)), () -> isHurried);
+      job = () -> BackgroundWork.call(() -> write(chunk).map(whole -> warmed(whole, index)));
     }
     context.jobs().run(Lane.COPY, List.of(file), job, this::written, this::failed);
   }
@@ -155,9 +150,7 @@ final class IncomingBlob {
 
   private boolean isMuchOf(IndexView index) {
     long indexBytes = index.segments().stream().mapToLong(live -> live.segment().sizeBytes()).sum();
-    return blob.lengthBytes() >= indexBytes / LEAST_WARMED_DIVISOR
-        && blob.lengthBytes() / LEAST_WARMED_IN_INLINE_MERGES
-            >= context.tuning().inlineMergeBytes();
+    return blob.lengthBytes() >= indexBytes / LEAST_WARMED_DIVISOR;
   }
 
   private void written(Optional<SealedFile> whole) {

@@ -23,8 +23,6 @@ import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.updates.Deletes;
 import tessera.index.updates.PatchSet;
-import tessera.store.changes.ChangeHistory;
-import tessera.store.changes.IdRun;
 import tessera.store.config.AncestorCluster;
 import tessera.store.config.Formats;
 import tessera.store.file.DataFile;
@@ -59,9 +57,7 @@ import tessera.store.segment.StoredSegment;
  *           has:i8 GROUP? ancestor...? term...     has: 1 for the GROUP, and 2 for ancestors
  *           (number (epoch firstSeq)... round...)?         has: 4; the rounds that are not trimmed
  *           (PREPARE placed*)?                             has: 8; one placed for each of its parts
- *           (placed deletes patches)... placed...          segments of both kinds, then runs of keys
- *           knownAfterSeq (placed lastSeq)...              runs of ids, only if CONFIG keeps changes
- *           footer
+ *           (placed deletes patches)... placed... footer   segments of both kinds, then runs of keys
  * logId   = epoch position
  * term    = logId seqBefore jump:i8
  * ancestor = clusterId:i64 lastSeq
@@ -120,11 +116,10 @@ public final class CheckpointCodec {
     }
     List<AncestorCluster> ancestors = manifest.history().ancestors();
     Prepared prepared = manifest.prepared();
-    boolean hasRounds = !CheckpointRounds.of(manifest.log()).equals(CheckpointRounds.NONE);
     out.writeVInt(
         (manifest.group().isPresent() ? HAS_GROUP : 0)
             | (ancestors.isEmpty() ? 0 : HAS_ANCESTORS)
-            | (hasRounds ? HAS_ROUNDS : 0)
+            | (manifest.round() == 0 ? 0 : HAS_ROUNDS)
             | (prepared == null ? 0 : HAS_PREPARED));
     if (manifest.group().isPresent()) {
       EditCodec.write(out, manifest.group().get());
@@ -133,7 +128,7 @@ public final class CheckpointCodec {
       writeAncestors(out, ancestors);
     }
     writeHistory(out, manifest.history());
-    if (hasRounds) {
+    if (manifest.round() != 0) {
       CheckpointRounds.of(manifest.log()).write(out);
     }
     if (prepared != null) {
@@ -151,9 +146,6 @@ public final class CheckpointCodec {
     out.writeVInt(manifest.keyRuns().size());
     for (KeyRun run : manifest.keyRuns()) {
       writePlaced(out, run, use);
-    }
-    if (manifest.config().limits().keptChangesBytes() > 0) {
-      writeChanges(out, manifest.changes(), use);
     }
     stream.write(
         footer(
@@ -244,10 +236,6 @@ public final class CheckpointCodec {
       readPlace(in, part, locator, lostParts)
           .ifPresent(place -> keyRuns.add(new KeyRun(part, place)));
     }
-    ChangeHistory changes =
-        settings.config().limits().keptChangesBytes() > 0
-            ? readChanges(in, locator, lostParts)
-            : ChangeHistory.startingAt(seq);
     return new Manifest(
         new LogState(
             id,
@@ -265,35 +253,7 @@ public final class CheckpointCodec {
             ofKind(PartId.Kind.SEGMENT, segments),
             ofKind(PartId.Kind.VERSIONS, segments),
             deletesKeptFromMillis,
-            changes,
             prepared));
-  }
-
-  private static void writeChanges(DataOutput out, ChangeHistory changes, Use use)
-      throws IOException {
-    out.writeVLong(changes.knownAfterSeq());
-    out.writeVInt(changes.runs().size());
-    for (IdRun run : changes.runs()) {
-      writePlaced(out, run, use);
-      out.writeVLong(run.lastSeq());
-    }
-  }
-
-  private static ChangeHistory readChanges(DataInput in, Locator locator, LostParts lostParts)
-      throws IOException {
-    long knownAfterSeq = in.readVLong();
-    List<IdRun> runs = new ArrayList<>();
-    for (int left = in.readVInt(); left > 0; left--) {
-      Part part = Part.read(in);
-      Optional<Extent> place = readPlace(in, part, locator, lostParts);
-      long lastSeq = in.readVLong();
-      if (place.isPresent()) {
-        runs.add(new IdRun(part, place.get(), lastSeq));
-      } else {
-        knownAfterSeq = Math.max(knownAfterSeq, lastSeq);
-      }
-    }
-    return new ChangeHistory(runs, knownAfterSeq);
   }
 
   private static Prepared readPrepared(DataInput in, Locator locator) throws IOException {

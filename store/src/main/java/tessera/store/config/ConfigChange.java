@@ -24,14 +24,11 @@ public sealed interface ConfigChange {
   /** Refuses a change that a primary of the previous release could not decode, or make safely. */
   default void requireFormats(Config config) {}
 
-  /** A schema's JSON, or a refusal if some node may not know all that it uses. */
+  /** A schema's JSON, or a refusal if some node may not know one of its types. */
   private static String readableByAll(Schema schema, Config config) {
     if (config.formats().mayHavePreviousRelease()
         && schema.fields().stream().anyMatch(field -> field.type() == FieldType.POINT)) {
       throw Formats.needsThisRelease("a field of type point");
-    }
-    if (config.formats().mayHavePreviousRelease() && schema.extraLists().count() > 0) {
-      throw Formats.needsThisRelease("index_by_field or index_phrases");
     }
     return schema.toJson();
   }
@@ -128,8 +125,7 @@ public sealed interface ConfigChange {
       @Nullable Long maxPinnedBytes,
       @Nullable Duration keepDeletes,
       @Nullable Long versionFloor,
-      VersionFloor.@Nullable Unit versionUnit,
-      @Nullable Long keepChangesBytes)
+      VersionFloor.@Nullable Unit versionUnit)
       implements ConfigChange {
     public SetLimits(
         @Nullable Duration maxLag,
@@ -137,15 +133,11 @@ public sealed interface ConfigChange {
         @Nullable Duration maxPinAge,
         @Nullable Long maxPinnedBytes,
         @Nullable Duration keepDeletes) {
-      this(maxLag, pinLease, maxPinAge, maxPinnedBytes, keepDeletes, null, null, null);
+      this(maxLag, pinLease, maxPinAge, maxPinnedBytes, keepDeletes, null, null);
     }
 
     public static SetLimits ofFloor(@Nullable Long value, VersionFloor.@Nullable Unit unit) {
-      return new SetLimits(null, null, null, null, null, value, unit, null);
-    }
-
-    public static SetLimits ofKeptChanges(long bytes) {
-      return new SetLimits(null, null, null, null, null, null, null, bytes);
+      return new SetLimits(null, null, null, null, null, value, unit);
     }
 
     @Override
@@ -161,8 +153,7 @@ public sealed interface ConfigChange {
               Objects.requireNonNullElse(maxPinnedBytes, old.maxPinnedBytes()),
               old.nodesPerDisk(),
               Objects.requireNonNullElse(keepDeletes, old.keepDeletes()),
-              floorAfter(old.floor(), nextSeq),
-              Objects.requireNonNullElse(keepChangesBytes, old.keptChangesBytes())));
+              floorAfter(old.floor(), nextSeq)));
     }
 
     private VersionFloor floorAfter(VersionFloor old, long nextSeq) {
@@ -185,9 +176,6 @@ public sealed interface ConfigChange {
       if ((versionFloor != null || versionUnit != null)
           && config.formats().mayHavePreviousRelease()) {
         throw Formats.needsThisRelease("the version floor");
-      }
-      if (keepChangesBytes != null && config.formats().mayHavePreviousRelease()) {
-        throw Formats.needsThisRelease("keep_changes_bytes");
       }
     }
 

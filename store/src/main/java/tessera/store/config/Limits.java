@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param keepDeletes how far the floor stays behind the clock, if versions are times. Under 0.3.0,
  *     for how much served time a deleted listing keeps its versions.
  * @param versionFloor null while it is the initial one, as 0.3.0 has it
- * @param keepChangesBytes how much each partition keeps of the ids of changed listings, or null for
- *     none. An export with {@code since} needs them. Off in a new cluster, since they take disk and
- *     add to every write: set it if something follows the changes. See journal/feed-of-changes.md.
  */
 public record Limits(
     Duration maxLag,
@@ -23,8 +20,7 @@ public record Limits(
     long maxPinnedBytes,
     int nodesPerDisk,
     Duration keepDeletes,
-    @Nullable VersionFloor versionFloor,
-    @Nullable Long keepChangesBytes) {
+    @Nullable VersionFloor versionFloor) {
   public static final Limits DEFAULT =
       new Limits(Duration.ofSeconds(5), Duration.ofSeconds(15), Duration.ofMinutes(5), 0, 1);
 
@@ -38,11 +34,7 @@ public record Limits(
    */
   public static final long MIN_PINNED_BYTES = 1 << 20;
 
-  public static final long MIN_KEPT_CHANGES_BYTES = 1 << 20;
-  public static final long MAX_KEPT_CHANGES_BYTES = 16L << 30;
-
   public Limits {
-    keepChangesBytes = Objects.equals(keepChangesBytes, 0L) ? null : keepChangesBytes;
     versionFloor = VersionFloor.INITIAL.equals(versionFloor) ? null : versionFloor;
   }
 
@@ -54,7 +46,7 @@ public record Limits(
       long maxPinnedBytes,
       int nodesPerDisk,
       Duration keepDeletes) {
-    this(maxLag, pinLease, maxPinAge, maxPinnedBytes, nodesPerDisk, keepDeletes, null, null);
+    this(maxLag, pinLease, maxPinAge, maxPinnedBytes, nodesPerDisk, keepDeletes, null);
   }
 
   /** The same, which would follow the clock at a day. */
@@ -69,26 +61,12 @@ public record Limits(
 
   public Limits withMaxLag(Duration next) {
     return new Limits(
-        next,
-        pinLease,
-        maxPinAge,
-        maxPinnedBytes,
-        nodesPerDisk,
-        keepDeletes,
-        versionFloor,
-        keepChangesBytes);
+        next, pinLease, maxPinAge, maxPinnedBytes, nodesPerDisk, keepDeletes, versionFloor);
   }
 
   public Limits withNodesPerDisk(int nodes) {
     return new Limits(
-        maxLag,
-        pinLease,
-        maxPinAge,
-        maxPinnedBytes,
-        nodes,
-        keepDeletes,
-        versionFloor,
-        keepChangesBytes);
+        maxLag, pinLease, maxPinAge, maxPinnedBytes, nodes, keepDeletes, versionFloor);
   }
 
   public VersionFloor floor() {
@@ -96,31 +74,6 @@ public record Limits(
   }
 
   public Limits withFloor(VersionFloor next) {
-    return new Limits(
-        maxLag,
-        pinLease,
-        maxPinAge,
-        maxPinnedBytes,
-        nodesPerDisk,
-        keepDeletes,
-        next,
-        keepChangesBytes);
-  }
-
-  /** It is 0 if none are kept. */
-  public long keptChangesBytes() {
-    return Objects.requireNonNullElse(keepChangesBytes, 0L);
-  }
-
-  public Limits keepingChanges(long bytes) {
-    return new Limits(
-        maxLag,
-        pinLease,
-        maxPinAge,
-        maxPinnedBytes,
-        nodesPerDisk,
-        keepDeletes,
-        versionFloor,
-        bytes);
+    return new Limits(maxLag, pinLease, maxPinAge, maxPinnedBytes, nodesPerDisk, keepDeletes, next);
   }
 }

@@ -117,32 +117,58 @@ public record Tuning(
   }
 
   public Tuning withSnapshotHeapBytes(long bytes) {
-    return with(bytes, bulkStepListings, standbys, lightMergeWidth);
-  }
-
-  public Tuning withBulkStepListings(int listings) {
-    return with(snapshotHeapBytes, listings, standbys, lightMergeWidth);
-  }
-
-  public Tuning withStandbys(int most) {
-    return with(snapshotHeapBytes, bulkStepListings, most, lightMergeWidth);
-  }
-
-  private Tuning withLightMergeWidth(int width) {
-    return with(snapshotHeapBytes, bulkStepListings, standbys, width);
-  }
-
-  private Tuning with(long heapBytes, int stepListings, int mostStandbys, int lightWidth) {
     return new Tuning(
         flushInterval,
         logFileBytes,
         inlineMergeBytes,
         mergeWidth,
         checkpointBytes,
-        heapBytes,
-        stepListings,
+        bytes,
+        bulkStepListings,
         lateChangesBytes,
-        mostStandbys,
-        lightWidth);
+        standbys,
+        lightMergeWidth);
+  }
+
+  public Tuning withBulkStepListings(int listings) {
+    return new Tuning(
+        flushInterval,
+        logFileBytes,
+        inlineMergeBytes,
+        mergeWidth,
+        checkpointBytes,
+        snapshotHeapBytes,
+        listings,
+        lateChangesBytes,
+        standbys,
+        lightMergeWidth);
+  }
+
+  public Tuning withStandbys(int most) {
+    return new Tuning(
+        flushInterval,
+        logFileBytes,
+        inlineMergeBytes,
+        mergeWidth,
+        checkpointBytes,
+        snapshotHeapBytes,
+        bulkStepListings,
+        lateChangesBytes,
+        most,
+        lightMergeWidth);
+  }
+
+  private Tuning withLightMergeWidth(int width) {
+    return new Tuning(
+        flushInterval,
+        logFileBytes,
+        inlineMergeBytes,
+        mergeWidth,
+        checkpointBytes,
+        snapshotHeapBytes,
+        bulkStepListings,
+        lateChangesBytes,
+        standbys,
+        width);
   }
 }

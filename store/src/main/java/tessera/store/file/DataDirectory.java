@@ -26,7 +26,7 @@ import tessera.store.memory.MemoryUse;
 public final class DataDirectory {
   private static final Pattern OURS =
       Pattern.compile(
-          "(log|checkpoint|segment|versions|keys|changes|prepared|ids|image|scratch)(-[0-9a-f]+)+");
+          "(log|checkpoint|segment|versions|keys|changes|prepared|image|scratch)(-[0-9a-f]+)+");
 
   private final Disk disk;
   private final long mostOpenFiles;

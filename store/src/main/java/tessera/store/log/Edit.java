@@ -48,8 +48,8 @@ public sealed interface Edit {
    *
    * @param servedMillis for how long primaries have served, by which keys age
    * @param segments the listings that it leaves live, split so that they were built in parallel;
-   *     the versions that it sets; and the runs of the ids that it changes. One may have been built
-   *     and copied ahead, and the commit may then delete and patch its listings too.
+   *     and the versions that it sets. One may have been built and copied ahead, and the commit may
+   *     then delete and patch its listings too.
    */
   record Commit(
       long firstSeq,
@@ -77,9 +77,6 @@ public sealed interface Edit {
 
     @Override
     public int logFormat() {
-      if (segments.stream().anyMatch(part -> part.id().kind() == PartId.Kind.IDS)) {
-        return Formats.LOG;
-      }
       return patchings.stream().anyMatch(each -> each.patches.hasOverlays())
               || !segments.stream().allMatch(Part::inline)
           ? Formats.SECOND_LOG
@@ -94,9 +91,9 @@ public sealed interface Edit {
   record Patching(PartId segment, PatchSet patches) {}
 
   /**
-   * Replaces segments, or runs of keys or of ids, by one.
+   * Replaces segments, or runs of keys, by one.
    *
-   * @param output absent if no listing was left, or the runs are given up
+   * @param output absent if no listing was left
    * @param rounds files with what changed in the output after it was written, in order
    * @param deleted the output's positions that were deleted after those, ascending
    * @param patches those of the output that came after those
@@ -119,9 +116,6 @@ public sealed interface Edit {
 
     @Override
     public int logFormat() {
-      if (kind() == PartId.Kind.IDS) {
-        return Formats.LOG;
-      }
       if (!rounds.isEmpty() || (output.isEmpty() && kind() == PartId.Kind.KEYS)) {
         return Formats.THIRD_LOG;
       }

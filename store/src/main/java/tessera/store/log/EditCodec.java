@@ -41,7 +41,6 @@ import tessera.store.round.Round;
  *             wire log segment analysis                                versions
  *             pendingSince pendingMaxLag?                              from format 4; 0 for none
  *             versionFloor floorSince versionUnit:i8                   from format 4
- *             keepChangesBytes                                         from format 4
  * EPOCH   = 5 jump:i8
  * GROUP   = 6 bytes
  * MERGE   = 7 partId... part? rounds:part... positions patches         if it has rounds
@@ -301,7 +300,6 @@ public final class EditCodec {
       out.writeVLong(limits.floor().value());
       out.writeVLong(limits.floor().since());
       out.writeByte((byte) UNITS.indexOf(limits.floor().unit()));
-      out.writeVLong(limits.keptChangesBytes());
     }
   }
 
@@ -351,7 +349,7 @@ public final class EditCodec {
     return config.formats().log() > Formats.THIRD_LOG
         ? config
             .withPendingLag(readPendingLag(in))
-            .withLimits(config.limits().withFloor(readFloor(in)).keepingChanges(in.readVLong()))
+            .withLimits(config.limits().withFloor(readFloor(in)))
         : config;
   }
 

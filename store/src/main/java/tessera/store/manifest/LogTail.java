@@ -104,11 +104,6 @@ public final class LogTail {
     return part.part().inline() && !manifestLog.log().isWritingTo(part.extent().file());
   }
 
-  /** Whether a commit is to say which ids it changes. A short disk needs the room more. */
-  public boolean notesChangedIds() {
-    return staged().config().limits().keptChangesBytes() > 0 && !context.space().takesOnlyDeletes();
-  }
-
   public PartId newPartId(PartId.Kind kind) {
     return new PartId(kind, epoch, ++partsMade);
   }

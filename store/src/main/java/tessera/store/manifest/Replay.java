@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.segment.LegacyPatches;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.SegmentCache;
-import tessera.store.changes.ChangeHistory;
-import tessera.store.changes.IdRun;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
 import tessera.store.file.Extent;
@@ -63,8 +61,6 @@ public final class Replay {
   private final List<StoredSegment> segments;
   private final List<StoredSegment> versions;
   private final List<KeyRun> keyRuns;
-  private final List<IdRun> idRuns;
-  private long changesKnownAfterSeq;
   private long seq;
   private long turnoverBytes;
   private long servedMillis;
@@ -83,8 +79,6 @@ public final class Replay {
     segments = new ArrayList<>(before.segments());
     versions = new ArrayList<>(before.versions());
     keyRuns = new ArrayList<>(before.keyRuns());
-    idRuns = new ArrayList<>(before.changes().runs());
-    changesKnownAfterSeq = before.changes().knownAfterSeq();
     seq = before.seq();
     turnoverBytes = before.turnoverBytes();
     servedMillis = before.servedMillis();
@@ -140,16 +134,13 @@ public final class Replay {
             round,
             untrimmed),
         settings,
-        new IndexState(segments, versions, deletesKeptFromMillis, changes(), prepared));
+        new IndexState(segments, versions, deletesKeptFromMillis, prepared));
   }
 
   private void commit(Edit.Commit commit) {
     require(commit.firstSeq() == seq + 1, "leaves a gap in the seqs");
     requireNonePrepared();
     applyChanges(commit);
-    if (commit.lastSeq() > seq) {
-      addIdRuns(commit.segments(), commit.lastSeq());
-    }
     Config config = Objects.requireNonNull(settings).config();
     if (commit.lastSeq() > seq && config.formats().log() == Formats.THIRD_LOG) {
       long keptFrom = commit.servedMillis() - config.limits().keepDeletes().toMillis();
@@ -180,7 +171,6 @@ public final class Replay {
           prepared != null && prepared.attempt().equals(publish.round().attempt()),
           "applies an attempt that was not prepared");
       applyPrepared();
-      addIdRuns(Objects.requireNonNull(prepared).edit().segments(), publish.round().lastSeq());
       prepared = null;
     } else {
       dropPrepared();
@@ -248,43 +238,9 @@ public final class Replay {
     keys.filter(part -> !isLost(part)).ifPresent(part -> keyRuns.add(openKeys(part)));
   }
 
-  private ChangeHistory changes() {
-    return new ChangeHistory(idRuns, changesKnownAfterSeq);
-  }
-
-  /** A commit that does not say what it has changed ends the history, whatever its reason was. */
-  private void addIdRuns(List<Part> ofCommit, long lastSeq) {
-    List<Part> runs =
-        ofCommit.stream().filter(part -> part.id().kind() == PartId.Kind.IDS).toList();
-    if (runs.isEmpty()) {
-      forgetChangesThrough(lastSeq);
-      return;
-    }
-    runs.stream()
-        .filter(part -> !isLost(part))
-        .forEach(part -> idRuns.add(new IdRun(part, locate(part), lastSeq)));
-    trimChanges();
-  }
-
-  private void trimChanges() {
-    List<IdRun> spare = changes().beyond(keptChangesBytes());
-    if (!spare.isEmpty()) {
-      forgetChangesThrough(IdRun.lastSeqOf(spare));
-    }
-  }
-
-  private void forgetChangesThrough(long lastSeq) {
-    changesKnownAfterSeq = Math.max(changesKnownAfterSeq, lastSeq);
-    retire(idRuns, run -> run.lastSeq() <= lastSeq);
-  }
-
-  private long keptChangesBytes() {
-    return settings == null ? 0 : settings.config().limits().keptChangesBytes();
-  }
-
   private void applyChanges(Edit.Commit commit) {
     for (Part part : commit.segments()) {
-      if (part.id().kind().isSegment() && !isLost(part)) {
+      if (!isLost(part)) {
         segmentsOf(part.id().kind()).add(openSegment(part, parts.loadedJournals(part)));
       }
     }
@@ -317,15 +273,6 @@ public final class Replay {
       require(retire(family, isInput) == merge.inputs().size(), "merges an unknown segment");
       merge.output().ifPresent(part -> family.add(openMerged(part, merge, inputs)));
       require(Manifest.liveCount(family) == liveCount, "changes the number of listings");
-    } else if (merge.kind() == PartId.Kind.IDS) {
-      List<IdRun> inputs = idRuns.stream().filter(isInput).toList();
-      require(retire(idRuns, isInput) == merge.inputs().size(), "merges unknown ids");
-      long lastSeq = IdRun.lastSeqOf(inputs);
-      merge
-          .output()
-          .ifPresentOrElse(
-              part -> idRuns.add(new IdRun(part, locate(part), lastSeq)),
-              () -> forgetChangesThrough(lastSeq));
     } else {
       require(retire(keyRuns, isInput) == merge.inputs().size(), "merges unknown keys");
       merge.output().ifPresent(part -> keyRuns.add(openKeys(part)));
@@ -336,13 +283,12 @@ public final class Replay {
 
   /** An output has all that a lost input had. One without its later changes is of no use. */
   private void mergeWithLosses(Edit.Merge merge, Predicate<StoredPart> isInput) {
-    List.of(segments, versions, keyRuns, idRuns).forEach(family -> family.removeIf(isInput));
+    List.of(segments, versions, keyRuns).forEach(family -> family.removeIf(isInput));
     Part output = merge.output().orElse(null);
     if (output == null) {
       return;
     }
-    // No history of changes outlasts a loss.
-    if (merge.kind() == PartId.Kind.IDS || merge.parts().stream().anyMatch(this::isLost)) {
+    if (merge.parts().stream().anyMatch(this::isLost)) {
       parts.lostParts().add(output.id());
     } else if (merge.kind().isSegment()) {
       segmentsOf(merge.kind()).add(openMerged(output, merge, List.of()));
@@ -378,12 +324,7 @@ public final class Replay {
     if (settings != null && !next.schema().equals(settings.schema())) {
       segments.replaceAll(segment -> segment.under(next.schema()));
     }
-    if (keptChangesBytes() == 0) {
-      // A checkpoint leaves this seq out while no changes are kept, so nodes may differ in it.
-      forgetChangesThrough(seq);
-    }
     settings = next;
-    trimChanges();
   }
 
   private void lead(Edit.Lead lead) {

@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.Map;
 import tessera.store.blob.MergeDelta;
 import tessera.store.blob.SealedFile;
-import tessera.store.changes.IdRun;
-import tessera.store.changes.IdRunWriter;
 import tessera.store.file.DataFile;
 import tessera.store.keys.KeyRun;
 import tessera.store.keys.KeyRunWriter;
@@ -17,8 +15,8 @@ import tessera.store.part.MergeChanges;
 import tessera.store.part.StoredPart;
 import tessera.store.segment.CatchUpRound;
 
-/** The work of one merge, of segments, of keys or of ids. */
-sealed interface MergeJob permits SegmentMergeJob, MergeJob.OfKeys, MergeJob.OfIds {
+/** The work of one merge, of segments or of keys. */
+sealed interface MergeJob permits SegmentMergeJob, MergeJob.OfKeys {
   List<? extends StoredPart> inputs();
 
   /**
@@ -76,13 +74,6 @@ sealed interface MergeJob permits SegmentMergeJob, MergeJob.OfKeys, MergeJob.OfI
     @Override
     public void write(OutputStream out, Arena scratch, long mostLateBytes) throws IOException {
       KeyRunWriter.merge(inputs, out, scratch);
-    }
-  }
-
-  record OfIds(List<IdRun> inputs) implements MergeJob {
-    @Override
-    public void write(OutputStream out, Arena scratch, long mostLateBytes) throws IOException {
-      IdRunWriter.merge(inputs, out);
     }
   }
 }

@@ -16,14 +16,11 @@ import org.slf4j.LoggerFactory;
 import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
 import tessera.index.schema.Schema;
-import tessera.index.updates.PatchSet;
 import tessera.index.write.RowSegments;
 import tessera.store.blob.BlobStore;
-import tessera.store.changes.IdRun;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.keys.KeyRun;
-import tessera.store.log.Edit;
 import tessera.store.log.RecordTooLargeException;
 import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Manifest;
@@ -40,11 +37,7 @@ import tessera.store.space.DiskSpace.Reservation;
 public final class MergeScheduler {
   private static final long MAX_SEGMENT_INPUT_BYTES = 6L << 30;
   private static final long MAX_KEYS_INPUT_BYTES = 1L << 30;
-  private static final long RUN_FLOOR_BYTES = 1 << 10;
-  private static final int MAX_LOG_FILES_OF_RUNS = 2;
-
-  /** A run of ids expires whole, and a reader may pass over all of it, so it stays this small. */
-  private static final int KEPT_CHANGES_DIVISOR = 16;
+  private static final long KEYS_FLOOR_BYTES = 1 << 10;
 
   /**
    * One merge may always retire this fraction of its family, whatever the limit on pinned bytes.
@@ -117,20 +110,15 @@ public final class MergeScheduler {
                 .forStream(
                     flushLoad.own(context.jobs().nanos()), context.tuning().lightMergeWidth());
     MergePolicy ofKeys =
-        policy(RUN_FLOOR_BYTES, allowedBytes, MAX_KEYS_INPUT_BYTES, committed.keyRuns());
+        policy(KEYS_FLOOR_BYTES, allowedBytes, MAX_KEYS_INPUT_BYTES, committed.keyRuns());
     long youngMillis = tail.staged().servedMillis() - MAX_MERGED_KEY_AGE.toMillis();
     List<KeyRun> youngKeys =
         committed.keyRuns().stream().filter(run -> run.oldestMillis() >= youngMillis).toList();
-    List<IdRun> idRuns = committed.changes().runs();
-    long mostIdBytes = committed.config().limits().keptChangesBytes() / KEPT_CHANGES_DIVISOR;
-    // No search meets them, so they are merged as seldom as in a bulk load.
-    MergePolicy ofIds = policy(RUN_FLOOR_BYTES, allowedBytes, mostIdBytes, idRuns).forBulkLoad();
     backpressure.judge(
         List.of(
             new MergeBackpressure.Family(ofSegments, plan(ofListings, committed.segments(), idle)),
             new MergeBackpressure.Family(ofSegments, plan(inForce, committed.versions(), idle)),
-            new MergeBackpressure.Family(ofKeys, planKeys(ofKeys, youngKeys, idle)),
-            new MergeBackpressure.Family(ofIds, planIds(ofIds, idRuns, idle))),
+            new MergeBackpressure.Family(ofKeys, planKeys(ofKeys, youngKeys, idle))),
         bulk);
     planEditions(inForce, committed);
     if (context.space().takesOnlyDeletes() && context.jobs().nanos() - resumeNanos >= 0) {
@@ -214,7 +202,6 @@ public final class MergeScheduler {
    */
   public void logReady(Set<PartId> held) {
     this.held = held;
-    dropIdsOnShortDisk();
     for (Merge merge : List.copyOf(merges)) {
       if (merge.stage() != Stage.READY || !tail.isSound() || isHeld(merge) || isTooSoon(merge)) {
         continue;
@@ -236,19 +223,6 @@ public final class MergeScheduler {
     closed = true;
     merges.stream().filter(merge -> !merge.hasJob()).forEach(Merge::release);
     merges.clear();
-  }
-
-  /** Their readers can start again from a whole export, whereas writes would wait for ever. */
-  private void dropIdsOnShortDisk() {
-    List<IdRun> runs = tail.staged().changes().runs();
-    if (!runs.isEmpty() && context.space().takesOnlyDeletes() && tail.isSound()) {
-      List<PartId> ids = runs.stream().map(IdRun::id).toList();
-      try {
-        tail.append(new Edit.Merge(ids, Optional.empty(), new int[0], PatchSet.EMPTY), List.of());
-      } catch (DiskFullException evenWithBallast) {
-        // The next call tries again.
-      }
-    }
   }
 
   private boolean isHeld(Merge merge) {
@@ -404,27 +378,6 @@ public final class MergeScheduler {
   }
 
   /**
-   * As {@link #plan}. Small runs wait long for a merge, and must not keep many log files meanwhile.
-   */
-  private List<Candidate> planIds(MergePolicy policy, List<IdRun> runs, boolean idle) {
-    if (runs.isEmpty() || context.space().takesOnlyDeletes()) {
-      return List.of();
-    }
-    List<Candidate> candidates = plan(policy, runs, idle);
-    Set<PartId> free = freeIds();
-    long logFiles =
-        runs.stream()
-            .filter(run -> tail.isStranded(run) && free.contains(run.id()))
-            .map(run -> run.extent().file())
-            .distinct()
-            .count();
-    if (logFiles > MAX_LOG_FILES_OF_RUNS && context.jobs().nanos() - resumeNanos >= 0) {
-      freeRoom(policy, runs);
-    }
-    return candidates;
-  }
-
-  /**
    * Rewrites, largest first, the segments that lack an edition for the next schema; or if there is
    * no next schema, those that have an edition to spare. Any other merge does the same for its
    * inputs.
@@ -494,8 +447,8 @@ public final class MergeScheduler {
   }
 
   /**
-   * Left in the log, a part holds a whole file. Keys and ids would do so for minutes, and a short
-   * disk can never afford it.
+   * Left in the log, a part holds a whole file. Keys would do so for minutes, and a short disk can
+   * never afford it.
    */
   private boolean needsFile(PartId.Kind kind, List<? extends StoredPart> inputs) {
     long sizeBytes = inputs.stream().mapToLong(input -> input.part().lengthBytes()).sum();
@@ -504,15 +457,12 @@ public final class MergeScheduler {
     return sizeBytes > context.tuning().inlineMergeBytes()
         || patchBytes > context.tuning().lateChangesBytes()
         || context.space().takesOnlyDeletes()
-        || (!kind.isSegment() && files > MAX_LOG_FILES_OF_RUNS);
+        || (kind == PartId.Kind.KEYS && files > 2);
   }
 
   private MergeJob jobOf(PartId.Kind kind, List<PartId> ids, Reservation room) {
     Manifest committed = tail.committed();
     Predicate<StoredPart> isInput = part -> ids.contains(part.id());
-    if (kind == PartId.Kind.IDS) {
-      return new MergeJob.OfIds(committed.changes().runs().stream().filter(isInput).toList());
-    }
     if (kind == PartId.Kind.VERSIONS) {
       return new SegmentMergeJob(
           committed.versions().stream().filter(isInput).toList(),

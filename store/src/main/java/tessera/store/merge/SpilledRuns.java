@@ -26,10 +26,10 @@ public final class SpilledRuns implements AutoCloseable {
   /** While the heap has no room for more, runs are this small. */
   private static final long LEAST_RUN_BYTES = 1 << 20;
 
-  /**
-   * A large listing may take more than a run, which no budget allows for. So all the jobs that
-   * share the heap index one such listing at a time.
-   */
+  /** A listing past this size may take more than a run, which no budget allows for. */
+  private static final long LARGE_LISTING_BYTES = RUN_BYTES / Document.WORST_GROWTH;
+
+  /** So all the jobs that share the heap index one such listing at a time. */
   private static final Object LARGE_LISTING_TURN = new Object();
 
   private final HeapPool.Account heap;
@@ -53,7 +53,7 @@ public final class SpilledRuns implements AutoCloseable {
 
   /** Throws as {@link Document#of} does. */
   public void add(Listing listing) {
-    if (listing.stored().length <= RUN_BYTES / Document.worstGrowth(schema)) {
+    if (listing.stored().length <= LARGE_LISTING_BYTES) {
       add(Document.of(listing, schema));
       return;
     }

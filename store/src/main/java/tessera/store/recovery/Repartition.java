@@ -15,8 +15,6 @@ import tessera.index.io.CorruptDataException;
 import tessera.index.listing.Partitioner;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.SegmentAccess;
-import tessera.store.changes.ChangeHistory;
-import tessera.store.changes.IdRun;
 import tessera.store.checkpoint.CheckpointCodec;
 import tessera.store.checkpoint.GroupImages;
 import tessera.store.checkpoint.Image;
@@ -53,14 +51,6 @@ public final class Repartition {
         throw new CorruptDataException(part.id().name(), "another group takes it");
       }
       return new Part(id, part.lengthBytes(), part.checksum(), part.inline());
-    }
-
-    ChangeHistory renamed(ChangeHistory changes) {
-      return new ChangeHistory(
-          changes.runs().stream()
-              .map(run -> new IdRun(renamed(run.part()), run.extent(), run.lastSeq()))
-              .toList(),
-          changes.knownAfterSeq());
     }
   }
 
@@ -103,7 +93,6 @@ public final class Repartition {
     Manifest first = read(sources.getFirst(), directory);
     List<StoredSegment> segments = new ArrayList<>();
     List<StoredSegment> versions = new ArrayList<>();
-    ChangeHistory changes = ChangeHistory.startingAt(first.seq());
     for (Source source : sources) {
       Manifest state = source.partition == GroupId.NO_PARTITION ? first : read(source, directory);
       if (state.round() != first.round() || state.seq() != first.seq()) {
@@ -111,20 +100,11 @@ public final class Repartition {
       }
       segments.addAll(ownShares(state.segments(), source));
       versions.addAll(ownShares(state.versions(), source));
-      if (keepsChanges() && source.partition == group.partition()) {
-        changes = source.renamed(state.changes());
-      }
     }
     return new Manifest(
         logState(first),
         first.settings(),
-        new IndexState(
-            segments, versions, first.deletesKeptFromMillis(), changes, /* prepared= */ null));
-  }
-
-  /** In another division, the changed ids of other partitions would look like deletes. */
-  private boolean keepsChanges() {
-    return group.holdsListings() && oldPartitions == group.partitions();
+        new IndexState(segments, versions, first.deletesKeptFromMillis(), /* prepared= */ null));
   }
 
   private void take(int partition, Image image) {
@@ -136,7 +116,7 @@ public final class Repartition {
             // An open round is dropped, but its image cannot be read without its parts.
             case IMAGE, PREPARED -> true;
             case KEYS -> group.ordersWrites();
-            case SEGMENT, VERSIONS, IDS -> group.holdsListings();
+            case SEGMENT, VERSIONS -> group.holdsListings();
             case CHANGES -> false;
           };
       if (isTaken) {
@@ -146,23 +126,15 @@ public final class Repartition {
     sources.add(new Source(partition, image, taken));
   }
 
-  /**
-   * Rounds are counted afresh. The ordering group's own terms say whose each seq is. Later seqs
-   * start in the new cluster's epoch, so that no forced recovery seems to lie before its first
-   * round.
-   */
+  /** Rounds are counted afresh. The ordering group's own terms say whose each seq is. */
   private LogState logState(Manifest first) {
-    List<EpochHistory.RoundTerm> roundTerms =
-        group.isPartitioned()
-            ? List.of(new EpochHistory.RoundTerm(epoch, first.seq() + 1))
-            : List.of();
     return new LogState(
         first.id(),
         first.seq(),
         first.turnoverBytes(),
         first.servedMillis(),
         first.reclaimed(),
-        new EpochHistory(first.history().terms(), first.history().ancestors(), roundTerms),
+        new EpochHistory(first.history().terms(), first.history().ancestors(), List.of()),
         Optional.empty(),
         first.keyRuns().stream()
             .map(run -> new KeyRun(sources.getFirst().renamed(run.part()), run.extent()))

@@ -3,7 +3,6 @@ package tessera.store.recovery;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import tessera.store.changes.ChangeHistory;
 import tessera.store.file.Extent;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
@@ -13,7 +12,6 @@ import tessera.store.log.Log;
 import tessera.store.log.LogRecord;
 import tessera.store.log.SeqJump;
 import tessera.store.manifest.EpochHistory;
-import tessera.store.manifest.IndexState;
 import tessera.store.manifest.LogState;
 import tessera.store.manifest.LostParts;
 import tessera.store.manifest.Manifest;
@@ -59,12 +57,7 @@ public final class Salvage implements Replay.Parts {
             left.round(),
             left.log().untrimmed()),
         left.settings(),
-        new IndexState(
-            left.segments(),
-            left.versions(),
-            left.deletesKeptFromMillis(),
-            ChangeHistory.startingAt(term.openingSeq()),
-            left.prepared()));
+        left.index());
   }
 
   @Override

@@ -10,7 +10,6 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.OutputStreamDataOutput;
-import tessera.index.io.BackgroundWork;
 import tessera.index.io.CorruptDataException;
 import tessera.index.updates.Deletes;
 import tessera.index.updates.PatchSet;
@@ -73,13 +72,7 @@ public record SegmentTrailer(long offset, int listings, int deletes, Extent chan
         in.readBytes(legacy, 0, legacy.length);
         return new PatchSet(legacy);
       }
-      PatchSet.readInPieces(
-          in,
-          in::remainingBytes,
-          piece -> {
-            patches.apply(piece);
-            BackgroundWork.giveWay();
-          });
+      PatchSet.readInPieces(in, in::remainingBytes, patches::apply);
       return PatchSet.EMPTY;
     } catch (IOException malformed) {
       throw new UncheckedIOException(malformed);

@@ -1,5 +1,6 @@
 package tessera.store.space;
 
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -14,24 +15,36 @@ import tessera.store.file.FileOutput;
  * Accounts for free space. Only a merge can free the room of a deleted listing, and it needs room
  * itself, so new listings may not take the <em>headroom</em>: enough to rewrite the largest part.
  *
- * <p>Once any of the {@link Ballast} is spent, no data is written until it can be refilled. It
- * grows before patches are logged, since a quota may hide that the free space is not there, and
- * what it will lack after them is kept free too.
+ * <p>A ballast file of zeros holds room for the writes that free a full disk: control records and a
+ * checkpoint. Once any of it is spent, no data is written until it can be refilled. It follows the
+ * size of the checkpoint, which patches add to. It grows before they are logged, since a quota may
+ * hide that the free space is not there, and what it will lack after them is kept free too.
+ *
+ * <p>No headroom is kept for a quota until a write has met it. So from then on most of the ballast
+ * is <em>lent</em>, as the room in which deletes and merges begin to free more.
  *
  * <p>Whatever a primary writes must fit a standby too, so it uses no more of its disk than that
  * has.
  */
 public final class DiskSpace {
+  private static final String BALLAST = "ballast";
+  private static final int BLOCK_BYTES = 4096;
   private static final int MAX_MARGIN_BYTES = 4 << 20;
   private static final int LOG_FILES_PER_DISK = 32;
 
   private final Disk disk;
-  private final Ballast ballast;
+  private final Disk.File ballast;
   private final int marginBytes;
   private final List<Reservation> reservations = new CopyOnWriteArrayList<>();
 
   /** By how much all jobs together may pass their reservations. They read it. */
   private volatile long mostOverrunBytes;
+
+  private long ballastBytes;
+  private long checkpointBytes;
+
+  /** The most by which the patches since then have made the next checkpoint larger. */
+  private long patchBytes;
 
   private long freeBytes;
   private long headroomBytes;
@@ -61,36 +74,34 @@ public final class DiskSpace {
 
   public DiskSpace(Disk disk, long logFileBytes) {
     this.disk = disk;
-    this.marginBytes = Math.clamp(logFileBytes / 8, 4 * Ballast.BLOCK_BYTES, MAX_MARGIN_BYTES);
-    this.ballast = new Ballast(disk, marginBytes, marginBytes - leastBytes(), this::hasQuota);
+    this.ballast = disk.open(BALLAST).orElseGet(() -> disk.create(BALLAST));
+    this.marginBytes = Math.clamp(logFileBytes / 8, 4 * BLOCK_BYTES, MAX_MARGIN_BYTES);
+    this.ballastBytes = ballast.length();
   }
 
   /** Measures the disk, and if allowed and there is room grows the ballast by one step. */
   public void refresh(boolean mayGrow) {
     reservations.forEach(Reservation::refresh);
     if (hasQuota()) {
-      ballast.lend();
+      lend();
     }
-    long underQuotaBytes = quotaBytes.orElse(Long.MAX_VALUE) - filesBytes - ballast.sizeBytes();
+    long underQuotaBytes = quotaBytes.orElse(Long.MAX_VALUE) - filesBytes - ballastBytes;
     freeBytes = Math.clamp(underQuotaBytes, 0, disk.freeBytes());
-    capacity =
-        new DiskCapacity(
-            filesBytes + ballast.sizeBytes() + ballast.lentBytes() + freeBytes, logBytes);
+    capacity = new DiskCapacity(filesBytes + ballastBytes + lentBytes() + freeBytes, logBytes);
     long onStandbyBytes = leftOf(standbyBytes.orElse(Long.MAX_VALUE));
     withheldBytes = freeBytes - Math.clamp(onStandbyBytes, 0, freeBytes);
-    long missingBytes = ballast.leastBytes() + 2 * ballast.checkpointBytes() - ballast.sizeBytes();
+    long missingBytes = leastBallastBytes() + 2 * checkpointBytes - ballastBytes;
     if (spent && freeBytes < missingBytes + leastBytes()) {
       // Only deletes and merges can free the rest, so room for one checkpoint must do.
-      missingBytes =
-          Math.max(ballast.leastBytes(), ballast.nextCheckpointBytes()) - ballast.sizeBytes();
+      missingBytes = Math.max(leastBallastBytes(), checkpointBytes + patchBytes) - ballastBytes;
     }
     boolean hasRoom = mayGrow && freeBytes >= missingBytes + leastBytes();
     if (hasRoom && missingBytes > 0) {
       grow((int) Math.min(missingBytes, MAX_MARGIN_BYTES));
     }
-    spent = ballast.sizeBytes() < ballast.leastBytes() || (spent && !hasRoom);
+    spent = ballastBytes < leastBallastBytes() || (spent && !hasRoom);
     if (mayGrow && isCramped()) {
-      ballast.lend(); // The patches for which it once grew may be gone.
+      lend(); // The patches for which it once grew may be gone.
     }
     limitOverruns();
   }
@@ -107,14 +118,14 @@ public final class DiskSpace {
     this.passingBytes = passingBytes;
   }
 
-  /** Sets the most by which patches have made the next checkpoint larger than the last. */
+  /** See {@link #patchBytes}. */
   public void setPatchBytes(long sizeBytes) {
-    ballast.setPatchBytes(sizeBytes);
+    patchBytes = sizeBytes;
   }
 
   /** Counts patches that were logged since then. */
   public void tookPatches(long sizeBytes) {
-    ballast.addPatchBytes(sizeBytes);
+    patchBytes += sizeBytes;
   }
 
   /**
@@ -125,8 +136,7 @@ public final class DiskSpace {
   public void holdForPatches(long sizeBytes, long recordBytes) {
     // Of what earlier patches lack it makes up one step, so as not to hold up the loop.
     long missingBytes =
-        Math.min(
-            ballast.mostBytes(sizeBytes) - ballast.sizeBytes(), 2 * sizeBytes + MAX_MARGIN_BYTES);
+        Math.min(mostBallastBytes(sizeBytes) - ballastBytes, 2 * sizeBytes + MAX_MARGIN_BYTES);
     if (sizeBytes == 0 || spent || freeBytes < missingBytes + recordBytes + marginBytes) {
       return;
     }
@@ -136,7 +146,7 @@ public final class DiskSpace {
       }
     } catch (DiskFullException full) {
       // What it got shows where the quota lies, and is lent out again by the next refresh.
-      ballast.measure();
+      ballastBytes = ballast.length();
       throw full;
     }
   }
@@ -145,7 +155,7 @@ public final class DiskSpace {
    * The most that journals of this size add to a merge. A checkpoint has all that is left of them.
    */
   public long mergedBytesOf(long journalBytes) {
-    return Math.min(journalBytes, ballast.nextCheckpointBytes());
+    return Math.min(journalBytes, checkpointBytes + patchBytes);
   }
 
   /**
@@ -155,7 +165,7 @@ public final class DiskSpace {
    */
   public boolean fitsListings(long partsBytes, long morePatchBytes) {
     return usableBytes() - unwrittenBytes() - partsBytes - morePatchBytes
-        >= ballast.owedBytes(morePatchBytes) + (hasQuota() ? 2 : 1) * leastBytes();
+        >= owedToBallast(morePatchBytes) + (hasQuota() ? 2 : 1) * leastBytes();
   }
 
   /** A record of deletes may take all that there is. A small one is always worth a try. */
@@ -181,7 +191,7 @@ public final class DiskSpace {
   /** Whether new files of this size fit a standby, once all that will go by itself has gone. */
   public boolean standbyCouldHold(long newFilesBytes) {
     return leftOf(standbyBytes.orElse(Long.MAX_VALUE))
-        >= newFilesBytes - passingBytes + ballast.checkpointBytes() + leastBytes() / 2;
+        >= newFilesBytes - passingBytes + checkpointBytes + leastBytes() / 2;
   }
 
   /** A disk may have bytes to spare and no inode. */
@@ -222,18 +232,13 @@ public final class DiskSpace {
   /** The free space of which old snapshots may take a share. */
   public long spareBytes() {
     return Math.max(
-        usableBytes() - headroomBytes - ballast.owedBytes(0), Math.min(usableBytes(), marginBytes));
-  }
-
-  /** The free space that neither writes nor the next rewrite need. It may be negative. */
-  public long unneededBytes() {
-    return usableBytes() - headroomBytes - ballast.owedBytes(0) - marginBytes;
+        usableBytes() - headroomBytes - owedToBallast(0), Math.min(usableBytes(), marginBytes));
   }
 
   /** The free space that writes other than deletes must leave. */
   public long neededBytes() {
     return Math.max(unwrittenBytes(), headroomBytes - passingBytes)
-        + ballast.owedBytes(0)
+        + owedToBallast(0)
         + marginBytes;
   }
 
@@ -243,7 +248,7 @@ public final class DiskSpace {
   }
 
   public long ballastBytes() {
-    return ballast.sizeBytes();
+    return ballastBytes;
   }
 
   /** Whether a primary should refuse all writes but deletes. */
@@ -279,7 +284,7 @@ public final class DiskSpace {
   /** Whether the headroom is not all free, so that files which can go should go at once. */
   public boolean isCramped() {
     return takesOnlyDeletes()
-        || usableBytes() < unwrittenBytes() + headroomBytes + ballast.owedBytes(0) + marginBytes;
+        || usableBytes() < unwrittenBytes() + headroomBytes + owedToBallast(0) + marginBytes;
   }
 
   /** Throws unless data may be written. */
@@ -294,19 +299,19 @@ public final class DiskSpace {
     try {
       write.run();
     } catch (DiskFullException full) {
-      spend(sizeBytes + 2 * Ballast.BLOCK_BYTES);
+      spend(sizeBytes + 2 * BLOCK_BYTES);
       write.run();
     }
   }
 
   /** Sizes the ballast for checkpoints like this one. */
   public void expectCheckpoint(long sizeBytes) {
-    ballast.expectCheckpoint(sizeBytes);
+    checkpointBytes = sizeBytes;
   }
 
   /** Makes room for a checkpoint that found none. */
   public void spendOnCheckpoint() {
-    spend(Math.max(ballast.forCheckpointsBytes(0) + Ballast.BLOCK_BYTES, ballast.sizeBytes() / 2));
+    spend(Math.max(forCheckpointsBytes(0) + BLOCK_BYTES, ballastBytes / 2));
   }
 
   /**
@@ -316,13 +321,13 @@ public final class DiskSpace {
    * deletes and checkpoints need it.
    */
   public long mergeableBytes() {
-    long returningBytes = unwrittenBytes() + passingBytes - ballast.checkpointBytes();
+    long returningBytes = unwrittenBytes() + passingBytes - checkpointBytes;
     long leftBytes =
         takesOnlyDeletes()
             ? Math.clamp(returningBytes, leastBytes(), marginBytes)
             : 2L * marginBytes;
     // Only a checkpoint frees a merge's inputs.
-    leftBytes += Math.max(0, ballast.nextCheckpointBytes() + leastBytes() - ballast.sizeBytes());
+    leftBytes += Math.max(0, checkpointBytes + patchBytes + leastBytes() - ballastBytes);
     return spent ? 0 : Math.max(0, usableBytes() - unwrittenBytes() - leftBytes);
   }
 
@@ -345,7 +350,7 @@ public final class DiskSpace {
    * Notes that a quota, which the disk's free space does not show, allows no more files than these.
    */
   public void metQuota(long sizeBytes, long uncountedBytes) {
-    quotaBytes = OptionalLong.of(sizeBytes + ballast.sizeBytes());
+    quotaBytes = OptionalLong.of(sizeBytes + ballastBytes);
     quotaErrorBytes = uncountedBytes;
   }
 
@@ -407,11 +412,55 @@ public final class DiskSpace {
     ballast.close();
   }
 
+  /** What the ballast will lack once the next checkpoint has been written. */
+  private long owedToBallast(long morePatchBytes) {
+    return Math.max(0, ballastAfterCheckpointBytes(morePatchBytes) - ballastBytes);
+  }
+
+  private long ballastAfterCheckpointBytes(long morePatchBytes) {
+    return leastBallastBytes() + 2 * (checkpointBytes + patchBytes + morePatchBytes);
+  }
+
   /**
    * Of a {@link DiskCapacity}, which counts a whole ballast whether or not the store has lent any.
    */
   private long leftOf(long totalBytes) {
-    return totalBytes - filesBytes - ballast.sizeBytes() - ballast.lentBytes();
+    return totalBytes - filesBytes - ballastBytes - lentBytes();
+  }
+
+  private long leastBallastBytes() {
+    return marginBytes - lentBytes();
+  }
+
+  private long lentBytes() {
+    return hasQuota() ? marginBytes - leastBytes() : 0;
+  }
+
+  /** It keeps whole blocks, since cutting one may itself need room. */
+  private void lend() {
+    long keptBytes = mostBallastBytes(0);
+    if (ballastBytes > keptBytes) {
+      try {
+        ballast.setLength(keptBytes);
+        ballastBytes = keptBytes;
+      } catch (DiskFullException full) {
+        // The next refresh tries again.
+      }
+    }
+  }
+
+  /** Twice the last checkpoint, or the next one if that may be larger. */
+  private long forCheckpointsBytes(long morePatchBytes) {
+    return checkpointBytes + Math.max(checkpointBytes, patchBytes + morePatchBytes);
+  }
+
+  /** Once a quota is known, the room for the checkpoint after the next can be counted on. */
+  private long mostBallastBytes(long morePatchBytes) {
+    long sizeBytes =
+        hasQuota()
+            ? leastBallastBytes() + forCheckpointsBytes(morePatchBytes)
+            : ballastAfterCheckpointBytes(morePatchBytes);
+    return Math.ceilDiv(sizeBytes, BLOCK_BYTES) * BLOCK_BYTES;
   }
 
   private long usableBytes() {
@@ -422,21 +471,23 @@ public final class DiskSpace {
     try {
       extendBallast(stepBytes);
     } catch (DiskFullException full) {
-      long grownBytes = ballast.excessBytes();
+      long grownBytes = ballast.length() - ballastBytes;
       if (full.isQuota()) {
         metQuota(filesBytes + grownBytes, stepBytes - grownBytes);
       }
-      ballast.shrink(0);
+      ballast.setLength(ballastBytes);
     }
   }
 
   private void extendBallast(int stepBytes) {
-    ballast.extend(stepBytes);
+    ballast.write(ballastBytes, MemorySegment.ofArray(new byte[stepBytes]));
+    ballastBytes += stepBytes;
     freeBytes -= stepBytes;
   }
 
   private void spend(long sizeBytes) {
-    ballast.shrink(sizeBytes);
+    ballastBytes = Math.max(0, ballastBytes - sizeBytes);
+    ballast.setLength(ballastBytes);
     spent = true;
   }
 

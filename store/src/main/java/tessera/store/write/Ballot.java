@@ -42,7 +42,6 @@ final class Ballot {
   private LogPosition votesAt = LogPosition.START;
 
   private boolean isCast;
-  private long builtBytes;
 
   /** {@code onGap} runs when it has stopped working on the staged state. */
   Ballot(
@@ -85,10 +84,6 @@ final class Ballot {
   /** The vote, once it has been cast. */
   Optional<Vote> vote() {
     return Optional.ofNullable(isCast ? vote : null);
-  }
-
-  long builtBytes() {
-    return builtBytes;
   }
 
   /** Casts the vote if it is due. */
@@ -170,7 +165,6 @@ final class Ballot {
 
   private void prepare(Edit.Commit commit, List<byte[]> parts, List<Verdict> verdicts) {
     timing.passed("building");
-    builtBytes = parts.stream().mapToLong(part -> part.length).sum();
     if (!tail.isSound()) {
       refuseAll("found damaged data");
       return;

@@ -140,7 +140,7 @@ final class BulkFlush {
   }
 
   /** Puts together what those made. For a job. */
-  Result result(List<Made> made, PartId keysId, @Nullable BulkIds ids) throws IOException {
+  Result result(List<Made> made, PartId keysId) throws IOException {
     List<Part> segments = new ArrayList<>();
     List<byte[]> payload = new ArrayList<>();
     List<Edit.Removal> removals = new ArrayList<>();
@@ -156,11 +156,6 @@ final class BulkFlush {
       removals.add(prebuilt.removal(made.stream().map(Made::prebuiltDocs)));
     }
     Verdict.Accepted verdict = verdict(made);
-    if (ids != null) {
-      Map<Part, byte[]> runs = ids.finish(verdict);
-      segments.addAll(runs.keySet());
-      payload.addAll(runs.values());
-    }
     Receipt receipt = Receipts.of(batch, base.seq() + 1, List.of(verdict));
     Optional<Part> keys = Optional.empty();
     if (batch.key != null) {

@@ -348,25 +348,20 @@ final class BulkFlusher implements BulkWorker {
       Collection<PinnedState> others = drafts.statesBeside(task);
       if (others.isEmpty() || targets.wholeSize() > context.tuning().bulkOverlayListings()) {
         others.forEach(PinnedState::loseTrack);
-        make(targets, jobs);
+        steps(jobs, this::assemble);
       } else {
         step(
             targets::ids,
             ids -> {
               others.forEach(state -> state.note(ids));
-              make(targets, jobs);
+              steps(jobs, this::assemble);
             });
       }
     }
 
-    private void make(Targets targets, List<Callable<BulkFlush.Made>> jobs) {
-      BulkIds ids = tail.notesChangedIds() ? new BulkIds(targets, tail::newPartId) : null;
-      steps(ids == null ? jobs : ids.noting(jobs), made -> assemble(made, ids));
-    }
-
-    private void assemble(List<BulkFlush.Made> made, @Nullable BulkIds ids) {
+    private void assemble(List<BulkFlush.Made> made) {
       PartId keysId = tail.newPartId(PartId.Kind.KEYS);
-      step(() -> flush.result(made, keysId, ids), this::log);
+      step(() -> flush.result(made, keysId), this::log);
     }
 
     private void log(BulkFlush.Result result) {

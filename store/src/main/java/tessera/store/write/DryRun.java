@@ -28,9 +28,7 @@ public final class DryRun {
       if (!flush.resolve(FlushRun.callAll(flush.lookUps())).hasCommit()) {
         return Optional.empty();
       }
-      var builds =
-          flush.builds(
-              kind -> new PartId(kind, Epoch.NONE, 0), base.servedMillis(), /* notesIds= */ false);
+      var builds = flush.builds(kind -> new PartId(kind, Epoch.NONE, 0), base.servedMillis());
       return Optional.of(flush.commit(FlushRun.callAll(builds), base.servedMillis()));
     }
   }

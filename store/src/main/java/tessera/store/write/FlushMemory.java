@@ -17,8 +17,10 @@ import tessera.index.write.Document;
 final class FlushMemory {
   private static final long BATCH_BYTES = HeapBudget.OF_THIS_JVM.indexingBytes();
 
-  /** Text that takes so little even at worst is left for the builders to analyse in parallel. */
-  private static final long UNSEEN_BYTES = BATCH_BYTES / 2;
+  private static final int WORST_GROWTH = Document.WORST_GROWTH;
+
+  /** So little is safe whatever it holds, and is left for the builders to analyse in parallel. */
+  private static final long UNSEEN_BYTES = BATCH_BYTES / 2 / WORST_GROWTH;
 
   /** A look-up analyses no more than this ahead. Those of a flush come to what fills it. */
   static final long LOOK_UP_BYTES = BATCH_BYTES / 2 / Flush.MAX_JOBS;
@@ -78,8 +80,8 @@ final class FlushMemory {
       Document document = slot.pending.document();
       if (listing != null && document == null) {
         work.analyse(listing, schema);
-        if (mayStayUnseen(unseen + worstBytes(listing, schema), buildBytes)) {
-          unseen += worstBytes(listing, schema);
+        if (mayStayUnseen(unseen + listing.stored().length, buildBytes)) {
+          unseen += listing.stored().length;
         } else {
           document = Document.of(listing, schema);
           slot.pending = slot.pending.rewritten(listing, document);
@@ -89,14 +91,14 @@ final class FlushMemory {
       if (listing != null && next != null) {
         Listing again = listing.under(next);
         work.analyse(again, next);
-        if (mayStayUnseen(unseen + worstBytes(listing, next), buildBytes)) {
-          unseen += worstBytes(listing, next);
+        if (mayStayUnseen(unseen + listing.stored().length, buildBytes)) {
+          unseen += listing.stored().length;
         } else {
           buildBytes += Document.of(again, next).buildBytes();
         }
       }
       require(buildBytes);
-      long ownBytes = buildBytes + unseen;
+      long ownBytes = buildBytes + WORST_GROWTH * unseen;
       heap.cover(takenBytes + Math.min(ownBytes, HeapBudget.OF_THIS_JVM.batchBytes()));
     }
     takenBytes += buildBytes;
@@ -104,10 +106,6 @@ final class FlushMemory {
   }
 
   private boolean mayStayUnseen(long unseen, long buildBytes) {
-    return unseen <= UNSEEN_BYTES && heap.tryCover(takenBytes + buildBytes + unseen);
-  }
-
-  private static long worstBytes(Listing listing, Schema schema) {
-    return (long) Document.worstGrowth(schema) * listing.stored().length;
+    return unseen <= UNSEEN_BYTES && heap.tryCover(takenBytes + buildBytes + WORST_GROWTH * unseen);
   }
 }

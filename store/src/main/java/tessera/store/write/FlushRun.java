@@ -68,7 +68,7 @@ final class FlushRun {
   /** Goes on with the commit, and the bytes of its parts. */
   void build(long servedMillis, BiConsumer<Edit.Commit, List<byte[]>> next) {
     steps(
-        flush.builds(tail::newPartId, servedMillis, tail.notesChangedIds()),
+        flush.builds(tail::newPartId, servedMillis),
         made -> next.accept(flush.commit(made, servedMillis), Flush.payload(made)));
   }
 

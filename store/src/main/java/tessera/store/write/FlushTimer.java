@@ -30,12 +30,6 @@ final class FlushTimer {
     return false;
   }
 
-  /** Lengthens the interval, if need be, so that it ends no sooner than this long from now. */
-  void leaveAtLeast(long nanos) {
-    long now = context.jobs().nanos();
-    dueNanos = now + Math.max(dueNanos - now, nanos);
-  }
-
   private void ring() {
     isSet = false;
     onDue.run();

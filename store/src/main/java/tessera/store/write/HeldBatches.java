@@ -3,7 +3,6 @@ package tessera.store.write;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.apache.lucene.internal.hppc.IntHashSet;
 import tessera.store.keys.IdempotencyKey;
 
 /**
@@ -12,11 +11,11 @@ import tessera.store.keys.IdempotencyKey;
  * hashes, so now and then a batch waits needlessly.
  */
 final class HeldBatches {
-  private final IntHashSet idHashes = new IntHashSet();
+  private final Set<Integer> idHashes = new HashSet<>();
   private final Set<IdempotencyKey> keys = new HashSet<>();
 
   void add(Batch batch) {
-    idHashes.addAll(idHashesOf(batch));
+    idHashesOf(batch).forEach(idHashes::add);
     if (batch.key != null) {
       keys.add(batch.key);
     }
@@ -25,10 +24,10 @@ final class HeldBatches {
   /** Whether a batch that came after all these must wait too. */
   boolean block(Batch later) {
     return (later.key != null && keys.contains(later.key))
-        || (!idHashes.isEmpty() && IntStream.of(idHashesOf(later)).anyMatch(idHashes::contains));
+        || (!idHashes.isEmpty() && idHashesOf(later).anyMatch(idHashes::contains));
   }
 
-  private static int[] idHashesOf(Batch batch) {
-    return batch.split == null ? new int[0] : batch.split.idHashes();
+  private static IntStream idHashesOf(Batch batch) {
+    return batch.split == null ? IntStream.empty() : IntStream.of(batch.split.idHashes());
   }
 }

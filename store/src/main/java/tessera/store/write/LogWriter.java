@@ -137,8 +137,7 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
     if (phase == Phase.CLOSED || !tail.committed().isReadable()) {
       return;
     }
-    ReclaimPolicy policy =
-        reclaimPolicy().allowingARewrite(tail.committed().config().limits(), context.space(), kept);
+    ReclaimPolicy policy = reclaimPolicy();
     Edit.Reclaim last = tail.staged().reclaimed();
     Optional<Manifest> chosen =
         policy.choose(
@@ -256,7 +255,6 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
     }
   }
 
-  /** Merges are sized by it, without the allowance that the size of their outputs sets. */
   private ReclaimPolicy reclaimPolicy() {
     return ReclaimPolicy.of(
         tail.committed().config().limits(), context.space().spareBytes(), kept.pinnedBytes());

@@ -4,9 +4,7 @@ import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -27,7 +25,6 @@ import tessera.store.log.Edit;
 import tessera.store.log.SeqJump;
 import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Prepared;
-import tessera.store.part.PartId;
 import tessera.store.read.SnapshotRegistry;
 import tessera.store.round.Attempt;
 import tessera.store.round.KeptBatch;
@@ -51,21 +48,17 @@ public final class PartitionWriter extends LogWriter {
   /** Lines that were held back are parsed again if no proposal comes for this long. */
   private static final Duration KEEP_PARSED = Duration.ofSeconds(2);
 
-  private static final Duration LONG_MERGE = Duration.ofSeconds(3);
-
   private final int partition;
   private final ParsedShares shares;
   private final SlowSteps slowVotes =
       new SlowSteps("votes", RoundRunner.SLOW, context.jobs()::nanos);
   private final BulkVoter bulk = new BulkVoter(bulkFlusher);
-  private final Map<PartId, Long> mergingSinceNanos = new HashMap<>();
 
   /** The latest attempt at the next round. */
   private @Nullable Ballot ballot;
 
   private long proposedNanos;
   private long wantedFloor;
-  private boolean hasLongMerge;
   private boolean isOutrunningAStandby;
   private @Nullable String loss;
 
@@ -136,16 +129,6 @@ public final class PartitionWriter extends LogWriter {
     return Optional.ofNullable(ballot)
         .flatMap(Ballot::vote)
         .filter(vote -> vote.attempt().equals(attempt));
-  }
-
-  /** The size of the parts that it has built for the latest attempt. */
-  public long builtBytes() {
-    return ballot == null ? 0 : ballot.builtBytes();
-  }
-
-  /** Such work may be what slows its votes, and a successor would have to begin it again. */
-  public boolean hasLongWork() {
-    return bulk.isPreparing() || bulk.isFlushing() || hasLongMerge;
   }
 
   public long loggedRound() {
@@ -231,7 +214,6 @@ public final class PartitionWriter extends LogWriter {
   @Override
   void onTick() {
     wantedFloor = 0;
-    timeMerges();
     if (ballot == null && context.jobs().nanos() - proposedNanos > KEEP_PARSED.toNanos()) {
       shares.clear();
     }
@@ -252,15 +234,6 @@ public final class PartitionWriter extends LogWriter {
   @Override
   long servedMillis() {
     return tail.staged().servedMillis();
-  }
-
-  private void timeMerges() {
-    long now = context.jobs().nanos();
-    Set<PartId> inputs = merges.inputs();
-    mergingSinceNanos.keySet().retainAll(inputs);
-    inputs.forEach(input -> mergingSinceNanos.putIfAbsent(input, now));
-    hasLongMerge =
-        mergingSinceNanos.values().stream().anyMatch(since -> now - since >= LONG_MERGE.toNanos());
   }
 
   private boolean isNext(long round) {

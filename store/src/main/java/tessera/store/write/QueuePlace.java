@@ -1,7 +1,6 @@
 package tessera.store.write;
 
 import java.time.Duration;
-import java.util.OptionalLong;
 
 /**
  * A held batch's right to its place in the {@link WriteQueue}. It lapses when another batch is
@@ -11,9 +10,6 @@ import java.util.OptionalLong;
 final class QueuePlace {
   /** Short, since the node that is asked may be the very builder whose end held the batch up. */
   private static final Duration PATIENCE = Duration.ofMillis(500);
-
-  /** A client that was seen more lately than this is taken to be waiting, and is not asked. */
-  private static final Duration ASK_AHEAD_AFTER = Duration.ofMillis(250);
 
   private enum Client {
     NOT_ASKED,
@@ -26,8 +22,6 @@ final class QueuePlace {
   private long heldAtSeq;
   private Client client = Client.WAITING;
   private long askedNanos;
-  private OptionalLong lapsedNanos = OptionalLong.empty();
-  private boolean hasAskedAhead;
 
   QueuePlace(WriteRequest request) {
     this.request = request;
@@ -52,19 +46,6 @@ final class QueuePlace {
       requester.confirm(() -> client = Client.WAITING, () -> client = Client.GONE);
     } else {
       client = Client.WAITING;
-    }
-  }
-
-  /**
-   * For a batch that has lost its place and cannot go on yet. It asks once, so that the wait for a
-   * silent sender is over before the takeover is.
-   */
-  void askAhead(long nowNanos) {
-    if (lapsedNanos.isEmpty()) {
-      lapsedNanos = OptionalLong.of(nowNanos);
-    } else if (!hasAskedAhead && nowNanos - lapsedNanos.getAsLong() > ASK_AHEAD_AFTER.toNanos()) {
-      hasAskedAhead = true;
-      askClient(nowNanos);
     }
   }
 

@@ -7,7 +7,6 @@ import tessera.store.id.LogPosition;
 import tessera.store.manifest.Manifest;
 import tessera.store.read.SnapshotRegistry;
 import tessera.store.read.SnapshotState;
-import tessera.store.space.DiskSpace;
 
 /** Chooses the reclaim point: as late as readers allow, or later if a limit demands it. */
 public record ReclaimPolicy(Duration maxAge, long maxPinnedBytes) {
@@ -23,32 +22,15 @@ public record ReclaimPolicy(Duration maxAge, long maxPinnedBytes) {
   }
 
   /**
-   * On a small disk, rewriting one part would pass an automatic limit. So that is raised to half as
-   * much again as the largest part, as far as the room for the next rewrite allows.
-   */
-  ReclaimPolicy allowingARewrite(Limits limits, DiskSpace space, SnapshotRegistry kept) {
-    if (limits.maxPinnedBytes() > 0) {
-      return this;
-    }
-    long largestBytes =
-        kept.parts().stream().mapToLong(each -> each.part().lengthBytes()).max().orElse(0);
-    long roomBytes =
-        space.unneededBytes() / Math.max(1, limits.nodesPerDisk()) + kept.pinnedBytes();
-    return new ReclaimPolicy(
-        maxAge, Math.max(maxPinnedBytes, Math.min(roomBytes, largestBytes * 3 / 2)));
-  }
-
-  /**
    * Holds a replica's own states to the limits, which a primary cannot do for those from before it
    * was copied. The automatic limit on bytes differs between nodes, so what it drops has not
    * expired.
    */
   public static void enforce(
-      SnapshotRegistry kept, Manifest newest, DiskSpace space, long nowNanos) {
+      SnapshotRegistry kept, Manifest newest, long freeBytes, long nowNanos) {
     Limits limits = newest.config().limits();
     of(limits, Long.MAX_VALUE, 0).due(kept, newest, nowNanos).ifPresent(kept::expireBefore);
-    of(limits, space.freeBytes(), kept.pinnedBytes())
-        .allowingARewrite(limits, space, kept)
+    of(limits, freeBytes, kept.pinnedBytes())
         .due(kept, newest, nowNanos)
         .ifPresent(point -> kept.revokeBefore(point.position()));
   }

@@ -15,7 +15,6 @@ import tessera.index.Refusal;
 import tessera.index.listing.BatchShare;
 import tessera.index.listing.SplitBatch;
 import tessera.store.file.Jobs;
-import tessera.store.id.Epoch;
 import tessera.store.manifest.Manifest;
 import tessera.store.round.Builders;
 
@@ -32,18 +31,11 @@ final class RoundIntake {
    */
   private static final long FULL_BYTES = 8 << 20;
 
-  /**
-   * A new builder's rounds start at so many lines and then double. Its code is cold, and the oldest
-   * batches would otherwise wait for all that came during the takeover.
-   */
-  private static final long FIRST_LINES = 1024;
-
   private final Jobs jobs;
   private final WriteQueue queue;
   private final PendingAnswers answers;
   private final Builders builders;
   private final AheadSender ahead;
-  private final List<SlowStart> slowStarts;
 
   /** The entries that have gone back into the queue, which keep their ids and their counts. */
   private final Map<WriteRequest, RoundEntry> returned = new HashMap<>();
@@ -57,7 +49,6 @@ final class RoundIntake {
     this.answers = answers;
     this.builders = builders;
     this.ahead = new AheadSender(builders);
-    this.slowStarts = builders.all().stream().map(_ -> new SlowStart()).toList();
   }
 
   RoundEntry newEntry(WriteRequest request) {
@@ -90,7 +81,7 @@ final class RoundIntake {
     List<RoundEntry> waiting = new ArrayList<>();
     HeldBatches held = new HeldBatches();
     HeldBatches unconfirmed = new HeldBatches();
-    Load load = new Load();
+    Load load = new Load(builders.all().size());
     boolean isTroubled = isTroubled();
     while (!load.isFull && queue.first() instanceof WriteQueue.Plain(WriteRequest request)) {
       queue.removeFirst();
@@ -107,9 +98,6 @@ final class RoundIntake {
       if (refusal != null) {
         answers.refuse(request, refusal.code(), refusal.detail());
       } else if (isTroubled && (lacksBuilder(entry) || held.block(entry.batch()))) {
-        if (!hasPlace) {
-          entry.place.askAhead(jobs.nanos());
-        }
         held.add(entry.batch());
         waiting.add(entry);
       } else if (!hasPlace || unconfirmed.block(entry.batch())) {
@@ -175,8 +163,7 @@ final class RoundIntake {
 
   /** A batch goes on to one successor at most, in case it is what ended the first. */
   private boolean mayEndBuilders(RoundEntry entry, BatchShare share) {
-    return entry.silences() > 1
-        && entry.buildersLostBefore(share.partition(), builderOf(share).epoch()) > 1;
+    return entry.buildersLostBefore(share.partition(), builderOf(share).epoch()) > 1;
   }
 
   /** Why it should wait no longer, if so. */
@@ -211,30 +198,21 @@ final class RoundIntake {
   }
 
   /** What a round has for each partition. */
-  private final class Load {
-    private final long[] lines = new long[slowStarts.size()];
-    private final long[] bytes = new long[slowStarts.size()];
+  private static final class Load {
+    private final long[] lines;
+    private final long[] bytes;
     boolean isFull;
+
+    Load(int partitions) {
+      lines = new long[partitions];
+      bytes = new long[partitions];
+    }
 
     void add(BatchShare share) {
       int partition = share.partition();
       lines[partition] += share.lineNumbers().length;
       bytes[partition] += share.ndjson().length;
-      long linesEver = slowStarts.get(partition).add(builderOf(share).epoch(), share);
-      long fullLines = Math.min(Flusher.FULL_LINES, FIRST_LINES + linesEver - lines[partition]);
-      isFull |= lines[partition] >= fullLines || bytes[partition] >= FULL_BYTES;
-    }
-  }
-
-  /** Counts the lines that a partition's present builder has been given. */
-  private static final class SlowStart {
-    private Epoch builder = Epoch.NONE;
-    private long lines;
-
-    long add(Epoch present, BatchShare share) {
-      lines = (present.equals(builder) ? lines : 0) + share.lineNumbers().length;
-      builder = present;
-      return lines;
+      isFull |= lines[partition] >= Flusher.FULL_LINES || bytes[partition] >= FULL_BYTES;
     }
   }
 }

@@ -142,10 +142,7 @@ final class RoundRunner implements BatchLogger {
     if (tail.isFull() || !timer.tryStart(isUrgent && !lastWasEmpty)) {
       return;
     }
-    long startNanos = context.jobs().nanos();
     List<RoundEntry> entries = intake.take(tail.staged().seq());
-    // Going through a takeover's backlog can outlast the interval, and would leave no time between.
-    timer.leaveAtLeast(context.jobs().nanos() - startNanos);
     lastWasAlone = entries.size() == 1;
     lastWasEmpty = entries.isEmpty();
     if (!entries.isEmpty()) {

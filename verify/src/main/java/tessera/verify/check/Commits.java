@@ -153,8 +153,7 @@ final class Commits {
     }
   }
 
-  /** The next seq in the history, which may lie beyond a jump. */
-  long after(long seq) {
+  private long after(long seq) {
     return seqAfterJump.getOrDefault(seq, seq + 1);
   }
 

@@ -36,11 +36,7 @@ record Phrases(Schema schema) {
   }
 
   /** A request's operators, and the text that is left to be matched. */
-  record Reading(String words, List<Operator> operators) {
-    boolean admits(Item item) {
-      return operators.stream().allMatch(operator -> operator.admits(item));
-    }
-  }
+  record Reading(String words, List<Operator> operators) {}
 
   Predicate<Item> in(List<Field> fields, String text, boolean isPhrase) {
     ParsedQuery query = analysisOf(fields).parse(text, false);
@@ -57,7 +53,7 @@ record Phrases(Schema schema) {
   Reading read(JsonNode request) {
     String given = request.path("q").asString("");
     String q = request.has("preset") ? given.replaceAll("\\p{Cs}", " ") : given;
-    List<Field> fields = searchedBy(request);
+    List<Field> fields = schema.fields().stream().filter(Field::searched).toList();
     StringBuilder words = new StringBuilder();
     List<Operator> operators = new ArrayList<>();
     int left = request.has("preset") ? MAX_OPERATORS : 0;
@@ -111,21 +107,6 @@ record Phrases(Schema schema) {
             && q.charAt(end) != '„'
             && Character.isWhitespace((q + " ").charAt(end + 1));
     return isClosed && !Character.isWhitespace(q.charAt(first)) ? end + 1 : -1;
-  }
-
-  /** The fields of its {@code in}, or else all that are searched. */
-  List<Field> searchedBy(JsonNode request) {
-    List<String> names = request.path("in").valueStream().map(JsonNode::stringValue).toList();
-    return schema.fields().stream()
-        .filter(field -> names.isEmpty() ? field.searched() : names.contains(field.name()))
-        .toList();
-  }
-
-  /** The words of its {@code q}. */
-  ParsedQuery parse(JsonNode request) {
-    return analysisOf(searchedBy(request))
-        .parse(read(request).words(), request.path("prefix").asBoolean(false))
-        .withWordForId();
   }
 
   Analysis analysisOf(List<Field> fields) {

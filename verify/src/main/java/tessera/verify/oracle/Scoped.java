@@ -13,9 +13,12 @@ import tools.jackson.databind.JsonNode;
  */
 record Scoped(Listings all, Predicate<Item> isInScope) implements Listings {
   static Listings of(Listings all, JsonNode request, Schema schema) {
-    Phrases.Reading q = new Phrases(schema).read(request);
-    Predicate<Item> isInScope = new Filters(schema).of(request.path("scope")).and(q::admits);
-    return request.has("scope") || !q.operators().isEmpty() ? new Scoped(all, isInScope) : all;
+    List<Phrases.Operator> operators = new Phrases(schema).read(request).operators();
+    Predicate<Item> isInScope =
+        new Filters(schema)
+            .of(request.path("scope"))
+            .and(item -> operators.stream().allMatch(operator -> operator.admits(item)));
+    return request.has("scope") || !operators.isEmpty() ? new Scoped(all, isInScope) : all;
   }
 
   @Override

@@ -49,7 +49,8 @@ final class Scoring {
     typed = Tokens.of(q);
     words = typed.stream().map(Plurals::fold).toList();
     unfinished = request.path("prefix").asBoolean(false) && q.equals(q.stripTrailing());
-    ParsedQuery query = new Phrases(schema).parse(request);
+    ParsedQuery query =
+        schema.analysis().parse(q, request.path("prefix").asBoolean(false)).withWordForId();
     int starts = query.starts().isEmpty() ? 0 : 1;
     wordCount = starts + Set.copyOf(query.forms().subList(0, query.words().size() - starts)).size();
   }

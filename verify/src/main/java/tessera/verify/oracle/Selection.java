@@ -60,7 +60,7 @@ final class Selection {
     this.countsWithinFilters = countsWithinFilters;
     this.vocabulary = vocabulary;
     listings = Scoped.of(all, request, schema);
-    searchedFields = new Phrases(schema).searchedBy(request);
+    searchedFields = schema.fields().stream().filter(Field::searched).toList();
     headlineFields = searchedFields.stream().filter(Field::headline).toList();
 
     String query = new Phrases(schema).read(request).words();
@@ -149,10 +149,8 @@ final class Selection {
 
   List<Term> termsOf(String text, Field field) {
     List<Term> terms = new ArrayList<>();
-    if (searchedFields.contains(field)) {
-      analysis.indexWords(
-          text, field.language(), word -> terms.add(vocabulary.word(word.utf8ToString())));
-    }
+    analysis.indexWords(
+        text, field.language(), word -> terms.add(vocabulary.word(word.utf8ToString())));
     return terms;
   }
 

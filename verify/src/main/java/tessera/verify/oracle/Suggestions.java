@@ -117,15 +117,9 @@ record Suggestions(JsonNode request, Schema schema, Selection selection, List<It
   }
 
   private String next(List<WrittenWord> words) {
-    Phrases phrases = new Phrases(schema);
     boolean startsWithStopWord =
         !words.isEmpty()
-            && phrases
-                    .analysisOf(phrases.searchedBy(request))
-                    .parse(words.getFirst().text() + " x", false)
-                    .words()
-                    .size()
-                == 1;
+            && schema.analysis().parse(words.getFirst().text() + " x", false).words().size() == 1;
     return String.join(
         " ", words.stream().limit(startsWithStopWord ? 2 : 1).map(WrittenWord::text).toList());
   }
@@ -138,7 +132,7 @@ record Suggestions(JsonNode request, Schema schema, Selection selection, List<It
   private Stream<Occurrence> wordsOf(Item hit) {
     List<Occurrence> all = new ArrayList<>();
     int chars = 0;
-    for (Field field : new Phrases(schema).searchedBy(request)) {
+    for (Field field : schema.fields().stream().filter(Field::searched).toList()) {
       for (JsonNode value : new Filters(schema).values(hit, field.name())) {
         String text = value.stringValue();
         if (chars + text.length() <= MAX_CHARS) {

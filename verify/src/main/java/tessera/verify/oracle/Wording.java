@@ -64,8 +64,13 @@ final class Wording {
     this.listings = listings;
     this.vocabulary = vocabulary;
     analysis = schema.analysis();
-    searchedFields = new Phrases(schema).searchedBy(request);
-    query = new Phrases(schema).parse(request);
+    searchedFields = schema.fields().stream().filter(Field::searched).toList();
+    query =
+        schema
+            .analysis()
+            .parse(
+                new Phrases(schema).read(request).words(), request.path("prefix").asBoolean(false))
+            .withWordForId();
     boolean applies = request.path("synonyms").asBoolean(true);
     rules = new SynonymRules(applies ? synonyms : MissingNode.getInstance(), schema.analysis());
     Map<String, Wanted> byWord = new LinkedHashMap<>();

@@ -145,10 +145,6 @@ final class Catalogue implements AutoCloseable {
     oracle.skipTo(since);
   }
 
-  void keepChanges(long bytes) {
-    save(done -> writer.reconfigure(ConfigChange.SetLimits.ofKeptChanges(bytes), done));
-  }
-
   void setSynonyms(JsonNode rules) {
     var change = new ConfigChange.SetSynonyms(rules.toString(), null);
     long since = save(done -> writer.reconfigure(change, done)).token().seq();

@@ -11,7 +11,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tessera.index.schema.Schema;
 import tessera.store.read.Snapshot;
 import tessera.verify.random.RandomBatches;
-import tessera.verify.random.RandomFields;
 import tessera.verify.random.RandomLeniency;
 import tessera.verify.random.RandomRefinements;
 import tools.jackson.databind.node.ObjectNode;
@@ -31,8 +30,7 @@ class RefinedSearchesTest {
     int idCount = 16 << (seed % 9);
     RandomBatches batches = new RandomBatches(seed, idCount);
     RandomRefinements reads = new RandomRefinements(random, idCount);
-    Schema schema = RandomFields.withExtraLists(RandomRefinements.SCHEMA, seed - 1);
-    RandomFields fields = new RandomFields(new SplittableRandom(seed), schema);
+    Schema schema = RandomRefinements.SCHEMA;
     try (Catalogue catalogue =
         new Catalogue(directory, schema, schema, seed % 4 == 3 ? 0 : Long.MAX_VALUE)) {
       Comparison comparison =
@@ -60,11 +58,6 @@ class RefinedSearchesTest {
             comparison.export(export, 2, 50, () -> snapshot);
           }
           comparison.search(search, 4, () -> snapshot);
-          if (i % 4 == 0 && search.has("q")) {
-            ObjectNode inSome = fields.choose(search);
-            comparison.abandon(inSome, snapshot, 1 + i / 4, Integer.MAX_VALUE);
-            comparison.search(inSome, 2, () -> snapshot);
-          }
         }
         Partitions partitions = Partitions.byHash(snapshot.index(), 3);
         for (int i = 0; i < REQUESTS / 8; i++) {

@@ -137,18 +137,6 @@ class RepeatedSearchesTest extends CatalogueFixture {
     comparison.check();
   }
 
-  @Test
-  void theSameWordsInTheHeadlineAndAnywhere() {
-    Snapshot snapshot = catalogue.snapshot();
-    for (String q : List.of("w2 w3", "w8 w9 w7", "w5 w9 w8 n1")) {
-      ObjectNode anywhere = search("\"preset\":\"shopper\",\"facets\":[\"seller\"]").put("q", q);
-      ObjectNode inHeadline = anywhere.deepCopy();
-      inHeadline.putArray("in").add("title").add("brand");
-      repeat(List.of(anywhere, inHeadline), snapshot);
-    }
-    comparison.check();
-  }
-
   private void repeat(List<ObjectNode> searches, Snapshot snapshot) {
     for (int again = 0; again < REPEATS; again++) {
       searches.forEach(search -> comparison.search(search, 1, () -> snapshot));

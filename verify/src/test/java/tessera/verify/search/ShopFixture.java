@@ -70,11 +70,7 @@ abstract class ShopFixture {
   }
 
   List<String> ids(String members) {
-    return ids(json(members));
-  }
-
-  List<String> ids(ObjectNode search) {
-    return answer(search).path("hits").findValuesAsString("id");
+    return answer(members).path("hits").findValuesAsString("id");
   }
 
   /** Whether a write by this filter is refused for having no condition. */

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tessera.index.schema.Schema;
 import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
-import tessera.verify.random.RandomFields;
 import tessera.verify.random.RandomLeniency;
 import tessera.verify.random.RandomOrders;
 import tools.jackson.databind.node.ObjectNode;
@@ -100,48 +99,6 @@ class SpellingCataloguesTest {
         Snapshot snapshot = history.get(random.nextInt(history.size()));
         ObjectNode search = search().put("q", halfTyped()).put("prefix", random.nextInt(4) > 0);
         comparison.search(i % 2 == 0 ? search : orders.vary(search), 3, () -> snapshot);
-      }
-      comparison.check();
-    }
-  }
-
-  static LongStream seedsByField() {
-    return LongStream.range(0, Long.getLong("seeds", 16));
-  }
-
-  @ParameterizedTest(name = "seed {0}")
-  @MethodSource("seedsByField")
-  void soItDoesInSomeFieldsAndWithPhrases(long seed, @TempDir Path directory) {
-    random = new SplittableRandom(seed);
-    phrases = seed % 3 == 0 ? PHRASES.reversed() : seed % 3 == 1 ? PHRASES : PHRASES.subList(0, 9);
-    Schema schema = RandomFields.withExtraLists(schema((int) (seed % 4)), seed / 4 + 1);
-    RandomFields fields = new RandomFields(random, schema);
-    int idCount = 12 << (seed % 7);
-    try (Catalogue catalogue = new Catalogue(directory, schema, schema, Long.MAX_VALUE)) {
-      Comparison comparison =
-          new Comparison(catalogue.oracle).alsoInPartitions(seed % 5 == 0 ? 16 : 3);
-      for (int round = 0; round < 6; round++) {
-        catalogue.apply(Stream.generate(() -> operation(idCount)).limit(idCount));
-        if (round == 3) {
-          catalogue.mergeOnce();
-          catalogue.setSynonyms(Json.parse(SYNONYMS));
-        }
-        Snapshot snapshot = catalogue.snapshot();
-        for (int i = 0; i < 60; i++) {
-          ObjectNode search = fields.choose(search());
-          switch (i % 6) {
-            case 0 -> search.put("q", halfTyped()).put("prefix", true);
-            case 1 -> search.put("q", '"' + phrases(3) + '"').put("preset", "shopper");
-            case 2 ->
-                search
-                    .putObject(random.nextBoolean() ? "scope" : "exclude")
-                    .putObject("title")
-                    .put("phrase", phrases(3));
-            case 3 -> comparison.export(fields.choose(query()), 2, 7, () -> snapshot);
-            default -> {}
-          }
-          comparison.search(search, 3, () -> snapshot);
-        }
       }
       comparison.check();
     }

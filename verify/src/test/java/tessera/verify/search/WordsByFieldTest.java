@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tessera.index.schema.Schema;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Words in one field, phrases, and a shopper's quotes and minus signs. */
 class WordsByFieldTest extends ShopFixture {
@@ -74,22 +73,6 @@ class WordsByFieldTest extends ShopFixture {
   }
 
   @Test
-  void noPinOrFurtherMatchGetsPastAnOperator() {
-    for (String further :
-        List.of(
-            "'pinned':['b','a','c']",
-            "'also':[{'id':'a'},{'id':'b','points':500},{'id':'c'}]",
-            "'window':1,'candidates':[{'sort':'price:asc'}]")) {
-      ObjectNode search = json("'preset':'shopper'," + further);
-      assertThat(ids(search.put("q", "lamp -leather"))).as(further).containsExactly("c");
-      assertThat(ids(search.put("q", "\"table lamp\""))).as(further).containsExactly("a", "c");
-      assertThat(ids(search.put("q", "lamp -\"table lamp\""))).as(further).containsExactly("b");
-    }
-    assertThat(ids("'preset':'shopper','q':'oak -sofa','pinned':['c','b']"))
-        .containsExactly("b", "a");
-  }
-
-  @Test
   void aWriteSelectsAsASearchDoes() {
     catalogue.apply(
         Stream.of(
@@ -119,6 +102,8 @@ class WordsByFieldTest extends ShopFixture {
   }
 
   private List<String> typed(String q) {
-    return ids(json("'preset':'shopper','explain':['a','b']").put("q", q));
+    return answer(json("'preset':'shopper','explain':['a','b']").put("q", q))
+        .path("hits")
+        .findValuesAsString("id");
   }
 }

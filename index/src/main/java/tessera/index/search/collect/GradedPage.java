@@ -59,7 +59,7 @@ public final class GradedPage {
       if (leastKey > worst) {
         return;
       }
-      next = part.wording().readGraded(part, next, want, worst);
+      next = part.wording().readGraded(part.matches(), part.missing(), next, want, worst);
       want = DocBatch.nextWant(want);
       for (int i = 0; i < batch.count; i++) {
         int grade = grades[i];

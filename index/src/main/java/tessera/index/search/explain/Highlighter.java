@@ -5,13 +5,11 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.listing.StoredText;
 import tessera.index.schema.Field;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.collect.Hit;
-import tessera.index.search.fuzzy.CachedHighlights;
 import tessera.index.search.fuzzy.QueryTerms;
 import tessera.index.segment.ListingReader;
 import tessera.index.text.Analysis;
@@ -29,7 +27,6 @@ public final class Highlighter {
   private final Analysis analysis;
   private final QueryTerms sought;
   private final SearchContext context;
-  private final StoredText storedText = new StoredText();
 
   /** Of the present hit. */
   private long work;
@@ -42,57 +39,31 @@ public final class Highlighter {
 
   /** Gives each hit's highlight, while the taker wants more. */
   public void highlight(List<Hit> hits, List<Field> fields, Predicate<Highlight> taker) {
-    CachedHighlights cached = sought.highlightsOf(fields);
-    @Nullable Highlight[] known = new Highlight[hits.size()];
+    StoredText text = new StoredText();
     ListingReader listings = new ListingReader();
-    for (int i = 0; i < known.length; i++) {
-      Hit hit = hits.get(i);
-      CachedHighlights.Marked marked = cached == null ? null : cached.get(hit.segment(), hit.doc());
-      if (marked == null) {
-        listings.add(hit.live(), hit.doc());
-      } else {
-        known[i] = new Highlight(marked.json(), marked.work());
-      }
-    }
+    hits.forEach(hit -> listings.add(hit.live(), hit.doc()));
     boolean wantsMore = true;
-    for (int i = 0; wantsMore && i < known.length; i++) {
-      Highlight highlight = known[i];
-      if (highlight == null) {
-        Hit hit = hits.get(i);
-        var _ = listings.next();
-        highlight = highlightOf(hit, listings.written(), fields);
-        if (cached != null) {
-          cached.add(hit.segment(), hit.doc(), highlight.json(), highlight.work());
-        }
+    for (int hit = 0; wantsMore && listings.next(); hit++) {
+      BytesRef stored = listings.written();
+      Hit listing = hits.get(hit);
+      BytesRefBuilder json = new BytesRefBuilder();
+      JsonOutput out = new JsonOutput(json).raw("{");
+      work = 0;
+      for (int i = 0; i < fields.size(); i++) {
+        Field field = fields.get(i);
+        out.commaUnlessFirst(i).string(field.name()).raw(":");
+        out.strings(
+            text.of(stored, field).stream()
+                .map(value -> html(value, marksIn(value, field, listing)))
+                .toList());
+        out.requireRoom();
       }
-      wantsMore = taker.test(highlight);
+      out.raw("}");
+      wantsMore = taker.test(new Highlight(json.get(), work));
     }
-    if (cached != null) {
-      cached.save();
-    }
-  }
-
-  private Highlight highlightOf(Hit hit, BytesRef stored, List<Field> fields) {
-    BytesRefBuilder json = new BytesRefBuilder();
-    JsonOutput out = new JsonOutput(json).raw("{");
-    work = 0;
-    for (int i = 0; i < fields.size(); i++) {
-      Field field = fields.get(i);
-      out.commaUnlessFirst(i).string(field.name()).raw(":");
-      out.strings(
-          storedText.of(stored, field).stream()
-              .map(value -> html(value, marksIn(value, field, hit)))
-              .toList());
-      out.requireRoom();
-    }
-    out.raw("}");
-    return new Highlight(json.get(), work);
   }
 
   private BitSet marksIn(String text, Field field, Hit hit) {
-    if (!field.searched()) {
-      return new BitSet();
-    }
     int end = 0;
     for (int left = MAX_MARKED_CHARS; left > 0 && end < text.length(); left--) {
       end += Character.charCount(text.codePointAt(end));

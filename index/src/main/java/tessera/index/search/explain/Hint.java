@@ -30,7 +30,7 @@ public record Hint(List<String> spellings, String ending) {
   }
 
   /**
-   * Appends {@code "suggestions":[...]}, and before it any {@code "corrected"}, given those of a
+   * Appends {@code ,"suggestions":[...]}, and before it any {@code ,"corrected"}, given those of a
    * page.
    */
   public static void write(List<Hint> hints, Query query, int limit, JsonOutput out) {
@@ -55,13 +55,13 @@ public record Hint(List<String> spellings, String ending) {
     String start =
         query.parsed().unfinished() == null ? corrected + " " : corrected.substring(0, lastStart);
     if (!typed.contentEquals(corrected.append(typed, copied, typed.length()))) {
-      out.raw("\"corrected\":").string(corrected.toString()).raw(",");
+      out.raw(",\"corrected\":").string(corrected.toString());
     }
     Map<String, Integer> counts = new LinkedHashMap<>();
     agreeing.stream()
         .filter(hint -> !hint.ending.isEmpty())
         .forEach(hint -> counts.merge(hint.ending, 1, Integer::sum));
-    out.raw("\"suggestions\":")
+    out.raw(",\"suggestions\":")
         .strings(
             counts.entrySet().stream()
                 .sorted(Map.Entry.<String, Integer>comparingByValue().reversed())

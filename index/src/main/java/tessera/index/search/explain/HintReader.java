@@ -7,7 +7,6 @@ import tessera.index.SearchContext;
 import tessera.index.listing.StoredText;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
-import tessera.index.schema.SearchedFields;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.fuzzy.QueryTerms;
 import tessera.index.search.request.Query;
@@ -28,7 +27,7 @@ public final class HintReader {
   private final Analysis analysis;
   private final QueryTerms sought;
   private final SearchContext context;
-  private final SearchedFields searched;
+  private final List<Field> fields;
   private final List<WrittenWord> typed;
   private final boolean isUnfinished;
   private final boolean endsWithAWord;
@@ -38,7 +37,7 @@ public final class HintReader {
     this.sought = sought;
     this.context = context;
     analysis = schema.analysis();
-    searched = query.searched();
+    fields = schema.fields().stream().filter(Field::searched).toList();
     typed = Hint.wordsOf(query);
     isUnfinished = query.parsed().unfinished() != null;
     endsWithAWord = !typed.isEmpty() && query.asTyped().substring(typed.getLast().end()).isBlank();
@@ -63,7 +62,7 @@ public final class HintReader {
   private List<Value> valuesOf(BytesRef listing) {
     List<Value> values = new ArrayList<>();
     int left = MAX_CHARS;
-    for (Field field : searched.fields()) {
+    for (Field field : fields) {
       for (String text : stored.of(listing, field)) {
         if (text.length() <= left) {
           values.add(new Value(field, text));
@@ -115,7 +114,7 @@ public final class HintReader {
       return "";
     }
     String next = words.getFirst().text();
-    boolean isStopWord = searched.analysis().parse(next + " x", false).words().size() == 1;
+    boolean isStopWord = analysis.parse(next + " x", false).words().size() == 1;
     return isStopWord && words.size() > 1 ? next + " " + words.get(1).text() : next;
   }
 

@@ -71,7 +71,7 @@ final class RowDemand {
       }
     }
     searches++;
-    docsCounted += (long) docCount * segment.cache().searchWeight();
+    docsCounted += docCount;
     if (!hasChosen && searches >= MIN_SEARCHES && docsCounted * ROWS_PER_DOC >= segment.size()) {
       hasChosen = true;
       RowLayout layout = new RowLayout(segment, mostAsked());

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.schema.Field;
 import tessera.index.search.request.Facet;
-import tessera.index.segment.Segment;
 
 /**
  * Counts the values of {@link DocRuns}: from {@link FacetRows} as far as there are any, and for the
@@ -113,10 +112,7 @@ final class RunCounter {
     }
     FacetRows own = most == 0 ? null : rows[neediest];
     if (own != null) {
-      Segment segment = runs.segment(neediest);
-      for (int step = segment.cache().searchWeight(); step > 0; step--) {
-        own.advance(segment, table, rest, reader);
-      }
+      own.advance(runs.segment(neediest), table, rest, reader);
     }
   }
 }

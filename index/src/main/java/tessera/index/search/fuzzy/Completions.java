@@ -30,7 +30,7 @@ final class Completions extends WordExpansion {
     if (blocks == null) {
       blocks = StartFinder.blocksBefore(view.segments(), start);
     }
-    WordLists found = WordLists.ofStart(segment, start, blocks[index], scratch);
+    WordLists found = WordLists.ofStart(segment, start.startText(), blocks[index], scratch);
     if (cache != null) {
       cache.missed(start, found, scratch.draw());
     }

@@ -8,7 +8,6 @@ import tessera.index.postings.Postings;
 import tessera.index.search.plan.UnionScratch;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.WordIterator;
-import tessera.index.terms.Term;
 
 /**
  * The words with any of some guessed starts. Those with a digit are left out, since the {@link
@@ -32,10 +31,7 @@ final class DigitlessCompletions extends WordExpansion {
   WordLists find(int index) {
     List<Postings> lists = new ArrayList<>();
     for (BytesRef start : starts) {
-      for (Term term : Term.word(start).in(view.searched())) {
-        new WordIterator(view.segments().get(index).segment(), term.head())
-            .gatherWithoutDigits(start, lists::add);
-      }
+      new WordIterator(view.segments().get(index).segment()).gatherWithoutDigits(start, lists::add);
     }
     return WordLists.of(lists, scratch);
   }

@@ -14,8 +14,6 @@ public final class Grade {
   static final int TYPO = 1 << 20;
   static final int MISSING_WORD = 1 << 21;
 
-  private static final int PER_PACKED_LETTER = MISSING_WORD / OUTSIDE_HEADLINE;
-
   private Grade() {}
 
   /** What having a word of so many letters, outside the headline, adds. */
@@ -31,17 +29,6 @@ public final class Grade {
   /** The worst of a listing that lacks so many words. */
   static int worstLacking(int missing) {
     return (missing + 1) * MISSING_WORD - 1;
-  }
-
-  /** Leaves out the words missing, and puts the rest so that it is usually under 2^16. */
-  static int pack(int grade) {
-    return lettersMissing(grade) * PER_PACKED_LETTER + grade % MISSING_WORD / OUTSIDE_HEADLINE;
-  }
-
-  static int unpack(int packed, int missing) {
-    return missing * MISSING_WORD
-        + packed % PER_PACKED_LETTER * OUTSIDE_HEADLINE
-        + packed / PER_PACKED_LETTER;
   }
 
   static int wordsMissing(int grade) {

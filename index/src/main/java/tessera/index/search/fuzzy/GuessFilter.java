@@ -1,11 +1,11 @@
 package tessera.index.search.fuzzy;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.Consumer;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
@@ -39,46 +39,25 @@ final class GuessFilter implements WordGuesses.Sieve {
     return WordGuesses.of(query, view.schema().analysis(), new GuessFilter(view));
   }
 
-  /** For most queries every test fails, as it did in the rehearsal. */
   @Override
-  public List<Alternative> guessesOf(Function<WordGuesses.Sieve, List<Alternative>> guesser) {
+  public void expect(Consumer<WordGuesses.Sieve> tests) {
     Rehearsal rehearsal = new Rehearsal();
-    List<Alternative> untested = guesser.apply(rehearsal);
+    tests.accept(rehearsal);
     for (KnownWords words : known) {
       words.prefetch(rehearsal.hashes, rehearsal.count);
     }
-    for (int i = 0; i < rehearsal.count; i += 2) {
-      if (mayBeHeld(rehearsal.hashes[i]) && mayBeHeld(rehearsal.hashes[i + 1])) {
-        return guesser.apply(this);
-      }
-    }
-    return untested;
   }
 
   /** Notes what will be asked, since each question alone would wait for its own cache miss. */
   private static final class Rehearsal implements WordGuesses.Sieve {
-    /** Two for each test, which needs both. */
     long[] hashes = new long[64];
-
     int count;
 
     @Override
     public boolean mayBeHeld(String text, int from, int to, String rest) {
-      long hash = hashOf(text, from, to, rest);
-      note(hash, hash);
-      return false;
-    }
-
-    @Override
-    public boolean mayBothBeHeld(String word, int cut) {
-      note(hashOf(word, cut, word.length(), ""), hashOf(word, 0, cut, ""));
-      return false;
-    }
-
-    private void note(long first, long second) {
-      hashes = count < hashes.length ? hashes : Arrays.copyOf(hashes, 2 * count);
-      hashes[count++] = first;
-      hashes[count++] = second;
+      hashes = ArrayUtil.grow(hashes, count + 1);
+      hashes[count++] = hashOf(text, from, to, rest);
+      return from > 0;
     }
   }
 
@@ -97,10 +76,7 @@ final class GuessFilter implements WordGuesses.Sieve {
 
   @Override
   public boolean mayBeHeld(String text, int from, int to, String rest) {
-    return mayBeHeld(hashOf(text, from, to, rest));
-  }
-
-  private boolean mayBeHeld(long hash) {
+    long hash = hashOf(text, from, to, rest);
     boolean mayBe = hash == NOT_LEARNT || !unlearnt.isEmpty();
     for (int i = 0; i < known.size(); i++) {
       mayBe |= known.get(i).mayHaveSpelling(hash);

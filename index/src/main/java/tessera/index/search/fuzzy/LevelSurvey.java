@@ -1,13 +1,14 @@
 package tessera.index.search.fuzzy;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tessera.index.SearchContext;
 import tessera.index.search.plan.DocBatch;
-import tessera.index.search.plan.FixedFilters;
-import tessera.index.search.plan.UnionPostings;
+import tessera.index.search.plan.MatchCache;
 import tessera.index.search.request.MatchOptions;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.SearchCaches;
+import tessera.index.segment.Segment;
 
 /**
  * What the {@link NearMatches} of one search's segments share. From the docs read so far it guesses
@@ -26,11 +27,14 @@ final class LevelSurvey {
   /** Of a larger level, about so many of the first are kept: enough for a count and its facets. */
   private static final int KEPT_OF_LARGE = 1_400;
 
+  /** A smaller one is quickly read, and soon merged away. */
+  private static final int MIN_CACHED_SEGMENT = 4_096;
+
   /** A search box seldom shows many hits, or counts them. */
   private static final int LESS_FOR_A_KEYSTROKE = 16;
 
   private final IndexView view;
-  private final FixedFilters scope;
+  private final Supplier<long[]> wording;
   private final boolean most;
 
   /**
@@ -51,11 +55,16 @@ final class LevelSurvey {
   private final long[] read;
 
   private @Nullable WordBitmaps bitmaps;
+  private long @Nullable [] words;
 
   LevelSurvey(
-      IndexView view, int wordCount, MatchOptions options, FixedFilters scope, DocBatch batch) {
+      IndexView view,
+      int wordCount,
+      MatchOptions options,
+      Supplier<long[]> wording,
+      DocBatch batch) {
     this.view = view;
-    this.scope = scope;
+    this.wording = wording;
     most = options.most();
     isPlainKeystroke = options.prefix() && !most;
     wanted = Math.max(MatchTiers.ENOUGH, options.candidates());
@@ -72,16 +81,31 @@ final class LevelSurvey {
     read = new long[wordCount];
   }
 
-  /** Holds all of a segment's docs that are in the search's scope. Null stands for every doc. */
-  @Nullable UnionPostings scopeIn(LiveSegment live, SearchContext context) {
-    return scope.count() == 0 ? null : scope.narrowestIn(view, live, batch, context);
-  }
-
   WordBitmaps bitmaps() {
     if (bitmaps == null) {
       bitmaps = new WordBitmaps(found.length, batch);
     }
     return bitmaps;
+  }
+
+  MatchCache cache() {
+    return MatchCache.of(view);
+  }
+
+  /** That of a segment's levels in the cache. Null if they are not to be kept. */
+  long @Nullable [] keyOf(Segment segment) {
+    if (!SearchCaches.ARE_ON
+        || segment.size() < MIN_CACHED_SEGMENT
+        || !segment.bytes().isLasting()) {
+      return null;
+    }
+    words = words == null ? wording.get() : words;
+    long[] key = new long[2 + words.length];
+    key[0] = segment.serial();
+    // Negative, as no list's address is.
+    key[1] = most ? -wanted : -1;
+    System.arraycopy(words, 0, key, 2, words.length);
+    return words.length == 0 ? null : key;
   }
 
   /** Hears how many of some more docs lack just so many words. */

@@ -11,6 +11,8 @@ import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.plan.Plan;
 import tessera.index.search.plan.Planner;
+import tessera.index.search.plan.Requirement;
+import tessera.index.search.plan.UnionPostings;
 import tessera.index.search.request.CursorSynonyms;
 import tessera.index.search.request.MatchOptions;
 import tessera.index.search.request.Order;
@@ -34,12 +36,7 @@ public final class MatchTiers {
   static final int ENOUGH = 10;
 
   /** Matches that all lack so many words, and of which none has a lesser grade than this. */
-  public record Near(
-      Matches matches,
-      SegmentTerms wording,
-      int missing,
-      int leastGrade,
-      @Nullable CachedLevel cached) {}
+  public record Near(Matches matches, SegmentTerms wording, int missing, int leastGrade) {}
 
   private final IndexView view;
   private final Query query;
@@ -47,7 +44,6 @@ public final class MatchTiers {
   private final SearchContext context;
   private final QueryExpansion queryExpansion;
   private final List<Matches> exact;
-  private final TierPlanner plans;
 
   /** The near matches that have been planned, by how many words they lack. */
   private final List<List<Near>> levels = new ArrayList<>(0);
@@ -84,33 +80,7 @@ public final class MatchTiers {
       Census census,
       DocBatch batch,
       SearchContext context) {
-    return of(
-        view,
-        query,
-        new QueryExpansion(view, query, ofCursor, census, batch, context),
-        batch,
-        context);
-  }
-
-  /** The same, starting from what earlier searches have {@linkplain #save saved}. */
-  public static MatchTiers cached(
-      IndexView view,
-      Query query,
-      @Nullable CursorSynonyms ofCursor,
-      Census census,
-      DocBatch batch,
-      SearchContext context) {
     QueryExpansion expansion = new QueryExpansion(view, query, ofCursor, census, batch, context);
-    expansion.openCache();
-    return of(view, query, expansion, batch, context);
-  }
-
-  private static MatchTiers of(
-      IndexView view,
-      Query query,
-      QueryExpansion expansion,
-      DocBatch batch,
-      SearchContext context) {
     MatchTiers tiers = new MatchTiers(view, query, expansion, batch, context);
     if (query.also().isPresent()) {
       tiers.named = new AlsoMatches(view, query.also().get(), batch, context);
@@ -130,7 +100,6 @@ public final class MatchTiers {
     this.batch = batch;
     this.context = context;
     exact = new ArrayList<>(view.segments().size());
-    plans = new TierPlanner(view, query, queryExpansion, batch, context);
     if (queryExpansion.isLiteral()) {
       for (Plan plan : Planner.plans(view, query, batch, context)) {
         exact.add(new Matches(plan, context));
@@ -139,16 +108,12 @@ public final class MatchTiers {
     }
     for (SegmentTerms terms : queryExpansion.segments()) {
       context.check();
-      Matches matches = plans.exact(terms);
+      Requirement requirement = terms.allExactly();
+      Matches matches = requirement == null ? null : matches(terms, requirement);
       if (matches != null) {
         exact.add(matches);
       }
     }
-  }
-
-  /** Leaves what it has found to later searches. Call it only once a search has succeeded. */
-  public void save() {
-    queryExpansion.save();
   }
 
   /** The matches of the same words under other filters. */
@@ -180,7 +145,7 @@ public final class MatchTiers {
   public @Nullable WholeMatches whole() {
     return query.parsed().wholeWords().isEmpty() || exact().isEmpty()
         ? null
-        : new WholeMatches(queryExpansion, plans, exact(), batch);
+        : new WholeMatches(view, queryExpansion.wholeWords(), exact(), this::narrowed, batch);
   }
 
   /** Those that lack fewer words come first. */
@@ -264,7 +229,7 @@ public final class MatchTiers {
   public QueryTerms queryTerms() {
     var _ = near();
     boolean isLoose = !query.words().isEmpty() && widen();
-    return new QueryTerms(queryExpansion, isLoose, batch);
+    return new QueryTerms(queryExpansion.segments(), queryExpansion.words(), isLoose, batch);
   }
 
   QueryExpansion queryExpansion() {
@@ -390,12 +355,32 @@ public final class MatchTiers {
     List<Near> level = new ArrayList<>();
     for (SegmentTerms terms : queryExpansion.segments()) {
       context.check();
-      Near part = plans.near(terms, missing);
-      if (part != null) {
-        level.add(part);
-      }
+      terms.near(
+          missing,
+          (requirement, leastGrade) -> {
+            Matches matches = matches(terms, requirement);
+            if (matches != null) {
+              level.add(new Near(matches, terms, missing, leastGrade));
+            }
+          });
     }
     return level;
+  }
+
+  private @Nullable Matches narrowed(int segment, Requirement further) {
+    SegmentTerms terms = queryExpansion.segments().get(segment);
+    Requirement exactly = terms.allExactly();
+    if (exactly == null) {
+      return null;
+    }
+    List<UnionPostings> words = new ArrayList<>(further.words());
+    words.addAll(exactly.words());
+    return matches(terms, new Requirement(words, further.filters()));
+  }
+
+  private @Nullable Matches matches(SegmentTerms terms, Requirement requirement) {
+    Plan plan = Planner.plan(view, terms.live, query, requirement, batch, context);
+    return plan == null ? null : new Matches(plan, context);
   }
 
   /** The parts share one budget, so those after the one that exhausts it are not read. */

@@ -1,5 +1,6 @@
 package tessera.index.search.fuzzy;
 
+import java.nio.IntBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
@@ -10,17 +11,17 @@ import tessera.index.search.plan.UnionPostings;
 
 /**
  * The near matches of one segment, whatever the filters. Those that lack just so many words are a
- * {@link Level}. It may leave out those beyond the search's scope.
+ * {@link Level}.
  *
  * <p>One pass finds and grades the docs of every level that is small and likely to be needed, and
- * the first of the others. Counts, facets and the page all use those. Docs are graded by probing,
- * if a few short lists or a {@link Shortlist} leave few, and otherwise from {@link WordBitmaps}.
- * See journal/near-matches.md and journal/results-page-cost.md.
+ * the first of the others. Counts, facets and the page all use those, and so do later searches for
+ * the same words. Docs are graded by probing, if a few short lists or a {@link Shortlist} leave
+ * few, and otherwise from {@link WordBitmaps}. See journal/near-matches.md and
+ * journal/results-page-cost.md.
  */
 final class NearMatches {
   // Rough costs, in members read.
   private static final int COST_PER_PROBE = 12;
-  private static final int COST_PER_PROBE_IN_SCOPE = 4;
   private static final int COST_PER_BATCH = 400;
   private static final int DOCS_PER_COST_OF_A_WORD = 300;
   private static final int MAX_COST_FOR_GUESSES = 10_000;
@@ -42,10 +43,11 @@ final class NearMatches {
   /** Of reading all the segment as bitmaps. */
   private final long costOfBitmaps;
 
-  private final @Nullable UnionPostings scope;
-
   /** By the number of words missing. */
   private final Level[] levels;
+
+  /** Null unless later searches are to have what is found. */
+  private final long @Nullable [] keyToKeep;
 
   /** Holds every doc of {@link #coveredGrade} or better that lacks as many words. */
   private @Nullable UnionPostings cover;
@@ -66,9 +68,18 @@ final class NearMatches {
       cost += word.bitsCost() + segmentSize / DOCS_PER_COST_OF_A_WORD;
     }
     costOfBitmaps = cost;
-    scope = terms.scope();
     levels = new Level[terms.wordCount()];
     Arrays.setAll(levels, Level::new);
+    long[] key = survey.keyOf(terms.live.segment());
+    int[] kept = key == null ? null : survey.cache().numbersOf(key);
+    keyToKeep = kept == null ? null : key;
+    if (kept != null && kept.length > 0) {
+      IntBuffer in = IntBuffer.wrap(kept);
+      surveyed = in.get();
+      for (Level level : levels) {
+        level.readFrom(in);
+      }
+    }
   }
 
   /** The first is asked for before the others, if at all. */
@@ -81,20 +92,33 @@ final class NearMatches {
                   || costOfProbing(Grade.worstLacking(0)) * GAIN_OF_OWN_PASS < costOfBitmaps);
       surveyed = isAlone ? 1 : levels.length;
       readLikelyLevels(Math.max(missing, levels.length - terms.present().size()), surveyed - 1);
+      if (keyToKeep != null) {
+        survey.cache().put(keyToKeep, encode());
+      }
     }
-    return levels[missing];
-  }
-
-  /** One of which earlier searches have read the start. It makes no pass, and uses no batch. */
-  Level resume(int missing, int likelySize) {
-    levels[missing].coverSize = likelySize;
     return levels[missing];
   }
 
   /** Beside many exact matches, a search needs only the first few of those by a common guess. */
   private boolean isWorthAPass() {
-    return !terms.hasOnlyGuesses()
+    return keyToKeep != null
+        || !terms.hasOnlyGuesses()
         || Math.min(costOfBitmaps, costOfProbing(Grade.worstLacking(0))) < MAX_COST_FOR_GUESSES;
+  }
+
+  private int[] encode() {
+    int length = 1;
+    for (Level level : levels) {
+      length += 2 + 2 * level.count;
+    }
+    IntBuffer out = IntBuffer.allocate(length).put(surveyed);
+    for (Level level : levels) {
+      out.put(level.count)
+          .put(level.docs, 0, level.count)
+          .put(level.grades, 0, level.count)
+          .put(level.frontier);
+    }
+    return out.array();
   }
 
   private void readLikelyLevels(int fewest, int deepest) {
@@ -126,13 +150,13 @@ final class NearMatches {
     Shortlist test = candidates == null ? cheapShortlist(worst) : null;
     int next;
     if (candidates != null) {
-      next = readInScope(candidates, from, to, step);
+      next = candidates.read(from, to, wantOf(candidates, step), batch);
       if (Grade.wordsMissing(worst) == 0) {
         batch.count = terms.keepLikelyWithAll(candidates, batch.docs, batch.count);
       }
     } else if (test != null) {
       int end = endOfStep(from, to, step, RANGES_PER_SHORTLIST * WordBitmaps.MAX_DOCS);
-      next = survey.bitmaps().shortlist(terms, test, from, end);
+      next = survey.bitmaps().shortlist(test, from, end);
     } else {
       int end = endOfStep(from, to, step, WordBitmaps.MAX_DOCS);
       return survey.bitmaps().grade(terms, from, end, worst);
@@ -149,16 +173,7 @@ final class NearMatches {
 
   /** Null if bitmaps cost less than probing the other lists for each member. */
   private @Nullable UnionPostings cheapCover(int worst) {
-    if (scope != null && isCheapCover(scope, worst)) {
-      return scope;
-    }
     return costOfProbing(worst) < costOfBitmaps ? cover : null;
-  }
-
-  private boolean isCheapCover(UnionPostings all, int worst) {
-    long cost = (long) COST_PER_PROBE_IN_SCOPE * all.size() * levels.length;
-    return cost < costOfBitmaps
-        && (cost < (long) COST_PER_BATCH * levels.length || cost < costOfProbing(worst));
   }
 
   private long costOfProbing(int worst) {
@@ -170,20 +185,12 @@ final class NearMatches {
       cover.gauge();
       coveredGrade = worst;
     }
-    long cost = (long) COST_PER_PROBE * cover.size() * (Grade.wordsMissing(worst) + 2);
-    return scope == null
-        ? cost
-        : (long) COST_PER_PROBE_IN_SCOPE * cover.size() + cost / (segmentSize / scope.size());
+    return (long) COST_PER_PROBE * cover.size() * (Grade.wordsMissing(worst) + 2);
   }
 
-  private int readInScope(UnionPostings candidates, int from, int to, long step) {
+  private int wantOf(UnionPostings candidates, long step) {
     long members = Math.min(step, segmentSize) * candidates.size() / segmentSize;
-    int want = Math.clamp(members, DocBatch.CAPACITY / 8, DocBatch.CAPACITY);
-    int next = candidates.read(from, to, want, batch);
-    if (scope != null && !scope.equals(candidates)) {
-      batch.count = scope.keep(batch.docs, batch.count);
-    }
-    return next;
+    return Math.clamp(members, DocBatch.CAPACITY / 8, DocBatch.CAPACITY);
   }
 
   /** Steps end at round numbers, where a list is quickest to find its place. */
@@ -241,7 +248,7 @@ final class NearMatches {
             .bitmaps()
             .list(terms, from, endOfStep(from, to, step, WordBitmaps.MAX_DOCS), missing);
       }
-      int next = readInScope(candidates, from, to, step);
+      int next = candidates.read(from, to, wantOf(candidates, step), batch);
       batch.count = terms.keepLacking(missing, candidates, batch.docs, batch.count);
       return next;
     }
@@ -252,11 +259,6 @@ final class NearMatches {
           ? DocFilter.where(doc -> Arrays.binarySearch(docs, 0, count, doc) >= 0)
               .keep(some, someCount)
           : terms.keepLacking(missing, null, some, someCount);
-    }
-
-    /** Whether the grades from a doc on are known, at least for some way. */
-    boolean knows(int from) {
-      return from < frontier;
     }
 
     /** As {@link #read}, for those of a grade or better. The aside's scores get their grades. */
@@ -286,6 +288,13 @@ final class NearMatches {
       }
       docs[count] = doc;
       grades[count++] = grade;
+    }
+
+    private void readFrom(IntBuffer in) {
+      count = in.get();
+      docs = new int[count];
+      grades = new int[count];
+      advanceTo(in.get(docs).get(grades).get());
     }
 
     private void advanceTo(int next) {

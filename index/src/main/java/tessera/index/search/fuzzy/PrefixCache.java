@@ -67,7 +67,7 @@ final class PrefixCache {
   private static final int LARGE_SEGMENT_SIZE = 1 << 16;
 
   private final Segment segment;
-  private final Map<Term, Entry> entries = new ConcurrentHashMap<>();
+  private final Map<Term, WordLists> entries = new ConcurrentHashMap<>();
 
   /** Held to change what follows. Nobody waits for it. */
   private final ReentrantLock merging = new ReentrantLock();
@@ -91,28 +91,11 @@ final class PrefixCache {
   }
 
   @Nullable WordLists get(Term start) {
-    Entry kept = entries.get(start);
-    if (kept == null) {
-      return null;
+    WordLists kept = entries.get(start);
+    if (kept != null) {
+      kept.lists().forEach(Postings::requireAgain);
     }
-    kept.uses = Math.min(kept.uses + 1, Short.MAX_VALUE);
-    kept.merged.lists().forEach(Postings::requireAgain);
-    return kept.merged;
-  }
-
-  /** The starts whose entries have been used, the most used first. */
-  List<Term> usedStarts() {
-    return entries.entrySet().stream()
-        .map(entry -> Map.entry(entry.getKey(), -entry.getValue().uses))
-        .filter(start -> start.getValue() < 0)
-        .sorted(Map.Entry.comparingByValue())
-        .map(Map.Entry::getKey)
-        .toList();
-  }
-
-  /** Whether {@link #missed} may yet give a start its entry. */
-  boolean awaits(Term start, WordLists found) {
-    return found.wordCount() >= MIN_WORDS && hasRoom() && !entries.containsKey(start);
+    return kept;
   }
 
   /**
@@ -147,17 +130,6 @@ final class PrefixCache {
     double loss = LOSS_PER_WORD * (double) found.wordCount() + LOSS_PER_LIST * found.lists().size();
     long cost = COST_PER_MERGE + COST_PER_POSTING * found.postingCount();
     return loss / (loss + (double) cost);
-  }
-
-  private static final class Entry {
-    final WordLists merged;
-
-    /** Threads race for it. */
-    int uses;
-
-    Entry(WordLists merged) {
-      this.merged = merged;
-    }
   }
 
   /** An entry in the making. */
@@ -217,7 +189,7 @@ final class PrefixCache {
     private void publish(@Nullable Postings merged) {
       if (merged != null) {
         longLists.add(merged);
-        entries.put(start, new Entry(new WordLists(wordCount, List.copyOf(longLists), NO_POOL)));
+        entries.put(start, new WordLists(wordCount, List.copyOf(longLists), NO_POOL));
       }
       long bytes = BYTES_PER_ENTRY + MergedPostings.bytesFor(restSize, segment.size());
       freeBytes = merged == null || entries.size() == MAX_ENTRIES ? 0 : freeBytes - bytes;

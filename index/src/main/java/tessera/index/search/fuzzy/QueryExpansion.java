@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -17,13 +16,11 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.search.plan.DocBatch;
-import tessera.index.search.plan.FixedFilters;
 import tessera.index.search.request.CursorSynonyms;
 import tessera.index.search.request.MatchOptions;
 import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.Segment;
 import tessera.index.text.Alternative;
 import tessera.index.text.HalfTypedGuess;
 import tessera.index.text.ParsedQuery;
@@ -42,8 +39,8 @@ final class QueryExpansion {
 
   private static final int ALTERNATIVES_PER_YIELD_POINT = 256;
 
-  /** Near matches are looked for only among the listings that may pass these. */
-  final FixedFilters scope;
+  private static final int MAX_WORDING_CHARS = 256;
+  private static final int CHARS_PER_LONG = Long.SIZE / Character.SIZE;
 
   private final IndexView view;
   private final Query request;
@@ -70,11 +67,6 @@ final class QueryExpansion {
   private boolean hasSynonymsDespiteTypos;
   private @Nullable QueryExpansion withoutSynonyms;
   private int alternativeCount;
-  private @Nullable LevelSurvey survey;
-  private @Nullable CachedQuery cache;
-
-  /** Null until it has been widened with a cache. */
-  private @Nullable String decisions;
 
   QueryExpansion(
       IndexView view,
@@ -84,7 +76,7 @@ final class QueryExpansion {
       DocBatch batch,
       SearchContext context) {
     this(
-        view.searching(query.searched()),
+        view,
         query,
         query.matchOptions().synonyms() ? view.synonyms() : Synonyms.NONE,
         ofCursor,
@@ -104,7 +96,6 @@ final class QueryExpansion {
     this.view = view;
     this.query = query.parsed();
     request = query;
-    scope = query.isScoped() ? FixedFilters.of(query.unfiltered()) : FixedFilters.NONE;
     this.census = census;
     this.batch = batch;
     this.context = context;
@@ -128,7 +119,6 @@ final class QueryExpansion {
   boolean isLiteral() {
     return query.words().isEmpty()
         || (!matchOptions.prefix()
-            && view.searched().areAll()
             && !matchOptions.admitsNear()
             && query.alternatives().isEmpty()
             && !hasSynonyms
@@ -152,9 +142,6 @@ final class QueryExpansion {
     if (withoutSynonyms == null) {
       withoutSynonyms =
           new QueryExpansion(view, request, Synonyms.NONE, null, census, batch, context);
-      if (cache != null) {
-        withoutSynonyms.openCache();
-      }
     }
     return withoutSynonyms;
   }
@@ -165,52 +152,13 @@ final class QueryExpansion {
       makeTerms();
       findTogether(term -> term.exact);
 
-      survey = new LevelSurvey(view, distinct.size(), matchOptions, scope, batch);
+      LevelSurvey survey =
+          new LevelSurvey(view, distinct.size(), matchOptions, this::wording, batch);
       for (LiveSegment live : view.segments()) {
         segments.add(new SegmentTerms(live, segments.size(), distinct, survey, batch, context));
       }
     }
     return segments;
-  }
-
-  SegmentTerms termsIn(Segment segment) {
-    int index = 0;
-    while (!segments().get(index).live.segment().equals(segment)) {
-      index++;
-    }
-    return segments.get(index);
-  }
-
-  /**
-   * Lets it start from what earlier searches have found, unless a cursor's synonyms or the ids that
-   * are live have a say in its matches.
-   */
-  void openCache() {
-    Synonyms rules = synonyms.rules();
-    if (!isLiteral() && named.isEmpty() && rules != null) {
-      cache = CachedQuery.of(view, request, rules.fingerprint());
-    }
-  }
-
-  @Nullable CachedQuery cache() {
-    return cache;
-  }
-
-  void save() {
-    if (cache != null) {
-      cache.save(batch.record);
-    }
-    if (withoutSynonyms != null) {
-      withoutSynonyms.save();
-    }
-  }
-
-  /**
-   * All that other listings had a say in when this was widened. Two searches with the same key in
-   * the cache, and the same of these, have the same near matches in any segment.
-   */
-  String decisions() {
-    return Objects.requireNonNull(decisions);
   }
 
   /** The distinct ones, once there are {@link #segments}. */
@@ -269,7 +217,6 @@ final class QueryExpansion {
         var _ = segments();
         distinct.forEach(QueryTerm::allowTypos);
       }
-      Set<QueryTerm> unknown = Set.of();
       if (mayGuess()) {
         widened |= addGuesses();
         if (givesUpLinks(areMatched)) {
@@ -277,13 +224,9 @@ final class QueryExpansion {
           widened = true;
         }
         if (hasTypos) {
-          unknown = unknownWords(hasOwnMatch.getAsBoolean());
-          addFurtherTypos(unknown);
+          addFurtherTypos(unknownWords(hasOwnMatch.getAsBoolean()));
         }
         findTogether(term -> term.guessed);
-      }
-      if (cache != null) {
-        noteDecisions(cache, unknown);
       }
     }
     return widened;
@@ -329,18 +272,24 @@ final class QueryExpansion {
         && query.words().size() <= MatchOptions.MAX_NEAR_WORDS;
   }
 
-  private void noteDecisions(CachedQuery records, Set<QueryTerm> unknown) {
-    StringBuilder all = new StringBuilder().append(hasTypos ? '~' : '=');
-    for (QueryTerm term : distinct) {
-      all.append((char) (2 * term.decisions() + (unknown.contains(term) ? 1 : 0)));
+  /**
+   * Once this has been widened, two searches with the same of these have the same near matches in
+   * any segment. Empty if more than a short text decides those: rules, or which ids are live.
+   */
+  private long[] wording() {
+    String text = request.text();
+    if (hasSynonyms() || !named.isEmpty() || text.length() > MAX_WORDING_CHARS) {
+      return new long[0];
     }
-    decisions = all.append(synonymForms.decisions).toString();
-    for (int index = 0; index < segments.size(); index++) {
-      CachedMatches known = records.in(index, scope);
-      if (known != null) {
-        known.report(Objects.requireNonNull(survey), decisions);
-      }
+    StringBuilder all = new StringBuilder().append((char) text.length()).append(text);
+    all.append(matchOptions.prefix() ? '*' : ' ');
+    distinct.forEach(term -> all.append(term.decisions()));
+    long[] packed = new long[Math.ceilDiv(all.length(), CHARS_PER_LONG)];
+    for (int at = 0; at < all.length(); at++) {
+      packed[at / CHARS_PER_LONG] |=
+          (long) all.charAt(at) << (Character.SIZE * (at % CHARS_PER_LONG));
     }
+    return packed;
   }
 
   /** Says whether there are any. */

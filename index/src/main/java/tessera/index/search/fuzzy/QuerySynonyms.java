@@ -39,11 +39,6 @@ final class QuerySynonyms {
     }
   }
 
-  /** Null if a cursor's take their place. */
-  @Nullable Synonyms rules() {
-    return rules;
-  }
-
   /** As {@link Synonyms#forEachOf}. */
   void forEach(Consumer<Synonym> found, Consumer<Synonym> completed) {
     if (rules == null) {

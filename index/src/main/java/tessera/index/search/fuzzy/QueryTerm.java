@@ -101,17 +101,6 @@ final class QueryTerm {
     if (!guessed.isEmpty()) {
       guessed.addTo(holders, index, batch);
     }
-    if (view.searched().areTheHeadline()) {
-      UnionPostings anywhere =
-          new UnionPostings(view.segments().get(index).segment().size(), batch);
-      addTypos(anywhere, index, batch);
-      holders.addHeadlinesOf(anywhere);
-    } else {
-      addTypos(holders, index, batch);
-    }
-  }
-
-  private void addTypos(UnionPostings holders, int index, DocBatch batch) {
     if (nearStarts != null) {
       nearStarts.addLater(holders, index);
     }

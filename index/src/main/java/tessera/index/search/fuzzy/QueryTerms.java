@@ -3,29 +3,22 @@ package tessera.index.search.fuzzy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import tessera.index.schema.Field;
 import tessera.index.search.plan.DocBatch;
-import tessera.index.search.plan.FixedFilters;
 import tessera.index.segment.Segment;
 
 /** A query's distinct words, with all that each stands for in one search. */
 public final class QueryTerms {
-  private final QueryExpansion expansion;
   private final List<SegmentTerms> segments;
   private final List<QueryTerm> words;
   private final DocBatch batch;
-  private final @Nullable CachedScores[] scores;
 
   /** Whether typos and guesses count in this search. */
   private final boolean loose;
 
-  QueryTerms(QueryExpansion expansion, boolean loose, DocBatch batch) {
+  QueryTerms(List<SegmentTerms> segments, List<QueryTerm> words, boolean loose, DocBatch batch) {
     this.batch = batch;
-    this.expansion = expansion;
-    segments = expansion.segments();
-    words = expansion.words();
-    scores = new CachedScores[segments.size()];
+    this.segments = segments;
+    this.words = words;
     this.loose = loose;
   }
 
@@ -97,24 +90,11 @@ public final class QueryTerms {
     return forms;
   }
 
-  /** Those of this query in a segment, or null if none are kept. */
-  public @Nullable CachedScores scoresIn(Segment segment) {
-    int index = indexOf(segment);
-    CachedQuery cache = expansion.cache();
-    if (scores[index] == null && cache != null) {
-      CachedMatches matches = cache.in(index, FixedFilters.NONE);
-      scores[index] = matches == null ? null : matches.scores(expansion.decisions());
-    }
-    return scores[index];
-  }
-
-  /** Those of this query in some fields, or null if none are kept. */
-  public @Nullable CachedHighlights highlightsOf(List<Field> fields) {
-    CachedQuery cache = expansion.cache();
-    return cache == null ? null : cache.highlights(fields, expansion.decisions());
-  }
-
   private int indexOf(Segment segment) {
-    return expansion.termsIn(segment).index;
+    int index = 0;
+    while (!segments.get(index).live.segment().equals(segment)) {
+      index++;
+    }
+    return index;
   }
 }

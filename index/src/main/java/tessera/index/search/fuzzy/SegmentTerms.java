@@ -7,11 +7,11 @@ import static tessera.index.search.fuzzy.Grade.TYPO;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.postings.Postings;
-import tessera.index.search.plan.CachedList;
 import tessera.index.search.plan.Clause;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.DocFilter;
@@ -38,9 +38,6 @@ public final class SegmentTerms {
   /** So few are graded sooner than the exact matches among them are ruled out. */
   private static final int FEW_TO_GRADE = 32;
 
-  /** Grading one doc by probing costs about as much as reading a level in so many. */
-  private static final int DOCS_READ_PER_GRADE = 1_024;
-
   // The marks of a doc that has a word.
   private static final int EXACTLY = 2 * Postings.IN_HEADLINE;
   private static final int INEXACTLY = 2 * EXACTLY;
@@ -48,7 +45,7 @@ public final class SegmentTerms {
   final LiveSegment live;
 
   /** The segment's place in the view. */
-  final int index;
+  private final int index;
 
   private final List<QueryTerm> words;
   private final LevelSurvey survey;
@@ -62,7 +59,6 @@ public final class SegmentTerms {
   private @Nullable UnionPostings anyInexact;
   private @Nullable Present present;
   private @Nullable NearMatches levels;
-  private @Nullable UnionPostings scope;
 
   SegmentTerms(
       LiveSegment live,
@@ -136,95 +132,44 @@ public final class SegmentTerms {
   }
 
   /**
-   * A demand for any listings that lack just so many words, or null if there are none. With none
-   * lacking, those that {@link #allExactly} finds are left out.
-   *
-   * @param likelySize see {@link CachedList.Source}
+   * Gives a demand, with the least grade that meets it, for any listings that lack just so many
+   * words. With none lacking, those that {@link #allExactly} finds are left out.
    */
-  @Nullable Requirement near(int missing, int likelySize) {
-    UnionPostings within = scope();
-    if (within != null && within.isEmpty()) {
-      return null;
-    }
-    if (missing == 0 && !((likelySize > 0 || mayHaveInexact()) && mayHaveAll())) {
-      return null;
+  void near(int missing, BiConsumer<Requirement, Integer> requirements) {
+    if (missing == 0 && !(mayHaveInexact() && mayHaveAll())) {
+      return;
     }
     if (missing == 0 && survey.isPlainKeystroke && !hasOnlyGuesses()) {
-      if (!hasLead(present())) {
-        return null;
+      if (hasLead(present())) {
+        Requirement exactly = allExactly();
+        List<DocFilter> inexact = exactly == null ? List.of() : List.of(notAll(exactly.words()));
+        requirements.accept(new Requirement(present(), inexact), leastGradeWithAll());
       }
-      Requirement exactly = allExactly();
-      return new Requirement(
-          present(), exactly == null ? List.of() : List.of(notAll(exactly.words())));
+    } else {
+      Clause level = levels().get(missing);
+      if (level.size() > 0) {
+        requirements.accept(
+            new Requirement(List.of(), List.of(), List.of(level)),
+            missing > 0 ? missing * MISSING_WORD : leastGradeWithAll());
+      }
     }
-    Clause level = likelySize > 0 ? levels().resume(missing, likelySize) : levels().get(missing);
-    return level.size() == 0 ? null : new Requirement(List.of(), List.of(), List.of(level));
-  }
-
-  /** The least grade that meets one of {@link #near}'s demands. */
-  int leastGrade(int missing) {
-    return missing > 0 ? missing * MISSING_WORD : leastGradeWithAll();
   }
 
   /**
-   * As {@link Matches#read} to their end, for some of this segment's near matches. The aside's
-   * scores get their {@linkplain Grade grades}, and most past the worst that is wanted are dropped.
+   * As {@link Matches#read} to their end, for those of one of {@link #near}'s demands. The aside's
+   * scores get their {@linkplain Grade grades}, and any past the worst that is wanted are dropped.
    */
-  public int readGraded(MatchTiers.Near part, int from, int want, int worst) {
-    Plan plan = part.matches().plan;
-    CachedLevel cached = part.cached();
-    int next;
-    boolean areFew = part.matches().isComplete() && areFew(part.matches().knownCount());
-    if (plan.plainLead() instanceof NearMatches.Level level && (!areFew || level.knows(from))) {
-      next = level.readGraded(from, plan.end(), want, worst);
-    } else if (cached != null
-        && plan.plainLead().equals(cached.list)
-        && (!areFew || cached.serves(from, worst, part.matches().knownCount()))) {
-      CachedLevel.Grader grader =
-          end -> readGraded(cached.list, part.missing(), from, end, want, worst);
-      next = cached.readGraded(from, plan.end(), want, worst, grader, batch);
-    } else {
-      next = part.matches().read(from, plan.end(), want, batch);
-      grade(part.missing(), worst);
+  public int readGraded(Matches matches, int missing, int from, int want, int worst) {
+    Plan plan = matches.plan;
+    if (plan.plainLead() instanceof NearMatches.Level level) {
+      int next = level.readGraded(from, plan.end(), want, worst);
+      batch.keepScored((docs, count) -> DocFilter.keepAll(plan.filters(), docs, count));
       return next;
     }
-    keepPassing(plan);
-    return next;
-  }
-
-  private int readGraded(CachedList list, int missing, int from, int to, int want, int worst) {
-    context.check();
-    boolean areFew = list.isComplete() && areFew(list.knownCount());
-    Plan plan = list.isResumed() && from < list.frontier() ? null : list.plan();
-    int next;
-    if (plan != null
-        && plan.lead() instanceof NearMatches.Level level
-        && (!areFew || level.knows(from))) {
-      next = level.readGraded(from, to, want, worst);
-      keepPassing(plan);
-    } else {
-      next = list.read(from, to, want, batch);
-      grade(missing, worst);
-    }
-    return next;
-  }
-
-  /** Whether so many docs are graded sooner than a level is read again. */
-  private boolean areFew(int count) {
-    return count <= live.segment().size() / DOCS_READ_PER_GRADE;
-  }
-
-  private void keepPassing(Plan plan) {
-    if (!plan.filters().isEmpty()) {
-      batch.keepScored((docs, count) -> DocFilter.keepAll(plan.filters(), docs, count));
-    }
-  }
-
-  /** Grades a batch of which all lack just so many words. */
-  private void grade(int missing, int worst) {
+    int next = matches.read(from, plan.end(), want, batch);
     if (missing > 0) {
       gradeByProbing(missing);
-      return;
+      return next;
     }
     // Without a word lacking, every near match has a typo.
     Arrays.fill(batch.aside().scores, 0, batch.count, TYPO + words.size() * OUTSIDE_HEADLINE);
@@ -233,6 +178,7 @@ public final class SegmentTerms {
       batch.keepScoring(
           0, Math.min(worst, MISSING_WORD) + (words.size() - 1 - word) * OUTSIDE_HEADLINE);
     }
+    return next;
   }
 
   /** Keeps those of the batch that lack no more than so many words, and grades them. */
@@ -325,14 +271,6 @@ public final class SegmentTerms {
       }
     }
     return false;
-  }
-
-  /** See {@link LevelSurvey#scopeIn}. */
-  @Nullable UnionPostings scope() {
-    if (scope == null) {
-      scope = survey.scopeIn(live, context);
-    }
-    return scope;
   }
 
   int wordCount() {

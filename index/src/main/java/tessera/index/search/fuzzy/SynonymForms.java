@@ -26,9 +26,6 @@ final class SynonymForms {
 
   private record Key(String text, String beside, Degree degree) {}
 
-  /** The answers that it has had from the {@link Census}, in order. */
-  final StringBuilder decisions = new StringBuilder(0);
-
   private final IndexView view;
   private final TypoFinder typoFinder;
   private final Census census;
@@ -113,21 +110,15 @@ final class SynonymForms {
     for (int place = 0; place < words.size(); place++) {
       QueryWord word = words.get(place);
       int enough = word.maxTypos() > 0 ? MatchTiers.ENOUGH : 1;
-      if (word.mayHaveTypoIfUnknown() && !isHeld(word.word(), enough)) {
+      if (word.mayHaveTypoIfUnknown()
+          && !census.hasAtLeast(
+              new Census.Question(Census.Kind.HOLDERS_OF_SYNONYM, word.word(), enough),
+              wanted -> holders.count(justWord(word.word()), wanted))) {
         for (Term typo : typoFinder.typosOf(word)) {
           others.add(new Alternative(place, place + 1, List.of(TypoCandidates.textOf(typo))));
         }
       }
     }
-  }
-
-  private boolean isHeld(String word, int atLeast) {
-    boolean isHeld =
-        census.hasAtLeast(
-            new Census.Question(Census.Kind.HOLDERS_OF_SYNONYM, word, atLeast),
-            wanted -> holders.count(justWord(word), wanted));
-    decisions.append(isHeld ? '+' : '-');
-    return isHeld;
   }
 
   private SynonymPhrase phraseOf(String text) {

@@ -3,7 +3,6 @@ package tessera.index.search.fuzzy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +28,8 @@ final class TypoCandidates extends WordExpansion {
   TypoCandidates(IndexView view, List<Term> terms, UnionScratch scratch) {
     super(view, scratch);
     this.terms = terms;
-    List<Term> sought = new ArrayList<>(terms.size());
-    terms.forEach(term -> term.addTo(sought, view.searched()));
-    count = sought.size();
-    finder = count > FEW ? TermFinder.of(view, sought) : TermFinder.ofEach(view, sought);
+    count = terms.size();
+    finder = count > FEW ? TermFinder.of(view, terms) : TermFinder.ofEach(view, terms);
   }
 
   boolean includes(String word) {
@@ -64,6 +61,6 @@ final class TypoCandidates extends WordExpansion {
   @Override
   WordLists find(int index) {
     finder.findEachIn(index);
-    return WordLists.of(finder.lists(index, 0, count), scratch);
+    return WordLists.ofTerms(finder, index, count, scratch);
   }
 }

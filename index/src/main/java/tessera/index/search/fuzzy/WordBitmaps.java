@@ -86,7 +86,7 @@ final class WordBitmaps {
    */
   int list(SegmentTerms terms, int from, int to, int missing) {
     read(terms, from, to, false);
-    findAtLeast(exact.length - missing, terms);
+    markAtLeast(exact.length - missing, loose, found);
     if (missing == 0) {
       markAtLeast(exact.length, exact, spare);
     } else {
@@ -104,7 +104,7 @@ final class WordBitmaps {
   int grade(SegmentTerms terms, int from, int to, int worst) {
     read(terms, from, to, true);
     int missing = Grade.wordsMissing(worst);
-    findAtLeast(exact.length - missing, terms);
+    markAtLeast(exact.length - missing, loose, found);
     int count = countFound();
     byWords.add(count, to - from);
     if (worst < Grade.worstLacking(missing) && count * LONGS_PER_GRADE > longCount) {
@@ -127,7 +127,7 @@ final class WordBitmaps {
    * Fills the batch with the docs that pass a test, from any number of ranges. Returns the first
    * doc that it does not speak for.
    */
-  int shortlist(SegmentTerms terms, Shortlist test, int from, int to) {
+  int shortlist(Shortlist test, int from, int to) {
     batch.count = 0;
     int next = from;
     while (next < to && batch.count < ENOUGH_SHORTLISTED) {
@@ -137,23 +137,10 @@ final class WordBitmaps {
       for (UnionPostings holders : test.thin) {
         holders.orWords(firstLong, longCount, found, null);
       }
-      keepScope(terms);
       next = addFound(next, end);
     }
     (test.needsHeadline ? byHeadline : byWords).add(batch.count, next - from);
     return next;
-  }
-
-  private void findAtLeast(int words, SegmentTerms terms) {
-    markAtLeast(words, loose, found);
-    keepScope(terms);
-  }
-
-  private void keepScope(SegmentTerms terms) {
-    UnionPostings scope = terms.scope();
-    if (scope != null) {
-      scope.andWords(firstLong, longCount, found, false, spare);
-    }
   }
 
   private void findAmongThick(Shortlist test) {

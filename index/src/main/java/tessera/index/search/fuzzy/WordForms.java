@@ -43,7 +43,6 @@ final class WordForms {
   private static final int MAX_FOUND_TOGETHER = 32;
 
   private final IndexView view;
-  private final int listsPerWord;
   private final Set<List<String>> phrases = new LinkedHashSet<>(2);
   private final List<Term> starts = new ArrayList<>(0);
   private final List<DigitlessCompletions> guessedStarts = new ArrayList<>(0);
@@ -70,16 +69,15 @@ final class WordForms {
 
   private boolean isFoundEverywhere;
 
-  /** By start, and then by field where those have their own lists. */
+  /** By start. */
   private final List<@Nullable Completions> completions = new ArrayList<>(0);
 
   WordForms(IndexView view) {
-    this(view, view.searched().areTheHeadline());
+    this(view, false);
   }
 
   private WordForms(IndexView view, boolean needsHeadline) {
     this.view = view;
-    listsPerWord = view.searched().listsPerWord();
     this.needsHeadline = needsHeadline;
   }
 
@@ -114,9 +112,9 @@ final class WordForms {
     }
   }
 
-  /** Where to add forms that may have to be in the headline, if that is searched. */
+  /** Where to add forms that may have to be in the headline, if the schema has one. */
   WordForms confined(boolean toHeadline) {
-    return toHeadline && view.searched().fields().stream().anyMatch(Field::headline)
+    return toHeadline && view.schema().fields().stream().anyMatch(Field::headline)
         ? inHeadline()
         : this;
   }
@@ -153,9 +151,7 @@ final class WordForms {
 
   void addStart(String start) {
     starts.add(Term.start(new BytesRef(start)));
-    for (int i = 0; i < listsPerWord; i++) {
-      completions.add(null);
-    }
+    completions.add(null);
   }
 
   void name(List<Listing> listings) {
@@ -176,7 +172,7 @@ final class WordForms {
       here.retainAll(ofText);
       boolean isAllHere = here.size() == phrase.size() && !needsHeadline;
       if ((inParts || ofSynonyms.contains(phrase) || Set.copyOf(phrase).size() == 1)
-          && (isAllHere || (!here.isEmpty() && has(listing, term, phrase.size(), batch)))) {
+          && (isAllHere || (!here.isEmpty() && has(listing, term, phrase.size())))) {
         found.addAll(here);
       }
       term += phrase.size();
@@ -229,10 +225,12 @@ final class WordForms {
   void addTo(UnionPostings holders, int index, DocBatch batch) {
     int term = 0;
     for (List<String> phrase : phrases) {
-      if (view.searched().haveOwnLists()) {
-        addByField(holders, index, term, phrase.size());
-      } else {
-        addPhrase(holders, index, term, phrase, batch);
+      List<Postings> lists = listsOf(index, term, phrase.size());
+      if (lists.size() == 1 && !needsHeadline) {
+        holders.add(lists.getFirst());
+      } else if (!lists.isEmpty()) {
+        Segment segment = view.segments().get(index).segment();
+        PhraseCache.add(segment, phrase, lists, needsHeadline, holders, batch.aside());
       }
       term += phrase.size();
     }
@@ -265,27 +263,6 @@ final class WordForms {
     return holders;
   }
 
-  private void addPhrase(
-      UnionPostings holders, int index, int firstTerm, List<String> phrase, DocBatch batch) {
-    List<Postings> lists = listsOf(index, firstTerm, phrase.size());
-    if (lists.size() == 1 && !needsHeadline) {
-      holders.add(lists.getFirst());
-    } else if (!lists.isEmpty()) {
-      Segment segment = view.segments().get(index).segment();
-      PhraseCache.add(segment, phrase, lists, needsHeadline, holders, batch.aside());
-    }
-  }
-
-  /** The words of a phrase may be in different fields. */
-  private void addByField(UnionPostings holders, int index, int firstTerm, int length) {
-    TermFinder found = finderFor(index);
-    List<List<Postings>> each = new ArrayList<>(length);
-    for (int term = firstTerm; term < firstTerm + length; term++) {
-      each.add(found.lists(index, termsBefore + term * listsPerWord, listsPerWord));
-    }
-    holders.addIntersectionOfAny(each, needsHeadline);
-  }
-
   private WordForms inHeadline() {
     if (inHeadline == null) {
       inHeadline = new WordForms(view, true);
@@ -298,8 +275,8 @@ final class WordForms {
   }
 
   private void addCompletions(UnionPostings holders, int index, int firstTerm, DocBatch batch) {
-    for (int start = 0; start < completions.size(); start++) {
-      Postings written = postings(index, firstTerm * listsPerWord + start);
+    for (int start = 0; start < starts.size(); start++) {
+      Postings written = postings(index, firstTerm + start);
       if (written == null) {
         completionsOf(start, batch).addLater(holders, index);
       } else {
@@ -318,14 +295,9 @@ final class WordForms {
     return (inItsHeadline ? holders.keepHeadline(doc, 1) : holders.keep(doc, 1)) == 1;
   }
 
-  private boolean has(Listing listing, int firstTerm, int length, DocBatch batch) {
-    int[] doc = {listing.doc};
-    if (view.searched().haveOwnLists()) {
-      UnionPostings holders = emptyUnion(listing.segment, batch);
-      addByField(holders, listing.segment, firstTerm, length);
-      return holders.keep(doc, 1) == 1;
-    }
+  private boolean has(Listing listing, int firstTerm, int length) {
     List<Postings> lists = listsOf(listing.segment, firstTerm, length);
+    int[] doc = {listing.doc};
     return !lists.isEmpty()
         && lists.stream()
             .allMatch(list -> (needsHeadline ? list.keepHeadline(doc, 1) : list.keep(doc, 1)) == 1);
@@ -347,8 +319,7 @@ final class WordForms {
   private Completions completionsOf(int start, DocBatch batch) {
     Completions known = completions.get(start);
     if (known == null) {
-      Term term = starts.get(start / listsPerWord).in(view.searched()).get(start % listsPerWord);
-      known = new Completions(view, term, batch.aside());
+      known = new Completions(view, starts.get(start), batch.aside());
       completions.set(start, known);
     }
     return known;
@@ -380,9 +351,9 @@ final class WordForms {
   private void addTermsTo(List<Term> terms) {
     termsBefore = terms.size();
     for (List<String> phrase : phrases) {
-      phrase.forEach(form -> Term.word(new BytesRef(form)).addTo(terms, view.searched()));
+      phrase.forEach(form -> terms.add(Term.word(new BytesRef(form))));
     }
-    starts.forEach(start -> start.addTo(terms, view.searched()));
+    terms.addAll(starts);
   }
 
   private @Nullable Postings postings(int index, int term) {

@@ -2,6 +2,7 @@ package tessera.index.search.fuzzy;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import tessera.index.postings.Postings;
@@ -9,8 +10,8 @@ import tessera.index.search.plan.UnionPostings;
 import tessera.index.search.plan.UnionScratch;
 import tessera.index.segment.Prefetcher;
 import tessera.index.segment.Segment;
+import tessera.index.segment.TermFinder;
 import tessera.index.segment.WordIterator;
-import tessera.index.terms.Term;
 
 /**
  * The lists of many words in one segment: a start's completions, or a word's typos.
@@ -22,13 +23,23 @@ record WordLists(int wordCount, List<Postings> lists, IntsRef pool) {
   private static final int MAX_POOLED = 128;
 
   /** See {@link WordIterator#gather}. */
-  static WordLists ofStart(Segment segment, Term start, int blockBefore, UnionScratch scratch) {
+  static WordLists ofStart(Segment segment, BytesRef start, int blockBefore, UnionScratch scratch) {
     List<Postings> lists = new ArrayList<>();
     IntsRefBuilder pool = scratch.emptyPool();
-    int wordCount =
-        new WordIterator(segment, start.head())
-            .gather(start.startText(), blockBefore, pool, lists::add);
+    int wordCount = new WordIterator(segment).gather(start, blockBefore, pool, lists::add);
     return pooled(wordCount, lists, pool, scratch);
+  }
+
+  /** Those of a finder's terms, in its segment at an index. */
+  static WordLists ofTerms(TermFinder finder, int index, int termCount, UnionScratch scratch) {
+    List<Postings> lists = new ArrayList<>(termCount);
+    for (int term = 0; term < termCount; term++) {
+      Postings list = finder.postings(index, term);
+      if (list != null) {
+        lists.add(list);
+      }
+    }
+    return of(lists, scratch);
   }
 
   /** Takes over the list. */

@@ -50,11 +50,7 @@ final class FacetCodec {
                 .count(unlisted);
       }
     }
-    write(part.sample(), out);
-    out.flag(part.hasMore());
-  }
-
-  static void write(FacetSample sample, MessageWriter out) {
+    FacetSample sample = part.sample();
     out.list(sample.ids(), out::bytes);
     for (long rank : sample.ranks()) {
       out.signed(rank);
@@ -64,6 +60,7 @@ final class FacetCodec {
       write(column.slots(), out);
       write(column.lengths(), out);
     }
+    out.flag(part.hasMore());
   }
 
   static FacetPart read(MessageReader in, List<Facet> facets) {
@@ -94,7 +91,7 @@ final class FacetCodec {
     return new FacetResult.Ranges(counts);
   }
 
-  static FacetSample readSample(MessageReader in, List<Facet> facets) {
+  private static FacetSample readSample(MessageReader in, List<Facet> facets) {
     List<BytesRef> ids = in.list(in::bytes);
     if (ids.isEmpty()) {
       return FacetSample.NONE;

@@ -39,11 +39,6 @@ public interface Gather<T> {
   /** Only keeps the reply, which nobody may change afterwards. */
   void accept(int partition, byte[] reply);
 
-  /** Whether it needs the replies to its last asks even after it has given the next. */
-  default boolean keepsReplies() {
-    return true;
-  }
-
   /** Appends and returns what {@code Searcher} does for the same read of one index. */
   T write(BytesRefBuilder json);
 

@@ -1,5 +1,7 @@
 package tessera.index.search.gather;
 
+import static tessera.index.Refusal.Code.TOO_LARGE;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,6 +14,7 @@ import tessera.index.Json;
 import tessera.index.SearchContext;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.facet.FacetGroup;
+import tessera.index.search.facet.FacetPart;
 import tessera.index.search.page.IndexHits;
 import tessera.index.search.page.SortedHit;
 import tessera.index.search.plan.FrequentRanges;
@@ -31,38 +34,38 @@ import tools.jackson.databind.JsonNode;
 final class PartitionSearch {
   private final IndexView view;
   private final SearchRequest request;
+  private final List<FacetGroup> groups;
   private final PartitionCensus census;
   private final SearchAsk ask;
   private final IndexSearch search;
   private final IndexHits source;
-  private final PartitionCounts counts;
   private final List<Hit> shown = new ArrayList<>();
+
+  /** The gatherer holds the counts of all partitions at once. */
+  private final long maxCountsBytes;
 
   PartitionSearch(IndexView view, MessageReader in, SearchBuffers buffers, SearchContext context) {
     this.view = view;
     JsonNode members = Json.read(in.array());
     request = SearchRequest.parse(members, view.schema());
     RecentSearches.of(view).note(request, members);
-    List<FacetGroup> groups = FacetGroup.allOf(request);
+    groups = FacetGroup.allOf(request);
     int wordCount = request.query.parsed().words().size();
     CursorSynonyms synonyms =
         in.optional(() -> CursorSynonyms.decode(ByteBuffer.wrap(in.array()), wordCount));
     census = new PartitionCensus(in);
-    ask = SearchAsk.read(in, request, groups);
+    ask = SearchAsk.read(in, request, groups.size());
     in.end();
+    maxCountsBytes = buffers.budget.facetBytes() / census.share().partitions();
     if (ask.isOpening()) {
       FrequentRanges.of(view).note(request.query);
     }
     search = new IndexSearch(view, request, synonyms, census, buffers, context);
     source = search.hits(false);
-    counts = new PartitionCounts(search, groups, census.share(), buffers.budget, context);
   }
 
   void reply(MessageWriter out) {
-    ask.counts().forEach((group, own) -> counts.write(group, own, out));
-    if (ask.piece() != null) {
-      counts.write(ask.piece(), out);
-    }
+    ask.counts().forEach((group, own) -> writeCounts(groups.get(group), own, out));
     findFetched();
     if (ask.hits().count() > 0) {
       writeHits(ask.hits(), out);
@@ -77,9 +80,17 @@ final class PartitionSearch {
       out.bytes(new BytesRef(search.matches.usedSynonyms().encodeBefore(new byte[0])));
     }
     census.writeReply(out);
-    search.matches.save();
     if (!shown.isEmpty()) {
       ShownListings.write(shown, search, request, out);
+    }
+  }
+
+  private void writeCounts(FacetGroup group, FacetPart.Ask wanted, MessageWriter out) {
+    FacetCodec.write(search.part(group, wanted), out);
+    if (out.out().length() > maxCountsBytes) {
+      throw TOO_LARGE.because(
+          "facets: a partition would have to send over %d KiB of counts; lower count_up_to or facet_limit"
+              .formatted(maxCountsBytes >> 10));
     }
   }
 

@@ -5,7 +5,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
-import tessera.index.search.facet.FacetGroup;
 import tessera.index.search.facet.FacetPart;
 import tessera.index.search.page.SkippedValues;
 import tessera.index.search.request.Also;
@@ -22,28 +21,13 @@ import tessera.index.search.request.SearchRequest;
  *     word, the pinned listings, and the explanations
  * @param wantsSynonyms whether it is to have those that a cursor must keep
  * @param fetched the ids of further listings to show
- * @param piece of counts that are too wide for one reply. Nothing else is asked with it.
  */
 record SearchAsk(
     SortedMap<Integer, FacetPart.Ask> counts,
     Hits hits,
     boolean isOpening,
     boolean wantsSynonyms,
-    List<BytesRef> fetched,
-    @Nullable CountPiece piece) {
-
-  SearchAsk(
-      SortedMap<Integer, FacetPart.Ask> counts,
-      Hits hits,
-      boolean isOpening,
-      boolean wantsSynonyms,
-      List<BytesRef> fetched) {
-    this(counts, hits, isOpening, wantsSynonyms, fetched, null);
-  }
-
-  SearchAsk(CountPiece piece) {
-    this(new TreeMap<>(), Hits.NONE, false, false, List.of(), piece);
-  }
+    List<BytesRef> fetched) {
 
   /**
    * The next hits in the order of the request's {@code sort}.
@@ -71,13 +55,12 @@ record SearchAsk(
     out.count(hits.count).optional(hits.after, after -> RemoteHit.writePlace(after, out));
     out.list(hits.skipped.values(), out::bytes).flag(hits.areScored).count(hits.shown);
     out.flag(isOpening).flag(wantsSynonyms).list(fetched, out::bytes);
-    out.optional(piece, own -> own.write(out));
   }
 
-  static SearchAsk read(MessageReader in, SearchRequest request, List<FacetGroup> groups) {
+  static SearchAsk read(MessageReader in, SearchRequest request, int groupCount) {
     SortedMap<Integer, FacetPart.Ask> counts = new TreeMap<>();
     for (int left = in.length(); left > 0; left--) {
-      counts.put(in.smallCount(groups.size() - 1), FacetCodec.readAsk(in));
+      counts.put(in.smallCount(groupCount - 1), FacetCodec.readAsk(in));
     }
     Hits hits =
         new Hits(
@@ -86,12 +69,6 @@ record SearchAsk(
             new SkippedValues(RemoteHit.readValues(in, request)),
             in.flag() && request.relevance.isPresent(),
             in.smallCount(MAX_HITS));
-    return new SearchAsk(
-        counts,
-        hits,
-        in.flag(),
-        in.flag(),
-        in.list(in::bytes),
-        in.optional(() -> CountPiece.read(in, groups)));
+    return new SearchAsk(counts, hits, in.flag(), in.flag(), in.list(in::bytes));
   }
 }

@@ -14,7 +14,6 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.memory.HeapBudget;
-import tessera.index.search.facet.FacetCounts;
 import tessera.index.search.facet.FacetGroup;
 import tessera.index.search.facet.FacetPart;
 import tessera.index.search.page.Page;
@@ -47,10 +46,6 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
   private final ShownListings listings;
   private final List<@Nullable BytesRef> reasons = new ArrayList<>();
 
-  /** Those of the first groups, once nothing else is left to ask for. */
-  private final List<FacetCounts> counted = new ArrayList<>(1);
-
-  private @Nullable PiecewiseCount piecewise;
   private boolean hasOpened;
   private boolean isAgreed;
   private @Nullable CursorSynonyms synonyms;
@@ -83,18 +78,10 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
       isAgreed = asked.isEmpty();
       open(asked);
     }
-    if (isAgreed && piecewise == null) {
+    if (isAgreed) {
       complete(context);
     }
-    while (round.asks().isEmpty() && counted.size() < groups.size()) {
-      finishCounts(context);
-    }
     return round.asks();
-  }
-
-  @Override
-  public boolean keepsReplies() {
-    return piecewise == null;
   }
 
   @Override
@@ -106,7 +93,7 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
   public Optional<SearchAfter> write(BytesRefBuilder json) {
     return new SearchResult<>(
             Objects.requireNonNull(page),
-            counted,
+            groups.stream().map(CountGather::counts).toList(),
             hits.fellBack(),
             reasons,
             () -> Objects.requireNonNull(synonyms))
@@ -166,29 +153,6 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
     }
   }
 
-  /** Groups that are too wide are counted last, and one at a time. */
-  private void finishCounts(SearchContext context) {
-    FacetCounts counts = piecewise == null ? null : piecewise.merge(context);
-    if (counts != null) {
-      counted.add(counts);
-      piecewise = null;
-    }
-    while (piecewise == null && counted.size() < groups.size()) {
-      CountGather group = groups.get(counted.size());
-      if (group.isTooWide()) {
-        piecewise = new PiecewiseCount(counted.size(), request, share.partitions());
-      } else {
-        counted.add(group.counts());
-      }
-    }
-    for (int partition = 0; piecewise != null && partition < share.partitions(); partition++) {
-      CountPiece piece = piecewise.askOf(partition);
-      if (piece != null) {
-        ask(partition, new SearchAsk(piece));
-      }
-    }
-  }
-
   /** Returns the hits whose listings are missing; none if the page is not known yet. */
   private List<RemoteHit> takePage() {
     try {
@@ -241,9 +205,6 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
   /** Reads what {@link PartitionSearch#reply} wrote. */
   private void read(int partition, SearchAsk ask, MessageReader reply) {
     ask.counts().keySet().forEach(group -> groups.get(group).readReply(partition, reply));
-    if (piecewise != null) {
-      piecewise.readReply(partition, reply);
-    }
     if (ask.hits().count() > 0) {
       hits.readHits(partition, ask.hits(), reply);
     }

@@ -21,11 +21,6 @@ final class AdaptiveLead implements Clause {
     this.shortcuts = shortcuts;
   }
 
-  /** The same for some of the lead's docs, or null if it has had to take a shortcut. */
-  @Nullable AdaptiveLead with(Clause some) {
-    return taken == null ? new AdaptiveLead(some, shortcuts) : null;
-  }
-
   @Override
   public int size() {
     return lead.size();

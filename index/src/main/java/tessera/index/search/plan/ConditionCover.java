@@ -120,7 +120,7 @@ final class ConditionCover implements Shortcut {
       case Condition.Ranges ranges -> addValues(ranges);
       case Condition.Near near -> addValues(near.cover());
       case Condition.Text text -> {
-        for (Postings list : new TextLists(text, segment).cover()) {
+        for (Postings list : new TextFilter(text, segment).cover()) {
           lists.add(list);
           knownSize += list.size();
           isExact = false;

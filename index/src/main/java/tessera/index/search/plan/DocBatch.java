@@ -27,7 +27,6 @@ public final class DocBatch {
   final long[] bits = new long[512];
   final long[] spareBits = new long[bits.length];
 
-  public final RecordWriter record = new RecordWriter();
   final IntsRefBuilder ordinals = new IntsRefBuilder();
   final long[] places = new long[CAPACITY];
   final BytesRefBuilder key = new BytesRefBuilder();

@@ -11,15 +11,15 @@ import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
 
 /**
- * The lists of those keyword conditions of one search that have few values, and of its conditions
- * on words. A condition's terms are looked up in all the segments of its {@link SegmentShortlist}
- * at once, when the first plan needs them.
+ * The lists of those keyword conditions of one search that have few values. A condition's values
+ * are looked up in all the segments of its {@link SegmentShortlist} at once, when the first plan
+ * needs them.
  */
 final class KeywordLists {
   /** Testing a doc against more lists costs more than reading its values does. */
   static final int MAX_VALUES = 8;
 
-  private record Found(List<Term> terms, TermFinder finder) {}
+  private record Found(Condition.Keywords condition, TermFinder finder) {}
 
   private final List<LiveSegment> segments;
   private final Function<List<Term>, TermFinder> lookUp;
@@ -40,22 +40,26 @@ final class KeywordLists {
 
   /** Those of the values that one of the segments has. */
   List<Postings> of(Condition.Keywords condition, LiveSegment live) {
-    return of(condition.terms(), 0, condition.valueCount(), live);
-  }
-
-  /** The same for so many of a condition's terms, from an index on. */
-  List<Postings> of(List<Term> terms, int first, int count, LiveSegment live) {
-    return finderOf(terms).lists(indexOf(live), first, count);
+    TermFinder finder = finderOf(condition);
+    int segment = indexOf(live);
+    List<Postings> lists = new ArrayList<>(condition.valueCount());
+    for (int term = 0; term < condition.valueCount(); term++) {
+      Postings list = finder.postings(segment, term);
+      if (list != null) {
+        lists.add(list);
+      }
+    }
+    return lists;
   }
 
   @SuppressWarnings("ReferenceEquality") // It is one of the same query's.
-  private TermFinder finderOf(List<Term> terms) {
+  private TermFinder finderOf(Condition.Keywords condition) {
     for (Found known : found) {
-      if (known.terms == terms) {
+      if (known.condition == condition) {
         return known.finder;
       }
     }
-    found.add(new Found(terms, lookUp.apply(terms)));
+    found.add(new Found(condition, lookUp.apply(condition.terms())));
     return found.getLast().finder;
   }
 

@@ -10,9 +10,9 @@ import tessera.index.segment.IndexView;
 import tessera.index.segment.SegmentCache;
 
 /**
- * What some lists of a segment have in common, as far as searches have read them. That comes before
- * deletes, patches and ranges, so an entry is true for every snapshot, and is only ever evicted.
- * Any thread.
+ * What some lists of a segment have in common, as far as searches have read them, and the near
+ * matches of some queries. That comes before deletes, patches and ranges, so an entry is true for
+ * every snapshot, and is only ever evicted. Any thread.
  *
  * <p>A key has one slot. It is admitted when it is seen again, so searches that never repeat store
  * nothing. Past the budget, a clock's hand evicts what has not been used since it last came by.
@@ -82,6 +82,16 @@ public final class MatchCache {
     }
     asked[slot] = (int) hash;
     return null;
+  }
+
+  /** As {@link #get}, for any numbers that follow from the key, which starts with a serial. */
+  public int @Nullable [] numbersOf(long[] key) {
+    Entry entry = get(key);
+    return entry == null ? null : entry.docs;
+  }
+
+  public void put(long[] key, int[] numbers) {
+    put(new Entry(key, numbers, numbers.length, 0));
   }
 
   void put(Entry entry) {

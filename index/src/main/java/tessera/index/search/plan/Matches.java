@@ -1,6 +1,5 @@
 package tessera.index.search.plan;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +16,6 @@ public final class Matches {
 
   /** Enough for any shopper's count. Later matches are found again by each pass that needs them. */
   private static final int MAX_REMEMBERED = MAX_SWEPT + 2 * DocBatch.CAPACITY;
-
-  /** Testing a match for a part of its list costs about as much as listing so many of that part. */
-  private static final int LISTED_PER_SIFTED = 4;
 
   private static final int[] NONE = {};
 
@@ -149,25 +145,7 @@ public final class Matches {
 
   /** Those from a doc on that have every word in their headline; null if there can be none. */
   public @Nullable Matches inHeadline(int start) {
-    CachedList cached = plan.cached();
-    return cached == null ? inHeadline(start, List.of()) : within(start, cached.inHeadline());
-  }
-
-  /** Those from a doc on that are in a part of the plan's cached list; null if it is empty. */
-  public @Nullable Matches within(int start, CachedList part) {
-    if (part.size() == 0) {
-      return null;
-    }
-    boolean areFew = isComplete() && (long) rememberedCount * LISTED_PER_SIFTED < part.size();
-    Plan led = areFew ? null : plan.ledBy(start, part);
-    return led == null ? subset(start, false, List.of(part), 1) : new Matches(led, context);
-  }
-
-  /** Those that are not. */
-  public Matches outside(CachedList part, DocBatch batch) {
-    List<DocFilter> tests = new ArrayList<>(plan.filters());
-    tests.add((docs, count) -> batch.keepRejected(part, docs, count));
-    return new Matches(plan.thinnedBy(tests), context);
+    return inHeadline(start, List.of());
   }
 
   /** The same, of those that pass some further tests. */

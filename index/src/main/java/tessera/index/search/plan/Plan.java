@@ -17,7 +17,6 @@ import tessera.index.segment.Segment;
  * @param unions its words that have more than one list, which are also the lead or filters
  * @param holders the smallest list, or few lists, that hold every match; none if there are no such
  * @param likelyShare a guess at how many of the lead's docs are matches
- * @param cached stands for the words and the unions, and is also the lead or a filter
  */
 public record Plan(
     LiveSegment live,
@@ -28,8 +27,7 @@ public record Plan(
     List<Postings> words,
     List<UnionPostings> unions,
     List<Postings> holders,
-    double likelyShare,
-    @Nullable CachedList cached) {
+    double likelyShare) {
 
   /** A guess at how often a listing that has a word has it in a headline field. */
   private static final double HEADLINE_SHARE = 0.3;
@@ -119,19 +117,7 @@ public record Plan(
         return true;
       }
     }
-    return cached != null && cached.hasListsToFind();
-  }
-
-  /** A cached lead knows more of its own share the further it is read. */
-  @Override
-  public double likelyShare() {
-    return plainLead() instanceof CachedList list ? likelyShare * list.likelyShare() : likelyShare;
-  }
-
-  /** For a cached list, this may have to make its plan. */
-  @Override
-  public List<Postings> holders() {
-    return holders.isEmpty() && cached != null ? cached.holders() : holders;
+    return false;
   }
 
   /** False if no match has every word in its headline. */
@@ -146,15 +132,12 @@ public record Plan(
         return false;
       }
     }
-    return cached == null || cached.inHeadline().size() > 0;
+    return true;
   }
 
   /** The tests that a match has every word in its headline. */
   List<DocFilter> headlineFilters() {
     List<DocFilter> tests = new ArrayList<>(words.size() + unions.size());
-    if (cached != null) {
-      tests.add(cached.inHeadline());
-    }
     for (int i = 0; i < words.size(); i++) {
       tests.add(new Clause.InHeadline(words.get(i)));
     }
@@ -201,24 +184,7 @@ public record Plan(
   /** A plan for some of these matches, none of which lies before a doc. */
   Plan of(int from, Clause otherLead, List<DocFilter> otherFilters, double share) {
     int first = Math.clamp(from, start, end);
-    return new Plan(
-        live, first, end, otherLead, otherFilters, words, unions, holders, share, cached);
-  }
-
-  /** The same with some more filters, which drop few. */
-  Plan thinnedBy(List<DocFilter> allFilters) {
-    return of(start, lead, allFilters, likelyShare);
-  }
-
-  /**
-   * A plan for those in a part of the cached list, or null unless that list is worth leading by.
-   */
-  @Nullable Plan ledBy(int from, CachedList part) {
-    Clause narrowed = lead instanceof AdaptiveLead adaptive ? adaptive.with(part) : part;
-    if (cached == null || !plainLead().equals(cached) || narrowed == null) {
-      return null;
-    }
-    return of(from, narrowed, filters, likelyShare);
+    return new Plan(live, first, end, otherLead, otherFilters, words, unions, holders, share);
   }
 
   /** As {@link Clause#loadStart}, for the two lists that most docs go through. */

@@ -54,8 +54,6 @@ public final class Planner {
   /** The smallest of the required conditions that have a few values. */
   private @Nullable AnyOf rarestValues;
 
-  private @Nullable CachedList cached;
-
   private int start;
   private int end;
 
@@ -82,9 +80,7 @@ public final class Planner {
     if (query.isWordless()) {
       return plans;
     }
-    FixedFilters fixed = FixedFilters.of(query);
-    List<Term> terms = new ArrayList<>(query.words());
-    terms.addAll(fixed.keywords());
+    List<Term> terms = requiredTerms(query);
     List<RequiredLists> shortlist =
         SegmentShortlist.of(view, terms, query.words().size(), batch, context);
     KeywordLists keywordLists = new KeywordLists(view, shortlist);
@@ -93,7 +89,7 @@ public final class Planner {
         context.check();
       }
       Planner planner = new Planner(view, opened.live(), keywordLists, batch, context);
-      Plan plan = planner.plan(query, fixed, opened, List.of(), List.of());
+      Plan plan = planner.plan(query, opened, List.of(), List.of());
       if (plan != null) {
         plans.add(plan);
       }
@@ -109,41 +105,7 @@ public final class Planner {
       Requirement requirement,
       DocBatch batch,
       SearchContext context) {
-    return new Planner(view, live, new KeywordLists(live), batch, context)
-        .plan(query, requirement, FixedFilters.of(query));
-  }
-
-  /** The plan for the docs, deleted or not, that meet a demand and pass some filters. */
-  public static @Nullable Plan byTerms(
-      IndexView view,
-      LiveSegment live,
-      Requirement requirement,
-      FixedFilters fixed,
-      DocBatch batch,
-      SearchContext context) {
-    return new Planner(view, live, new KeywordLists(live), batch, context)
-        .plan(null, requirement, fixed);
-  }
-
-  /**
-   * The plan for a query's filters and a list that takes the place of its words.
-   *
-   * @param fixed those of the query's that its docs may not pass
-   */
-  public static @Nullable Plan around(
-      IndexView view,
-      LiveSegment live,
-      Query query,
-      CachedList list,
-      FixedFilters fixed,
-      DocBatch batch,
-      SearchContext context) {
     Planner planner = new Planner(view, live, new KeywordLists(live), batch, context);
-    planner.cached = list;
-    return planner.plan(query, new Requirement(List.of(), List.of(), List.of(list)), fixed);
-  }
-
-  private @Nullable Plan plan(@Nullable Query query, Requirement requirement, FixedFilters fixed) {
     List<UnionPostings> unions = new ArrayList<>(1);
     List<Postings> lists = new ArrayList<>();
     for (UnionPostings holders : requirement.words()) {
@@ -155,7 +117,7 @@ public final class Planner {
       }
     }
     int wordCount = lists.size();
-    for (Term keyword : fixed.keywords()) {
+    for (Term keyword : requiredKeywords(query)) {
       Postings list = live.segment().postings(keyword);
       if (list == null) {
         return null;
@@ -163,35 +125,42 @@ public final class Planner {
       lists.add(list);
     }
     RequiredLists opened = RequiredLists.of(live, lists.toArray(new Postings[0]), wordCount, null);
-    requirement.clauses().forEach(this::addClause);
-    return plan(query, fixed, opened, unions, requirement.filters());
+    requirement.clauses().forEach(planner::addClause);
+    return planner.plan(query, opened, unions, requirement.filters());
   }
 
-  /**
-   * Goes on from the lists of the words and keywords that have just one.
-   *
-   * @param query null for a plan that has no other filter, and finds deleted docs too
-   */
+  private static List<Term> requiredTerms(Query query) {
+    List<Term> terms = new ArrayList<>(query.words());
+    terms.addAll(requiredKeywords(query));
+    return terms;
+  }
+
+  private static List<Term> requiredKeywords(Query query) {
+    List<Term> terms = new ArrayList<>();
+    for (Condition condition : query.filter()) {
+      if (condition instanceof Condition.Keywords keywords && keywords.valueCount() == 1) {
+        terms.add(keywords.terms().getFirst());
+      }
+    }
+    return terms;
+  }
+
+  /** Goes on from the lists of the words and keywords that have just one. */
   private @Nullable Plan plan(
-      @Nullable Query query,
-      FixedFilters fixed,
-      RequiredLists opened,
-      List<UnionPostings> unions,
-      List<DocFilter> ofWords) {
+      Query query, RequiredLists opened, List<UnionPostings> unions, List<DocFilter> ofWords) {
     List<Postings> lists = opened.lists();
-    for (int i = 0; i < fixed.texts().size(); i++) {
-      if (!requireText(fixed.texts().get(i))) {
+    for (Condition condition : query.filter()) {
+      if (!require(condition)) {
         return null;
       }
     }
-    if (query != null && !addConditions(query)) {
-      return null;
-    }
+    query.exclude().forEach(this::exclude);
     unions.forEach(this::addClause);
-    ListClauses required = ListClauses.of(view, opened, masks);
-    if (clauses.isEmpty() || !lists.isEmpty() || !masks.isEmpty()) {
-      required.clauses().forEach(this::addClause);
+    if (!masksDeletes && live.deleted() > 0) {
+      masks.addFirst(new Mask.Undeleted(live));
     }
+    ListClauses required = ListClauses.of(view, opened, masks);
+    required.clauses().forEach(this::addClause);
     Clause lead = UnionPair.takeLead(clauses, segment.size(), batch);
     if (lead.size() == 0) {
       return null;
@@ -219,22 +188,7 @@ public final class Planner {
         opened.words(),
         unions,
         holders(lists),
-        required.likelyShare() * unionsShare(unions, lists) * filtersShare(),
-        cached);
-  }
-
-  /** Returns false if no listing here passes. */
-  private boolean addConditions(Query query) {
-    for (Condition condition : query.filter()) {
-      if (!require(condition)) {
-        return false;
-      }
-    }
-    query.exclude().forEach(this::exclude);
-    if (!masksDeletes && live.deleted() > 0) {
-      masks.addFirst(new Mask.Undeleted(live));
-    }
-    return true;
+        required.likelyShare() * unionsShare(unions, lists) * filtersShare());
   }
 
   /** See {@link Plan#holders}, given the lists that every match is in, rarest first. */
@@ -294,7 +248,7 @@ public final class Planner {
       }
       case Condition.Keywords keywords -> requireKeywords(keywords);
       case Condition.Ranges ranges -> requireRanges(ranges);
-      case Condition.Text _ -> true; // It is one of the fixed filters.
+      case Condition.Text text -> requireText(text);
       case Condition.Near near -> requireNear(near);
       case Condition.Any _, Condition.All _, Condition.Not _, Condition.Exists _ ->
           requireCovered(condition, ConditionCover.of(condition, conditions));
@@ -313,11 +267,11 @@ public final class Planner {
 
   private boolean requireText(Condition.Text text) {
     TextFilter filter = new TextFilter(text, conditions);
-    filter.lists().candidates.forEach(this::addClause);
+    filter.candidates.forEach(this::addClause);
     if (text.readsListings()) {
       costlyFilters.add(filter::keepByText);
     }
-    return !filter.lists().cover().isEmpty();
+    return !filter.cover().isEmpty();
   }
 
   private boolean requireCovered(Condition condition, @Nullable ConditionCover cover) {

@@ -1,5 +1,6 @@
 package tessera.index.search.plan;
 
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 import tessera.index.memory.HeapBudget;
@@ -30,14 +31,12 @@ final class TextVerdicts {
    */
   record Known(@Nullable AtomicLongArray slots, long tagSeed, long slotSeed) {
     /**
-     * Puts 1 or 0 in place of {@link #UNKNOWN} where it can. No look-up waits for another, so their
-     * misses overlap.
+     * For each doc 1, 0 or {@link #UNKNOWN}. No look-up waits for another, so their misses overlap.
      */
-    void fill(byte[] verdicts, int[] docs) {
-      for (int i = 0; slots != null && i < verdicts.length; i++) {
-        if (verdicts[i] != UNKNOWN) {
-          continue;
-        }
+    byte[] of(int[] docs, int count) {
+      byte[] verdicts = new byte[count];
+      Arrays.fill(verdicts, UNKNOWN);
+      for (int i = 0; slots != null && i < count; i++) {
         int first = groupOf(docs[i], slots);
         long tag = tagOf(docs[i]);
         long verdict = UNKNOWN;
@@ -47,6 +46,7 @@ final class TextVerdicts {
         }
         verdicts[i] = (byte) verdict;
       }
+      return verdicts;
     }
 
     void put(int doc, int verdict) {

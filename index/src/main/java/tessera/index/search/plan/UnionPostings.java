@@ -134,27 +134,6 @@ public final class UnionPostings implements Clause {
     }
   }
 
-  /** The same for groups of lists, of each of which a doc needs any one. */
-  public void addIntersectionOfAny(List<List<Postings>> groups, boolean inHeadline) {
-    if (groups.size() == 1) {
-      groups.getFirst().forEach(list -> add(new Source(list, List.of(), inHeadline, List.of())));
-      return;
-    }
-    List<UnionPostings> unions = new ArrayList<>(groups.size());
-    for (List<Postings> group : groups) {
-      unions.add(new UnionPostings(segmentSize, scratch));
-      group.forEach(unions.getLast()::add);
-    }
-    addIntersectionOfUnions(unions, inHeadline);
-  }
-
-  /** Adds those members of a list that have the headline bit in each of some others. */
-  void addWhereInHeadline(Postings list, List<Postings> others) {
-    UnionPostings all = new UnionPostings(segmentSize, scratch);
-    all.addIntersection(others, true);
-    add(new Source(list, List.of(), false, List.of(new Nested(all, true))));
-  }
-
   /** Adds those members of a union of plain lists that have the word in a headline field. */
   public void addHeadlinesOf(UnionPostings other) {
     other.gauge();
@@ -220,22 +199,6 @@ public final class UnionPostings implements Clause {
     boolean denseAsWord =
         list.size() > InlinePostings.MAX_SIZE && DensePostings.suits(list.size(), segmentSize);
     return list.isDense() == denseAsWord ? list : null;
-  }
-
-  /** Lists that hold all its members, if it has no pool and puts off none. */
-  List<Postings> leads() {
-    List<Postings> lists = new ArrayList<>(sources.size());
-    sources.forEach(source -> lists.add(source.list));
-    return lists;
-  }
-
-  /** A quicker clause with the same members, or else this. */
-  Clause simplified() {
-    Source only = pending == null && isOneSource() ? sources.getFirst() : null;
-    if (only == null || !only.others.isEmpty() || !only.unions.isEmpty()) {
-      return this;
-    }
-    return only.needsHeadline ? new InHeadline(only.list) : new Listed(only.list);
   }
 
   public boolean isGauged() {

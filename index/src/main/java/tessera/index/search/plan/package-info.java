@@ -10,12 +10,8 @@
  * Both may be made of others. Some of a segment's matches are again {@code Matches}, so a tier or a
  * later page is read like a search.
  *
- * <p>A {@code CachedList} stands for a plan over terms alone, and holds what earlier searches have
- * read of it.
- *
- * <p>A plan belongs to one search. The {@code MatchCache}, the {@code QueryCache} and each {@code
- * RangeBitmap} are shared by all threads and snapshots, and give exactly what the lists and the
- * columns would.
+ * <p>A plan belongs to one search. The {@code MatchCache} and each {@code RangeBitmap} are shared
+ * by all threads and snapshots, and give exactly what the lists and the columns would.
  */
 @NullMarked
 package tessera.index.search.plan;

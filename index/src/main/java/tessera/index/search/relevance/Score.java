@@ -14,10 +14,6 @@ public final class Score {
   private static final int PLACES = 3;
   private static final long AFTER_ANY_SCORE = 1L << 40;
   private static final Signal[] SIGNALS = Signal.values();
-  private static final Signal[] OF_TOKENS = {
-    Signal.WHOLE_WORD, Signal.EXACT_FORM, Signal.ADJACENT, Signal.TITLE_SHARE
-  };
-  private static final int SHARE_BITS = 10;
 
   private final int[] shares = new int[SIGNALS.length];
   private int boosts;
@@ -44,24 +40,6 @@ public final class Score {
     out.accept(boosts);
     out.accept(isExact ? 1 : 0);
     out.accept(isGuessed ? 1 : 0);
-  }
-
-  /** The parts that it takes the listing's tokens or its terms to work out, in 42 bits. */
-  long packText() {
-    long packed = 0;
-    for (int i = 0; i < OF_TOKENS.length; i++) {
-      packed |= (long) shares[OF_TOKENS[i].ordinal()] << (SHARE_BITS * i);
-    }
-    return (packed << 2) | (shares[Signal.HEADLINE.ordinal()] == 0 ? 0 : 2) | (isGuessed ? 1 : 0);
-  }
-
-  void unpackText(long packed) {
-    isGuessed = (packed & 1) != 0;
-    shares[Signal.HEADLINE.ordinal()] = (packed & 2) == 0 ? 0 : ONE;
-    for (int i = 0; i < OF_TOKENS.length; i++) {
-      shares[OF_TOKENS[i].ordinal()] =
-          (int) (packed >>> (2 + SHARE_BITS * i)) & ((1 << SHARE_BITS) - 1);
-    }
   }
 
   /** A share of nothing is 0. */

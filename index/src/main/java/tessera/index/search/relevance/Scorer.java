@@ -4,12 +4,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.Ranked;
 import tessera.index.search.fuzzy.AlsoMatches;
-import tessera.index.search.fuzzy.CachedScores;
 import tessera.index.search.fuzzy.MatchQuality;
 import tessera.index.search.fuzzy.QueryTerms;
 import tessera.index.search.plan.DocBatch;
@@ -31,7 +29,13 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
   public List<Score> score(List<Hit> window, Query query, QueryTerms sought, Relevance relevance) {
     List<Score> scores = new ArrayList<>(window.size());
     window.forEach(_ -> scores.add(new Score()));
-    addText(window, query, sought, scores);
+    if (sought.count() > 0) {
+      addNearness(window, sought, scores);
+    }
+    HeadlineMatcher matcher = new HeadlineMatcher(query.text(), query.matchOptions().prefix());
+    if (matcher.hasWords()) {
+      new HeadlineScorer(view, matcher, context).score(window, scores);
+    }
     for (Relevance.Boost boost : relevance.boosts) {
       ListingMatcher holders = new ListingMatcher(view, boost.holders(), batch, context);
       for (int i = 0; i < window.size(); i++) {
@@ -77,65 +81,28 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
     }
   }
 
-  /** Sets all that follows from the listings' texts, which earlier searches may have worked out. */
-  private void addText(List<Hit> window, Query query, QueryTerms sought, List<Score> scores) {
-    List<Hit> unknown = new ArrayList<>();
-    List<Score> theirs = new ArrayList<>();
+  /** It counts in half words, since that is what any typos cost. */
+  private static void addNearness(List<Hit> window, QueryTerms sought, List<Score> scores) {
     for (int i = 0; i < window.size(); i++) {
       Hit hit = window.get(i);
-      CachedScores cached = cachedFor(hit, sought);
-      long packed = cached == null ? CachedScores.UNKNOWN : cached.get(hit.doc());
-      if (sought.count() > 0) {
-        addNearness(hit, sought, packed == CachedScores.UNKNOWN, scores.get(i));
+      if (hit.key() == AlsoMatches.KEY) {
+        scores.get(i).setNear(false);
+        continue;
       }
-      if (packed == CachedScores.UNKNOWN) {
-        unknown.add(hit);
-        theirs.add(scores.get(i));
-      } else {
-        scores.get(i).unpackText(packed);
+      MatchQuality quality = MatchQuality.of(hit.key(), hit.lowerTier());
+      int halves = 2 * (sought.count() - quality.wordsLacked()) - (quality.hasTypo() ? 1 : 0);
+      scores.get(i).set(Signal.WORDS, halves, 2L * sought.count());
+      if (quality.wordsLacked() > 0 || quality.hasTypo()) {
+        scores
+            .get(i)
+            .setNear(quality.wordsLacked() == 0 && sought.needsGuess(hit.segment(), hit.doc()));
       }
+      // The tier of an exact match leaves typos out of account.
+      boolean inHeadline =
+          quality.hasAllInHeadline()
+              || (hit.lowerTier() && sought.areLooselyInHeadline(hit.segment(), hit.doc()));
+      scores.get(i).set(Signal.HEADLINE, inHeadline ? 1 : 0, 1);
     }
-    if (unknown.isEmpty()) {
-      return;
-    }
-    HeadlineMatcher matcher = new HeadlineMatcher(query.text(), query.matchOptions().prefix());
-    if (matcher.hasWords()) {
-      new HeadlineScorer(view, matcher, context).score(unknown, theirs);
-    }
-    for (int i = 0; i < unknown.size(); i++) {
-      CachedScores cached = cachedFor(unknown.get(i), sought);
-      if (cached != null) {
-        cached.add(unknown.get(i).doc(), theirs.get(i).packText());
-      }
-    }
-  }
-
-  private static @Nullable CachedScores cachedFor(Hit hit, QueryTerms sought) {
-    return hit.key() == AlsoMatches.KEY ? null : sought.scoresIn(hit.segment());
-  }
-
-  /**
-   * It counts in half words, since that is what any typos cost.
-   *
-   * @param probes false to leave out what the hit's key does not tell
-   */
-  private static void addNearness(Hit hit, QueryTerms sought, boolean probes, Score score) {
-    if (hit.key() == AlsoMatches.KEY) {
-      score.setNear(false);
-      return;
-    }
-    MatchQuality quality = MatchQuality.of(hit.key(), hit.lowerTier());
-    int halves = 2 * (sought.count() - quality.wordsLacked()) - (quality.hasTypo() ? 1 : 0);
-    score.set(Signal.WORDS, halves, 2L * sought.count());
-    if (quality.wordsLacked() > 0 || quality.hasTypo()) {
-      score.setNear(
-          probes && quality.wordsLacked() == 0 && sought.needsGuess(hit.segment(), hit.doc()));
-    }
-    // The tier of an exact match leaves typos out of account.
-    boolean inHeadline =
-        quality.hasAllInHeadline()
-            || (probes && hit.lowerTier() && sought.areLooselyInHeadline(hit.segment(), hit.doc()));
-    score.set(Signal.HEADLINE, inHeadline ? 1 : 0, 1);
   }
 
   /** Only the order of the ranks counts, so the field may have any scale. */

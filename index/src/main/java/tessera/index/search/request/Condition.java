@@ -9,7 +9,6 @@ import java.util.function.Function;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
-import tessera.index.schema.SearchedFields;
 import tessera.index.terms.Term;
 import tessera.index.text.TextPattern;
 
@@ -97,36 +96,30 @@ public sealed interface Condition {
   /**
    * It holds if some searched fields have some words, or a phrase.
    *
+   * @param needsHeadline whether they are all headline fields
+   * @param listsSuffice whether they are all the searched fields or all the headline ones, so that
+   *     the words' lists say who has the words in them
    * @param meaning all that decides for which listings it holds
    * @param digest that of the meaning
    */
   record Text(
-      SearchedFields searched,
+      List<Field> fields,
       TextPattern pattern,
-      TextTerms terms,
+      boolean needsHeadline,
+      boolean listsSuffice,
       String meaning,
       LocalDigest digest)
       implements Condition {
-    /** Whether a listing that is in all its lists may still have to be read. */
+    /** Whether a listing that has the words must still be read. */
     @Override
     public boolean readsListings() {
-      return !listsSuffice() || (!pattern.sequence().isEmpty() && terms.pairCount() != 1);
-    }
-
-    /** Whether its lists settle it for most listings, if not for all. */
-    public boolean seldomReadsListings() {
-      return listsSuffice() && terms.pairCount() > 0;
-    }
-
-    /** Whether the lists say who has the words in these fields. */
-    public boolean listsSuffice() {
-      return searched.lists() != SearchedFields.Lists.NONE;
+      return !listsSuffice || !pattern.sequence().isEmpty();
     }
 
     /** The texts of a listing, given those of each of its fields. */
     public List<TextPattern.Value> valuesOf(Function<Field, List<String>> listing) {
       List<TextPattern.Value> values = new ArrayList<>();
-      for (Field field : searched.fields()) {
+      for (Field field : fields) {
         listing
             .apply(field)
             .forEach(text -> values.add(new TextPattern.Value(text, field.language())));

@@ -14,7 +14,6 @@ public final class ExportRequest {
   private static final List<String> MEMBERS =
       List.of(
           "q",
-          "in",
           "prefix",
           "typos",
           "match",
@@ -49,13 +48,13 @@ public final class ExportRequest {
   /**
    * As {@link SearchRequest#meaningIn}.
    *
-   * @param selection names what else narrows the export, such as a field with misfits
+   * @param misfits the field whose misfits are all that is exported, or nothing
    */
-  public long meaningIn(IndexView view, String selection) {
+  public long meaningIn(IndexView view, String misfits) {
     Fingerprint meaning = new Fingerprint();
     meaning.add(fingerprint);
     query.addMeaningIn(view, meaning);
-    meaning.add(selection);
+    meaning.add(misfits);
     return meaning.value();
   }
 

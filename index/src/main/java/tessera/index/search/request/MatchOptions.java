@@ -2,10 +2,7 @@ package tessera.index.search.request;
 
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
-import java.util.List;
 import org.apache.lucene.util.BytesRef;
-import tessera.index.schema.Field;
-import tessera.index.schema.SearchedFields;
 import tessera.index.text.ParsedQuery;
 import tessera.index.text.QueryWord;
 import tools.jackson.databind.JsonNode;
@@ -17,7 +14,6 @@ import tools.jackson.databind.JsonNode;
  * @param most listings that lack some words may match, if few have them all
  * @param candidates once a word is given up, more are until so many listings have the rest
  * @param shopper the text may have {@link QueryOperators}, and a start of four letters a typo
- * @param in the fields to which they are kept, or none if those are all the searched ones
  */
 public record MatchOptions(
     boolean prefix,
@@ -25,12 +21,11 @@ public record MatchOptions(
     boolean most,
     boolean synonyms,
     int candidates,
-    boolean shopper,
-    List<Field> in) {
+    boolean shopper) {
   public static final int MAX_NEAR_WORDS = 64;
   private static final int MAX_WORDS_OF_TWO_EDITS = 16;
 
-  static MatchOptions read(RequestBody body, SearchedFields searched) {
+  static MatchOptions read(RequestBody body) {
     return new MatchOptions(
         // Finds listings while the last word is being typed. Off, since a finished word would also
         // find longer ones: turn it on in a search box. Its gain in hits was not measured. See
@@ -47,8 +42,7 @@ public record MatchOptions(
         body.read("match", MatchOptions::isMost).orElse(false),
         body.read("synonyms", RequestBody::flag).orElse(true),
         Relevance.candidates(body),
-        Preset.isShopper(body),
-        searched.areAll() ? List.of() : searched.fields());
+        Preset.isShopper(body));
   }
 
   /** Whether there may be matches that do not have every word exactly. */
@@ -75,7 +69,6 @@ public record MatchOptions(
   /** Adds what a text means beyond its words: starts and typos go by the words as typed. */
   void addTo(Fingerprint fingerprint, ParsedQuery query) {
     fingerprint.add((typos ? 1 : 0) | (most ? 2 : 0) | (synonyms ? 0 : 4));
-    in.forEach(field -> fingerprint.add(-field.ordinal()));
     if (prefix || typos) {
       fingerprint.add(query.words().stream().map(word -> new BytesRef(word.typed())).toList());
       QueryWord unfinished = query.unfinished();

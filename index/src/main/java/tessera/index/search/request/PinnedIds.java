@@ -11,20 +11,19 @@ import tessera.index.schema.Schema;
  * The listings that a search puts first, whatever its words are.
  *
  * @param ids distinct, as UTF-8, and at least one
- * @param filters the search's own, with the quotes and minus signs of its {@code q}, which they
- *     must pass
+ * @param filters the search's own, which they must pass
  */
 public record PinnedIds(List<byte[]> ids, Query filters) {
   private static final int MAX_IDS = 100;
 
-  static Optional<PinnedIds> read(RequestBody body, Query query, Schema schema) {
+  static Optional<PinnedIds> read(RequestBody body, Schema schema) {
     return body.read("pinned", list -> RequestBody.ids(list, MAX_IDS))
         .filter(ids -> !ids.isEmpty())
         .map(
             ids ->
                 new PinnedIds(
                     ids.stream().distinct().map(id -> id.getBytes(UTF_8)).toList(),
-                    query.withoutWords(schema)));
+                    new Query(body.only("scope", "filter", "exclude"), schema, Slice.WHOLE)));
   }
 
   void addTo(Fingerprint fingerprint) {

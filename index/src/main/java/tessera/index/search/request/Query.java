@@ -10,7 +10,6 @@ import org.apache.lucene.util.BytesRef;
 import tessera.index.Json;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
-import tessera.index.schema.SearchedFields;
 import tessera.index.segment.IndexView;
 import tessera.index.terms.Term;
 import tessera.index.text.Analysis;
@@ -24,7 +23,6 @@ public final class Query {
   private final String typed;
   private final QueryOperators operators;
   private final String text;
-  private final SearchedFields searched;
   private final MatchOptions matchOptions;
   private final ParsedQuery parsed;
   private final List<BytesRef> words;
@@ -37,15 +35,15 @@ public final class Query {
   Query(RequestBody body, Schema schema, Slice part) {
     String given = body.read("q", Query::readText).orElse("");
     typed = Analysis.wellFormed(given);
-    searched = body.read("in", names -> readFields(names, schema)).orElse(schema.searched());
-    matchOptions = MatchOptions.read(body, searched);
+    matchOptions = MatchOptions.read(body);
     operators =
         matchOptions.shopper() && QueryOperators.mayBeIn(typed)
-            ? QueryOperators.read(typed, searched.fields(), schema)
+            ? QueryOperators.read(
+                typed, schema.fields().stream().filter(Field::searched).toList(), schema)
             : QueryOperators.none(matchOptions.shopper() ? typed : given);
     text = operators.words();
 
-    parsed = searched.analysis().parse(text, matchOptions.prefix()).withWordForId();
+    parsed = schema.analysis().parse(text, matchOptions.prefix()).withWordForId();
     words = new ArrayList<>(parsed.words().size());
     terms = new ArrayList<>(parsed.words().size());
     for (String word : new LinkedHashSet<>(parsed.forms())) {
@@ -69,7 +67,6 @@ public final class Query {
     operators = other.operators;
     typed = other.typed;
     text = other.text;
-    searched = other.searched;
     matchOptions = other.matchOptions;
     parsed = other.parsed;
     words = other.words;
@@ -86,11 +83,6 @@ public final class Query {
     return new Query(new Query(empty, schema, Slice.WHOLE), filter);
   }
 
-  /** All its conditions, of which its operators are some. */
-  Query withoutWords(Schema schema) {
-    return of(filter, schema);
-  }
-
   private static String readText(JsonNode value) {
     // Not RequestBody.string: a search box may cut a surrogate pair in half, and analysis skips
     // that.
@@ -100,22 +92,6 @@ public final class Query {
       throw TOO_LARGE.because("may hold up to " + MAX_TEXT_CHARS + " characters");
     }
     return text;
-  }
-
-  private static SearchedFields readFields(JsonNode names, Schema schema) {
-    List<Field> named = RequestBody.searchedFields(names, schema);
-    RequestBody.require(!named.isEmpty(), "must name a field; leave it out to search them all");
-    SearchedFields some =
-        schema.searched(schema.fields().stream().filter(named::contains).toList());
-    RequestBody.require(
-        some.lists() != SearchedFields.Lists.NONE,
-        "must name all the headline fields and no other, unless the schema has \"index_by_field\": true, which a re-index can add");
-    return some;
-  }
-
-  /** Where its words are sought. */
-  public SearchedFields searched() {
-    return searched;
   }
 
   QueryOperators operators() {

@@ -4,8 +4,10 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.Function;
+import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 
@@ -31,7 +33,7 @@ public record Ramp(Field field, @Nullable Ring around, BigDecimal from, BigDecim
     Ring around = ConditionReader.ringOf(field, query.required());
     Function<JsonNode, BigDecimal> end =
         value ->
-            field.amountOf(around == null ? field.sortable(value) : ConditionReader.metres(value));
+            amountOf(around == null ? field.sortable(value) : ConditionReader.metres(value), field);
     BigDecimal from = body.read("from", end).orElseThrow();
     BigDecimal to = body.read("to", end).orElseThrow();
     RequestBody.require(from.compareTo(to) != 0, "from and to must differ");
@@ -44,8 +46,7 @@ public record Ramp(Field field, @Nullable Ring around, BigDecimal from, BigDecim
    */
   public int thousandthsFor(long value) {
     BigDecimal amount =
-        field
-            .amountOf(around == null ? value : around.metresTo(value))
+        amountOf(around == null ? value : around.metresTo(value), field)
             .max(from.min(to))
             .min(from.max(to));
     return points
@@ -60,5 +61,12 @@ public record Ramp(Field field, @Nullable Ring around, BigDecimal from, BigDecim
     fingerprint.addTypeOf(field);
     fingerprint.add(from + " " + to);
     fingerprint.add(points);
+  }
+
+  /** A float counts as its shortest decimal, so 0.3 is three tenths. */
+  private static BigDecimal amountOf(long sortable, Field field) {
+    return field.type() == FieldType.NUMBER
+        ? BigDecimal.valueOf(NumericUtils.sortableLongToDouble(sortable))
+        : BigDecimal.valueOf(sortable);
   }
 }

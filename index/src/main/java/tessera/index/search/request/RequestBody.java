@@ -128,16 +128,6 @@ final class RequestBody {
     return schema.field(name).orElseThrow(() -> badField(name, "is not in the schema"));
   }
 
-  static List<Field> searchedFields(JsonNode names, Schema schema) {
-    List<Field> fields = names(names).stream().distinct().map(name -> field(name, schema)).toList();
-    for (Field field : fields) {
-      if (!field.searched()) {
-        throw badField(field.name(), "is not searched");
-      }
-    }
-    return fields;
-  }
-
   /** As {@link #field}, but it may also be one attribute, named as {@code FIELD.NAME}. */
   static Field fieldOrAttribute(String name, Schema schema) {
     return Attributes.resolve(name, schema).orElseGet(() -> field(name, schema));

@@ -20,7 +20,6 @@ public final class SearchRequest {
   private static final List<String> MEMBERS =
       List.of(
           "q",
-          "in",
           "preset",
           "prefix",
           "typos",
@@ -82,10 +81,7 @@ public final class SearchRequest {
   public final int offset;
   public final Projection fields;
 
-  /**
-   * Present if the answer is to have a {@code highlights} member. Those outside {@code in} count as
-   * not searched.
-   */
+  /** Present if the answer is to have a {@code highlights} member. */
   public final Optional<List<Field>> highlight;
 
   public final Optional<Explain> explain;
@@ -106,12 +102,7 @@ public final class SearchRequest {
 
   public final long countUpTo;
 
-  /** False if the answer is to have only what {@link #suggest} asks for. */
-  public final boolean showsHits;
-
-  private SearchRequest(JsonNode members, Schema schema, boolean showsHits) {
-    this.showsHits = showsHits;
-    RequestBody body = Preset.spellOut(new RequestBody(members, MEMBERS));
+  private SearchRequest(RequestBody body, Schema schema) {
     query = new Query(body, schema, Slice.WHOLE);
     relevance = Relevance.read(body, query, schema);
     sort =
@@ -119,7 +110,7 @@ public final class SearchRequest {
             ? BEST_MATCH
             : body.read("sort", keys -> Order.parseAll(keys, query.required(), schema))
                 .orElse(BEST_MATCH);
-    pins = PinnedIds.read(body, query, schema);
+    pins = PinnedIds.read(body, schema);
     distinct = body.read("distinct", name -> distinctField(name, schema));
     offset = body.read("offset", value -> RequestBody.integer(value, 0, MAX_OFFSET)).orElse(0);
     limit = body.read("limit", value -> RequestBody.integer(value, 0, MAX_LIMIT)).orElse(20);
@@ -127,15 +118,9 @@ public final class SearchRequest {
     variesByRelease =
         query.variesByRelease(schema) || (relevance.isPresent() && !query.words().isEmpty());
     fields = body.fields(schema);
-    highlight =
-        body.read(
-            "highlight",
-            names ->
-                RequestBody.searchedFields(names, schema).stream()
-                    .map(query.searched()::seeing)
-                    .toList());
+    highlight = body.read("highlight", names -> searchedFields(names, schema));
     explain = Explain.read(body, query.operators(), schema);
-    suggest = body.read("suggest", SearchRequest::suggestionCount);
+    suggest = body.read("suggest", value -> RequestBody.integer(value, 0, MAX_SUGGESTIONS));
     int usualLimit = body.read("facet_limit", value -> Facet.limit(value)).orElse(10);
     facets =
         body.read(
@@ -163,16 +148,7 @@ public final class SearchRequest {
    * @throws Refusal naming the member and the cause
    */
   public static SearchRequest parse(JsonNode body, Schema schema) {
-    return new SearchRequest(body, schema, /* showsHits= */ true);
-  }
-
-  /** The same for what {@link SuggestRequest#asSearch} gave. */
-  public static SearchRequest parseForSuggestions(JsonNode body, Schema schema) {
-    return new SearchRequest(body, schema, /* showsHits= */ false);
-  }
-
-  static int suggestionCount(JsonNode value) {
-    return RequestBody.integer(value, 0, MAX_SUGGESTIONS);
+    return new SearchRequest(Preset.spellOut(new RequestBody(body, MEMBERS)), schema);
   }
 
   /**
@@ -296,6 +272,20 @@ public final class SearchRequest {
       throw RequestBody.badField(field.name(), "has no values that listings share");
     }
     return field;
+  }
+
+  private static List<Field> searchedFields(JsonNode names, Schema schema) {
+    List<Field> fields =
+        RequestBody.names(names).stream()
+            .distinct()
+            .map(name -> RequestBody.field(name, schema))
+            .toList();
+    for (Field field : fields) {
+      if (!field.searched()) {
+        throw RequestBody.badField(field.name(), "is not searched");
+      }
+    }
+    return fields;
   }
 
   private static long countUpTo(JsonNode value) {

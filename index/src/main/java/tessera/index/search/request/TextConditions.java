@@ -3,9 +3,10 @@ package tessera.index.search.request;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.List;
+import java.util.Objects;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
-import tessera.index.schema.SearchedFields;
+import tessera.index.text.Analysis;
 import tessera.index.text.TextPattern;
 import tools.jackson.databind.JsonNode;
 
@@ -19,6 +20,13 @@ final class TextConditions {
 
   TextConditions(Schema schema) {
     this.schema = schema;
+  }
+
+  /** The schema's analysis, with the stop words and stems of only some fields. */
+  static Analysis analysisOf(List<Field> fields, Schema schema) {
+    return new Analysis(
+        schema.analysis().version(),
+        fields.stream().map(Field::language).filter(Objects::nonNull).distinct().toList());
   }
 
   /** Reads the operand of {@code words} or {@code phrase}. */
@@ -40,15 +48,18 @@ final class TextConditions {
           "may hold up to %d entries of words or phrase, of up to %d characters each"
               .formatted(MAX_COUNT, MAX_CHARS));
     }
-    SearchedFields searched = schema.searched(fields);
-    TextPattern pattern = TextPattern.of(text, isPhrase, searched.analysis());
+    TextPattern pattern = TextPattern.of(text, isPhrase, analysisOf(fields, schema));
+    boolean needsHeadline = fields.stream().allMatch(Field::headline);
+    long alike =
+        schema.fields().stream().filter(needsHeadline ? Field::headline : Field::searched).count();
     StringBuilder meaning = new StringBuilder().append(schema.analysis().version());
     fields.forEach(field -> meaning.append(',').append(field.ordinal()).append(field.language()));
     meaning.append(isPhrase ? '"' : ' ').append(text);
     return new Condition.Text(
-        searched,
+        fields,
         pattern,
-        TextTerms.of(pattern, searched, schema),
+        needsHeadline,
+        alike == fields.size(),
         meaning.toString(),
         LocalDigest.of(meaning.toString()));
   }

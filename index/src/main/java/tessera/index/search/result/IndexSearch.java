@@ -3,7 +3,6 @@ package tessera.index.search.result;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -22,7 +21,6 @@ import tessera.index.search.facet.FacetCollector;
 import tessera.index.search.facet.FacetCounts;
 import tessera.index.search.facet.FacetGroup;
 import tessera.index.search.facet.FacetPart;
-import tessera.index.search.facet.FacetSample;
 import tessera.index.search.facet.ValueLimit;
 import tessera.index.search.fuzzy.Census;
 import tessera.index.search.fuzzy.MatchTiers;
@@ -59,7 +57,7 @@ public final class IndexSearch implements Fetcher<Hit> {
     this.request = request;
     this.buffers = buffers;
     this.context = context;
-    matches = MatchTiers.cached(view, request.query, ofCursor, census, buffers.batch, context);
+    matches = MatchTiers.of(view, request.query, ofCursor, census, buffers.batch, context);
     ranked = new RankOrder(view, buffers.batch);
     facets = new FacetCollector(view, ranked, buffers.facets, context);
   }
@@ -74,22 +72,15 @@ public final class IndexSearch implements Fetcher<Hit> {
     // What a cursor keeps of the synonyms follows the decisions, and not how much was read.
     matches.decide();
     Page<Hit> page = new Pager<>(request, after, hits(true), buffers.budget).page();
-    boolean fellBack = matches.fellBack();
-    matches.save();
-    return new SearchResult<>(page, counts, fellBack, reasons(), matches::usedSynonyms);
+    return new SearchResult<>(page, counts, matches.fellBack(), reasons(), matches::usedSynonyms);
   }
 
   /** It leaves no question that the group's matches may put to the {@link Census} unasked. */
-  public Optional<FacetPart> part(FacetGroup group, FacetPart.Ask ask) {
+  public FacetPart part(FacetGroup group, FacetPart.Ask ask) {
     MatchTiers own = matchesOf(group);
-    Optional<FacetPart> part = facets.part(group, own, ask);
+    FacetPart part = facets.part(group, own, ask);
     own.decide();
     return part;
-  }
-
-  /** See {@link FacetCollector#probe}. */
-  public FacetSample probe(FacetGroup group, List<Long> places) {
-    return facets.probe(group, matchesOf(group), places);
   }
 
   /**

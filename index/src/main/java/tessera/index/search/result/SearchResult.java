@@ -40,12 +40,8 @@ public record SearchResult<H extends Ranked>(
       SearchRequest request, Fetcher<H> fetcher, BytesRefBuilder json) {
     List<H> hits = new ArrayList<>(page.hits().size());
     page.hits().forEach(entry -> hits.add(entry.hit()));
-    JsonOutput out = new JsonOutput(json);
-    if (!request.showsHits) {
-      Hint.write(fetcher.hints(hits), request.query, request.suggest.orElseThrow(), out);
-      return Optional.empty();
-    }
-    fetcher.writeListings(hits, out.raw("\"hits\":"), json);
+    JsonOutput out = new JsonOutput(json).raw("\"hits\":");
+    fetcher.writeListings(hits, out, json);
     if (request.relevance.isPresent() && request.relevance.get().showsScores) {
       writeScores(hits, request.relevance.get(), out);
     }
@@ -53,7 +49,7 @@ public record SearchResult<H extends Ranked>(
       writeHighlights(hits, fetcher, out);
     }
     if (request.suggest.isPresent()) {
-      Hint.write(fetcher.hints(hits), request.query, request.suggest.get(), out.raw(","));
+      Hint.write(fetcher.hints(hits), request.query, request.suggest.get(), out);
     }
     if (request.explain.isPresent()) {
       Explainer.write(request.explain.get(), reasons, out);

@@ -139,7 +139,7 @@ class NearMatchesTest {
       BitSet listed = new BitSet();
       Shortlist test = new Shortlist(terms, met[i]);
       for (int next = 0; next < SIZE; ) {
-        next = new WordBitmaps(terms.wordCount(), batch).shortlist(terms, test, next, SIZE);
+        next = new WordBitmaps(terms.wordCount(), batch).shortlist(test, next, SIZE);
         Arrays.stream(batch.docs, 0, batch.count).forEach(listed::set);
       }
       int worst = met[i];

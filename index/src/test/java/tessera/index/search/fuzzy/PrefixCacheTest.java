@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.io.CheckedBytes;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.UnionPostings;
-import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 import tessera.index.segment.StartFinder;
@@ -71,31 +70,6 @@ class PrefixCacheTest {
   @Test
   void takesMoreWhileMemoryIsPlentiful() {
     assertThat(mergedCount(true)).isGreaterThan(mergedCount(false)).isLessThan(900);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {3_000, 140_000})
-  void aNewSegmentIsWarmedWithTheStartsThatTheLargestHasUsed(int size) {
-    LiveSegment old = Titles.loaded(IntStream.range(0, 3_000).mapToObj(_ -> text()).toList());
-    PrefixCache model = Objects.requireNonNull(PrefixCache.of(old.segment()));
-    List.of("ab", "bda", "c").forEach(start -> model.missed(term(start), walk(old, start), ALWAYS));
-    for (String start : List.of("ab", "bda", "bda")) {
-      assertThat(model.get(term(start))).isNotNull();
-    }
-    assertThat(model.usedStarts()).containsExactly(term("bda"), term("ab"));
-
-    List<String> texts = IntStream.range(0, size).mapToObj(_ -> text()).toList();
-    Segment fresh = Titles.loaded(texts).segment();
-    var warmer = new PrefixWarmer(fresh, new IndexView(fresh.schema(), List.of(old)));
-    for (int step = 0; warmer.step(); step++) {
-      assertThat(step).isLessThan(20);
-    }
-    PrefixCache cache = Objects.requireNonNull(PrefixCache.of(fresh));
-    assertThat(cache.usedStarts()).isEmpty();
-    assertThat(cache.get(term("c"))).isNull();
-    for (String start : List.of("ab", "bda")) {
-      assertHasDocsOf(start, Objects.requireNonNull(cache.get(term(start))), texts);
-    }
   }
 
   @Test
@@ -154,7 +128,7 @@ class PrefixCacheTest {
   private WordLists walk(LiveSegment live, String start) {
     Segment segment = live.segment();
     int block = StartFinder.blocksBefore(List.of(live), term(start))[0];
-    return WordLists.ofStart(segment, Term.start(new BytesRef(start)), block, batch.aside());
+    return WordLists.ofStart(segment, new BytesRef(start), block, batch.aside());
   }
 
   private static Term term(String start) {
