@@ -53,6 +53,7 @@ public final class ForcedRecovery {
 
   private static final Duration POLL = Duration.ofSeconds(3);
   private static final int MOST_TRIES = 3;
+  private static final int MOST_REPAIRS = 8;
   private static final Duration RECHECK = Duration.ofMillis(25);
   private static final Duration BETWEEN_POLLS = Duration.ofMillis(250);
 
@@ -75,6 +76,7 @@ public final class ForcedRecovery {
   private long startedAt;
   private boolean salvaged;
   private int tries;
+  private int repairs;
 
   /** What to do if the claim fails, as it does when the best log does not continue this one. */
   private String retry = "try again";
@@ -428,6 +430,9 @@ public final class ForcedRecovery {
       self.loop().schedule(RECHECK, () -> awaitPrimaryAfter(before, silentNodes));
     } else if (salvaged && context.fallback().isKept() && roleState.get() instanceof Repairing) {
       // Undoing the salvage would hide this damage again, and the operator could never name it.
+      callRollAgain(silentNodes);
+    } else if (!salvaged && roleState.get() instanceof Repairing && ++repairs <= MOST_REPAIRS) {
+      // Copying to a standby reads files that were at rest. A peer may mend what it finds there.
       callRollAgain(silentNodes);
     } else {
       fail(

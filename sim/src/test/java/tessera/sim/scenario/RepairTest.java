@@ -267,6 +267,31 @@ class RepairTest extends Scenario {
   }
 
   @Test
+  void aForcedRecoveryOutlastsDamageThatItsNodeFindsAfterTheClaim() {
+    start(5);
+    Blob file = largeFile();
+    cluster.save(W);
+    cluster.awaitHealthy();
+    cluster.runFor(A_WHILE);
+    cluster.machines().forEach(Machine::kill);
+    boot(s1, r);
+    cluster.runFor(A_WHILE);
+    var before = roster().epoch();
+    var _ = drop(logTo(r));
+    var recovery = s1.call(Service::forceRecovery);
+    cluster.await("the claim is recorded", () -> roster().epoch().isAfter(before));
+    cluster.runFor(ofSeconds(1));
+    assertThat(recovery).isNotDone();
+
+    s1.flipByte(file.name(), BODY);
+    s1.service().reportDamage(new CorruptDataException(file.name(), "wrong checksum"));
+    cluster.heal();
+
+    assertThat(cluster.await(recovery)).isEqualTo(s1.name());
+    assertRecoversWith(W);
+  }
+
+  @Test
   void whenEveryCopyOfAFileIsLostTheClusterWaitsAndNoNodeGivesUpItsLog() {
     start(3);
     Blob file = largeFile();
