@@ -8,12 +8,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
+import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.Leader;
 import tessera.cluster.group.Member;
 import tessera.store.id.Epoch;
@@ -36,12 +38,14 @@ final class BuilderLink implements Builders.Builder {
   private static final Logger LOG = LoggerFactory.getLogger(BuilderLink.class);
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration SILENT = Duration.ofMillis(250);
+  private static final Duration BEFORE_ALARM = Duration.ofSeconds(5);
   private static final int MOST_QUESTIONS = 256;
 
   /** A question in line, with what had been sent before it. */
   private record Question(long id, long deliveredRound, @Nullable Attempt attempt) {}
 
   private final LocalNode self;
+  private final Freshness freshness;
   private final GroupId group;
   private final IntervalTimer polling;
   private final IntervalTimer complaints;
@@ -62,14 +66,19 @@ final class BuilderLink implements Builders.Builder {
   private boolean hasReported;
   private boolean isAble;
   private long ableAt;
+
+  /** Since when a builder that can commit has been at a round that this log does not go on from. */
+  private OptionalLong atOddsSince = OptionalLong.empty();
+
   private long deliveredRound;
   private long publishedRound;
   private @Nullable Proposal proposal;
   private Epoch proposedIn = Epoch.NONE;
   private @Nullable Vote vote;
 
-  BuilderLink(LocalNode self, GroupId group) {
+  BuilderLink(LocalNode self, Freshness freshness, GroupId group) {
     this.self = self;
+    this.freshness = freshness;
     this.group = group;
     this.polling = new IntervalTimer(self, POLL);
     this.complaints = new IntervalTimer(self, Duration.ofSeconds(10));
@@ -158,6 +167,7 @@ final class BuilderLink implements Builders.Builder {
       reportId = self.nextId();
       hasReported = false;
       isAble = false;
+      atOddsSince = OptionalLong.empty();
       proposal = null;
       questions.clear();
       knownUntilRound.clear();
@@ -220,9 +230,12 @@ final class BuilderLink implements Builders.Builder {
       deliveredRound = Math.max(hasReported ? deliveredRound : 0, report.loggedRound());
       hasReported = true;
       deliver();
-    } else if (progress.canCommit()
-        && self.passed(SILENT.multipliedBy(20), ableAt)
-        && complaints.isDue()) {
+    }
+    if (canFollow || !progress.canCommit()) {
+      atOddsSince = OptionalLong.empty();
+    } else if (atOddsSince.isEmpty()) {
+      atOddsSince = OptionalLong.of(self.now());
+    } else if (showsLoss(atOddsSince.getAsLong()) && complaints.isDue()) {
       LOG.error(
           "Partition {} is at round {}, but this primary can only go on from rounds {} to {}. One of them has lost committed writes, so writes stop. Restore the cluster from a backup",
           group.partition(),
@@ -230,6 +243,11 @@ final class BuilderLink implements Builders.Builder {
           trimmed,
           last);
     }
+  }
+
+  /** Unless this primary has vouched since, the rounds that it lacks may be its successor's. */
+  private boolean showsLoss(long since) {
+    return self.passed(BEFORE_ALARM, since) && freshness.lagNanos() < self.now() - since;
   }
 
   private void resendWhatWasLost(Message.Progress answer) {

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
+import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.Member;
 import tessera.store.round.Builders;
 import tessera.store.round.KeptBatch;
@@ -16,12 +17,12 @@ final class BuilderLinks implements Builders {
   private Runnable onNews = () -> {};
   private @Nullable KeptBatch kept;
 
-  BuilderLinks(LocalNode self) {
+  BuilderLinks(LocalNode self, Freshness freshness) {
     links =
         self.group().holdsListings()
             ? List.of()
             : self.group().partitionGroups().stream()
-                .map(group -> new BuilderLink(self, group))
+                .map(group -> new BuilderLink(self, freshness, group))
                 .toList();
   }
 

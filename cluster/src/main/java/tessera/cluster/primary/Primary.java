@@ -107,7 +107,7 @@ public final class Primary implements RoleState {
     boolean forced = roster.forcedIn().equals(roster.epoch());
     this.forcedEpoch = forced ? new ForcedEpoch(context) : null;
     Config initial = claim.record().config();
-    this.builders = new BuilderLinks(self);
+    this.builders = new BuilderLinks(self, context.freshness());
     this.writer =
         store.lead(
             initial.withFormats(initial.formats().min(self.reads().newest())),
