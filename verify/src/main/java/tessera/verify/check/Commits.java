@@ -153,7 +153,8 @@ final class Commits {
     }
   }
 
-  private long after(long seq) {
+  /** The next seq in the history, which may lie beyond a jump. */
+  long after(long seq) {
     return seqAfterJump.getOrDefault(seq, seq + 1);
   }
 

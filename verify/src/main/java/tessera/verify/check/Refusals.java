@@ -19,11 +19,13 @@ final class Refusals {
    */
   private record Open(Write write, Oracle.Prepared batch, long firstSeq) {}
 
+  private final Commits commits;
   private final Oracle oracle;
   private final Findings findings;
   private final List<Open> open = new ArrayList<>();
 
   Refusals(List<Write> writes, Commits commits, Oracle oracle, Findings findings) {
+    this.commits = commits;
     this.oracle = oracle;
     this.findings = findings;
     for (Write write : writes) {
@@ -42,14 +44,15 @@ final class Refusals {
 
   /**
    * Call it after each batch. It takes the oracle on to the last seq before the next batch, through
-   * any changes of the configuration. A higher floor refuses all that a lower one does.
+   * each change of the configuration in turn: a restore that one floor refuses may be merely stale
+   * under a higher one.
    *
    * @param endNanos the earliest that the next batch can have come
    */
   void checkUpTo(long seq, long endNanos) {
-    if (seq > oracle.seq()) {
+    while (seq > oracle.seq()) {
       checkState(Long.MIN_VALUE);
-      oracle.skipTo(seq);
+      oracle.skipTo(Math.min(seq, commits.after(oracle.seq())));
     }
     checkState(endNanos);
   }

@@ -117,6 +117,60 @@ class CheckerTest {
             }));
   }
 
+  /** Only a floor of 2 to 4 refuses this restore: a lower applies it, a higher finds it stale. */
+  @TestFactory
+  List<DynamicTest> refusalsAmongRisesOfTheFloor() {
+    SentBatch restore =
+        batch(
+            "restore",
+            "{'restore':{'id':'z'},'versions':{'whole':1,'fields':{'popularity':4},"
+                + "'held':{'popularity':19},'deleted':true,'early':false}}");
+    Answer failed = refused(412, "precondition_failed");
+    return List.of(
+        allowed(
+            "by a floor under which no batch was saved",
+            s -> {
+              raiseFloors(s, 3, 1, 3, 8);
+              s.write(restore, failed);
+              s.write(deleteC, acked(6, "[]"));
+            }),
+        allowed(
+            "by such a floor after the last batch",
+            s -> {
+              raiseFloors(s, 3, 3, 8);
+              s.write(restore, failed);
+            }),
+        breaks(
+            Promise.PRECONDITION,
+            "by a floor that the rises passed over",
+            s -> {
+              raiseFloors(s, 3, 1, 5, 8);
+              s.write(restore, failed);
+            }),
+        breaks(
+            Promise.PRECONDITION,
+            "by a floor that has been replaced",
+            s -> {
+              raiseFloors(s, 3, 3, 8);
+              s.write(deleteC, acked(5, "[]"));
+              s.write(restore, failed);
+            }),
+        breaks(
+            Promise.PRECONDITION,
+            "by a floor that is yet to come",
+            s -> {
+              s.write(restore, failed);
+              s.write(deleteC, acked(3, "[]"));
+              raiseFloors(s, 4, 3, 8);
+            }));
+  }
+
+  private static void raiseFloors(Script s, long firstSeq, long... floors) {
+    for (int i = 0; i < floors.length; i++) {
+      s.history.add(new History.FloorChange(firstSeq + i, floors[i]));
+    }
+  }
+
   private static Answer page(long snapshot, int total, String more, String... hits) {
     return served(
         snapshot,
