@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import tessera.verify.oracle.Json;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /**
@@ -55,14 +56,23 @@ public record Corpus(List<Row> rows, List<List<String>> queries) {
         record.findField("category").orElse(""));
   }
 
+  /** Most words recur, so they are shared. */
   private static List<String> words(String text) {
-    return WORD.matcher(text).results().map(MatchResult::group).map(Corpus::escaped).toList();
+    return WORD.matcher(text)
+        .results()
+        .map(MatchResult::group)
+        .map(Corpus::escaped)
+        .map(String::intern)
+        .toList();
   }
 
-  /** Most words recur, so they are shared. */
-  private static String escaped(String word) {
+  static String unescaped(String escaped) {
+    return Json.parse('"' + escaped + '"').asString();
+  }
+
+  static String escaped(String text) {
     var escaped = new StringBuilder();
-    JsonStringEncoder.getInstance().quoteAsString(word, escaped);
-    return escaped.toString().intern();
+    JsonStringEncoder.getInstance().quoteAsString(text, escaped);
+    return escaped.toString();
   }
 }

@@ -197,13 +197,13 @@ final class MarketSearches {
 
   /** The words as they stand after some keystroke, from the second on, perhaps with a slip. */
   private String typed(List<String> words, SplittableRandom r) {
-    StringBuilder text = new StringBuilder(String.join(" ", words));
-    text.setLength(r.nextInt(2, text.length() + 1));
-    int slip = r.nextInt(text.length());
-    if (happens(r, traits.misspelt) && text.charAt(slip) != ' ') {
-      text.setCharAt(slip, (char) r.nextInt('a', 'z' + 1));
+    int[] letters = Corpus.unescaped(String.join(" ", words)).codePoints().toArray();
+    int length = r.nextInt(Math.min(2, letters.length), letters.length + 1);
+    int slip = r.nextInt(length);
+    if (happens(r, traits.misspelt) && letters[slip] != ' ') {
+      letters[slip] = r.nextInt('a', 'z' + 1);
     }
-    return text.toString();
+    return Corpus.escaped(new String(letters, 0, length));
   }
 
   /** A single category or seller comes first, where {@link Watchlist#confines} looks for it. */

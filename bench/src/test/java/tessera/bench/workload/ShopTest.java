@@ -44,6 +44,17 @@ class ShopTest {
   }
 
   @Test
+  void theMarketsShoppersTypeAnyText() throws IOException {
+    var rows = Corpus.readRows(file("title\nx\n🪑\n\"24\"\" \\ 🪑🪑\"\n"));
+    var market = new Market(1, 500, Set.of(), new Corpus(rows, List.of()));
+    assertThat(LongStream.range(0, 5_000).mapToObj(n -> market.search(n, "typing")))
+        .map(search -> Json.parse(search.body()).path("q").asString())
+        .contains("x")
+        .anyMatch(typed -> typed.contains("24\""))
+        .allMatch(UTF_8.newEncoder()::canEncode);
+  }
+
+  @Test
   void textFromFilesArrivesAsItWasWritten() throws IOException {
     var corpus =
         new Corpus(
