@@ -12,12 +12,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.bench.cluster.Await;
 import tessera.bench.workload.Workload;
 import tessera.client.NodeClient;
 import tessera.index.schema.Schema;
@@ -62,6 +64,42 @@ class RepartitionIT {
       }
     }
     assertThat(tessera(0, "backup", "verify", "--dir", shelf())).containsOnlyOnce(": sound");
+  }
+
+  @Test
+  void seqsGoOnWithoutAGapThoughTheSavedClusterWasRecoveredByForce() throws Exception {
+    long lastSeq;
+    try (var sites = new TwoSites(directory, 7)) {
+      sites.init(Release.THIS, "--partitions=2");
+      for (int node = 1; node <= 7; node++) {
+        String group = "--partition=" + (node <= 3 ? "primary" : node % 2);
+        sites.start(TwoSites.Site.NEAR, node, Release.THIS, List.of(), group);
+      }
+      Eventually.holds(
+          () ->
+              assertThat(sites.view(1).path("nodes").findValuesAsString("role"))
+                  .filteredOn("standby"::equals)
+                  .hasSize(4));
+      sites.save(1, "a");
+      int primary = sites.primary(1);
+      int[] left = IntStream.rangeClosed(1, 3).filter(node -> node != primary).toArray();
+      sites.kill(1, 2, 3);
+      sites.start(TwoSites.Site.NEAR, left);
+      Await.until(
+          "a recovery", Testbed.PATIENCE, () -> IntStream.of(left).anyMatch(sites::recovers));
+      sites.save(left[0], "b");
+      try (var client = new NodeClient(sites.http(left[0]))) {
+        lastSeq = write(client, "{\"put\":{\"id\":\"c\"}}").path("seq").asLong();
+        tessera(0, "backup", "take", "--to", client.address(), "--dir", shelf());
+      }
+    }
+    assertThat(lastSeq).isGreaterThan(1L << 40);
+
+    try (NodeClient client = up(2, "--from", shelf())) {
+      assertThat(client.status().json().path("snapshot").asLong()).isEqualTo(lastSeq + 1);
+      assertThat(write(client, "{\"put\":{\"id\":\"d\"}}").path("seq").asLong())
+          .isEqualTo(lastSeq + 2);
+    }
   }
 
   private void changeAndBackUp(NodeClient client) throws Exception {

@@ -234,6 +234,11 @@ final class TwoSites implements AutoCloseable {
     return Launcher.tessera(status, Stream.concat(words, Stream.of(options)).toArray());
   }
 
+  /** Whether one try to recover a node's group by force succeeds. */
+  boolean recovers(int node) {
+    return ask(node, NodeClient::recover).has("primary");
+  }
+
   private JsonNode ask(int node, Request request) {
     try (var client = new NodeClient(http(node))) {
       return request.send(client).json();

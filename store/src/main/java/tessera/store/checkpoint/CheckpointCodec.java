@@ -116,10 +116,11 @@ public final class CheckpointCodec {
     }
     List<AncestorCluster> ancestors = manifest.history().ancestors();
     Prepared prepared = manifest.prepared();
+    boolean hasRounds = !CheckpointRounds.of(manifest.log()).equals(CheckpointRounds.NONE);
     out.writeVInt(
         (manifest.group().isPresent() ? HAS_GROUP : 0)
             | (ancestors.isEmpty() ? 0 : HAS_ANCESTORS)
-            | (manifest.round() == 0 ? 0 : HAS_ROUNDS)
+            | (hasRounds ? HAS_ROUNDS : 0)
             | (prepared == null ? 0 : HAS_PREPARED));
     if (manifest.group().isPresent()) {
       EditCodec.write(out, manifest.group().get());
@@ -128,7 +129,7 @@ public final class CheckpointCodec {
       writeAncestors(out, ancestors);
     }
     writeHistory(out, manifest.history());
-    if (manifest.round() != 0) {
+    if (hasRounds) {
       CheckpointRounds.of(manifest.log()).write(out);
     }
     if (prepared != null) {

@@ -126,15 +126,23 @@ public final class Repartition {
     sources.add(new Source(partition, image, taken));
   }
 
-  /** Rounds are counted afresh. The ordering group's own terms say whose each seq is. */
+  /**
+   * Rounds are counted afresh. The ordering group's own terms say whose each seq is. Later seqs
+   * start in the new cluster's epoch, so that no forced recovery seems to lie before its first
+   * round.
+   */
   private LogState logState(Manifest first) {
+    List<EpochHistory.RoundTerm> roundTerms =
+        group.isPartitioned()
+            ? List.of(new EpochHistory.RoundTerm(epoch, first.seq() + 1))
+            : List.of();
     return new LogState(
         first.id(),
         first.seq(),
         first.turnoverBytes(),
         first.servedMillis(),
         first.reclaimed(),
-        new EpochHistory(first.history().terms(), first.history().ancestors(), List.of()),
+        new EpochHistory(first.history().terms(), first.history().ancestors(), roundTerms),
         Optional.empty(),
         first.keyRuns().stream()
             .map(run -> new KeyRun(sources.getFirst().renamed(run.part()), run.extent()))
