@@ -2,6 +2,7 @@ package tessera.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+import static tessera.acceptance.Testbed.PATIENCE;
 import static tessera.acceptance.TwoSites.COORDINATOR;
 import static tessera.acceptance.TwoSites.Site.NEAR;
 
@@ -9,10 +10,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.bench.cluster.Await;
 
 /** The coordinator comes back empty or with an old directory, and stale or empty nodes meet. */
 class LostRecordIT {
@@ -53,14 +56,14 @@ class LostRecordIT {
     assertThat(new ProcessBuilder("cp", "-a", data.toString(), early.toString()).start().waitFor())
         .isZero();
     sites.server(COORDINATOR).resume();
-    leaveAStalePrimaryAndOneCurrentReplica();
+    leaveAStalePrimaryAndOneCurrentReplica(5);
     Files.move(early, data);
 
     sites.startCoordinator();
-    sites.start(NEAR, 1, 2, 3);
+    sites.start(NEAR, 1, 2, 3, 4);
 
-    sites.assertNobodyLeads(1, 2, 3);
-    assertOnlyANewClusterGoesOnFrom(4, "first", "last");
+    sites.assertNobodyLeads(1, 2, 3, 4);
+    assertOnlyANewClusterGoesOnFrom(5, "first", "last");
   }
 
   @Test
@@ -80,7 +83,7 @@ class LostRecordIT {
   @Test
   void aStaleNodeOfAnEarlierReleaseIsNotFollowed() throws Exception {
     start(Release.of(Release.SECOND));
-    leaveAStalePrimaryAndOneCurrentReplica();
+    leaveAStalePrimaryAndOneCurrentReplica(4);
 
     sites.init(Release.THIS, "--cluster-id", clusterId);
     sites.start(NEAR, 1, release, List.of());
@@ -93,20 +96,29 @@ class LostRecordIT {
     assertOnlyANewClusterGoesOnFrom(4, "first", "last");
   }
 
-  /** Those are nodes 1 and 4. The other two and the coordinator are lost. */
-  private void leaveAStalePrimaryAndOneCurrentReplica() throws Exception {
+  /** The replica joins a group that is full, so the stale primary has no cause to wait for it. */
+  private void leaveAStalePrimaryAndOneCurrentReplica(int replica) throws Exception {
     for (int successor : List.of(2, 3, 1)) {
       sites.handOver(successor);
       sites.awaitHealth(1, 2, 3);
     }
-    sites.start(NEAR, 4, release, List.of());
-    sites.awaitHealth(1, 2, 3, 4);
+    for (int node = 4; node <= replica; node++) {
+      int standbys = node - 2;
+      Await.until(standbys + " standbys", PATIENCE, () -> standbys() == standbys);
+      sites.start(NEAR, node, release, List.of());
+      sites.awaitHealth(IntStream.rangeClosed(1, node).toArray());
+    }
     sites.save(1, "first");
     sites.kill(1);
     sites.save(2, "last");
-    assertThat(sites.ids(4)).contains("last");
-    sites.kill(COORDINATOR, 2, 3, 4);
-    sites.lose(COORDINATOR, 2, 3);
+    assertThat(sites.ids(replica)).contains("last");
+    sites.lose(COORDINATOR);
+    sites.kill(IntStream.rangeClosed(2, replica).toArray());
+    sites.lose(IntStream.range(2, replica).toArray());
+  }
+
+  private long standbys() {
+    return sites.view(1).findValuesAsString("role").stream().filter("standby"::equals).count();
   }
 
   private void assertOnlyANewClusterGoesOnFrom(int survivor, String... ids) throws Exception {
