@@ -65,7 +65,7 @@ class GroupsIT {
   }
 
   @Test
-  void nodesPlaceThemselvesAndThePreviousReleaseStaysOut() throws Exception {
+  void nodesPlaceThemselvesAndAReleaseWithoutPartitionsStaysOut() throws Exception {
     Release previous = Release.of(Release.THIRD);
     List<String> ports = FreePorts.inARow(17).stream().map(port -> "127.0.0.1:" + port).toList();
     String coordinator = ports.get(14);

@@ -67,6 +67,20 @@ class LostRecordIT {
   }
 
   @Test
+  void aGroupThatAnEarlierReleaseMayHavePassedUnfencedDoesNotGoOn() throws Exception {
+    start(Release.of(Release.THIRD));
+    sites.kill(COORDINATOR, 1, 2, 3);
+    sites.lose(COORDINATOR);
+
+    sites.init(Release.THIS, "--cluster-id", clusterId);
+    sites.start(NEAR, 1, 2, 3);
+
+    sites.assertNobodyLeads(1, 2, 3);
+    sites.kill(1);
+    assertOnlyANewClusterGoesOnFrom(1, "first");
+  }
+
+  @Test
   void emptyNodesBeginNoHistoryAfterAnEarlierReleasesInit() throws Exception {
     Release earlier = Release.of(Release.SECOND);
     start(Release.THIS);

@@ -21,7 +21,6 @@ import tessera.bench.cluster.Address;
 import tessera.bench.cluster.Await;
 import tessera.bench.cluster.LocalProcess;
 import tessera.client.NodeClient;
-import tessera.store.config.Formats;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -109,13 +108,8 @@ final class MixedCluster implements AutoCloseable {
         () ->
             nodes.stream()
                     .allMatch(node -> ask(node, "/v1/status").path("serving").asBoolean(false))
-                && withRole("standby").size() == standbysWanted()
+                && withRole("standby").size() == Math.min(3, nodes.size() - 1)
                 && ask(nodes.getFirst(), "/v1/cluster").path("can_fail_over").asBoolean(false));
-  }
-
-  private int standbysWanted() {
-    int log = ask(nodes.getFirst(), "/v1/cluster").at("/formats/log").asInt(0);
-    return Math.min(log < Formats.LOG ? 2 : 3, nodes.size() - 1);
   }
 
   List<String> withRole(String role) {

@@ -8,14 +8,12 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.Filter;
 import tessera.client.Listing;
-import tessera.client.NodeClient;
 import tessera.client.Page;
 import tessera.client.Query;
 import tessera.client.Tessera;
@@ -84,51 +82,6 @@ class RefinedSearchesIT {
       Page typing = tessera.search(Query.of("lether la").typos().prefix().suggest(3).fresh());
       assertThat(typing.corrected()).contains("leather la");
       assertThat(typing.suggestions()).containsExactly("leather lamp");
-    }
-  }
-
-  @Test
-  void aNodeOfThePreviousReleaseRefusesWhatItWouldGetWrong(
-      @TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
-    Release previous = Release.of(Release.THIRD);
-    try (var cluster = new MixedCluster(directory, previous, "--replicas", 2)) {
-      String upgraded = cluster.nodes.getLast();
-      for (String coordinator : cluster.coordinators) {
-        cluster.start(coordinator, previous);
-      }
-      for (String node : cluster.nodes) {
-        cluster.start(node, node.equals(upgraded) ? Release.THIS : previous);
-      }
-      cluster.awaitHealth();
-      try (var older = new NodeClient(cluster.address(cluster.nodes.getFirst()).http());
-          var newer = new NodeClient(cluster.address(upgraded).http())) {
-        String put = "{\"put\":{\"id\":ID,\"title\":\"oak lamp\",\"seller\":\"a\",\"price\":1}}\n";
-        assertThat(newer.write(put.replace("ID", "1") + put.replace("ID", "2")).isOk()).isTrue();
-        for (String members :
-            List.of(
-                "'scope':{'seller':'a'}",
-                "'filter':{'title':{'phrase':'oak lamp'}}",
-                "'exclude':{'brand':{'words':'oak'}}",
-                "'also':[{'id':1}]",
-                "'suggest':1",
-                "'sort':'relevance','candidates':[{}]",
-                "'sort':'relevance','boosts':[{'field':'price','from':0,'to':1,'points':1}]",
-                "'facets':[{'field':'price','buckets':5}]")) {
-          String first = ("{'q':'lamp','limit':1," + members).replace('\'', '"');
-          var page = newer.send("POST", "/v1/search", first + ",\"fresh\":true}").json();
-          String second = first + ",\"after\":" + page.required("next") + "}";
-          assertThat(newer.send("POST", "/v1/search", second).json().at("/hits/0/id").asString())
-              .isEqualTo("2");
-          assertThat(older.send("POST", "/v1/search", first + "}").status())
-              .as(members)
-              .isEqualTo(400);
-        }
-        assertThat(
-                Launcher.tessera(
-                    1, "schema", "add", "place", "--type", "point", "--to", newer.address()))
-            .contains("type");
-        assertThat(cluster.ask(upgraded, "/v1/config").toString()).doesNotContain("point");
-      }
     }
   }
 

@@ -72,7 +72,15 @@ class ReleasedDataIT {
   @ParameterizedTest
   @MethodSource("fixtures")
   void theDataDirectoriesOpenWhole(String fixture) throws Exception {
-    up();
+    tessera(
+        SMALL_HEAPS,
+        0,
+        "cluster",
+        "up",
+        "--dir",
+        cluster(),
+        "--partitions",
+        fixture.endsWith("partitioned") ? 2 : 1);
     for (JsonNode node : layout().required("nodes")) {
       ProcessHandle process = ProcessHandle.of(node.required("pid").asLong()).orElseThrow();
       process.destroyForcibly();

@@ -19,7 +19,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.bench.cluster.Await;
 import tessera.client.NodeClient;
-import tessera.verify.history.History;
 import tools.jackson.databind.JsonNode;
 
 class RollingUpgradeIT extends Upgrade {
@@ -28,9 +27,8 @@ class RollingUpgradeIT extends Upgrade {
   @ParameterizedTest
   @ValueSource(strings = {"market", "reference"})
   void aClusterTakesItOneNodeAtATimeUnderLoad(String workload) throws Exception {
-    startOn(Release.THIRD, workload);
-    cluster.nodes.forEach(node -> noteRelease(node, previous));
-    noteRelease(Shop.CLIENT, previous);
+    startOn(Release.FOURTH, workload);
+    shop.onPreviousRelease.addAll(cluster.nodes);
     JsonNode oldFormats = formats();
     String first = cluster.withRole("standby").getFirst();
     String last = cluster.withRole("standby").getLast();
@@ -62,7 +60,7 @@ class RollingUpgradeIT extends Upgrade {
     }
     replace(last, THIS);
     replace(first, THIS);
-    noteRelease(Shop.CLIENT, THIS);
+
     shop.assertCursorsWithWordsPassed();
     Await.until("the newest formats", UNTIL_THE_FORMATS_RISE, () -> formats().equals(newest()));
     assertNothingIsForgotten("late on the newest formats");
@@ -78,14 +76,12 @@ class RollingUpgradeIT extends Upgrade {
 
   @Override
   void start(String node, Release release) throws Exception {
-    noteRelease(node, release);
+    if (release.equals(previous)) {
+      shop.onPreviousRelease.add(node);
+    } else {
+      shop.onPreviousRelease.remove(node);
+    }
     super.start(node, release);
-  }
-
-  private void noteRelease(String node, Release release) {
-    shop.driver
-        .history()
-        .add(new History.ReleaseChange(node, shop.driver.nowNanos(), release.equals(previous)));
   }
 
   private void replaceWithEmpty(String node, Release release) throws Exception {

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -66,6 +68,7 @@ final class Shop implements AutoCloseable {
   private final Session shopper;
   private final AtomicLong batches = new AtomicLong();
   private final AtomicLong searches = new AtomicLong();
+  final Set<String> onPreviousRelease = ConcurrentHashMap.newKeySet();
   private final AtomicLong cursorsPassed = new AtomicLong();
   private final AtomicLong cursorsRefused = new AtomicLong();
 
@@ -192,13 +195,13 @@ final class Shop implements AutoCloseable {
   /** The second page comes from any node, so that cursors pass between the releases. */
   private Answer browse(String node) {
     ObjectNode request = nextSearch();
-    boolean fromPrevious = runsPreviousRelease(node);
+    boolean fromPrevious = onPreviousRelease.contains(node);
     Answer first = driver.search(node, request);
     if (first.next() == null) {
       return first;
     }
     String other = Driver.anyOf(driver.nodes());
-    boolean crosses = fromPrevious != runsPreviousRelease(other);
+    boolean crosses = fromPrevious != onPreviousRelease.contains(other);
     Answer second = driver.search(other, request.put("after", first.next()));
     if (crosses && !request.path("q").asString("").isBlank()) {
       cursorsPassed.addAndGet(second.isOk() ? 1 : 0);
@@ -207,17 +210,13 @@ final class Shop implements AutoCloseable {
     return second;
   }
 
-  private boolean runsPreviousRelease(String node) {
-    return driver.history().ranPreviousRelease(node, driver.nowNanos());
-  }
-
   void assertCursorsWithWordsPassed() {
     System.out.println(
         "cursors across releases: " + cursorsPassed + " served, " + cursorsRefused + " refused");
     assertThat(cursorsPassed)
         .as("cursors with words that the other release served")
-        .hasValueGreaterThanOrEqualTo(20)
-        .hasValueGreaterThan(2 * cursorsRefused.get());
+        .hasValueGreaterThanOrEqualTo(20);
+    assertThat(cursorsRefused).as("those that it refused").hasValue(0);
   }
 
   private ObjectNode nextSearch() {

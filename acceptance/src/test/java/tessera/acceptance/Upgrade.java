@@ -57,7 +57,7 @@ abstract class Upgrade {
   /** Leaves versions, remembered deletes, keys, synonyms, an added field and merged segments. */
   void startOn(String commit, String workload) throws Exception {
     previous = Release.of(commit);
-    previousHoldsEarlyPatches = commit.equals(Release.THIRD);
+    previousHoldsEarlyPatches = !Set.of(Release.FIRST, Release.SECOND).contains(commit);
     String lease = "--pin-lease=" + LIMITS.pinLease().toSeconds() + "s";
     cluster = new MixedCluster(directory.resolve("cluster"), previous, "--replicas=3", lease);
     cluster.startAll(previous);

@@ -28,7 +28,8 @@ class UpgradeIT extends Upgrade {
     Release.FIRST + ",reference",
     Release.SECOND + ",market",
     Release.SECOND + ",reference",
-    Release.THIRD + ",market"
+    Release.THIRD + ",market",
+    Release.FOURTH + ",market"
   })
   void itsDirectoriesAndItsBackupOpenWhole(String commit, String workload) throws Exception {
     startOn(commit, workload);
@@ -85,14 +86,14 @@ class UpgradeIT extends Upgrade {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {Release.FIRST, Release.SECOND})
+  @ValueSource(strings = {Release.FIRST, Release.SECOND, Release.THIRD})
   void aNodeTakesNoPartBesideOneThatIsTooOldAndSaysWhy(String commit) throws Exception {
     startOn(commit, "reference");
     String early = cluster.withRole("standby").getFirst();
     stop(early);
     cluster.start(early, THIS);
     Await.until(
-        early + " to say why", PATIENCE, () -> cluster.log(early).contains("older than 0.3.0"));
+        early + " to say why", PATIENCE, () -> cluster.log(early).contains("older than 0.4.0"));
     shop.update();
     Thread.sleep(Duration.ofSeconds(3));
     assertThat(cluster.ask(early, "/v1/status").required("serving").asBoolean()).isFalse();

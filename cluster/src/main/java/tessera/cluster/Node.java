@@ -583,7 +583,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     @Override
     public void lead(Versioned claim, List<Member> recruits) {
       try {
-        Primary primary = new Primary(context, claim, recruits);
+        Primary primary = new Primary(context, claim, recruits, admin::survey);
         roleState.close();
         roleState = primary;
         primary.tick();

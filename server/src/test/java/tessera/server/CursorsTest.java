@@ -1,7 +1,5 @@
 package tessera.server;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -19,15 +17,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.Export;
 import tessera.client.Reply;
-import tessera.index.Json;
 import tessera.index.schema.Schema;
-import tessera.index.search.request.ExportRequest;
-import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.text.Synonyms;
 import tessera.store.config.Config;
-import tessera.store.config.Formats;
 import tessera.store.config.SynonymRules;
 import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
@@ -36,9 +30,6 @@ import tools.jackson.databind.JsonNode;
 /** A cursor goes on exactly, or is refused. */
 class CursorsTest extends ServerFixture {
   private static final String STAND = "'q':'tv stand'";
-
-  /** Where a cursor has the hash of its request. */
-  private static final int MEANING = 26;
 
   /** A snapshot, as if its listings had been indexed under other settings. */
   private record Changed(Snapshot of, Schema schema, Config config) implements Snapshot {
@@ -216,82 +207,6 @@ class CursorsTest extends ServerFixture {
     ok(send(search + after));
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          'q':'toybox' | true
-          'q':'toy box' | true
-          'q':'wood' | true
-          'q':'crisper' | true
-          'q':'1 litre' | true
-          'q':'coupe','typos':true | true
-          'q':'coupe litre zebra','match':'most' | true
-          'q':'' | false
-          'q':'tv stand' | false
-          'q':'coupe','match':'most' | false
-          'q':'toybox wood','filter':{'id':['x','y']} | true
-          'q':'toybox coupe' | false
-          'q':'coupe' | false
-          'q':'crisper','synonyms':false | false
-          'q':'linnen sho','prefix':true,'typos':true,'match':'most' | false
-          """)
-  void itPassesToAndFromThePreviousReleaseOnlyIfThatFindsTheSame(String search, boolean differs)
-      throws IOException {
-    put("x", "toybox wood coupe crisper 1 litre");
-    put("y", "toybox wood coupe crisper 1 litre");
-    put("z", "wooden toy box");
-    String rules =
-        "[{'words':['Sports  Cars','coupe']},{'words':['airfryer','crisper']},{'words':['1l','1000ml']}]"
-            .replace('\'', '"');
-    changeSynonymsTo(rules);
-    byte[] own = cursorOfFirstPage(search);
-    Formats formats = service.config.formats();
-    service.config =
-        service.config.withFormats(
-            new Formats(formats.wire(), Formats.THIRD_LOG, formats.segment(), formats.analysis()));
-    changeSynonymsTo(rules);
-    var request =
-        SearchRequest.parse(
-            Json.MAPPER.readTree("{" + search.replace('\'', '"') + "}"), Schema.listings());
-    long previous = request.meaningIn(new IndexView(Schema.listings(), List.of()));
-
-    byte[] shared = cursorOfFirstPage(search);
-
-    assertThat(ByteBuffer.wrap(shared).getLong(MEANING) != previous)
-        .as("that release refuses it")
-        .isEqualTo(differs);
-    ok(send(search + ",'after':'" + sealed(shared) + "'"));
-    ok(send(search + ",'after':'" + sealed(own) + "'"));
-    ByteBuffer.wrap(shared).putLong(MEANING, previous);
-    Reply fromPrevious = send(search + ",'after':'" + sealed(shared) + "'");
-    if (differs) {
-      assertInvalid(fromPrevious, "of an earlier release");
-    } else {
-      ok(fromPrevious);
-      assertThat(new String(shared, ISO_8859_1)).as("it has folded words").doesNotContain("Sports");
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"toybox, 400", "pine, 200"})
-  void soDoesAnExports(String q, int status) throws IOException {
-    put("z", "toy box");
-    service.commit(
-        IntStream.range(0, 1_500)
-            .mapToObj("{\"put\":{\"id\":\"t%d\",\"title\":\"pine toybox\"}}"::formatted)
-            .collect(joining("\n")));
-    String members = "{\"q\":\"" + q + "\"";
-    ByteBuffer cursor = ByteBuffer.wrap(Base64.getUrlDecoder().decode(firstCursor(members + "}")));
-    var request = ExportRequest.parse(Json.MAPPER.readTree(members + "}"), Schema.listings());
-    cursor.putLong(MEANING, request.meaningIn(new IndexView(Schema.listings(), List.of()), ""));
-
-    assertThat(statusOfExport(members + ",\"after\":\"" + sealed(cursor.array()) + "\"}"))
-        .isEqualTo(status);
-  }
-
   @Test
   void aCursorAmongDeletesSuitsOnlyItsOwnExport() throws IOException {
     String own = "{\"deleted\":true,\"part\":[0,2]";
@@ -330,11 +245,6 @@ class CursorsTest extends ServerFixture {
     List<String> many =
         IntStream.range(0, 99).mapToObj(n -> "\"sideboardwithdrawers" + n + "\"").toList();
     return "[{\"from\":\"" + word + "\",\"to\":" + many + "}]";
-  }
-
-  private byte[] cursorOfFirstPage(String search) throws IOException {
-    String next = ok(send(search + ",'limit':1")).get("next").stringValue();
-    return Base64.getUrlDecoder().decode(next);
   }
 
   private static String sealed(byte[] cursor) {

@@ -65,7 +65,11 @@ class ReleasedDataTest {
 
   static List<Path> fixtures() throws IOException {
     try (Stream<Path> files = Files.walk(FIXTURES)) {
-      return files.filter(file -> file.toString().endsWith(".zip")).sorted().toList();
+      return files
+          .filter(file -> file.toString().endsWith(".zip"))
+          .filter(file -> !file.endsWith("partitioned.zip")) // No one store has all its listings.
+          .sorted()
+          .toList();
     }
   }
 

@@ -21,7 +21,6 @@ import tessera.index.Refusal;
 import tessera.index.segment.LiveSegment;
 import tessera.store.config.ConfigChange;
 import tessera.store.config.ConfigChange.SetLimits;
-import tessera.store.config.Formats;
 import tessera.store.config.VersionFloor;
 import tessera.store.config.VersionFloor.Unit;
 import tessera.store.env.Loop.Lane;
@@ -34,7 +33,6 @@ import tessera.store.write.WriteOutcome.Saved;
 
 /** Only the floor forgets an absent listing, and what can then not be judged is refused. */
 class VersionFloorTest {
-  private static final Formats NEWEST = Formats.Range.THIS_RELEASE.newest();
 
   @TempDir Path directory;
   private Rig rig;
@@ -255,26 +253,6 @@ class VersionFloorTest {
     assertThat(floor().value()).isEqualTo(seconds);
     rig.loop.wallAhead = ofDays(-1);
     assertThat(change(keepDeletes(ofMinutes(1)))).isInstanceOf(Saved.class);
-  }
-
-  @Test
-  void beforeTheFormatsRiseThereIsNoFloorAndNoNewDeleteExpires() {
-    rig.close();
-    rig = new Rig(directory.resolve("mixed"));
-    rig.formats = new Formats(2, Formats.THIRD_LOG, NEWEST.segment(), NEWEST.analysis());
-    rig.lead();
-    change(keepDeletes(ofSeconds(1)));
-    save(op("delete", "a", 2));
-    rig.loop.pass(ofMinutes(1));
-    save(op("put", "b", 1));
-
-    assertThat(change(SetLimits.ofFloor(1L, null)).toString()).contains("every node");
-    assertThat(change(SetLimits.ofFloor(null, Unit.S)).toString()).contains("every node");
-    assertThat(save(op("put", "a", 1)).stale()).containsExactly("a");
-    change(new ConfigChange.RaiseFormats(NEWEST));
-    assertThat(save(op("put", "a", 1)).stale()).containsExactly("a");
-    raise(3);
-    assertBelowFloor("line 1: ", op("put", "a", 1));
   }
 
   private static ConfigChange keepDeletes(Duration time) {

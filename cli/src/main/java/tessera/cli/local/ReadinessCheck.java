@@ -11,7 +11,6 @@ import tessera.client.Credentials;
 import tessera.client.NodeClient;
 import tessera.cluster.secrets.Secrets;
 import tessera.cluster.secrets.SecretsFile;
-import tessera.store.config.Formats;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -55,15 +54,14 @@ final class ReadinessCheck implements AutoCloseable {
             .valueStream()
             .filter(node -> node.path("serving").asBoolean())
             .count();
-    // The fourth member joins only once the formats have risen.
-    int most = cluster.at("/formats/log").asInt(0) < Formats.LOG ? 1 : 2;
+
     boolean up =
         serving >= clients.size()
             && cluster.path("primary").isString()
             && cluster
                     .path("can_lose_nodes")
                     .asInt(cluster.path("can_fail_over").asBoolean() ? 1 : 0)
-                >= Math.min(spareNodes, most);
+                >= Math.min(spareNodes, 2);
     return up ? Optional.of(cluster) : Optional.empty();
   }
 

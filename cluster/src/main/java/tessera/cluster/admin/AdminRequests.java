@@ -74,10 +74,14 @@ public final class AdminRequests {
   }
 
   public void cluster(CompletableFuture<ClusterStatus> result) {
+    survey(result::complete);
+  }
+
+  public void survey(Consumer<ClusterStatus> done) {
     if (self.group().isPartitioned()) {
-      new PartitionedSurvey(context, survey, requests).take(result::complete);
+      new PartitionedSurvey(context, survey, requests).take(done);
     } else {
-      survey.take(result::complete);
+      survey.take(done);
     }
   }
 

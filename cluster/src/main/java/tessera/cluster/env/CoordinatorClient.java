@@ -21,6 +21,7 @@ import tessera.cluster.group.ElectionQuorum;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.store.config.Config;
+import tessera.store.config.Formats;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
@@ -205,7 +206,7 @@ public final class CoordinatorClient {
   private Optional<ElectionQuorum> ofBeingNewest(Collection<Member> answered) {
     return self.store()
         .config()
-        .filter(config -> !config.formats().mayHavePreviousRelease())
+        .filter(config -> config.formats().log() > Formats.THIRD_LOG)
         .flatMap(_ -> ElectionQuorum.ofBeingNewest(known(), answered));
   }
 

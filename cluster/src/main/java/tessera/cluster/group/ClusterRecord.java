@@ -51,12 +51,12 @@ public record ClusterRecord(
 
   /**
    * Whether a node older than 0.3.0 must have put this roster in place of a lost one, which it does
-   * with no evidence. Nothing else joins this release's {@code init}, a group that this release has
-   * not listed, and a log that old.
+   * with no evidence. Nothing else joins the {@code init} of 0.4.0 or later, a group that no such
+   * release has listed, and a log that old.
    */
   public boolean wasRewrittenByAnOldNode(Formats ofLog) {
     return ofLog.log() <= Formats.SECOND_LOG
-        && !config.formats().mayHavePreviousRelease()
+        && config.formats().log() > Formats.THIRD_LOG
         && origin == null
         && !roster.members().isEmpty()
         && roster.leased() == null;

@@ -1,19 +1,20 @@
 package tessera.cluster.primary;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message.NodeReport;
 import tessera.cluster.group.Coordinator.Sighting;
-import tessera.cluster.group.Member;
 import tessera.cluster.role.NodeContext;
 import tessera.store.config.Config;
 import tessera.store.config.ConfigChange;
@@ -21,13 +22,13 @@ import tessera.store.config.Formats;
 import tessera.store.write.StoreWriter;
 
 /**
- * Raises the cluster's formats once every node reads newer ones. A node that is stopped counts
- * until an operator removes it, since it may come back with its old release. It asks the nodes only
- * while the primary itself reads newer ones, which is during a rollout.
+ * Raises the cluster's formats once every node of every group reads newer ones. A node that is
+ * stopped counts until an operator removes it, since it may come back with its old release. It asks
+ * the nodes only while the primary itself reads newer ones, which is during a rollout.
  */
 final class FormatUpgrader {
   private static final Logger LOG = LoggerFactory.getLogger(FormatUpgrader.class);
-  private static final Duration POLL = Duration.ofSeconds(2);
+  private static final Duration POLL = Duration.ofSeconds(10);
 
   /** Time for a node to show that it does not work with the new release, and to go back. */
   private static final Duration STEADY = Duration.ofMinutes(1);
@@ -35,51 +36,56 @@ final class FormatUpgrader {
   private final NodeContext context;
   private final LocalNode self;
   private final StoreWriter writer;
+  private final Consumer<Consumer<ClusterStatus>> survey;
   private final IntervalTimer polling;
   private final IntervalTimer complaints;
   private @Nullable Formats agreed;
   private long agreedAt;
 
-  FormatUpgrader(NodeContext context, StoreWriter writer) {
+  FormatUpgrader(
+      NodeContext context, StoreWriter writer, Consumer<Consumer<ClusterStatus>> survey) {
     this.context = context;
     this.self = context.self();
     this.writer = writer;
-    this.polling = new IntervalTimer(self, POLL.multipliedBy(5));
+    this.survey = survey;
+    this.polling = new IntervalTimer(self, POLL);
     this.complaints = new IntervalTimer(self, STEADY);
   }
 
   void tick() {
-    if (polling.isDue() && isNewer(self.reads().newest())) {
-      context.coordination().sightings(Set.of(self.name()), this::poll);
+    if (self.group().ordersWrites() && polling.isDue() && isNewer(self.reads().newest())) {
+      context.coordination().coordinator().sightings(Set.of(self.name()), this::poll);
     }
   }
 
+  /** A survey leaves out the stopped nodes of a group that cannot reach the coordinators. */
   private void poll(Optional<List<Sighting>> known) {
     if (known.isEmpty()) {
       agreed = null;
       return;
     }
-    List<Member> asked =
-        Stream.concat(self.others(), known.get().stream().map(Sighting::member).map(self::locate))
-            .distinct()
-            .toList();
-    context.poller().ask(asked, POLL, nodeReports -> polled(asked, nodeReports));
+    survey.accept(status -> polled(known.get(), status));
   }
 
-  private void polled(List<Member> asked, Map<Member, NodeReport> nodeReports) {
-    Formats common =
-        nodeReports.values().stream()
-            .map(nodeReport -> nodeReport.reads().newest())
-            .reduce(Formats::min)
-            .orElseThrow();
+  private void polled(List<Sighting> known, ClusterStatus status) {
+    Map<String, Formats> read = new HashMap<>();
+    for (ClusterStatus.Entry node : status.nodes()) {
+      if (node.reads() != null) {
+        read.merge(node.name(), node.reads().newest(), Formats::min);
+      }
+    }
+    Formats common = read.values().stream().reduce(self.reads().newest(), Formats::min);
     List<String> absent =
-        asked.stream().filter(node -> !nodeReports.containsKey(node)).map(Member::name).toList();
+        Stream.concat(
+                known.stream().map(each -> each.member().name()),
+                status.nodes().stream().map(ClusterStatus.Entry::name))
+            .distinct()
+            .filter(name -> !read.containsKey(name))
+            .toList();
     if (!absent.isEmpty() && isNewer(common) && complaints.isDue()) {
       LOG.warn("The formats wait for {}. Start them, or run `tessera remove` for each", absent);
     }
-    if (!context.coordination().isInTouch()
-        || !nodeReports.keySet().containsAll(asked)
-        || !isNewer(common)) {
+    if (!context.coordination().isInTouch() || !absent.isEmpty() || !isNewer(common)) {
       agreed = null;
     } else if (!common.equals(agreed)) {
       agreed = common;

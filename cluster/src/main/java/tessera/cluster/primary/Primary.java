@@ -5,10 +5,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.api.Role;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
@@ -90,7 +92,11 @@ public final class Primary implements RoleState {
   private boolean closed;
 
   /** Opens the claimed epoch. Throws {@link DiskFullException} if there is no room to. */
-  public Primary(NodeContext context, Versioned claim, List<Member> recruits) {
+  public Primary(
+      NodeContext context,
+      Versioned claim,
+      List<Member> recruits,
+      Consumer<Consumer<ClusterStatus>> survey) {
     this.context = context;
     this.self = context.self();
     this.store = self.store();
@@ -121,7 +127,7 @@ public final class Primary implements RoleState {
             : null;
     this.rooms = new ChildDiskSpace(self, context.children(), writer::wouldFitIn);
     this.choice = new StandbySelector(self, context.children(), rooms, recruits);
-    this.formats = new FormatUpgrader(context, writer);
+    this.formats = new FormatUpgrader(context, writer, survey);
     this.standbys = new Standbys(context, roster, store.last().position(), lease, new Regrouping());
     this.backpressure = new StandbyBackpressure(self);
     this.health =

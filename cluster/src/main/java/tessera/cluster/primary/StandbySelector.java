@@ -14,7 +14,6 @@ import tessera.cluster.group.Group;
 import tessera.cluster.group.Member;
 import tessera.cluster.replication.Child;
 import tessera.cluster.replication.Children;
-import tessera.cluster.role.GroupSize;
 import tessera.store.id.LogPosition;
 
 /**
@@ -92,7 +91,7 @@ final class StandbySelector {
             .map(Member::name)
             .distinct()
             .count();
-    int most = GroupSize.mostStandbys(self);
+    int most = self.tuning().standbys();
     // A larger group is not worth making every commit wait for a far or a full node.
     int wanted = sound < Group.standbysNeededOf(most) ? Math.min(most, 2) : most;
     List<Member> pool = new ArrayList<>(nodes);

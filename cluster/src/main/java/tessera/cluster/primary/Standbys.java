@@ -219,8 +219,7 @@ final class Standbys {
     }
     lease.renew(askedNanos);
     if (sent == null && isReady()) {
-      Roster next = roster.with(Objects.requireNonNull(proposed));
-      sent = self.reads().newest().mayHavePreviousRelease() ? next : next.underLease();
+      sent = roster.with(Objects.requireNonNull(proposed)).underLease();
     }
     if (sent == null) {
       onOutcome(Optional.empty());

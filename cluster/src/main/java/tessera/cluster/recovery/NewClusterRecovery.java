@@ -27,7 +27,6 @@ import tessera.cluster.status.ClusterSurvey;
 import tessera.index.Refusal.Code;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
-import tessera.store.log.Edit;
 
 /**
  * One request to found a new cluster from the best log of the nodes that an operator has named.
@@ -132,13 +131,7 @@ public final class NewClusterRecovery {
           "nodes: name two or more that answer. For all that do, give --nodes "
               + String.join(",", answered));
     }
-    List<String> outdated =
-        namesOf(named, nodeReport -> nodeReport.reads().newest().log() < Edit.Ancestors.LOG_FORMAT);
-    if (!outdated.isEmpty()) {
-      return Optional.of(
-          "upgrade %s first: an earlier release cannot join a new cluster"
-              .formatted(String.join(" and ", outdated)));
-    }
+
     LogId end = endOf(best(named).getValue());
     List<String> better = namesOf(nodeReports, nodeReport -> endOf(nodeReport).compareTo(end) > 0);
     if (!mayGiveUp.containsAll(better)) {

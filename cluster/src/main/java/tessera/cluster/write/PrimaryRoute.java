@@ -77,14 +77,7 @@ public final class PrimaryRoute {
   }
 
   private Optional<Member> relayFor(Member primary) {
-    return isSilentFor(DOWN_AFTER, primary) && allNodesRelay() ? parent.get() : Optional.empty();
-  }
-
-  private boolean allNodesRelay() {
-    return self.store()
-        .config()
-        .filter(config -> !config.formats().mayHavePreviousRelease())
-        .isPresent();
+    return isSilentFor(DOWN_AFTER, primary) ? parent.get() : Optional.empty();
   }
 
   private boolean isSilentFor(Duration time, Member primary) {

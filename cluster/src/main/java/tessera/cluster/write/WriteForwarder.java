@@ -28,9 +28,7 @@ import tessera.cluster.group.Member;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.index.listing.OnInvalid;
-import tessera.store.config.Config;
 import tessera.store.config.ConfigChange;
-import tessera.store.config.Formats;
 import tessera.store.id.Epoch;
 import tessera.store.write.WriteOutcome;
 
@@ -133,14 +131,7 @@ public final class WriteForwarder {
   /** Any thread. */
   public CompletableFuture<WriteOutcome> write(
       byte[] body, @Nullable String key, OnInvalid onInvalid, Caller caller) {
-    if (onInvalid == OnInvalid.SKIP
-        && self.store()
-            .config()
-            .map(Config::formats)
-            .filter(Formats::mayHavePreviousRelease)
-            .isPresent()) {
-      return CompletableFuture.completedFuture(refused(Formats.needsThisRelease("invalid=skip")));
-    }
+
     return write(body, key, onInvalid, caller, () -> {});
   }
 
@@ -170,11 +161,7 @@ public final class WriteForwarder {
   /** Any thread. */
   public CompletableFuture<WriteOutcome> reconfigure(
       ConfigChange change, @Nullable String key, Caller caller) {
-    try {
-      self.store().config().ifPresent(change::requireFormats);
-    } catch (Refusal refusal) {
-      return CompletableFuture.completedFuture(refused(refusal));
-    }
+
     CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
     send(
         id -> new Reconfigure(id, change, key, ClockReading.NONE),
@@ -186,12 +173,11 @@ public final class WriteForwarder {
 
   /** Any thread. */
   public CompletableFuture<WriteOutcome> settle(String key) {
-    Formats formats = self.store().config().map(Config::formats).orElse(null);
+
     CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
-    if (formats == null) {
+    if (self.store().config().isEmpty()) {
       result.complete(unsettled("this node has not caught up"));
-    } else if (formats.mayHavePreviousRelease()) {
-      result.complete(refused(Formats.needsThisRelease("settling a key")));
+
     } else {
       send(
           id -> new Message.Settle(id, key),

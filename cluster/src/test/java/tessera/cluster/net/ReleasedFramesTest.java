@@ -1,5 +1,6 @@
 package tessera.cluster.net;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Network.Envelope;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Member;
-import tools.jackson.core.JsonPointer;
+import tessera.cluster.group.Placements;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
@@ -31,25 +32,7 @@ class ReleasedFramesTest {
   private static final Path FIXTURES = Path.of("../fixtures");
 
   /** The only release whose nodes talk to this one's. */
-  private static final Path PREVIOUS_RELEASE = FIXTURES.resolve("0.3.0");
-
-  /** Optional components that this release neither sends nor reads. */
-  private static final String RETIRED = "/message/Opinion/loggedNodes/.*";
-
-  /** Components that the previous release always sends, though its frozen samples may lack them. */
-  private static final List<String> ALWAYS_SENT =
-      List.of(
-          "Pulse/standing",
-          "Pulse/pins",
-          "Latest/committed",
-          "Follow/anyOrder",
-          "Follow/inPieces",
-          "AskChunk/byRecipe",
-          "Opinion/health",
-          "Opinion/beforeOpening",
-          "Forward/wantedAt",
-          "Reconfigure/wantedAt",
-          "Forwarded/sentAt");
+  private static final Path PREVIOUS_RELEASE = FIXTURES.resolve("0.4.0");
 
   sealed interface Released {
     record Ping(long id, @Nullable String note) implements Released {}
@@ -70,18 +53,27 @@ class ReleasedFramesTest {
 
   @Test
   void messagesKeepTheirNames() throws IOException {
-    assertKept(Envelope.class, completed(frames(PREVIOUS_RELEASE, "messages.frames", ".*")));
+    assertKept(Envelope.class, frames(PREVIOUS_RELEASE, "messages.frames", ".*"));
   }
 
   @Test
   void theClusterRecordKeepsItsNames() throws IOException {
     assertKept(ClusterRecord.class, frames(FIXTURES, "records.frames", ".*"));
-    assertKept(ClusterRecord.class, frames(FIXTURES, ".znodes", "/tessera/record"));
+    assertKept(
+        ClusterRecord.class,
+        frames(FIXTURES, ".znodes", "/tessera/(record|partitions/.+)").stream()
+            .map(
+                stored ->
+                    new String(stored, ISO_8859_1)
+                        .replaceFirst("^partitioned:", "")
+                        .getBytes(ISO_8859_1))
+            .toList());
   }
 
   @Test
   void theRegistryKeepsItsNames() throws IOException {
     assertKept(Member.class, frames(FIXTURES, ".znodes", "/tessera/(nodes|known)/.+"));
+    assertKept(Placements.class, frames(FIXTURES, ".znodes", "/tessera/placements"));
   }
 
   @Test
@@ -93,26 +85,6 @@ class ReleasedFramesTest {
     assertThatThrownBy(() -> assertKept(ComponentRenamed.class, List.of(frame)))
         .hasMessageContaining("/Ping/note");
     assertThat(new FrameCodec<>(Marked.class).encode(new Marked.Hello(1, "a"))).isEqualTo(frame);
-  }
-
-  /** Gives each sample that lacks such a component that of another. */
-  private static List<byte[]> completed(List<byte[]> frames) {
-    var codec = new FrameCodec<>(JsonNode.class);
-    List<JsonNode> envelopes = frames.stream().map(codec::decode).toList();
-    for (String component : ALWAYS_SENT) {
-      JsonPointer path = JsonPointer.compile("/message/" + component);
-      JsonNode sample =
-          envelopes.stream()
-              .map(each -> each.at(path))
-              .filter(value -> !value.isNull() && !value.isMissingNode())
-              .findFirst()
-              .orElseThrow();
-      envelopes.stream()
-          .filter(each -> each.at(path).isNull())
-          .forEach(
-              each -> each.withObject(path.head()).set(path.last().getMatchingProperty(), sample));
-    }
-    return envelopes.stream().map(codec::encode).toList();
   }
 
   /** A frame may gain components, since readers ignore those that they do not know. */
@@ -129,7 +101,7 @@ class ReleasedFramesTest {
     Map<String, JsonNode> values = new TreeMap<>();
     int length = frame.length - FrameHeader.BYTES;
     collect("", CBORMapper.shared().readTree(frame, FrameHeader.BYTES, length), values);
-    values.keySet().removeIf(path -> path.matches(RETIRED));
+
     return values;
   }
 

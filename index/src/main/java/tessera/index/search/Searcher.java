@@ -14,14 +14,12 @@ import tessera.index.search.answer.DeferredHits;
 import tessera.index.search.answer.HitWriter;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.fuzzy.Census;
-import tessera.index.search.fuzzy.PreviousMatching;
 import tessera.index.search.gather.Gather;
 import tessera.index.search.gather.MalformedMessageException;
 import tessera.index.search.gather.Responder;
 import tessera.index.search.plan.FrequentRanges;
 import tessera.index.search.request.CursorSynonyms;
 import tessera.index.search.request.GetsRequest;
-import tessera.index.search.request.Query;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.search.result.IndexSearch;
@@ -90,21 +88,6 @@ public final class Searcher {
               Responder.reply(readers, scratch, ask, new UniformContext(context), reply);
               return reply;
             });
-  }
-
-  /** See {@link PreviousMatching#isTheSame}. */
-  public boolean matchesAsPreviousRelease(
-      IndexView view,
-      Query query,
-      boolean isScored,
-      @Nullable SearchAfter after,
-      SearchContext context) {
-    CursorSynonyms synonyms = after == null ? null : after.synonyms();
-    return read(
-        view,
-        (readers, scratch) ->
-            new PreviousMatching(readers, scratch.batch, new UniformContext(context))
-                .isTheSame(query, isScored, synonyms));
   }
 
   /** Appends the listing with this id as a JSON object, or nothing if there is none. */

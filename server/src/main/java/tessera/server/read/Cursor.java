@@ -69,7 +69,7 @@ record Cursor(Token snapshot, long meaning, byte[] place) {
     return Base64.getUrlEncoder().withoutPadding().encode(out.array());
   }
 
-  static Refusal ofEarlierRelease() {
+  private static Refusal ofEarlierRelease() {
     return INVALID_REQUEST.because(
         "after: is the cursor of an earlier release, which may find other listings for this q;"
             + " start again from the first page");

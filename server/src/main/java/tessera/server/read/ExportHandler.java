@@ -90,10 +90,10 @@ public final class ExportHandler implements AutoCloseable {
       @Nullable Cursor cursor,
       long membersBytes) {
     var parsing = AllocationMeter.started();
-    ParsedExport own = ParsedExport.of(members, extras, read);
+    ParsedExport export = ParsedExport.of(members, extras, read);
     parsing.stop();
-    byte[] place = cursor == null ? null : own.cursors().placeOf(cursor);
-    ParsedExport export = own.continuing(cursor, read);
+    byte[] place = cursor == null ? null : export.cursors().placeOf(cursor);
+
     ParsedExport.Place after = export.placeOf(place);
     ExportText lines =
         read.isPartitioned()

@@ -5,7 +5,6 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
@@ -42,8 +41,7 @@ final class Pages implements ReadWork, GatheredWork {
     Part gather(JsonNode members, PinnedRead read);
   }
 
-  private record Hits(
-      SearchRequest request, Cursors cursors, @Nullable Cursor cursor, @Nullable SearchAfter after)
+  private record Hits(SearchRequest request, Cursors cursors, @Nullable SearchAfter after)
       implements Page {
     static Hits of(Search search, IndexView view, PinnedRead read) {
       SearchRequest request = SearchRequest.parse(search.members(), view.schema());
@@ -56,7 +54,7 @@ final class Pages implements ReadWork, GatheredWork {
           cursor == null
               ? null
               : request.placeWithSynonyms(cursors.placeOf(cursor), view.synonyms());
-      return new Hits(request, cursors, cursor, after);
+      return new Hits(request, cursors, after);
     }
 
     @Override
@@ -67,37 +65,23 @@ final class Pages implements ReadWork, GatheredWork {
     @Override
     public void write(PinnedRead read, Workspace workspace, SearchContext context) {
       AnswerBuffer answer = workspace.answer();
-      boolean isScored = request.relevance.isPresent();
-      BooleanSupplier matchesAsBefore =
-          () ->
-              workspace
-                  .searcher()
-                  .matchesAsPreviousRelease(read.index(), request.query, isScored, after, context);
-      cursors.requireSameMatching(cursor, matchesAsBefore);
+
       Optional<SearchAfter> next =
           workspace.searcher().search(read.index(), request, after, context, answer.json());
-      next.ifPresent(
-          last ->
-              appendNext(
-                  cursors.under(read.config().formats(), matchesAsBefore), last, read, answer));
+      next.ifPresent(last -> appendNext(last, answer));
     }
 
     @Override
     public Part gather(JsonNode members, PinnedRead read) {
-      // No node of the previous release has been in a cluster with partitions.
-      cursors.requireSameMatching(cursor, () -> false);
+
       var gather = Gather.search(members, request, after, read.partitionCount());
       return new Part(
           gather,
-          answer ->
-              gather
-                  .write(answer.json())
-                  .ifPresent(last -> appendNext(cursors, last, read, answer)));
+          answer -> gather.write(answer.json()).ifPresent(last -> appendNext(last, answer)));
     }
 
-    private static void appendNext(
-        Cursors cursors, SearchAfter last, PinnedRead read, AnswerBuffer answer) {
-      Cursor made = cursors.ofPage(last, read.index().schema().analysis());
+    private void appendNext(SearchAfter last, AnswerBuffer answer) {
+      Cursor made = cursors.at(last.encodeWithSynonyms());
       answer.append(",\"next\":\"").append(made.encodeAsAscii()).append("\"");
     }
   }

@@ -3,13 +3,10 @@ package tessera.server.read;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
-import tessera.index.SearchContext;
 import tessera.index.listing.MisfitFinder;
 import tessera.index.schema.Schema;
-import tessera.index.search.Searcher;
 import tessera.index.search.request.ExportRequest;
 import tessera.index.search.request.SearchAfter;
 import tessera.server.read.ExportVersions.Tombstone;
@@ -59,19 +56,6 @@ record ParsedExport(
     long meaning = request.meaningIn(read.index(), Objects.toString(extras.misfits, ""));
     var cursors = new Cursors(read.token(), () -> meaning, !request.query.words().isEmpty());
     return new ParsedExport(members, extras, request, finder, cursors);
-  }
-
-  /** With the cursors to give out. Throws if it cannot go on from one of the previous release. */
-  ParsedExport continuing(@Nullable Cursor cursor, PinnedRead read) {
-    BooleanSupplier matchesAsBefore =
-        () ->
-            !read.isPartitioned()
-                && new Searcher()
-                    .matchesAsPreviousRelease(
-                        read.index(), request.query, false, null, SearchContext.UNLIMITED);
-    cursors.requireSameMatching(cursor, matchesAsBefore);
-    return new ParsedExport(
-        members, extras, request, finder, cursors.under(read.config().formats(), matchesAsBefore));
   }
 
   Place placeOf(byte @Nullable [] encoded) {

@@ -78,13 +78,6 @@ record FaultModel(Cluster cluster) {
     return machine.isRunning() && machine.store().diskId() == listed.diskId();
   }
 
-  /** Whether one of these machines can show that every primary needs a lease. */
-  boolean hasLeases(List<Machine> machines) {
-    return machines.stream()
-        .flatMap(machine -> machine.store().config().stream())
-        .anyMatch(config -> !config.formats().mayHavePreviousRelease());
-  }
-
   private boolean isReached(SimulatedGroup group, LogId seal) {
     return group.machines().stream()
         .anyMatch(each -> each.takesPart() && each.store().last().compareTo(seal) >= 0);

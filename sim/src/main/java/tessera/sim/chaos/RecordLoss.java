@@ -108,7 +108,6 @@ final class RecordLoss {
     if (newest.primary().isPresent()
         && (!justChanged.contains(struck)
             || newest.witnesses().stream().anyMatch(each -> cluster.machine(each).knows(newest)))
-        && model.hasLeases(cluster.running())
         && newest.witnesses().stream().allMatch(model::runsWithItsDisk)) {
       throw cluster.stuck("the whole group runs with its disks, and the record is still lost");
     }

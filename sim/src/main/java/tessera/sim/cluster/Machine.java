@@ -47,7 +47,7 @@ public final class Machine {
   private final Cluster cluster;
   private final World world;
   private NodeSettings settings;
-  private boolean runsAnEarlierRelease;
+
   private final SimulatedDisk disk;
   private final Map<Long, Loss> lossByIncarnation = new HashMap<>();
   private final List<Long> startsNanos = new ArrayList<>();
@@ -152,26 +152,16 @@ public final class Machine {
     next.onPowerCut(() -> interruptTask(() -> cutPower(Tear.any(world.dice()))));
     next.onFailedSync(() -> interruptTask(() -> exit("ends after a failed sync")));
     next.afterEachTask(this::afterTask);
-    runsAnEarlierRelease = settings.reads().newest().mayHavePreviousRelease();
+
     Environment environment =
         new Environment(
             next,
             disk,
-            cluster.network().from(name(), this::isOlderThan),
+            cluster.network().from(name(), settings.reads().newest().wire()),
             cluster.network().asks().from(name(), next),
             coordinator,
             world.dice().fork());
     next.runNow(() -> startNode(environment));
-  }
-
-  boolean runsAnEarlierRelease() {
-    return runsAnEarlierRelease;
-  }
-
-  private boolean isOlderThan(String address) {
-    return runsAnEarlierRelease
-        && cluster.machines().stream()
-            .anyMatch(other -> other.name().equals(address) && !other.runsAnEarlierRelease);
   }
 
   /** Ends the process. What it had not synced stays in the machine's cache. */

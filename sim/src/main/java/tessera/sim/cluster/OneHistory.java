@@ -205,17 +205,9 @@ final class OneHistory implements Invariant {
 
   private void checkFormat(Machine machine, LogRecord record) {
     int inUse = machine.store().config().map(config -> config.formats().log()).orElse(Formats.LOG);
-    if (record.edit().logFormat() > inUse && !opensANewCluster(machine, record)) {
+    if (record.edit().logFormat() > inUse) {
       throw cluster.stuck("%s is of a later log format than %d".formatted(record.id(), inUse));
     }
-  }
-
-  /** Its first record may precede the rise of the formats, if all its nodes can read that. */
-  private boolean opensANewCluster(Machine machine, LogRecord record) {
-    return record.edit() instanceof Edit.Ancestors
-        && cluster.running().stream()
-            .filter(each -> each.store().clusterId() == machine.store().clusterId())
-            .noneMatch(Machine::runsAnEarlierRelease);
   }
 
   private void countPatches(Edit edit) {

@@ -46,7 +46,8 @@ public final class SimulatedGroup {
   public boolean isHealthy() {
     Roster roster = roster();
     List<Machine> running = running().stream().filter(each -> !cluster.isLeftBehind(each)).toList();
-    return roster.members().size() == Math.min(mostMembers(running), running.size())
+    return roster.members().size()
+            == Math.min(1 + cluster.layout().tuning().standbys(), running.size())
         && roster.seal().isEmpty()
         && roster.members().stream().allMatch(member -> cluster.machine(member).is(member))
         && roster.primary().isPresent()
@@ -55,14 +56,6 @@ public final class SimulatedGroup {
             .allMatch(
                 each ->
                     each.isServing() && each.store().committed().equals(leader().store().last()));
-  }
-
-  private int mostMembers(List<Machine> running) {
-    boolean haveFormatsRisen =
-        running.stream()
-            .flatMap(each -> each.store().config().stream())
-            .anyMatch(config -> !config.formats().mayHavePreviousRelease());
-    return haveFormatsRisen ? 1 + cluster.layout().tuning().standbys() : 3;
   }
 
   @Override

@@ -14,6 +14,7 @@ import tessera.cluster.env.Network;
 import tessera.cluster.env.Network.Door;
 import tessera.cluster.env.Network.Envelope;
 import tessera.cluster.group.Member;
+import tessera.store.config.Formats;
 import tessera.store.env.Loop;
 import tessera.store.id.Epoch;
 
@@ -101,29 +102,28 @@ public final class SimulatedNetwork {
 
   /** The network as the process at this address sees it. */
   public Network from(String address) {
-    return from(address, _ -> false);
+    return from(address, Formats.WIRE);
   }
 
-  /** The same, for a process of the previous release, as these receivers see it. */
-  public Network from(String address, Predicate<String> seeNoWireFormat) {
+  /** The same, for a process whose newest wire format is this one. */
+  public Network from(String address, int wire) {
     return new Network() {
       private int unordered;
 
-      private Envelope asSeenBy(String to, Envelope sent) {
-        return seeNoWireFormat.test(to)
-            ? new Envelope(sent.clusterId(), sent.from(), sent.epoch(), sent.message(), null)
-            : sent;
+      private Envelope stamped(Envelope sent) {
+        return new Envelope(
+            sent.clusterId(), sent.from(), sent.epoch(), sent.message(), wire, sent.leader());
       }
 
       @Override
       public void send(String to, Envelope envelope) {
-        SimulatedNetwork.this.send(new Packet(address, to, asSeenBy(to, envelope), 0));
+        SimulatedNetwork.this.send(new Packet(address, to, stamped(envelope), 0));
       }
 
       @Override
       public void sendUnordered(String to, Envelope envelope) {
         SimulatedNetwork.this.send(
-            new Packet(address, to, asSeenBy(to, envelope), unordered++ % STRIPES));
+            new Packet(address, to, stamped(envelope), unordered++ % STRIPES));
       }
 
       @Override

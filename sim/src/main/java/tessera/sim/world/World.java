@@ -31,7 +31,7 @@ public final class World implements AutoCloseable {
   private final List<Runnable> cleanups = new ArrayList<>();
   private final Coverage coverage = new Coverage();
   private final Dice dice;
-  private final @Nullable Consumer<String> trace;
+  private @Nullable Consumer<String> trace;
   private long nowNanos;
   private long scheduled;
   private long fingerprint;
@@ -110,6 +110,11 @@ public final class World implements AutoCloseable {
 
   boolean isTracing() {
     return trace != null;
+  }
+
+  /** Gives the rest of the trace to a further reader. */
+  public void traceTo(Consumer<String> reader) {
+    trace = trace == null ? reader : trace.andThen(reader);
   }
 
   /** Adds a line to the trace, under the name of the process that is running, if one is. */

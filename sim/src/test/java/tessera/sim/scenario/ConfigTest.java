@@ -3,16 +3,10 @@ package tessera.sim.scenario;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.around;
-import static tessera.sim.cluster.Cluster.carrying;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.env.Message.Reconfigure;
-import tessera.sim.cluster.Cluster;
-import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
-import tessera.store.config.Formats;
 import tessera.store.config.Limits;
 import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
@@ -87,21 +81,6 @@ class ConfigTest extends Scenario {
     cluster.runFor(A_WHILE);
     assertThat(limitsOf(p)).isEqualTo(limits());
     assertThat(p.store().config().orElseThrow().pendingLag()).isNull();
-  }
-
-  @Test
-  void aLowerLagLimitIsNotEvenSentToAPrimaryThatMayBeOfThePreviousRelease() {
-    cluster = new Cluster(world, Layout.of(3));
-    cluster.machines().forEach(each -> each.install(Formats.Range.PREVIOUS_RELEASE));
-    cluster.machines().forEach(Machine::start);
-    cluster.awaitHealthy();
-    cast();
-    List<?> sent = watch(carrying(Reconfigure.class));
-
-    var refused = (WriteOutcome.Refused) cluster.await(cluster.setLimits(s1, OTHER));
-
-    assertThat(refused.detail()).contains("needs every node to run this release");
-    assertThat(sent).isEmpty();
   }
 
   @Test

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Caller;
 import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.Fenced;
@@ -24,7 +23,6 @@ import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedCoordinator;
 import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedDisk.Backup;
-import tessera.store.config.Formats;
 import tessera.store.id.Epoch;
 import tessera.store.id.Token;
 import tessera.store.write.WriteOutcome.Saved;
@@ -72,27 +70,6 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
 
     assertThat(issued.stream().map(Token::seq).toList()).isSorted().doesNotHaveDuplicates();
     assertThat(issued.getLast().seq()).as("a seq that JSON holds exactly").isLessThan(1L << 53);
-  }
-
-  @Test
-  void aNodeThatCouldNotReplayANewClustersLogMustBeUpgradedFirst() {
-    startOnThePreviousRelease(3);
-    cluster.machines().forEach(Machine::kill);
-    cluster.coordinator().loseAll();
-    List.of(p, s1).forEach(each -> each.install(Formats.Range.THIS_RELEASE));
-    boot(p, s1, s2);
-    cluster.runFor(A_WHILE);
-
-    assertThatExceptionOfType(Refusal.class)
-        .as("the refusal for a node of the previous release")
-        .isThrownBy(() -> goOnAsANewCluster(p))
-        .withMessageContaining("upgrade " + s2.name());
-
-    s2.install(Formats.Range.THIS_RELEASE);
-    s2.restart();
-    cluster.runFor(A_WHILE);
-    goOnAsANewCluster(p);
-    assertRecoversWith("first");
   }
 
   @InBothGroups

@@ -305,15 +305,17 @@ class GroupOfFourTest extends Scenario {
   }
 
   @Test
-  void aRollingUpgradeStallsNoWriteAndTheGroupGrowsOnlyWithTheFormats() {
+  void aRollingUpgradeStallsNoWrite() {
     startOnThePreviousRelease(4);
     for (Machine machine : cluster.machines()) {
+      assertNoWriteTakes(
+          ofMillis(500), () -> cluster.await(machine.call(Service::cluster)).canFailOver());
       machine.install(Formats.Range.THIS_RELEASE);
       restartUnderWrites(machine);
-      assertThat(cluster.standbys()).as("the standbys, while 0.3.0 may return").hasSize(2);
     }
     cluster.runFor(ofSeconds(50));
-    assertNoWriteTakes(ofMillis(100), () -> cluster.standbys().size() == 3);
+    assertNoWriteTakes(
+        ofMillis(100), () -> !s1.store().config().orElseThrow().formats().mayHavePreviousRelease());
 
     cluster.machines().forEach(this::restartUnderWrites);
   }

@@ -208,29 +208,6 @@ class LeaseTest extends GroupOfThreeScenario {
     assertThat(cluster.primary()).isEqualTo(p);
   }
 
-  @Test
-  void oneStandbyCannotStopAPrimaryThatMayHoldNoLease() {
-    startOnThePreviousRelease(5);
-    cutOff(p, s1);
-
-    cluster.runFor(A_WHILE);
-
-    assertOnlyANewClusterCanGoOn(s2);
-    cluster.save(W);
-  }
-
-  @Test
-  void allItsStandbysCan() {
-    startOnThePreviousRelease(3);
-    cutOff(p);
-    List.of(s1, s2).forEach(Machine::restart);
-    cluster.runFor(A_WHILE);
-
-    recoverWithout(s2, p);
-
-    assertOnlyTheNewGroupWorks();
-  }
-
   @InBothGroups
   void nobodyWaitsForTheLeaseOfAPrimaryThatAnswers() {
     start(4);

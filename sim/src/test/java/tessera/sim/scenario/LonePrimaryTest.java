@@ -166,16 +166,6 @@ class LonePrimaryTest extends Scenario {
     assertRecoversWith(W);
   }
 
-  @Test
-  void nobodySealsWhileANodeOfThePreviousReleaseMayReturn() {
-    startOnThePreviousRelease(2);
-    p.cutPower();
-    cluster.runFor(A_WHILE);
-
-    assertThat(roster().seal()).isEmpty();
-    assertRecoversWith("first");
-  }
-
   private void assertOnlyReadsGoOn(Machine left) {
     assertThat(world.runUntil(() -> !left.isServing(), ofMinutes(2)))
         .as("a gap in reads")

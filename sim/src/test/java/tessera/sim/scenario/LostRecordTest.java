@@ -6,7 +6,6 @@ import static tessera.sim.cluster.Cluster.around;
 
 import java.util.List;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Cluster;
@@ -182,19 +181,6 @@ class LostRecordTest extends GroupOfThreeScenario {
 
     assertRecoversWith(W);
     assertThat(refusalOf(s2, after(w))).isEmpty();
-  }
-
-  @Test
-  void oneThatThePreviousReleaseMayHavePassedUnfencedDoesNot() {
-    startOnThePreviousRelease(3);
-    cluster.machines().forEach(Machine::kill);
-    cluster.coordinator().loseAll();
-
-    boot(p, s1, s2);
-
-    assertNobodyLeads();
-    assertThat(waitingFor(p)).containsExactly("tessera recover --new-cluster");
-    assertOnlyANewClusterCanGoOn(p);
   }
 
   @InBothGroups

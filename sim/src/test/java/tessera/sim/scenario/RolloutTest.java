@@ -136,7 +136,7 @@ class RolloutTest extends Scenario {
   @Test
   void noNodeHeedsOneThatIsOlderThanThePreviousRelease() {
     start(3);
-    Formats tooOld = new Formats(OLD.wire(), Formats.SECOND_LOG, OLD.segment(), OLD.analysis());
+    Formats tooOld = new Formats(2, Formats.THIRD_LOG, OLD.segment(), OLD.analysis());
     s2.kill();
     s2.install(new Formats.Range(tooOld, tooOld));
     cluster.runFor(A_WHILE);

@@ -118,13 +118,11 @@ abstract class Scenario implements AutoCloseable {
     begin(cluster.machines().subList(0, nodes));
   }
 
-  /** Its nodes read only the formats of 0.3.0, so those never rise. */
+  /** Its nodes read only the formats of 0.4.0, so those never rise. */
   void startOnThePreviousRelease(int nodes) {
-    Formats.Range reads = Formats.Range.THIS_RELEASE;
-    Formats previous =
-        reads.newest().min(new Formats(2, Formats.THIRD_LOG, Integer.MAX_VALUE, Integer.MAX_VALUE));
+
     cluster = new Cluster(world, Layout.of(nodes));
-    cluster.machines().forEach(each -> each.install(new Formats.Range(reads.oldest(), previous)));
+    cluster.machines().forEach(each -> each.install(Formats.Range.PREVIOUS_RELEASE));
     begin(cluster.machines());
   }
 

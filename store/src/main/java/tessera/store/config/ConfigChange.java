@@ -5,7 +5,6 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 
 /**
@@ -20,18 +19,6 @@ public sealed interface ConfigChange {
    * @param nextSeq the seq that the change takes if it alters answers
    */
   Config applyTo(Config config, long nextSeq);
-
-  /** Refuses a change that a primary of the previous release could not decode, or make safely. */
-  default void requireFormats(Config config) {}
-
-  /** A schema's JSON, or a refusal if some node may not know one of its types. */
-  private static String readableByAll(Schema schema, Config config) {
-    if (config.formats().mayHavePreviousRelease()
-        && schema.fields().stream().anyMatch(field -> field.type() == FieldType.POINT)) {
-      throw Formats.needsThisRelease("a field of type point");
-    }
-    return schema.toJson();
-  }
 
   /** Moves on to formats that every node reads. No format ever goes back. */
   record RaiseFormats(Formats formats) implements ConfigChange {
@@ -51,7 +38,7 @@ public sealed interface ConfigChange {
     @Override
     public Config applyTo(Config config, long nextSeq) {
       String base = Objects.requireNonNullElse(config.nextSchema(), config.schema());
-      String wider = readableByAll(Schema.parse(base).with(definitions), config);
+      String wider = Schema.parse(base).with(definitions).toJson();
       return wider.equals(base) ? config : config.withNextSchema(wider);
     }
   }
@@ -71,7 +58,7 @@ public sealed interface ConfigChange {
       if (changed.analysis().version() > config.formats().analysis()) {
         throw Formats.needsThisRelease("analysis " + changed.analysis().version());
       }
-      String next = readableByAll(changed, config);
+      String next = changed.toJson();
       return config.withNextSchema(next.equals(config.schema()) ? null : next);
     }
   }
@@ -100,20 +87,7 @@ public sealed interface ConfigChange {
       if (ifSince != null && ifSince != old.since()) {
         throw INVALID_REQUEST.because("if_since: the synonyms were last set by seq " + old.since());
       }
-      requireFormats(config);
       return config.withSynonyms(new SynonymRules(json, nextSeq));
-    }
-
-    /** Under analysis 1, a long unspaced phrase would fail every search on a node of 0.3.0. */
-    @Override
-    public void requireFormats(Config config) {
-      // Thai is the first such script.
-      if (config.formats().mayHavePreviousRelease()
-          && json.codePoints().anyMatch(letter -> letter >= 0x0E00)
-          && !Schema.parse(config.schema()).analysis().isExtended()
-          && !config.synonyms().json().equals(json)) {
-        throw Formats.needsThisRelease("under analysis 1, a synonym in a script without spaces");
-      }
     }
   }
 
@@ -142,7 +116,6 @@ public sealed interface ConfigChange {
 
     @Override
     public Config applyTo(Config config, long nextSeq) {
-      requireFormats(config);
       Config next = maxLag == null ? config : withMaxLag(config, maxLag, nextSeq);
       Limits old = next.limits();
       return next.withLimits(
@@ -166,17 +139,6 @@ public sealed interface ConfigChange {
           value,
           value > old.value() ? nextSeq : old.since(),
           Objects.requireNonNullElse(versionUnit, old.unit()));
-    }
-
-    @Override
-    public void requireFormats(Config config) {
-      if (maxLag != null && isLower(maxLag, config) && config.formats().mayHavePreviousRelease()) {
-        throw Formats.needsThisRelease("a lower max_lag_ms");
-      }
-      if ((versionFloor != null || versionUnit != null)
-          && config.formats().mayHavePreviousRelease()) {
-        throw Formats.needsThisRelease("the version floor");
-      }
     }
 
     private static Config withMaxLag(Config config, Duration wanted, long nextSeq) {

@@ -20,14 +20,15 @@ import tessera.index.text.Analysis;
  */
 public record Formats(int wire, int log, int segment, int analysis) {
   public static final int FIRST_WIRE = 1;
-  public static final int WIRE = 3;
+  public static final int WIRE = 4;
   public static final int FIRST_LOG = 1;
   public static final int SECOND_LOG = 2;
   public static final int THIRD_LOG = 3;
-  public static final int LOG = 4;
+  public static final int FOURTH_LOG = 4;
+  public static final int LOG = 5;
 
-  /** Those of 0.3.0. No older ones are written, and no node that lacks them is heeded. */
-  public static final Formats PREVIOUS = new Formats(2, THIRD_LOG, 5, 3);
+  /** Those of 0.4.0. No older ones are written, and no node that lacks them is heeded. */
+  public static final Formats PREVIOUS = new Formats(3, FOURTH_LOG, 5, 4);
 
   /** The versions that a release reads. */
   public record Range(Formats oldest, Formats newest) {
@@ -65,7 +66,7 @@ public record Formats(int wire, int log, int segment, int analysis) {
     }
   }
 
-  /** Whether the cluster may still have a node of 0.3.0, which must be able to read everything. */
+  /** Whether the cluster may still have a node of 0.4.0, which must be able to read everything. */
   public boolean mayHavePreviousRelease() {
     return log < LOG;
   }

@@ -182,10 +182,9 @@ final class Reconfigurer {
     }
   }
 
-  /** A repeat gets the first answer. The previous release could not read a change's key. */
+  /** A repeat gets the first answer. */
   private void logOnce(WriteQueue.Configure next) {
-    IdempotencyKey key =
-        tail.staged().config().formats().mayHavePreviousRelease() ? null : next.key();
+    IdempotencyKey key = next.key();
     long digest = IdempotencyKey.digest(next.change().toString().getBytes(UTF_8));
     Receipt first;
     try {

@@ -26,7 +26,6 @@ import tessera.index.schema.Schema;
 import tessera.index.segment.IdFinder;
 import tessera.index.updates.PatchSet;
 import tessera.index.write.RowSegments;
-import tessera.store.config.Limits;
 import tessera.store.manifest.Manifest;
 import tessera.store.segment.StoredSegment;
 import tessera.store.write.VersionTable.Entry;
@@ -59,9 +58,7 @@ final class Versioning {
     table = new VersionTable(base);
     schema = base.schema();
     format = base.config().formats().segment();
-    // A node of 0.3.0 forgets by this time, so while there may be one it is put far ahead.
-    boolean mayExpire = base.config().formats().mayHavePreviousRelease();
-    deletedMillis = base.servedMillis() + (mayExpire ? Limits.LONGEST.toMillis() : 0);
+    deletedMillis = base.servedMillis();
   }
 
   /** Refuses a batch with a filter below the floor, whatever listings that selects. */

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
@@ -15,10 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Refusal;
 import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
-import tessera.store.config.Config;
-import tessera.store.config.ConfigChange;
-import tessera.store.config.Formats;
-import tessera.store.config.Limits;
 import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomPlaces;
@@ -98,23 +93,6 @@ class PlacesTest extends ShopFixture {
     assertThatThrownBy(() -> OperationReader.parse(line, schema()))
         .isInstanceOf(Refusal.class)
         .hasMessageContaining("field \"place\": must be [latitude, longitude]");
-  }
-
-  @Test
-  void thePreviousReleaseIsNeverGivenAPoint() {
-    Config config =
-        new Config(
-                Schema.listings().toJson(),
-                new Limits(Duration.ofSeconds(5), Duration.ofHours(1), Duration.ofHours(10), 0, 1))
-            .withFormats(Formats.PREVIOUS);
-    ObjectNode fields = json("'place':{'type':'point'}");
-    for (ConfigChange change :
-        List.of(
-            new ConfigChange.AddFields(fields.toString()),
-            new ConfigChange.Reindex(json("'analysis':3").set("fields", fields).toString()))) {
-      assertThatThrownBy(() -> change.applyTo(config, 1))
-          .hasMessageContaining("a field of type point needs every node");
-    }
   }
 
   @Test

@@ -1,7 +1,5 @@
 package tessera.index.search.fuzzy;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -60,18 +58,6 @@ final class QuerySynonyms {
     } else {
       rules.forEachOfParts(query, found.andThen(kept::add), context);
     }
-  }
-
-  /**
-   * Whether the rules give all these to the query as it is written. A cursor's own are taken to.
-   */
-  boolean areAsWritten(Set<Synonym> synonyms) {
-    if (rules == null) {
-      return true;
-    }
-    Set<Synonym> written = new HashSet<>();
-    rules.forEachAsWritten(query, written::add, written::add);
-    return written.containsAll(synonyms);
   }
 
   /** As {@link Synonyms#forEachDespiteTypos}. */

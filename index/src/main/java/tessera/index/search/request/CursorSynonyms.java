@@ -14,7 +14,6 @@ import org.apache.lucene.util.BytesRef;
 import tessera.index.text.Analysis;
 import tessera.index.text.PartSynonym;
 import tessera.index.text.Synonym;
-import tessera.index.text.SynonymPhrase;
 import tessera.index.text.Synonyms;
 
 /**
@@ -131,29 +130,6 @@ public final class CursorSynonyms {
     kept.stream()
         .filter(one -> one.kind >= 0 || one.kind == Synonyms.ANY_CATALOGUE)
         .forEach(one -> found.accept(one.synonym, one.kind));
-  }
-
-  /** The same as 0.3.0 reads them: folded words, with one space between. */
-  CursorSynonyms asWords(Analysis analysis) {
-    if (!areAll()) {
-      return this;
-    }
-    CursorSynonyms all = new CursorSynonyms(rules);
-    for (Kept one : kept) {
-      if (one.kind <= OF_FIRST_PART) {
-        continue;
-      }
-      Synonym synonym = one.synonym;
-      List<List<String>> ways =
-          one.kind == AS_TYPED || one.kind == COMPLETED
-              ? SynonymPhrase.of(synonym.text(), analysis).written()
-              : List.of(List.of(synonym.text().strip().split(" +", -1)));
-      for (List<String> words : ways) {
-        String text = String.join(" ", words);
-        all.add(one.kind, new Synonym(synonym.from(), synonym.to(), text, synonym.beside()));
-      }
-    }
-    return all;
   }
 
   private boolean countsAnyway(Kept one) {

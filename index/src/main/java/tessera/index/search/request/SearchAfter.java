@@ -8,7 +8,6 @@ import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.Segment;
-import tessera.index.text.Analysis;
 
 /**
  * Where a page or an export stopped. It means the same in any snapshot and any segments, since it
@@ -60,11 +59,6 @@ public final class SearchAfter implements Comparable<SearchAfter> {
   /** Null for an export's place, and for one that was read back from {@link #encode}. */
   public @Nullable CursorSynonyms synonyms() {
     return synonyms;
-  }
-
-  /** The same place, for a cursor that a node of 0.3.0 may be given. */
-  public SearchAfter withSynonymsAsWords(Analysis analysis) {
-    return new SearchAfter(this, Objects.requireNonNull(synonyms).asWords(analysis));
   }
 
   /** For {@link SearchRequest#placeWithSynonyms}. */
