@@ -1,12 +1,14 @@
 import module java.base;
 import java.lang.management.ManagementFactory;
 import tessera.cluster.api.Ask;
+import tessera.cluster.env.Addressee;
 import tessera.cluster.net.Address;
 import tessera.cluster.net.PeerNetwork;
 import tessera.cluster.net.PeerTls;
 import tessera.cluster.secrets.Certificates;
 import tessera.server.http.ReadWorkers;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 import tessera.store.id.Token;
 
 /**
@@ -33,10 +35,10 @@ class AskCost {
     List<PeerNetwork> nodes = new ArrayList<>();
     for (int i = 0; i < NODES; i++) {
       nodes.add(PeerNetwork.bind(Address.loopback(17_400 + i), tls, Runnable::run));
-      nodes.get(i).asks().answerWith(_ -> CompletableFuture.completedFuture(new byte[REPLY_BYTES]));
+      nodes.get(i).asks().answerWith(_ -> CompletableFuture.completedFuture(new byte[REPLY_BYTES]), (_, _) -> false);
     }
     var workers = new ReadWorkers();
-    nodes.getFirst().asks().answerWith(_ -> answer(workers));
+    nodes.getFirst().asks().answerWith(_ -> answer(workers), (_, _) -> false);
     Thread gatherer = repeat(WAVES_A_SECOND, nodes.getFirst(), this::gather);
     nodes.stream().skip(1).forEach(node -> repeat(WAVES_A_SECOND, node, _ -> ask(node, 0)));
     for (int i = 0; i < 6; i++) {
@@ -80,7 +82,7 @@ class AskCost {
   }
 
   static CompletableFuture<byte[]> ask(PeerNetwork node, int other) {
-    return node.asks().ask("127.0.0.1:" + (17_400 + other), ASK);
+    return node.asks().ask(new Addressee("n" + other, "127.0.0.1:" + (17_400 + other), GroupId.SOLE), ASK);
   }
 
   static Thread repeat(int rate, PeerNetwork node, Consumer<PeerNetwork> task) {

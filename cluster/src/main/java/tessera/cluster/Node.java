@@ -13,6 +13,7 @@ import tessera.cluster.api.Service;
 import tessera.cluster.backup.BackupRouter;
 import tessera.cluster.backup.BackupSessions;
 import tessera.cluster.election.Candidate;
+import tessera.cluster.env.AddresseeCheck;
 import tessera.cluster.env.CoordinatorClient;
 import tessera.cluster.env.Environment;
 import tessera.cluster.env.LinkCongestion;
@@ -109,6 +110,7 @@ public final class Node implements Network.Listener, AutoCloseable {
   private final Loop loop;
   private final Store store;
   private final LocalNode self;
+  private final AddresseeCheck addressees;
   private final NodeContext context;
   private final FileService files;
   private final SnapshotSelector reads;
@@ -163,6 +165,7 @@ public final class Node implements Network.Listener, AutoCloseable {
             new RecordAssembler(self),
             new BlobFetcher(self, store.blobs(), this::roleState),
             new GroupAgreement(self, freshness, this::roleState));
+    addressees = new AddresseeCheck(self);
     files = new FileService(self);
     reads = new SnapshotSelector(self, commonSeq, latest);
     gatherer = new Gatherer(context, environment.asks(), reads, readiness::takesAsks);
@@ -241,16 +244,23 @@ public final class Node implements Network.Listener, AutoCloseable {
   }
 
   @Override
-  public void received(Envelope envelope) {
-    if (!closed) {
+  public boolean received(Envelope envelope) {
+    if (closed) {
+      return true;
+    }
+    if (envelope.clusterId() != store.clusterId()) {
+      context.coordination().doubt();
+    }
+    if (addressees.refuses(envelope.from().name(), envelope.clusterId(), envelope.to())) {
+      return false;
+    }
+    if (!AddresseeCheck.isAmbiguous(envelope)) {
       gate.pass(envelope);
     }
+    return true;
   }
 
   private void admitted(Envelope envelope) {
-    if (!closed && envelope.clusterId() != store.clusterId()) {
-      context.coordination().doubt();
-    }
     if (closed || !heeds(envelope)) {
       return;
     }
@@ -311,7 +321,8 @@ public final class Node implements Network.Listener, AutoCloseable {
       case Message.BackupBytes answer -> backups.onBytes(answer);
       case Message.EndBackup end -> backups.onEnd(end);
       case Message.HoldBackup ask -> backups.onHold(from, ask);
-      case Message.HoldingBackup _, Message.HeldBackup _ -> backups.onHolding(envelope.message());
+      case Message.HoldingBackup _, Message.HeldBackup _ ->
+          backups.onHolding(from, envelope.message());
       case Chunk chunk when roleState instanceof Repairing repairing ->
           repairing.onChunk(from, chunk);
       case Chunk chunk -> context.fetcher().onChunk(from, chunk);

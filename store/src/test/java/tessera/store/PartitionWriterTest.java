@@ -36,6 +36,7 @@ import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 import tessera.store.read.Snapshots;
+import tessera.store.round.LinesAhead;
 import tessera.store.round.Proposal;
 import tessera.store.round.Round;
 import tessera.store.round.Verdict;
@@ -72,6 +73,19 @@ class PartitionWriterTest {
   void close() {
     builder.close();
     replica.close();
+  }
+
+  @Test
+  void aProposalsLinesOutrankThoseThatWereSentAhead() {
+    Proposal proposal = primary.propose(CHANGES);
+    long batchId = proposal.entries().getFirst().batchId();
+    var stray = new LinesAhead(primary.epoch, batchId, 9, primary.entry(put(A, 9)).lines());
+    writerOf(builder).parseAhead(List.of(stray));
+    send(builder, proposal);
+    send(builder, primary.decide(proposal));
+
+    assertThat(builder.stock()).isEqualTo(AFTER);
+    assertThat(builder.loop.heap().takenBytes()).isZero();
   }
 
   @Test

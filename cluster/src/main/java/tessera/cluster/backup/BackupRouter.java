@@ -83,8 +83,8 @@ public final class BackupRouter implements BackupService {
             .thenAcceptAsync(answer -> self.send(from, answer), self.loop()::execute);
   }
 
-  public void onHolding(Message answer) {
-    joint.onAnswer(answer);
+  public void onHolding(Member from, Message answer) {
+    joint.onAnswer(from, answer);
   }
 
   public void onAsk(Member from, AskBackup ask) {

@@ -106,7 +106,7 @@ final class JointBackups {
     Optional.ofNullable(held.remove(number)).ifPresent(this::letGo);
   }
 
-  void onAnswer(Message answer) {
+  void onAnswer(Member from, Message answer) {
     if (answer instanceof Message.HoldingBackup(long id)) {
       Optional.ofNullable(asked.get(id)).ifPresent(ask -> ask.isHeard = true);
     } else if (answer instanceof Message.HeldBackup reply) {
@@ -116,6 +116,10 @@ final class JointBackups {
         Optional.ofNullable(image).ifPresent(unwanted -> holders.end(unwanted.id()));
       } else if (image == null) {
         askNext(ask, reply.refusal());
+      } else if (!from.group().equals(ask.group)) {
+        // A node of 0.4.0 answers whatever reaches it.
+        holders.end(image.id());
+        askNext(ask, from.name() + " of another group has answered in its place");
       } else {
         add(ask.joint, ask.group, image);
       }
@@ -165,7 +169,8 @@ final class JointBackups {
             UNTIL_HEARD,
             () ->
                 self.loop()
-                    .schedule(ask.isHeard ? UNTIL_HELD : Duration.ZERO, () -> onAnswer(silence)));
+                    .schedule(
+                        ask.isHeard ? UNTIL_HELD : Duration.ZERO, () -> onAnswer(node, silence)));
   }
 
   private void add(Joint joint, GroupId group, Started image) {

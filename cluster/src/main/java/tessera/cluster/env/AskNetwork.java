@@ -2,6 +2,7 @@ package tessera.cluster.env;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import tessera.cluster.api.Ask;
 
 /**
@@ -13,10 +14,14 @@ public interface AskNetwork {
    * Sends without blocking. The result fails with the peer's refusal, with {@code unavailable} if
    * the connection does, or with {@code overloaded}. Cancelling it tells the peer.
    */
-  CompletableFuture<byte[]> ask(String peerAddress, Ask ask);
+  CompletableFuture<byte[]> ask(Addressee to, Ask ask);
 
-  /** Until this is called, asks are refused. */
-  void answerWith(Ask.Answerer answerer);
+  /**
+   * Until this is called, asks are refused.
+   *
+   * @param isForAnother an ask for which it holds gets no answer, and ends its connection
+   */
+  void answerWith(Ask.Answerer answerer, BiPredicate<Addressee, Ask> isForAnother);
 
   /** A timer that a busy loop does not hold up. */
   void schedule(Duration delay, Runnable task);

@@ -331,7 +331,8 @@ public final class LocalNode {
         epoch(),
         message,
         Formats.WIRE,
-        directory.newsFor(to, message).orElse(null));
+        directory.newsFor(to, message).orElse(null),
+        Addressee.of(to));
   }
 
   /**

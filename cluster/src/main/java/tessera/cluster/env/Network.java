@@ -51,6 +51,7 @@ public interface Network {
    *
    * @param wire the newest wire format that the sender reads; absent up to release 0.3.0
    * @param leader for the receiver's {@link GroupDirectory}
+   * @param to absent up to release 0.4.0
    */
   record Envelope(
       long clusterId,
@@ -58,11 +59,12 @@ public interface Network {
       Epoch epoch,
       Message message,
       @Nullable Integer wire,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Leader leader) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Leader leader,
+      @Nullable Addressee to) {
 
     public Envelope(
         long clusterId, Member from, Epoch epoch, Message message, @Nullable Integer wire) {
-      this(clusterId, from, epoch, message, wire, null);
+      this(clusterId, from, epoch, message, wire, null, null);
     }
 
     public Envelope(long clusterId, Member from, Epoch epoch, Message message) {
@@ -72,7 +74,11 @@ public interface Network {
 
   /** What the network tells a node, on its loop. */
   interface Listener {
-    void received(Envelope envelope);
+    /**
+     * Returns false if it was meant for another node. Its connection then ends, and the sender
+     * looks the address up again.
+     */
+    boolean received(Envelope envelope);
 
     /**
      * The peer's machine refused or closed a connection, so its process has probably ended. Only a

@@ -11,6 +11,8 @@ import tessera.cluster.api.Ask;
 import tessera.cluster.api.Load;
 import tessera.cluster.api.Partitions;
 import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.env.Addressee;
+import tessera.cluster.env.AddresseeCheck;
 import tessera.cluster.env.AskNetwork;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.fresh.CommonSeq;
@@ -65,7 +67,9 @@ public final class Gatherer implements Partitions {
 
   /** Has other nodes' asks answered from now on. */
   public void listen() {
-    network.answerWith(local);
+    var check = new AddresseeCheck(self);
+    network.answerWith(
+        local, (to, ask) -> check.refuses("a reader", ask.snapshot().clusterId(), to));
   }
 
   /** On the loop. */
@@ -140,7 +144,8 @@ public final class Gatherer implements Partitions {
   }
 
   private Ask.Answerer routeTo(Member node) {
-    return node.equals(self.member()) ? local : ask -> network.ask(node.peer(), ask);
+    Addressee to = Addressee.of(node);
+    return node.equals(self.member()) ? local : ask -> network.ask(to, ask);
   }
 
   /** This node, as gatherers see it. */

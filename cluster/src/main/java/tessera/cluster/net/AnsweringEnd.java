@@ -9,9 +9,11 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Ask;
+import tessera.cluster.env.Addressee;
 import tessera.index.Refusal;
 import tessera.index.memory.HeapPool;
 
@@ -23,6 +25,7 @@ final class AnsweringEnd extends AskConnection {
   private static final long REPLY_PATIENCE_NANOS = 1_500_000;
 
   private final Ask.Answerer answerer;
+  private final BiPredicate<Addressee, Ask> isForAnother;
   private final HeapPool.Account bodies;
   private final Map<Long, CompletableFuture<byte[]>> open = new ConcurrentHashMap<>();
 
@@ -31,12 +34,21 @@ final class AnsweringEnd extends AskConnection {
 
   private @Nullable Runnable onFirstFrame;
 
+  /** Whom the other end means to ask. One of 0.4.0 does not say. */
+  private @Nullable Addressee addressee;
+
   /** The unanswered searches of those that are being read from the socket now. */
   private AtomicInteger arriving = new AtomicInteger();
 
-  AnsweringEnd(EventLoop thread, HeapPool heap, Ask.Answerer answerer, Runnable onFirstFrame) {
+  AnsweringEnd(
+      EventLoop thread,
+      HeapPool heap,
+      Ask.Answerer answerer,
+      BiPredicate<Addressee, Ask> isForAnother,
+      Runnable onFirstFrame) {
     super(thread, heap);
     this.answerer = answerer;
+    this.isForAnother = isForAnother;
     this.bodies = heap.open(UNCOUNTED_BYTES);
     this.onFirstFrame = onFirstFrame;
   }
@@ -55,11 +67,20 @@ final class AnsweringEnd extends AskConnection {
           unwanted.cancel(false);
         }
       }
-      case REPLY, REFUSAL, BEAT -> {}
+      case BEAT -> {
+        if (frame.payload().length > 0) {
+          addressee = frame.toAddressee();
+        }
+      }
+      case REPLY, REFUSAL -> {}
     }
   }
 
   private void take(long id, Ask ask) {
+    if (addressee != null && isForAnother.test(addressee, ask)) {
+      end();
+      return;
+    }
     int bodyBytes = ask.body().length;
     if (open.size() >= MAX_OPEN_ASKS || !bodies.add(bodyBytes)) {
       onNoRoom(id);

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import tessera.cluster.api.Ask;
+import tessera.cluster.env.Addressee;
 import tessera.index.Refusal;
 import tessera.store.id.Token;
 
@@ -19,7 +20,7 @@ import tessera.store.id.Token;
  *   REPLY    the reply
  *   REFUSAL  code:i8, and the detail in UTF-8
  *   CANCEL   nothing
- *   BEAT     nothing
+ *   BEAT     nothing; but from wire 4 on, the asking end's first has a frame with its {@link Addressee}
  * </pre>
  */
 record AskFrame(Type type, long id, byte[] payload) {
@@ -38,6 +39,12 @@ record AskFrame(Type type, long id, byte[] payload) {
   private static final List<Ask.Kind> KINDS = List.of(Ask.Kind.values());
   private static final List<Refusal.Code> CODES = List.of(Refusal.Code.values());
   private static final int ASK_HEAD_BYTES = 1 + Integer.BYTES + Token.FIELD_BYTES;
+
+  private static final FrameCodec<Addressee> ADDRESSEES = new FrameCodec<>(Addressee.class);
+
+  static AskFrame naming(Addressee to) {
+    return new AskFrame(Type.BEAT, 0, ADDRESSEES.encode(to));
+  }
 
   static AskFrame of(long id, Ask ask) {
     ByteBuffer out = ByteBuffer.allocate(ASK_HEAD_BYTES + ask.body().length);
@@ -63,6 +70,10 @@ record AskFrame(Type type, long id, byte[] payload) {
         in.getInt(),
         Token.readFrom(in),
         Arrays.copyOfRange(payload, ASK_HEAD_BYTES, payload.length));
+  }
+
+  Addressee toAddressee() {
+    return ADDRESSEES.decode(payload);
   }
 
   Refusal toRefusal() {

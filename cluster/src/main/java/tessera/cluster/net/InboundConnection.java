@@ -13,7 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +50,7 @@ final class InboundConnection extends ByteToMessageDecoder {
 
   private final FrameCodec<Envelope> codec;
   private final Executor loop;
-  private final Consumer<Envelope> receiver;
+  private final Predicate<Envelope> receiver;
   private final LongAdder receivedBytes;
   private final Runnable onFirstHeader;
   private final AtomicLong backlogBytes = new AtomicLong();
@@ -65,7 +65,7 @@ final class InboundConnection extends ByteToMessageDecoder {
   InboundConnection(
       FrameCodec<Envelope> codec,
       Executor loop,
-      Consumer<Envelope> receiver,
+      Predicate<Envelope> receiver,
       LongAdder receivedBytes,
       Runnable onFirstHeader) {
     this.codec = codec;
@@ -203,11 +203,27 @@ final class InboundConnection extends ByteToMessageDecoder {
           () -> {
             heap.close();
             release(context, cost(header));
-            receiver.accept(envelope);
+            if (!receiver.test(envelope)) {
+              PeerNetwork.runUnlessClosed(context.executor(), () -> turnAway(context));
+            }
           });
     } catch (RuntimeException e) {
       heap.close();
       exceptionCaught(context, e);
+    }
+  }
+
+  /** The sender is left to close. It would take a reset for the end of the node that it wants. */
+  private void turnAway(ChannelHandlerContext context) {
+    if (!broken) {
+      broken = true;
+      var _ =
+          context.writeAndFlush(context.alloc().buffer(1).writeByte(OutboundConnection.WRONG_NODE));
+      Runnable close =
+          () -> {
+            var _ = context.close();
+          };
+      var _ = context.executor().schedule(close, STALL_MILLIS, MILLISECONDS);
     }
   }
 

@@ -33,6 +33,9 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
   /** The sign of life of a receiver at which a frame is arriving. Any other is zero. */
   static final byte MID_FRAME = 1;
 
+  /** In place of a sign of life: the messages have reached a node that they are not for. */
+  static final byte WRONG_NODE = 2;
+
   static final long MAX_BACKLOG_BYTES = 64 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(OutboundConnection.class);
@@ -48,6 +51,8 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** The peer's machine refused or closed the connection. */
     REFUSED,
     UNREACHABLE,
+    /** Another node took the connection, which says nothing of the peer. */
+    MISDIRECTED,
     IDLE
   }
 
@@ -193,8 +198,10 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
   protected void channelRead0(ChannelHandlerContext context, ByteBuf signsOfLife) {
     silentBeats = 0;
     while (signsOfLife.isReadable()) {
-      if (signsOfLife.readByte() == MID_FRAME) {
-        onMidFrame.run();
+      switch (signsOfLife.readByte()) {
+        case MID_FRAME -> onMidFrame.run();
+        case WRONG_NODE -> end(End.MISDIRECTED);
+        default -> {}
       }
     }
   }

@@ -13,8 +13,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import tessera.cluster.api.Ask;
+import tessera.cluster.env.Addressee;
 import tessera.cluster.env.AskNetwork;
 import tessera.index.Refusal;
 import tessera.index.memory.HeapPool;
@@ -30,7 +32,7 @@ final class PeerAsks implements AskNetwork {
   private static final byte HEAVY = 'A';
   private static final int CORES_PER_THREAD = 8;
 
-  private record Route(String peer, byte firstByte) {}
+  private record Route(Addressee to, byte firstByte) {}
 
   private final Encryption connecting;
   private final HeapPool heap;
@@ -41,6 +43,7 @@ final class PeerAsks implements AskNetwork {
   private final Map<Route, AskingEnd> connections = new ConcurrentHashMap<>();
   private volatile Ask.Answerer answerer =
       _ -> CompletableFuture.failedFuture(Refusal.Code.UNAVAILABLE.because("its node is starting"));
+  private volatile BiPredicate<Addressee, Ask> isForAnother = (_, _) -> false;
 
   PeerAsks(Encryption connecting, HeapPool heap) {
     this.connecting = connecting;
@@ -48,13 +51,14 @@ final class PeerAsks implements AskNetwork {
   }
 
   @Override
-  public CompletableFuture<byte[]> ask(String peerAddress, Ask ask) {
-    var route = new Route(peerAddress, ask.kind().isHeavy() ? HEAVY : LIGHT);
+  public CompletableFuture<byte[]> ask(Addressee to, Ask ask) {
+    var route = new Route(to, ask.kind().isHeavy() ? HEAVY : LIGHT);
     return connections.computeIfAbsent(route, this::open).ask(ask);
   }
 
   @Override
-  public void answerWith(Ask.Answerer answerer) {
+  public void answerWith(Ask.Answerer answerer, BiPredicate<Addressee, Ask> isForAnother) {
+    this.isForAnother = isForAnother;
     this.answerer = answerer;
   }
 
@@ -77,7 +81,12 @@ final class PeerAsks implements AskNetwork {
   }
 
   ChannelHandler answeringEndOf(Channel accepted, Runnable onFirstFrame) {
-    return new AnsweringEnd(accepted.eventLoop(), heap, ask -> answerer.answer(ask), onFirstFrame);
+    return new AnsweringEnd(
+        accepted.eventLoop(),
+        heap,
+        ask -> answerer.answer(ask),
+        (to, ask) -> isForAnother.test(to, ask),
+        onFirstFrame);
   }
 
   Stream<EventLoopGroup> threads() {
@@ -88,9 +97,10 @@ final class PeerAsks implements AskNetwork {
   private AskingEnd open(Route route) {
     EventLoop thread = threadFor(route.firstByte).orElseThrow();
     Runnable forget = () -> schedule(PeerNetwork.RECONNECT_DELAY, () -> connections.remove(route));
-    var asking = new AskingEnd(route.peer, thread, heap, forget);
+    var asking = new AskingEnd(route.to.peer(), thread, heap, forget);
+    var _ = asking.send(AskFrame.naming(route.to));
     Dialer.dial(
-        route.peer,
+        route.to.peer(),
         Duration.ZERO,
         thread,
         channel -> {

@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.Addressee;
 import tessera.cluster.env.AskNetwork;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Network;
@@ -49,7 +50,8 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   private static final FrameCodec<Envelope> CODEC = new FrameCodec<>(Envelope.class);
 
-  private record Route(String peer, Message.Channel channel, int stripe) {}
+  /** Two nodes that had one address share no connection, which the refusal of one would end. */
+  private record Route(String peer, @Nullable Addressee to, Message.Channel channel, int stripe) {}
 
   private final PeerTls tls;
   private final Executor loop;
@@ -164,7 +166,8 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   private void send(String peerAddress, Envelope envelope, int stripe) {
     links
-        .computeIfAbsent(new Route(peerAddress, envelope.message().channel(), stripe), this::open)
+        .computeIfAbsent(
+            new Route(peerAddress, envelope.to(), envelope.message().channel(), stripe), this::open)
         .send(envelope);
   }
 
@@ -198,18 +201,19 @@ public final class PeerNetwork implements Network, AutoCloseable {
     }
     links.remove(route);
     if (end == OutboundConnection.End.REFUSED) {
-      loop.execute(() -> tell(node -> node.disconnected(route.peer)));
+      loop.execute(() -> disconnected(route.peer));
     }
   }
 
-  private void received(Envelope envelope) {
-    tell(node -> node.received(envelope));
+  private boolean received(Envelope envelope) {
+    Listener node = listener;
+    return node == null || node.received(envelope);
   }
 
-  private void tell(Consumer<Listener> event) {
+  private void disconnected(String peerAddress) {
     Listener node = listener;
     if (node != null) {
-      event.accept(node);
+      node.disconnected(peerAddress);
     }
   }
 

@@ -53,10 +53,12 @@ public final class GroupRequests {
             nodes.isEmpty() ? Duration.ZERO : SURVEY_PATIENCE,
             answered ->
                 done.accept(
-                    answered.flatMap(
-                        got ->
-                            Optional.ofNullable(got.answer.status())
-                                .map(status -> new Surveyed(got.by, status)))));
+                    answered
+                        .filter(got -> got.by.group().equals(group))
+                        .flatMap(
+                            got ->
+                                Optional.ofNullable(got.answer.status())
+                                    .map(status -> new Surveyed(got.by, status)))));
     askInTurn(id, nodes.iterator());
   }
 

@@ -18,10 +18,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tessera.cluster.api.Ask;
+import tessera.cluster.env.Addressee;
 import tessera.cluster.secrets.Certificates;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 import tessera.store.id.Token;
 
 @Timeout(60)
@@ -33,7 +35,7 @@ class PeerAsksTest {
 
   private record Node(Address address, PeerNetwork network) {
     CompletableFuture<byte[]> ask(Address other, Ask.Kind kind, byte[] body) {
-      return network.asks().ask(other.toString(), new Ask(kind, 2, SNAPSHOT, body));
+      return network.asks().ask(at(other), new Ask(kind, 2, SNAPSHOT, body));
     }
 
     CompletableFuture<byte[]> ask(Node other, byte... body) {
@@ -141,6 +143,25 @@ class PeerAsksTest {
     eventually("the others arrive", () -> held.size() == AskConnection.MAX_OPEN_ASKS);
   }
 
+  @Test
+  void anAskForAnotherNodeEndsItsConnectionAndNoOther() throws Exception {
+    Node gatherer = start(PeerTls.NONE, ECHO);
+    Node partition = start(PeerTls.NONE, this::hold);
+    var wanted = gatherer.ask(partition);
+    Held taken = held.take();
+
+    var gone = new Addressee("gone", partition.address.toString(), GroupId.SOLE);
+    var stray = gatherer.network.asks().ask(gone, taken.ask);
+    assertThat(refusalOf(stray).detail()).contains("no connection");
+    assertThat(held).isEmpty();
+    taken.reply.complete(new byte[] {1});
+    assertThat(wanted.get()).containsExactly(1);
+  }
+
+  private static Addressee at(Address address) {
+    return new Addressee("node", address.toString(), GroupId.SOLE);
+  }
+
   private CompletableFuture<byte[]> hold(Ask ask) {
     var taken = new Held(ask, new CompletableFuture<>());
     held.add(taken);
@@ -157,7 +178,7 @@ class PeerAsksTest {
 
   private Node start(Address address, PeerTls tls, Ask.Answerer answerer) throws IOException {
     var node = new Node(address, PeerNetwork.bind(address, tls, Runnable::run));
-    node.network.asks().answerWith(answerer);
+    node.network.asks().answerWith(answerer, (to, _) -> !to.equals(at(address)));
     nodes.add(node);
     return node;
   }

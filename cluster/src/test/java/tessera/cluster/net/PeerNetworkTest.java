@@ -41,6 +41,7 @@ class PeerNetworkTest {
     final Address address;
     final PeerNetwork network;
     final BlockingQueue<Runnable> loop = new LinkedBlockingQueue<>();
+    boolean isAddressee = true;
     private Object event;
 
     Peer() throws IOException {
@@ -81,8 +82,9 @@ class PeerNetworkTest {
     }
 
     @Override
-    public void received(Envelope envelope) {
+    public boolean received(Envelope envelope) {
       event = envelope.message();
+      return isAddressee;
     }
 
     @Override
@@ -237,6 +239,23 @@ class PeerNetworkTest {
     assertThat(b.next()).isEqualTo(new AskNodeReport(2));
     b.network.close();
     assertThat(a.next()).isEqualTo(address);
+  }
+
+  @Test
+  void aConnectionToTheWrongNodeIsMadeAgainAndNotMistakenForADeath() throws Exception {
+    Peer a = new Peer();
+    Peer wrong = new Peer();
+    wrong.isAddressee = false;
+    try (var link = new CuttableLink(wrong.address)) {
+      eventually(
+          "the sender connects again",
+          () -> {
+            a.send(link.address(), new AskNodeReport(1));
+            wrong.poll(20);
+            return link.connectionsAccepted() > 3;
+          });
+      assertThat(a.poll(0)).isNull();
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package tessera.index.listing;
 
+import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -9,6 +10,10 @@ import org.apache.lucene.util.BytesRef;
  * @param lineNumbers where each line stood in the client's batch, from 1
  */
 public record BatchShare(int partition, int partitions, byte[] ndjson, int[] lineNumbers) {
+  public boolean hasLinesOf(BatchShare other) {
+    return Arrays.equals(ndjson, other.ndjson) && Arrays.equals(lineNumbers, other.lineNumbers);
+  }
+
   /**
    * Checks the splitter's reading of an id against the parser's. A listing in the wrong partition
    * could later be there twice.

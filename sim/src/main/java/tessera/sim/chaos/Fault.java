@@ -39,6 +39,8 @@ enum Fault {
   LOSS,
   REORDERING,
   FALSE_DISCONNECT,
+  /** The names of two nodes lead to each other's machines, for one node or for all. */
+  SWAPPED_ADDRESSES,
   COORDINATOR_DOWN,
   COORDINATOR_CUT_OFF,
   /** Calls fail, land late or land without an answer. */

@@ -139,6 +139,7 @@ final class Injector {
       case LOSS -> network.drop(somePackets(victim))::lift;
       case REORDERING -> network.reorder(somePackets(victim), dice.millis(2, 5_000))::lift;
       case FALSE_DISCONNECT -> once(() -> network.hintDisconnected(other.name(), victim.name()));
+      case SWAPPED_ADDRESSES -> swapAddresses(victim, other);
       case COORDINATOR_DOWN -> failCalls(_ -> true);
       case COORDINATOR_CUT_OFF -> failCalls(call -> call.node().equals(victim.name()));
       case COORDINATOR_UNRELIABLE -> garbleCalls();
@@ -283,6 +284,14 @@ final class Injector {
   /** A real cut loses packets, or delivers them all when it ends. */
   private Runnable cut(Predicate<Packet> packets) {
     return dice.chance(0.5) ? network.drop(packets)::lift : network.hold(packets)::lift;
+  }
+
+  private Runnable swapAddresses(Machine one, Machine other) {
+    Predicate<Packet> misled = dice.chance(0.5) ? _ -> true : sentBy(dice.pick(cluster.machines()));
+    // A node of 0.4.0 does not say whom it means, and so would never be turned away.
+    Predicate<Packet> addressed =
+        packet -> packet.errand() != null || packet.envelope().to() != null;
+    return network.swapAddresses(misled.and(addressed), one.name(), other.name())::lift;
   }
 
   private Predicate<Packet> oneWay(Machine... side) {

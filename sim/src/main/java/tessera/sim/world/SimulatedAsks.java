@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import tessera.cluster.api.Ask;
+import tessera.cluster.env.Addressee;
 import tessera.cluster.env.AskNetwork;
 import tessera.index.Refusal;
 import tessera.store.env.Loop;
@@ -18,6 +20,7 @@ public final class SimulatedAsks {
 
   private final SimulatedNetwork network;
   private final Map<String, Ask.Answerer> answerers = new HashMap<>();
+  private final Map<String, BiPredicate<Addressee, Ask>> checks = new HashMap<>();
 
   SimulatedAsks(SimulatedNetwork network) {
     this.network = network;
@@ -27,9 +30,12 @@ public final class SimulatedAsks {
   public AskNetwork from(String address, Loop process) {
     return new AskNetwork() {
       @Override
-      public CompletableFuture<byte[]> ask(String to, Ask ask) {
+      public CompletableFuture<byte[]> ask(Addressee to, Ask ask) {
         var call = new Call(address, process, to);
-        network.carry(address, to, ask.kind().isHeavy(), () -> call.arrive(ask), call::refused);
+        var errand =
+            new SimulatedNetwork.Errand(
+                at -> call.arrive(at, ask), call::refused, /* isReply= */ false);
+        network.carry(address, to.peer(), ask.kind().isHeavy(), errand);
         if (ask.kind() != Ask.Kind.WATCH) {
           process.schedule(UNTIL_BROKEN, call::refused);
         }
@@ -37,7 +43,8 @@ public final class SimulatedAsks {
       }
 
       @Override
-      public void answerWith(Ask.Answerer answerer) {
+      public void answerWith(Ask.Answerer answerer, BiPredicate<Addressee, Ask> isForAnother) {
+        checks.put(address, isForAnother);
         answerers.put(address, answerer);
       }
 
@@ -51,19 +58,22 @@ public final class SimulatedAsks {
   private final class Call {
     private final String from;
     private final Loop asker;
-    private final String to;
+    private final Addressee to;
     private final CompletableFuture<byte[]> result = new CompletableFuture<>();
 
-    Call(String from, Loop asker, String to) {
+    Call(String from, Loop asker, Addressee to) {
       this.from = from;
       this.asker = asker;
       this.to = to;
     }
 
-    void arrive(Ask ask) {
+    boolean arrive(String at, Ask ask) {
+      if (checks.getOrDefault(at, (_, _) -> false).test(to, ask)) {
+        return false;
+      }
       var _ =
           answerers
-              .getOrDefault(to, _ -> new CompletableFuture<>())
+              .getOrDefault(at, _ -> new CompletableFuture<>())
               .answer(ask)
               .whenComplete(
                   (reply, failure) -> {
@@ -71,9 +81,10 @@ public final class SimulatedAsks {
                         failure == null
                             ? () -> result.complete(reply)
                             : () -> result.completeExceptionally(failure);
-                    network.carry(
-                        to, from, ask.kind().isHeavy(), () -> asker.execute(end), () -> {});
+                    var back = SimulatedNetwork.Errand.reply(() -> asker.execute(end));
+                    network.carry(at, from, ask.kind().isHeavy(), back);
                   });
+      return true;
     }
 
     void refused() {

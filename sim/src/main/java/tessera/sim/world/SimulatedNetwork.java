@@ -28,11 +28,26 @@ public final class SimulatedNetwork {
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final Duration IDLE_LIMIT = Duration.ofSeconds(5);
+
   /** Peers reconnect about once a second, and a short queue holds 128 connections. */
   private static final Duration UNTIL_THE_ACCEPT_QUEUE_FILLS = Duration.ofMinutes(2);
 
-  /** What an ask or its reply does where it arrives, or where that is refused. */
-  public record Errand(Runnable arrive, Runnable refused) {}
+  /**
+   * What an ask or its reply does where it arrives, or where that is refused.
+   *
+   * @param arrive takes the address that it has reached, and says whether it is wanted there
+   */
+  public record Errand(Predicate<String> arrive, Runnable refused, boolean isReply) {
+    static Errand reply(Runnable arrive) {
+      Predicate<String> anywhere =
+          _ -> {
+            arrive.run();
+            return true;
+          };
+      return new Errand(anywhere, () -> {}, /* isReply= */ true);
+    }
+  }
 
   /**
    * A message on its way, on one of the connections of its channel.
@@ -47,6 +62,11 @@ public final class SimulatedNetwork {
 
     public Message message() {
       return envelope.message();
+    }
+
+    /** The reply to an ask returns on that ask's connection, and so reaches nobody else. */
+    boolean isDialled() {
+      return errand == null || !errand.isReply();
     }
 
     public long payloadBytes() {
@@ -66,7 +86,11 @@ public final class SimulatedNetwork {
     }
   }
 
-  private record Link(String from, String to, Message.Channel channel, int stripe) {}
+  private record Link(String from, String to, Message.Channel channel, int stripe) {
+    static Link of(Packet packet) {
+      return new Link(packet.from(), packet.to(), packet.message().channel(), packet.stripe());
+    }
+  }
 
   private record Endpoint(Loop loop, Network.Listener listener) {}
 
@@ -89,6 +113,10 @@ public final class SimulatedNetwork {
   private final Map<String, Endpoint> endpoints = new TreeMap<>();
   private final List<String> refusing = new ArrayList<>();
   private final Map<Link, Long> lastArrivalNanos = new HashMap<>();
+
+  /** The connections that lead to the wrong machine, with that machine's address. */
+  private final Map<Link, String> misdirected = new HashMap<>();
+
   private final Map<String, Crossing> crossings = new HashMap<>();
   private final List<Rule> rules = new ArrayList<>();
   private final SimulatedAsks asks = new SimulatedAsks(this);
@@ -112,7 +140,13 @@ public final class SimulatedNetwork {
 
       private Envelope stamped(Envelope sent) {
         return new Envelope(
-            sent.clusterId(), sent.from(), sent.epoch(), sent.message(), wire, sent.leader());
+            sent.clusterId(),
+            sent.from(),
+            sent.epoch(),
+            sent.message(),
+            wire,
+            sent.leader(),
+            wire > Formats.PREVIOUS.wire() ? sent.to() : null);
       }
 
       @Override
@@ -149,12 +183,13 @@ public final class SimulatedNetwork {
   }
 
   /** Sends an ask or a reply, on a connection that carries nothing else. */
-  void carry(String from, String to, boolean isHeavy, Runnable arrive, Runnable refused) {
-    route(new Packet(from, to, pollFrom(from), isHeavy ? -2 : -1, new Errand(arrive, refused)));
+  void carry(String from, String to, boolean isHeavy, Errand errand) {
+    route(new Packet(from, to, pollFrom(from), isHeavy ? -2 : -1, errand));
   }
 
   public void listen(String address, Loop loop, Network.Listener listener) {
     refusing.remove(address);
+    misdirected.keySet().removeIf(link -> link.from().equals(address));
     endpoints.put(address, new Endpoint(loop, listener));
   }
 
@@ -214,7 +249,22 @@ public final class SimulatedNetwork {
   public Rule reorder(Predicate<Packet> chosen, Duration most) {
     return new Rule(
         chosen,
-        (_, packet) -> world.afterNanos(dice.nextLong(most.toNanos()), () -> arrive(packet)));
+        (_, packet) ->
+            world.afterNanos(dice.nextLong(most.toNanos()), () -> arrive(packet, packet.to())));
+  }
+
+  /**
+   * Has the packets for either address go to the other's machine. Their connections lead there even
+   * after the rule is lifted, until they are refused or fall idle.
+   */
+  public Rule swapAddresses(Predicate<Packet> chosen, String one, String other) {
+    return new Rule(
+        chosen.and(packet -> packet.isDialled() && List.of(one, other).contains(packet.to())),
+        (_, packet) -> {
+          String reached = packet.to().equals(one) ? other : one;
+          misdirected.put(Link.of(packet), reached);
+          transmit(packet, reached, 0);
+        });
   }
 
   /** Delays the packets, and all that follow them on their channel. */
@@ -287,25 +337,47 @@ public final class SimulatedNetwork {
   }
 
   private void transmit(Packet packet, long extraNanos) {
-    long dueNanos =
-        lastArrivalNanos.merge(
-            new Link(packet.from(), packet.to(), packet.message().channel(), packet.stripe()),
-            world.nanos() + dice.latencyNanos(latencyNanos) + extraNanos,
-            Math::max);
-    world.afterNanos(dueNanos - world.nanos(), () -> arrive(packet));
+    Link link = Link.of(packet);
+    if (world.nanos() - lastArrivalNanos.getOrDefault(link, 0L) > IDLE_LIMIT.toNanos()) {
+      misdirected.remove(link);
+    }
+    String astray = packet.isDialled() ? misdirected.get(link) : null;
+    transmit(packet, astray == null ? packet.to() : astray, extraNanos);
   }
 
-  private void arrive(Packet packet) {
-    Endpoint endpoint = endpoints.get(packet.to());
+  private void transmit(Packet packet, String reached, long extraNanos) {
+    long dueNanos =
+        lastArrivalNanos.merge(
+            Link.of(packet),
+            world.nanos() + dice.latencyNanos(latencyNanos) + extraNanos,
+            Math::max);
+    world.afterNanos(dueNanos - world.nanos(), () -> arrive(packet, reached));
+  }
+
+  private void arrive(Packet packet, String reached) {
+    Endpoint endpoint = endpoints.get(reached);
     Errand errand = packet.errand();
-    if (errand != null && endpoint != null) {
-      endpoint.loop().execute(errand.arrive());
-    } else if (errand != null && refusing.contains(packet.to())) {
+    if (endpoint != null) {
+      endpoint.loop().execute(() -> deliver(packet, reached, endpoint.listener()));
+      return;
+    }
+    misdirected.remove(Link.of(packet), reached);
+    if (errand != null && refusing.contains(reached)) {
       errand.refused().run();
-    } else if (endpoint != null) {
-      endpoint.loop().execute(() -> endpoint.listener().received(packet.envelope()));
-    } else if (refusing.contains(packet.to())) {
+    } else if (refusing.contains(reached)) {
       hintDisconnected(packet.from(), packet.to());
+    }
+  }
+
+  private void deliver(Packet packet, String reached, Network.Listener listener) {
+    Errand errand = packet.errand();
+    boolean isWanted =
+        errand == null ? listener.received(packet.envelope()) : errand.arrive().test(reached);
+    if (!isWanted) {
+      misdirected.remove(Link.of(packet), reached);
+      if (errand != null) {
+        errand.refused().run();
+      }
     }
   }
 

@@ -53,6 +53,7 @@ class EarlierRunTest extends Scenario {
             store.promised(),
             new Message.LeaderReply(),
             Formats.WIRE,
+            null,
             null);
     cluster.network().drop(around(former).and(packet -> !packet.message().equals(late.message())));
     for (Machine standby : cluster.standbys()) {

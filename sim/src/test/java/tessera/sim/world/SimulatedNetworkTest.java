@@ -74,8 +74,9 @@ class SimulatedNetworkTest implements Network.Listener {
   }
 
   @Override
-  public void received(Envelope envelope) {
+  public boolean received(Envelope envelope) {
     received.add(((AskNodeReport) envelope.message()).id());
+    return true;
   }
 
   @Override

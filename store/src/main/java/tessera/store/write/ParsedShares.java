@@ -43,6 +43,11 @@ final class ParsedShares {
       this.schema = schema;
     }
 
+    void drop() {
+      isDropped = true;
+      heap.close();
+    }
+
     /** For a job. */
     Optional<Batch> parse() {
       return isDropped ? Optional.empty() : Optional.of(Batch.parse(lines, schema, heap));
@@ -83,6 +88,7 @@ final class ParsedShares {
 
   /**
    * Gives {@code done} a batch for each entry, perhaps at once, unless any other call comes first.
+   * An entry's own lines replace any others that are kept for its batch.
    */
   void read(Proposal proposal, Schema schema, Consumer<List<Batch>> done) {
     Epoch primary = proposal.attempt().epoch();
@@ -94,8 +100,13 @@ final class ParsedShares {
     for (Proposal.Entry entry : proposal.entries()) {
       Key key = new Key(primary, entry.batchId());
       Share share = shares.get(key);
+      BatchShare proposed = entry.lines();
+      if (share != null && proposed != null && !share.lines.hasLinesOf(proposed)) {
+        share.drop();
+        share = null;
+      }
       if (share == null) {
-        share = new Share(Objects.requireNonNull(entry.lines()), schema);
+        share = new Share(Objects.requireNonNull(proposed), schema);
         shares.put(key, share);
         unread.add(share);
       }
@@ -162,8 +173,7 @@ final class ParsedShares {
     shares.forEach(
         (key, share) -> {
           if (chosen.test(key, share)) {
-            share.isDropped = true;
-            share.heap.close();
+            share.drop();
           }
         });
     shares.values().removeIf(share -> share.isDropped);

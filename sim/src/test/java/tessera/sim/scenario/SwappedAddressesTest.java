@@ -1,0 +1,234 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentTo;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.env.Addressee;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Message.AskNodeReport;
+import tessera.cluster.env.Message.HoldBackup;
+import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.env.Message.Propose;
+import tessera.cluster.env.Message.SendAhead;
+import tessera.cluster.env.Message.Voted;
+import tessera.cluster.env.Network.Envelope;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.sim.world.SimulatedNetwork.Rule;
+import tessera.store.config.Formats;
+import tessera.store.id.Token;
+import tessera.store.round.LinesAhead;
+import tessera.store.round.Proposal;
+import tessera.store.write.WriteOutcome;
+
+/** Messages that reach another node than the one that they were meant for. */
+class SwappedAddressesTest extends PartitionScenario {
+  private Rule heldProposals;
+  private List<Packet> proposals;
+  private CompletableFuture<WriteOutcome> outcome;
+
+  @Test
+  void standbysAreFoundAgainOnceTheirNamesAreRight() {
+    start(3);
+    Rule swap = swap(_ -> true, s1, s2);
+    cluster.runFor(ofSeconds(3));
+    swap.lift();
+    cluster.runFor(A_WHILE);
+
+    assertThat(cluster.isHealthy()).as("whether the nodes have found each other").isTrue();
+    cluster.save(W);
+  }
+
+  @Test
+  void aBatchIsWholeThoughEachBuilderGetsTheOthersProposal() {
+    start();
+    Rule swap = swap(carrying(Propose.class), builder, otherBuilder());
+    outcome = write(put(A, 1), put(B, 2));
+    cluster.await("both proposals stray", () -> swap.caught() >= 2);
+    swap.lift();
+
+    assertSavedWhole();
+  }
+
+  @Test
+  void readsFindTheirPartitionsAgain() {
+    start();
+    for (int row = 0; row < 3; row++) {
+      swap(
+          packet -> packet.errand() != null,
+          cluster.partition(0).machines().get(row),
+          cluster.partition(1).machines().get(row));
+    }
+    cluster.runFor(ofSeconds(3));
+    cluster.heal();
+    Token saved = save(put(A, 1), put(B, 2));
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(refusalOf(p, after(saved))).as("the refusal of a read").isEmpty();
+  }
+
+  @Test
+  void aNodeAnswersOnlyToItsOwnNameAddressAndGroup() {
+    start();
+    Addressee own = Addressee.of(s1.self().orElseThrow());
+    assertThat(isAnsweredAs(own)).isTrue();
+    assertThat(
+            List.of(
+                new Addressee("another", own.peer(), own.group()),
+                new Addressee(own.name(), "elsewhere", own.group()),
+                new Addressee(own.name(), own.peer(), own.group().withPartition(1))))
+        .as("others for which it answers")
+        .noneMatch(this::isAnsweredAs);
+  }
+
+  @Test
+  void aBuilderRefusesAnotherPartitionsProposalFromThePreviousRelease() {
+    holdABatchForBoth();
+    sendUnaddressed(builder, new Propose(proposalTo(otherBuilder())));
+    heldProposals.lift();
+
+    assertSavedWhole();
+  }
+
+  @Test
+  void aBuilderKeepsNoLinesThatWereSentAheadToAnother() {
+    holdABatchForBoth();
+    Proposal own = proposalTo(builder);
+    long strayId = 1000;
+    sendUnaddressed(builder, ahead(strayId, proposalTo(otherBuilder())));
+    List<Packet> votes = watch(carrying(Voted.class));
+    sendUnaddressed(builder, with(own, own.entries().getFirst(), withoutLines(strayId)));
+
+    assertThat(votes).as("votes on another partition's lines").isEmpty();
+  }
+
+  @Test
+  void aProposalsLinesOutrankThoseThatAreKept() {
+    start();
+    List<Packet> earlier = watch(carrying(Propose.class));
+    save(put(A, 7));
+    Proposal stale = ((Propose) earlier.getFirst().message()).proposal();
+    holdABatch();
+    sendUnaddressed(builder, ahead(proposalTo(builder).entries().getFirst().batchId(), stale));
+    heldProposals.lift();
+
+    assertSavedWhole();
+  }
+
+  /** It may be another partition's, for only some of the round's batches. */
+  @Test
+  void aProposalThatNamesNoPartitionIsTakenOnlyWhenItComesWithItsLines() {
+    holdABatchForBoth();
+    Proposal own = proposalTo(builder);
+    long batchId = own.entries().getFirst().batchId();
+    sendUnaddressed(builder, ahead(batchId, own));
+    List<Packet> votes = watch(carrying(Voted.class));
+    sendUnaddressed(builder, with(own, withoutLines(batchId)));
+    assertThat(votes).as("votes on what may be another partition's proposal").isEmpty();
+
+    sendUnaddressed(builder, new Propose(own));
+    assertThat(votes).isNotEmpty();
+    heldProposals.lift();
+    assertSavedWhole();
+  }
+
+  @Test
+  void aBackupTakesNoPartitionsImageForAnothers() {
+    start();
+    save(put(A, 1), put(A2, 1), put(OF_THE_FIRST.get(1), 1));
+    Predicate<Packet> toTheFirst =
+        carrying(HoldBackup.class)
+            .and(sentTo(cluster.partition(0).machines().toArray(Machine[]::new)));
+    List<Packet> asks = watch(toTheFirst);
+    Rule lost = drop(toTheFirst);
+    var backup = p.call(service -> service.backups().start());
+    cluster.await("the partition is asked", () -> !asks.isEmpty());
+    lost.lift();
+    sendUnaddressed(otherBuilder(), asks.getFirst().message());
+
+    assertThat(cluster.await(backup).contents().listings())
+        .as("the backup's listings")
+        .isEqualTo(4);
+  }
+
+  private Machine otherBuilder() {
+    return cluster.partition(1).leader();
+  }
+
+  private Rule swap(Predicate<Packet> packets, Machine one, Machine other) {
+    return cluster.network().swapAddresses(packets, one.name(), other.name());
+  }
+
+  private void holdABatchForBoth() {
+    start();
+    holdABatch();
+  }
+
+  private void holdABatch() {
+    Predicate<Packet> real = carrying(Propose.class).and(packet -> packet.envelope().to() != null);
+    proposals = watch(real);
+    heldProposals = hold(real);
+    outcome = write(put(A, 1), put(B, 2));
+    cluster.await("both builders are asked", () -> proposals.size() >= 2);
+  }
+
+  private Proposal proposalTo(Machine receiver) {
+    Packet sent = proposals.stream().filter(sentTo(receiver)).findFirst().orElseThrow();
+    return ((Propose) sent.message()).proposal();
+  }
+
+  private static Proposal.Entry withoutLines(long batchId) {
+    return new Proposal.Entry(batchId, null, false);
+  }
+
+  private static Propose with(Proposal proposal, Proposal.Entry... entries) {
+    return new Propose(
+        new Proposal(proposal.attempt(), proposal.round(), proposal.prepares(), List.of(entries)));
+  }
+
+  private static SendAhead ahead(long batchId, Proposal source) {
+    var lines = source.entries().getFirst().lines();
+    return new SendAhead(
+        List.of(new LinesAhead(source.attempt().epoch(), batchId, Long.MAX_VALUE, lines)));
+  }
+
+  /** As it passes when the primary or the receiver is of 0.4.0. */
+  private void sendUnaddressed(Machine receiver, Message message) {
+    send(receiver, null, message);
+  }
+
+  private boolean isAnsweredAs(Addressee to) {
+    List<Packet> answers =
+        watch(packet -> packet.message() instanceof NodeReport report && report.id() == -1);
+    send(s1, to, new AskNodeReport(-1));
+    return !answers.isEmpty();
+  }
+
+  private void send(Machine receiver, @Nullable Addressee to, Message message) {
+    var envelope =
+        new Envelope(
+            p.store().clusterId(),
+            p.self().orElseThrow(),
+            p.store().promised(),
+            message,
+            Formats.WIRE,
+            null,
+            to);
+    cluster.network().from(p.name()).send(receiver.name(), envelope);
+    cluster.runFor(A_MOMENT);
+  }
+
+  private void assertSavedWhole() {
+    assertThat(cluster.await(outcome)).isInstanceOf(WriteOutcome.Saved.class);
+    cluster.runFor(ofSeconds(1));
+    assertThat(stock(A)).as("half of the batch").contains(1L);
+    assertThat(stock(B)).as("half of the batch").contains(2L);
+  }
+}
