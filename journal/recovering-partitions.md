@@ -1,5 +1,7 @@
 # Recovering a partitioned cluster
 
+Rules 2, 4 and 6 proved unsafe. [Evidence between groups](evidence-between-groups.md) replaces them.
+
 **The problem.** `recover` was refused with partitions. So a cluster waited for ever whenever one group lacked *evidence*, though it had lost nothing: after a power cut from which one node did not return, or when the coordinators' data went together with one disk.
 A committed record is on two disks, so one lost machine never loses a write. Those cases are far likelier than a real loss.
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -45,7 +46,7 @@ class StoppedPartitionIT {
   }
 
   @Test
-  void aPartitionIsRecoveredAfterTheRecordAndAStandbysDiskAreLost() throws Exception {
+  void aNewClusterGoesOnAfterTheRecordAndAStandbysDiskAreLost() throws Exception {
     try (var sites = new TwoSites(directory)) {
       String clusterId = sites.init(Release.THIS, "--partitions=2");
       start(sites, 6);
@@ -61,8 +62,11 @@ class StoppedPartitionIT {
       sites.awaitMeeting(builder, 1, 2, 3, 4, 5, 6);
       assertThat(sites.primary(1)).isIn(1, 2);
 
-      assertThat(sites.recover(0, builder))
-          .contains(TwoSites.name(builder) + " is now the builder");
+      assertThat(sites.recover(1, builder)).contains("record is lost", "--new-cluster");
+      String all =
+          IntStream.rangeClosed(1, 6).mapToObj(TwoSites::name).collect(Collectors.joining(","));
+      assertThat(sites.recover(0, builder, "--new-cluster", "--nodes", all))
+          .contains("is now the primary");
 
       assertThat(sites.ids(1)).containsExactlyInAnyOrderElementsOf(ids);
       for (String id : ids) {

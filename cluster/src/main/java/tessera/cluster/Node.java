@@ -164,7 +164,7 @@ public final class Node implements Network.Listener, AutoCloseable {
                 self, freshness, commonSeq, this::roleState, readiness::condition, this::onDamage),
             new RecordAssembler(self),
             new BlobFetcher(self, store.blobs(), this::roleState),
-            new GroupAgreement(self, freshness, this::roleState));
+            new GroupAgreement(self, coordination, freshness, this::roleState));
     addressees = new AddresseeCheck(self);
     files = new FileService(self);
     reads = new SnapshotSelector(self, commonSeq, latest);
@@ -179,7 +179,9 @@ public final class Node implements Network.Listener, AutoCloseable {
     relay = new WriteRelay(self, writes);
     statusCollector =
         new StatusCollector(
-            self, context.children(), () -> ClusterSurvey.entry(member(), nodeReport(0)));
+            self,
+            context.children(),
+            () -> ClusterSurvey.entry(member(), nodeReport(new AskNodeReport(0))));
     admin = new AdminRequests(context, statusCollector, this::roleState);
     service =
         new NodeService(
@@ -308,6 +310,9 @@ public final class Node implements Network.Listener, AutoCloseable {
           Message.Propose _,
           Message.SendAhead _,
           Message.AskProgress _,
+          Message.AskStanding _,
+          Message.Standing _,
+          Message.Align _,
           Message.Voted _,
           Message.Progress _ -> {
         if (roleState instanceof Primary leader) {
@@ -388,7 +393,8 @@ public final class Node implements Network.Listener, AutoCloseable {
         }
         self.learn(fence.claim());
         if (!context.fallback().isKept()) {
-          self.send(from, new Fenced(Candidate.fencedLog(store, fence.claim())));
+          self.send(
+              from, new Fenced(Candidate.fencedLog(store, fence.claim()), store.oldestPrimary()));
         }
       }
       case Invite _ -> {
@@ -451,7 +457,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     writes.tick();
   }
 
-  private NodeReport nodeReport(long id) {
+  private NodeReport nodeReport(AskNodeReport ask) {
     // A node that stands aside hears no primary, and would take old news for a sign of life.
     long heardNanos =
         roleState instanceof Inactive ? Long.MAX_VALUE : context.freshness().silentNanos();
@@ -459,7 +465,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     String trouble = trouble();
     ValidLogEnd end = store.validEnd();
     return new NodeReport(
-        id,
+        ask.id(),
         self.roster(),
         new LogEnd(
             end.last(),
@@ -480,7 +486,10 @@ public final class Node implements Network.Listener, AutoCloseable {
         end.beforeOpening(),
         store.isUnderQuota() ? true : null,
         store.unloggedAncestor().orElse(null),
-        roleState.unheardStandbys());
+        roleState.unheardStandbys(),
+        Boolean.TRUE.equals(ask.withRounds())
+            ? context.agreement().ownRoundsToPassOn().orElse(null)
+            : null);
   }
 
   /** Why a takeover cannot count on this node, if it cannot. */
@@ -508,6 +517,10 @@ public final class Node implements Network.Listener, AutoCloseable {
   }
 
   private void repair(CorruptDataException damage) {
+    if (store.hasShownGivenUpRound()) {
+      context.transitions().startOver("it has shown a round that a recovery gave up");
+      return;
+    }
     store.repairs().examine(damage);
     if (!(roleState instanceof Repairing)) {
       LOG.error("Standing aside for a repair: {}", damage.getMessage());

@@ -36,6 +36,7 @@ import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.round.Attempt;
 import tessera.store.round.Round;
+import tessera.store.round.RoundTerm;
 import tessera.store.segment.StoredSegment;
 
 /**
@@ -79,7 +80,7 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
                   new EpochHistory(
                       List.of(new EpochHistory.Term(id, 0, SeqJump.NONE)),
                       List.of(new AncestorCluster(7, 0)),
-                      List.of(new EpochHistory.RoundTerm(id.epoch(), 1))),
+                      List.of(new RoundTerm(id.epoch(), 1))),
                   Optional.of(new Edit.Group(new byte[] {1})),
                   List.of(new KeyRun(Part.filling(KeyRunFiles.ID, keysFile), keysFile)),
                   round.number(),

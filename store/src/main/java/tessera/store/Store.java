@@ -46,6 +46,7 @@ import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.ManifestLog;
 import tessera.store.manifest.Prepared;
+import tessera.store.manifest.RoundReader;
 import tessera.store.part.Blob;
 import tessera.store.part.Blobs;
 import tessera.store.part.Part;
@@ -228,6 +229,16 @@ public final class Store implements AutoCloseable {
     identity.promise(epoch);
   }
 
+  /** In a partition: no rounds are taken from the primaries before this epoch. */
+  public Epoch oldestPrimary() {
+    return identity.primaryFence().oldestIn(clusterId());
+  }
+
+  /** Durably raises that before it returns, even on a full disk. */
+  public void fencePrimariesBefore(Epoch epoch) {
+    identity.primaryFence().raise(clusterId(), epoch);
+  }
+
   /** The last record. The store holds every file that its records need. */
   public LogId last() {
     return log().last();
@@ -258,6 +269,10 @@ public final class Store implements AutoCloseable {
   /** In the primary's group: the committed rounds that some partition may lack, up to the last. */
   public List<Round> untrimmedRounds() {
     return manifestLog().committed().log().untrimmed();
+  }
+
+  public RoundReader rounds() {
+    return new RoundReader(manifestLog(), this::read);
   }
 
   /** Every record after this one can be read, with the files that it needs. */
@@ -374,6 +389,14 @@ public final class Store implements AutoCloseable {
     } catch (CorruptDataException damage) {
       context.onDamage().accept(damage);
     }
+  }
+
+  /**
+   * Whether one of those has been given up since. That is reported as damage, and needs a {@link
+   * #reset}.
+   */
+  public boolean hasShownGivenUpRound() {
+    return manifestLog().hasShownGivenUpRound();
   }
 
   /** The configuration at {@link Snapshots#readableSeq}, once there is one. */

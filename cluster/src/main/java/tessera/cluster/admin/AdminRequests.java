@@ -292,12 +292,7 @@ public final class AdminRequests {
 
   public void foundCluster(
       Set<String> nodes, Set<String> mayGiveUp, Caller caller, CompletableFuture<String> result) {
-    if (self.group().isPartitioned()) {
-      result.completeExceptionally(
-          Code.INVALID_REQUEST.because(
-              "new_cluster: with partitions, leave this out, and recover each group that waits through one of its nodes"));
-      return;
-    }
+
     Runnable salvage = () -> forceRecovery(mayGiveUp, caller, result);
     new NewClusterRecovery(context, survey, nodes, mayGiveUp, caller, result, salvage).start();
   }

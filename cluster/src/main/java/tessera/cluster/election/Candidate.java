@@ -8,9 +8,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.api.Role;
@@ -32,6 +34,7 @@ import tessera.cluster.replication.Subscription;
 import tessera.cluster.role.ElectionReason;
 import tessera.cluster.role.NodeContext;
 import tessera.cluster.role.RoleState;
+import tessera.index.Refusal;
 import tessera.store.Store;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
@@ -67,6 +70,9 @@ public final class Candidate implements RoleState {
   private record Adopting(Versioned record, Member holder, LogId end, Subscription subscription)
       implements Stage {}
 
+  /** Waits for the partitions' word on the best log. */
+  private record Consulting() implements Stage {}
+
   private record Over() implements Stage {}
 
   private final NodeContext context;
@@ -82,6 +88,9 @@ public final class Candidate implements RoleState {
   private long movedAt;
   private boolean askAll;
 
+  /** Why the partitions have not agreed, when they were last asked. */
+  private @Nullable String objection;
+
   /** Claims an epoch after this record's. */
   public Candidate(NodeContext context, Versioned record, ElectionReason electionReason) {
     this.context = context;
@@ -90,10 +99,7 @@ public final class Candidate implements RoleState {
     this.present = electionReason.present();
     this.repeat = new IntervalTimer(self, Duration.ofMillis(100));
     Roster roster = record.record().roster();
-    if (forced && roster.isLost() && self.group().isPartitioned()) {
-      // Nobody knows how far the epochs went, so they leap by a random amount.
-      roster = self.roster().inEpoch(self.epoch().ofNewCluster(self.newClusterId()));
-    }
+
     this.recorded = roster.epoch();
     this.claim = forced ? roster.forcedBy(self.member()) : roster.claimedBy(self.member());
     this.movedAt = self.now();
@@ -129,7 +135,15 @@ public final class Candidate implements RoleState {
   }
 
   @Override
+  public Optional<String> hardship() {
+    return Optional.ofNullable(objection).map(why -> "cannot take over: " + why);
+  }
+
+  @Override
   public void tick() {
+    if (stage instanceof Consulting) {
+      return;
+    }
     Duration patience = patience();
     if (self.passed(patience, movedAt) || context.fetcher().isStalledFor(patience)) {
       stalled();
@@ -138,7 +152,7 @@ public final class Candidate implements RoleState {
     switch (stage) {
       case Fencing _ -> gatherEvidence();
       case Adopting adopting -> adopt(adopting);
-      case Asking _, Over _ -> {}
+      case Asking _, Consulting _, Over _ -> {}
     }
   }
 
@@ -147,6 +161,7 @@ public final class Candidate implements RoleState {
     if (stage instanceof Fencing
         && message instanceof Fenced fenced
         && !passedOver.contains(from)) {
+      Optional.ofNullable(fenced.oldestPrimary()).ifPresent(self.store()::fencePrimariesBefore);
       // A node of a restore that was tried elsewhere can join once a forced claim has passed it.
       boolean foreign = fenced.log().last().epoch().leapsFrom(recorded);
       // What a failed recovery has salvaged is the latest log, and only an operator may choose it.
@@ -382,7 +397,39 @@ public final class Candidate implements RoleState {
         .toList();
   }
 
+  /**
+   * Restarted nodes may all have old disks, which only the partitions can tell. They are asked
+   * before the epoch is opened, since that would outrank the log of a node that returns with more.
+   */
   private void lead(Versioned record) {
+    if (forced || !askAll || !context.agreement().isNeededForTakeover(record.record())) {
+      open(record);
+      return;
+    }
+    close();
+    moveTo(new Consulting());
+    context
+        .agreement()
+        .seekForTakeover(
+            refusal -> {
+              if (stage instanceof Consulting) {
+                refusal.ifPresentOrElse(this::askEveryoneAgain, () -> open(record));
+              }
+            });
+  }
+
+  /** It keeps its claim, so that a long wait uses up no epochs. */
+  private void askEveryoneAgain(Refusal refusal) {
+    if (!refusal.detail().equals(objection)) {
+      LOG.warn("Cannot take over yet: {}", refusal.detail());
+    }
+    objection = refusal.detail();
+    answers.clear();
+    moveTo(new Asking());
+    ifClaimStands(_ -> fence());
+  }
+
+  private void open(Versioned record) {
     Stream<Member> fittestFirst =
         Stream.concat(
             byBestLog().stream(), self.others().filter(node -> !self.isUnreachable(node)));

@@ -3,6 +3,7 @@ package tessera.cluster.env;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,7 +46,7 @@ public final class CoordinatorClient {
   private static final Duration BEFORE_ASKING = Duration.ofSeconds(1);
 
   /** Stands where the names of nodes would, when no node's return can help. */
-  private static final String OPERATOR = "tessera recover";
+  private static final String OPERATOR = "tessera recover --new-cluster";
 
   private final LocalNode self;
   private final Coordinator coordinator;
@@ -142,6 +143,34 @@ public final class CoordinatorClient {
         unread, found -> done.accept(found.map(all -> all.stream().filter(isOwn).toList())));
   }
 
+  /** Reads these groups' rosters, and learns nothing from them. Empty if any read failed. */
+  public void readRosters(List<GroupId> groups, Consumer<Optional<Map<GroupId, Roster>>> done) {
+    readRosters(groups, new LinkedHashMap<>(), done);
+  }
+
+  /** One by one, since each read opens sessions of its own. */
+  private void readRosters(
+      List<GroupId> groups,
+      Map<GroupId, Roster> found,
+      Consumer<Optional<Map<GroupId, Roster>>> done) {
+    if (found.size() == groups.size()) {
+      done.accept(Optional.of(found));
+      return;
+    }
+    GroupId next = groups.get(found.size());
+    coordinator.read(
+        self.store().clusterId(),
+        next,
+        read -> {
+          if (read.isPresent() && isOfThisCluster(read.get().record())) {
+            found.put(next, read.get().record().roster());
+            readRosters(groups, found, done);
+          } else {
+            done.accept(Optional.empty());
+          }
+        });
+  }
+
   /** Whether the record was last found to stand in for one that was lost. */
   public boolean isLost() {
     return lost;
@@ -179,6 +208,33 @@ public final class CoordinatorClient {
   public void doubt() {
     if (joined && doubts.isDue()) {
       glance();
+      glanceAtPrimarysRecord();
+    }
+  }
+
+  /** A partition's own record stays as it is when a new cluster is founded. */
+  private void glanceAtPrimarysRecord() {
+    if (!self.group().ordersWrites()) {
+      coordinator.glance(
+          self.store().clusterId(),
+          self.group().primaryGroup(),
+          read ->
+              read.map(Versioned::record)
+                  .filter(record -> record.clusterId() != self.store().clusterId())
+                  .ifPresent(this::meet));
+    }
+  }
+
+  /** A node that may have to move is shown its own group's record in the other cluster. */
+  private void meet(ClusterRecord other) {
+    if (other.group().equals(self.group())
+        || other.group().partitions() != self.group().partitions()) {
+      self.metOtherCluster(other);
+    } else {
+      coordinator.glance(
+          other.clusterId(),
+          self.group(),
+          read -> read.map(Versioned::record).ifPresent(self::metOtherCluster));
     }
   }
 
@@ -193,12 +249,7 @@ public final class CoordinatorClient {
   /** Whether a takeover can be had, under the newest known roster, if these nodes answer. */
   public ElectionQuorum weigh(Collection<Member> answered) {
     return lost
-        ? ofBeingNewest(answered)
-            .orElseGet(
-                () ->
-                    ElectionQuorum.lacking(
-                        List.of(
-                            self.group().isPartitioned() ? OPERATOR : OPERATOR + " --new-cluster")))
+        ? ofBeingNewest(answered).orElseGet(() -> ElectionQuorum.lacking(List.of(OPERATOR)))
         : new ElectionQuorum(self.roster(), answered);
   }
 
@@ -388,7 +439,7 @@ public final class CoordinatorClient {
   private boolean isOurs(Versioned read, Epoch promised) {
     ClusterRecord record = read.record();
     if (record.clusterId() != self.store().clusterId()) {
-      self.metOtherCluster(record);
+      meet(record);
       if (!record.ancestors().contains(self.store().clusterId()) && complaints.isDue()) {
         LOG.error(
             "The data directory belongs to cluster {}, but the coordinators serve cluster {}",

@@ -29,7 +29,9 @@ import tessera.store.round.LinesAhead;
 import tessera.store.round.PartitionReport;
 import tessera.store.round.Proposal;
 import tessera.store.round.Round;
+import tessera.store.round.RoundHistory;
 import tessera.store.round.RoundsEnd;
+import tessera.store.round.SharedState;
 import tessera.store.round.Vote;
 import tessera.store.write.WriteOutcome;
 
@@ -50,7 +52,7 @@ public sealed interface Message {
     return switch (this) {
       case Append _ -> Channel.LOG;
       case Forward _, Reconfigure _, Settle _, Relay _ -> Channel.WRITES;
-      case Deliver _, Propose _, SendAhead _ -> Channel.WRITES;
+      case Deliver _, Propose _, SendAhead _, Standing _, Align _ -> Channel.WRITES;
       case AskProgress ask when ask.inOrder -> Channel.WRITES;
       case Chunk _, BackupBytes _ -> Channel.BULK;
       default -> Channel.CONTROL;
@@ -65,7 +67,8 @@ public sealed interface Message {
       case Forward _, Settle _, Reconfigure _, Relay _ -> true;
       case Wanted _, AskWanted _, Forwarded _, Bounced _, Working _ -> true;
       case Deliver _, Propose _, SendAhead _, AskProgress _, Voted _, Progress _ -> true;
-      case AskAgreement _, Agreement _ -> true;
+      case AskAgreement _, Agreement _, AskNodeReport _, NodeReport _ -> true;
+      case AskStanding _, Standing _, Align _ -> true;
       case AskVouch _, Vouch _, AskLatest _, Latest _ -> true;
       case HoldBackup _, HoldingBackup _, HeldBackup _ -> true;
       case AskBackup _, BackupBytes _, EndBackup _ -> true;
@@ -354,13 +357,14 @@ public sealed interface Message {
   record AskRemoval(long id, String name) implements Message {}
 
   /**
-   * Whether the sender's group may go on by force from its log.
+   * Whether the sender's group may go on from its log.
    *
    * @param claimed a partition takes no more rounds from the primaries before this epoch
    */
   record AskAgreement(long id, RoundsEnd end, Epoch claimed) implements Message {}
 
-  record Agreement(long id, boolean agrees) implements Message {}
+  /** A partition's node says where its log ends, and the asker judges. One of 0.4.0 does not. */
+  record Agreement(long id, boolean agrees, @Nullable RoundsEnd end) implements Message {}
 
   /** A survey, or the name of the node that took over or was removed, or a refusal's detail. */
   record GroupAnswer(
@@ -371,7 +375,11 @@ public sealed interface Message {
 
   /** Asks a node what it knows, and changes nothing. */
   @JsonTypeName("Ask")
-  record AskNodeReport(long id) implements Message {}
+  record AskNodeReport(long id, @Nullable Boolean withRounds) implements Message {
+    public AskNodeReport(long id) {
+      this(id, null);
+    }
+  }
 
   /**
    * What a node knows.
@@ -384,6 +392,7 @@ public sealed interface Message {
    * @param underQuota whether it has met a quota
    * @param unloggedAncestor the cluster that it has come from, unless its log names that
    * @param unheard from a standby: the others that have not answered it lately
+   * @param rounds those of its log, if they were asked for and that is sound
    */
   @JsonTypeName("Opinion")
   record NodeReport(
@@ -403,7 +412,8 @@ public sealed interface Message {
       LogId beforeOpening,
       @Nullable Boolean underQuota,
       @Nullable Long unloggedAncestor,
-      @Nullable List<String> unheard)
+      @Nullable List<String> unheard,
+      @Nullable RoundHistory rounds)
       implements Message {
     /** Those of the nodes that can be counted on to answer a fence. */
     public static List<Member> witnesses(Map<Member, NodeReport> nodeReports) {
@@ -427,7 +437,8 @@ public sealed interface Message {
   /** A candidate asks a node to ignore older epochs, and to say where its log ends. */
   record Fence(Roster claim) implements Message {}
 
-  record Fenced(LogEnd log) implements Message {}
+  /** In a partition it passes on what the node has promised to the primary's group. */
+  record Fenced(LogEnd log, @Nullable Epoch oldestPrimary) implements Message {}
 
   /** The primary wants the receiver as its direct child, to have it as a standby. */
   record Invite(Roster roster) implements Message {}
@@ -527,4 +538,14 @@ public sealed interface Message {
       implements Message {}
 
   record Progress(long id, PartitionReport report, boolean canCommit) implements Message {}
+
+  // The beginning of a new cluster with partitions, which has no node of an earlier release.
+
+  record AskStanding(long id) implements Message {}
+
+  /** What a builder's group has committed. */
+  record Standing(long id, RoundHistory rounds, SharedState state) implements Message {}
+
+  /** The cluster's first state, which the primary has committed. */
+  record Align(SharedState first) implements Message {}
 }

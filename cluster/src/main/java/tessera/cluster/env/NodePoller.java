@@ -18,6 +18,7 @@ import tessera.cluster.group.Member;
 /** Asks nodes for their reports, and gathers what comes back in time. */
 public final class NodePoller {
   private record Poll(
+      AskNodeReport question,
       List<Member> asked,
       Predicate<Member> excused,
       Map<Member, NodeReport> nodeReports,
@@ -25,11 +26,11 @@ public final class NodePoller {
       Consumer<Map<Member, NodeReport>> done) {}
 
   private final LocalNode self;
-  private final Function<Long, NodeReport> own;
+  private final Function<AskNodeReport, NodeReport> own;
   private final Map<Long, Poll> open = new HashMap<>();
   private BiConsumer<Member, NodeReport> observer = (_, _) -> {};
 
-  public NodePoller(LocalNode self, Function<Long, NodeReport> own) {
+  public NodePoller(LocalNode self, Function<AskNodeReport, NodeReport> own) {
     this.self = self;
     this.own = own;
   }
@@ -54,28 +55,51 @@ public final class NodePoller {
       Runnable onFirstAnswer,
       Consumer<Map<Member, NodeReport>> done) {
     open(
-        new Poll(nodes, self::isUnreachable, new LinkedHashMap<>(), onFirstAnswer, done), patience);
+        new Poll(
+            new AskNodeReport(self.nextId()),
+            nodes,
+            self::isUnreachable,
+            new LinkedHashMap<>(),
+            onFirstAnswer,
+            done),
+        patience);
   }
 
   /** Waits even for nodes that seem to be down, which may have started again since. */
   public void askAll(
       List<Member> nodes, Duration patience, Consumer<Map<Member, NodeReport>> done) {
-    open(new Poll(nodes, _ -> false, new LinkedHashMap<>(), () -> {}, done), patience);
+    askAll(new AskNodeReport(self.nextId()), nodes, patience, done);
+  }
+
+  /** The same, of nodes of any group, which add their rounds. */
+  public void askAllForRounds(
+      List<Member> nodes, Duration patience, Consumer<Map<Member, NodeReport>> done) {
+    askAll(new AskNodeReport(self.nextId(), true), nodes, patience, done);
+  }
+
+  private void askAll(
+      AskNodeReport question,
+      List<Member> nodes,
+      Duration patience,
+      Consumer<Map<Member, NodeReport>> done) {
+    open(new Poll(question, nodes, _ -> false, new LinkedHashMap<>(), () -> {}, done), patience);
   }
 
   private void open(Poll poll, Duration patience) {
-    long id = self.nextId();
+    long id = poll.question().id();
     open.put(id, poll);
-    poll.asked().forEach(node -> self.send(node, new AskNodeReport(id)));
+    poll.asked().forEach(node -> self.send(node, poll.question()));
     self.loop().schedule(patience, () -> finish(id));
   }
 
   public void onAsk(Member from, AskNodeReport ask) {
-    self.send(from, own.apply(ask.id()));
+    self.send(from, own.apply(ask));
   }
 
   public void onNodeReport(Member from, NodeReport nodeReport) {
-    self.learn(nodeReport.roster());
+    if (from.group().equals(self.group())) {
+      self.learn(nodeReport.roster());
+    }
     Poll poll = open.get(nodeReport.id());
     if (poll == null) {
       return;
@@ -95,7 +119,7 @@ public final class NodePoller {
   private void finish(long id) {
     Poll poll = open.remove(id);
     if (poll != null) {
-      poll.nodeReports().put(self.member(), own.apply(id));
+      poll.nodeReports().put(self.member(), own.apply(poll.question()));
       poll.nodeReports().forEach(observer);
       poll.done().accept(poll.nodeReports());
     }

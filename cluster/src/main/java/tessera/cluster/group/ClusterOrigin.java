@@ -1,6 +1,10 @@
 package tessera.cluster.group;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
 
 /**
@@ -9,8 +13,29 @@ import tessera.store.id.LogId;
  * @param ancestors the ids that its log must name. The last is that other cluster.
  * @param founders the nodes that may bring their logs with them
  * @param end where the best of those logs ended
+ * @param founding only of a partitioned cluster that was made from running nodes
  */
-public record ClusterOrigin(List<Long> ancestors, List<Founder> founders, LogId end) {
+public record ClusterOrigin(
+    List<Long> ancestors,
+    List<Founder> founders,
+    LogId end,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Founding founding) {
+  public ClusterOrigin(List<Long> ancestors, List<Founder> founders, LogId end) {
+    this(ancestors, founders, end, null);
+  }
+
+  /**
+   * What the primary needs to align the groups.
+   *
+   * @param epoch every round of an earlier one is an ancestor's
+   * @param givenUp the groups that the operator lets go on without some rounds
+   */
+  public record Founding(Epoch epoch, List<GroupId> givenUp) {}
+
+  public boolean mayLose(GroupId group) {
+    return founding != null && founding.givenUp.contains(group);
+  }
+
   /** A node that the operator named, and the disk with which it answered. */
   public record Founder(String name, long diskId) {
     public static Founder of(Member node) {

@@ -6,6 +6,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
+import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 
 /**
@@ -39,7 +40,17 @@ public record ClusterRecord(
     return random.nextLong(1, Long.MAX_VALUE);
   }
 
-  /** The ancestors that a primary must log, unless the log has them. */
+  /** The ancestors that a leader logs as it opens its epoch, unless the log has them. */
+  public List<Long> ancestorsAtOpening() {
+    return origin != null && origin.founding() != null ? List.of() : ancestors();
+  }
+
+  /** Whether a log whose last round is of this epoch has yet to see its groups aligned. */
+  public boolean awaitsAlignment(Epoch lastRoundEpoch) {
+    ClusterOrigin.Founding founding = origin == null ? null : origin.founding();
+    return founding != null && founding.epoch().isAfter(lastRoundEpoch);
+  }
+
   public List<Long> ancestors() {
     return origin == null ? List.of() : origin.ancestors();
   }

@@ -46,6 +46,9 @@ public interface Coordinator {
    */
   void compareAndSet(Versioned expected, ClusterRecord next, Consumer<Optional<Versioned>> done);
 
+  /** Writes the first record of a new cluster's partition. False if that may have failed. */
+  void create(ClusterRecord first, Consumer<Boolean> done);
+
   /**
    * Changes the placements in one atomic step, and gives what they then are. Empty if that may have
    * failed. The change may be run several times, on any thread.

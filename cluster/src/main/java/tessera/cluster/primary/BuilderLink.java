@@ -9,13 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
-import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.Leader;
 import tessera.cluster.group.Member;
 import tessera.store.id.Epoch;
@@ -27,6 +27,7 @@ import tessera.store.round.LinesAhead;
 import tessera.store.round.PartitionReport;
 import tessera.store.round.Proposal;
 import tessera.store.round.Round;
+import tessera.store.round.RoundsEnd;
 import tessera.store.round.Vote;
 
 /**
@@ -45,8 +46,9 @@ final class BuilderLink implements Builders.Builder {
   private record Question(long id, long deliveredRound, @Nullable Attempt attempt) {}
 
   private final LocalNode self;
-  private final Freshness freshness;
+  private final LongSupplier confirmedAt;
   private final GroupId group;
+  private final PrimaryLease lease;
   private final IntervalTimer polling;
   private final IntervalTimer complaints;
   private final Deque<Question> questions = new ArrayDeque<>();
@@ -65,6 +67,8 @@ final class BuilderLink implements Builders.Builder {
 
   private boolean hasReported;
   private boolean isAble;
+  private boolean hasOtherRound;
+  private boolean lacksTrimmedRound;
   private long ableAt;
 
   /** Since when a builder that can commit has been at a round that this log does not go on from. */
@@ -76,9 +80,10 @@ final class BuilderLink implements Builders.Builder {
   private Epoch proposedIn = Epoch.NONE;
   private @Nullable Vote vote;
 
-  BuilderLink(LocalNode self, Freshness freshness, GroupId group) {
+  BuilderLink(LocalNode self, GroupId group, PrimaryLease lease, LongSupplier confirmedAt) {
+    this.lease = lease;
     this.self = self;
-    this.freshness = freshness;
+    this.confirmedAt = confirmedAt;
     this.group = group;
     this.polling = new IntervalTimer(self, POLL);
     this.complaints = new IntervalTimer(self, Duration.ofSeconds(10));
@@ -154,6 +159,17 @@ final class BuilderLink implements Builders.Builder {
     vote = null;
   }
 
+  /** If the builder has a round that this log lacks, this primary is deposed or has lost writes. */
+  Optional<String> contradiction() {
+    return hasOtherRound
+        ? Optional.of(group + " has writes that the primary lacks")
+        : Optional.empty();
+  }
+
+  Optional<String> loss() {
+    return lacksTrimmedRound ? Optional.of(group + " has lost writes") : contradiction();
+  }
+
   boolean isIdle() {
     return proposal == null && vote == null;
   }
@@ -166,6 +182,8 @@ final class BuilderLink implements Builders.Builder {
       report = PartitionReport.NONE;
       reportId = self.nextId();
       hasReported = false;
+      hasOtherRound = false;
+      lacksTrimmedRound = false;
       isAble = false;
       atOddsSince = OptionalLong.empty();
       proposal = null;
@@ -177,11 +195,14 @@ final class BuilderLink implements Builders.Builder {
     }
   }
 
-  /** Sends the committed rounds that the builder has not been sent. */
+  /**
+   * Sends the committed rounds that the builder has not been sent. Without a lease, a forced
+   * recovery may have given them up.
+   */
   void deliver() {
     List<Round> rounds = self.store().untrimmedRounds();
     long lacked = self.store().committedRound() - deliveredRound;
-    if (hasReported && 0 < lacked && lacked <= rounds.size()) {
+    if (hasReported && !hasOtherRound && lease.isHeld() && 0 < lacked && lacked <= rounds.size()) {
       deliveredRound += lacked;
       send(new Message.Deliver(rounds.subList(rounds.size() - (int) lacked, rounds.size())));
     }
@@ -220,7 +241,13 @@ final class BuilderLink implements Builders.Builder {
     report = progress.report();
     long last = self.store().committedRound();
     long trimmed = last - self.store().untrimmedRounds().size();
-    boolean canFollow = trimmed <= report.loggedRound() && report.loggedRound() <= last;
+    RoundsEnd logged = report.logged();
+    hasOtherRound =
+        logged == null
+            ? report.loggedRound() > last
+            : !self.store().rounds().committed().has(logged);
+    lacksTrimmedRound = progress.canCommit() && report.loggedRound() < trimmed;
+    boolean canFollow = trimmed <= report.loggedRound() && !hasOtherRound;
     isAble = canFollow && progress.canCommit();
     if (isAble) {
       ableAt = self.now();
@@ -237,7 +264,7 @@ final class BuilderLink implements Builders.Builder {
       atOddsSince = OptionalLong.of(self.now());
     } else if (showsLoss(atOddsSince.getAsLong()) && complaints.isDue()) {
       LOG.error(
-          "Partition {} is at round {}, but this primary can only go on from rounds {} to {}. One of them has lost committed writes, so writes stop. Restore the cluster from a backup",
+          "Partition {} is at round {}, but this primary can only go on from rounds {} to {}. One of them has lost committed writes, so writes stop. Bring back a node that has them, restore the cluster from a backup, or see `tessera recover --new-cluster`",
           group.partition(),
           report.loggedRound(),
           trimmed,
@@ -245,9 +272,9 @@ final class BuilderLink implements Builders.Builder {
     }
   }
 
-  /** Unless this primary has vouched since, the rounds that it lacks may be its successor's. */
+  /** Unless its standbys still confirm it, the rounds that it lacks may be its successor's. */
   private boolean showsLoss(long since) {
-    return self.passed(BEFORE_ALARM, since) && freshness.lagNanos() < self.now() - since;
+    return confirmedAt.getAsLong() - since >= BEFORE_ALARM.toNanos();
   }
 
   private void resendWhatWasLost(Message.Progress answer) {

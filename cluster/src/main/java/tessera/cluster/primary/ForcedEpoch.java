@@ -69,7 +69,7 @@ final class ForcedEpoch {
   void tick() {
     if (!over && awaitsOtherGroups() && !awaitsOldLease() && !isAskingOtherGroups) {
       isAskingOtherGroups = true;
-      context.agreement().seek(self.epoch(), this::onAgreement);
+      context.agreement().seek(self.epoch(), admitted, this::onAgreement);
     }
     if (!over && polling.isDue()) {
       context.poller().ask(self.everyone().toList(), POLL, this::polled);

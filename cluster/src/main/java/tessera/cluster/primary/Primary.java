@@ -113,11 +113,11 @@ public final class Primary implements RoleState {
     boolean forced = roster.forcedIn().equals(roster.epoch());
     this.forcedEpoch = forced ? new ForcedEpoch(context) : null;
     Config initial = claim.record().config();
-    this.builders = new BuilderLinks(self, context.freshness());
+    this.builders = new BuilderLinks(self, claim.record(), lease, () -> confirmedAt);
     this.writer =
         store.lead(
             initial.withFormats(initial.formats().min(self.reads().newest())),
-            claim.record().ancestors(),
+            claim.record().ancestorsAtOpening(),
             forced,
             builders,
             this::onAppend);
@@ -184,7 +184,8 @@ public final class Primary implements RoleState {
         .ailment()
         .or(() -> Optional.of("too few standbys answer").filter(_ -> isListed() && lacksStandbys()))
         .map(why -> "cannot commit: " + why)
-        .or(() -> Optional.ofNullable(voter).flatMap(RoundVoter::hardship));
+        .or(() -> Optional.ofNullable(voter).flatMap(RoundVoter::hardship))
+        .or(builders::hardship);
   }
 
   @Override
@@ -268,7 +269,7 @@ public final class Primary implements RoleState {
     if (handover != null) {
       advance(handover);
     }
-    builders.tick();
+    builders.tick(writer);
     if (voter != null) {
       voter.tick();
     }
@@ -283,10 +284,16 @@ public final class Primary implements RoleState {
     switch (message) {
       case Ack _ when isListed() -> commit();
       case Ack _ -> regroup();
-      case Message.Deliver _, Message.Propose _, Message.SendAhead _, Message.AskProgress _
+      case Message.Deliver _,
+          Message.Propose _,
+          Message.SendAhead _,
+          Message.AskProgress _,
+          Message.AskStanding _,
+          Message.Align _
           when voter != null ->
           voter.onMessage(from, message);
-      case Message.Voted _, Message.Progress _ -> builders.onMessage(from, message);
+      case Message.Voted _, Message.Progress _, Message.Standing _ ->
+          builders.onMessage(from, message);
       case Confirmed answer -> onConfirmed(from, answer.id());
       case HandOver request when handover == null && standbys.counts(request.successor()) -> {
         LOG.info("Handing over to {}", request.successor().name());
@@ -387,7 +394,7 @@ public final class Primary implements RoleState {
   /** Nobody had taken over when this question was sent. */
   private void vouch(long id) {
     OptionalLong ageNanos = confirmations.ageNanos(id);
-    if (!closed && ageNanos.isPresent() && lease.isHeld()) {
+    if (builders.obstacle().isEmpty() && !closed && ageNanos.isPresent() && lease.isHeld()) {
       try (Snapshot newest = store.snapshots().newest()) {
         context.freshness().vouched(new FreshnessProof(newest.token(), ageNanos.getAsLong()));
         if (self.group().ordersWrites()) {

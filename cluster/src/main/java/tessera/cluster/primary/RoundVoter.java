@@ -4,12 +4,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import tessera.cluster.api.Role;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
 import tessera.cluster.group.Member;
+import tessera.index.io.CorruptDataException;
+import tessera.store.manifest.RoundReader;
 import tessera.store.round.LinesAhead;
 import tessera.store.round.Proposal;
 import tessera.store.round.Round;
+import tessera.store.round.SharedState;
 import tessera.store.round.Vote;
 import tessera.store.write.PartitionWriter;
 
@@ -65,7 +69,21 @@ final class RoundVoter {
         Optional.ofNullable(ask.kept()).ifPresent(writer::keepOnly);
         self.send(from, new Message.Progress(ask.id(), writer.report(), canCommit()));
       }
+      case Message.AskStanding(long id) when leader.role() == Role.PRIMARY ->
+          tellStanding(from, id);
+      case Message.Align(SharedState first) -> writer.align(first);
       default -> {}
+    }
+  }
+
+  private void tellStanding(Member primary, long id) {
+    RoundReader reader = self.store().rounds();
+    try {
+      self.send(
+          primary,
+          new Message.Standing(id, reader.withPublished(reader.committed()), reader.sharedState()));
+    } catch (CorruptDataException reported) {
+      // The node is about to stand aside, and the primary asks its successor.
     }
   }
 

@@ -119,8 +119,7 @@ public final class ForcedRecovery {
   }
 
   private void callRoll(SilentNodes silentNodes) {
-    // With partitions, no unknown group can have written anything behind the others' backs.
-    if (context.coordination().isLost() && !self.group().isPartitioned()) {
+    if (context.coordination().isLost()) {
       fail(
           Code.INVALID_REQUEST,
           "the coordinators' record is lost, so a group that these nodes do not know may still take writes. Start the nodes that the cluster is waiting for, if any, with their data"
@@ -148,7 +147,8 @@ public final class ForcedRecovery {
           Code.INVALID_REQUEST,
           self.group().isPartitioned()
               ? self.group()
-                  + " is not waiting for any node; send the request to a node of a group that is"
+                  + " is not waiting for any node of its own. If `tessera status` names a group that is, send the request to one of its nodes"
+                  + OR_NEW_CLUSTER
               : "the cluster is not waiting for any node, so nothing need be given up");
       return;
     }
@@ -186,12 +186,14 @@ public final class ForcedRecovery {
       objection(nodeReports)
           .ifPresentOrElse(
               why -> fail(Code.INVALID_REQUEST, why),
-              () -> ifOtherGroupsAgree(() -> ifStillWanted(() -> force(silentNodes, witnesses))));
+              () ->
+                  ifOtherGroupsAgree(
+                      witnesses, () -> ifStillWanted(() -> force(silentNodes, witnesses))));
     }
   }
 
   /** The forced epoch asks them again, once the old leader can commit no more. */
-  private void ifOtherGroupsAgree(Runnable action) {
+  private void ifOtherGroupsAgree(List<Member> witnesses, Runnable action) {
     if (!self.group().isPartitioned()) {
       action.run();
       return;
@@ -201,6 +203,7 @@ public final class ForcedRecovery {
         .agreement()
         .seek(
             Epoch.NONE,
+            witnesses,
             objection -> {
               if (self.roster().equals(asked)) {
                 objection.ifPresentOrElse(result::completeExceptionally, action);
@@ -247,10 +250,7 @@ public final class ForcedRecovery {
             .map(Member::name)
             .distinct()
             .collect(Collectors.joining(", "));
-    return Optional.of(
-        why.formatted(group)
-            + ", with the same data and address"
-            + (self.group().isPartitioned() ? "; or restore a backup" : OR_NEW_CLUSTER));
+    return Optional.of(why.formatted(group) + ", with the same data and address" + OR_NEW_CLUSTER);
   }
 
   private Optional<String> objection(Map<Member, NodeReport> nodeReports) {
@@ -353,7 +353,7 @@ public final class ForcedRecovery {
         .orElse(lost.name() + " (of the log, without which all later writes go too)");
   }
 
-  private static String option(Stream<String> names) {
+  static String option(Stream<String> names) {
     return "--give-up " + names.distinct().sorted().collect(Collectors.joining(","));
   }
 
@@ -365,7 +365,7 @@ public final class ForcedRecovery {
         .read(
             read -> {
               Optional<Versioned> unchanged =
-                  read.filter(found -> standsFor(found.record().roster(), polled));
+                  read.filter(found -> found.record().roster().equals(polled));
               if (unchanged.isEmpty()
                   || !roleState.get().equals(asked)
                   || isTakingOver()
@@ -382,11 +382,6 @@ public final class ForcedRecovery {
                   .claim(unchanged.get(), new ElectionReason(/* forced= */ true, witnesses));
               awaitPrimaryAfter(self.epoch(), silentNodes);
             });
-  }
-
-  private boolean standsFor(Roster recorded, Roster polled) {
-    return polled.equals(
-        recorded.isLost() && self.group().isPartitioned() ? self.roster() : recorded);
   }
 
   /** What is left is a new history, which needs an epoch of its own. It is then the best log. */

@@ -1,7 +1,9 @@
 package tessera.cluster.recovery;
 
+import static tessera.cluster.recovery.FoundingGroup.namesOf;
+
 import java.time.Duration;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,11 +11,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.api.Caller;
+import tessera.cluster.api.Role;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.NodeReport;
 import tessera.cluster.group.ClusterOrigin;
@@ -26,6 +29,7 @@ import tessera.cluster.role.NodeContext;
 import tessera.cluster.status.ClusterSurvey;
 import tessera.index.Refusal.Code;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
 
 /**
@@ -33,8 +37,9 @@ import tessera.store.id.LogId;
  *
  * <p>It fences nobody: a group that works unseen keeps the old id, and its data. Its one effect is
  * a compare-and-set of the whole record. Each named node then makes a {@link ClusterSwitch} by
- * itself, and an ordinary takeover follows, which waits for the holder of the best log. On the
- * loop.
+ * itself, and an ordinary takeover follows, which waits for the holder of the best log. With
+ * partitions each group has a best log, and the record is that of the primary's group: the others
+ * are written before it, where nothing reads them until then. On the loop.
  */
 public final class NewClusterRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(NewClusterRecovery.class);
@@ -90,123 +95,206 @@ public final class NewClusterRecovery {
                         "this node is of cluster %d, and its coordinators hold cluster %d; send the request to a node of that one"
                             .formatted(self.store().clusterId(), read.get().record().clusterId()));
                   } else {
-                    poll(read.get(), registered.get());
+                    readPartitions(read.get(), registered.get());
                   }
                 }));
   }
 
-  private void poll(Versioned old, List<Member> registered) {
+  private void readPartitions(Versioned old, List<Member> registered) {
+    GroupId first = old.record().group();
     context
-        .poller()
-        .askAll(
-            others(Stream.concat(self.everyone(), registered.stream())),
-            POLL,
-            nodeReports -> polled(old, nodeReports));
+        .coordination()
+        .readRosters(
+            first.isPartitioned() ? first.partitionGroups() : List.of(),
+            partitions -> {
+              if (partitions.isEmpty()) {
+                fail(Code.UNAVAILABLE, "the coordinators did not answer");
+                return;
+              }
+              Map<GroupId, Roster> rosters = new LinkedHashMap<>();
+              rosters.put(first, old.record().roster());
+              rosters.putAll(partitions.get());
+              poll(old, rosters, registered);
+            });
   }
 
-  private void polled(Versioned old, Map<Member, NodeReport> nodeReports) {
-    Map<Member, NodeReport> named = new LinkedHashMap<>(nodeReports);
-    named.keySet().removeIf(node -> !names.contains(node.name()));
-    Optional<String> objection = objection(nodeReports, named);
+  private void poll(Versioned old, Map<GroupId, Roster> rosters, List<Member> registered) {
+    context
+        .poller()
+        .askAllForRounds(
+            others(Stream.concat(self.everyone(), registered.stream())),
+            POLL,
+            nodeReports ->
+                polled(
+                    old,
+                    nodeReports,
+                    rosters.entrySet().stream()
+                        .map(each -> groupOf(each.getKey(), each.getValue(), nodeReports))
+                        .toList()));
+  }
+
+  private FoundingGroup groupOf(GroupId id, Roster recorded, Map<Member, NodeReport> nodeReports) {
+    Map<Member, NodeReport> own = new LinkedHashMap<>(nodeReports);
+    own.keySet().removeIf(node -> !node.group().equals(id));
+    return new FoundingGroup(id, recorded, own, names, self.member());
+  }
+
+  private void polled(
+      Versioned old, Map<Member, NodeReport> nodeReports, List<FoundingGroup> groups) {
+    Optional<String> objection = objection(nodeReports, groups);
     if (objection.isPresent()) {
       fail(Code.INVALID_REQUEST, objection.get());
     } else if (isTakingOver(nodeReports)) {
       fail(Code.UNAVAILABLE, "another recovery or a takeover has begun");
     } else {
       caller.confirm(
-          () -> self.loop().execute(() -> found(old, named)), result::completeExceptionally);
+          () -> self.loop().execute(() -> found(old, groups)), result::completeExceptionally);
     }
   }
 
-  private Optional<String> objection(
-      Map<Member, NodeReport> nodeReports, Map<Member, NodeReport> named) {
-    if (survey.workingPrimary(nodeReports).isPresent()
+  private boolean needsNoOperator(Map<Member, NodeReport> nodeReports, List<FoundingGroup> groups) {
+    if (self.group().isPartitioned()) {
+      return groups.stream().allMatch(FoundingGroup::needsNoOperator);
+    }
+    return survey.workingPrimary(nodeReports).isPresent()
         || (nodeReports.size() > 1
-            && context.weigh(NodeReport.witnesses(nodeReports), nodeReports).suffices())) {
+            && context.weigh(NodeReport.witnesses(nodeReports), nodeReports).suffices());
+  }
+
+  private Optional<String> objection(
+      Map<Member, NodeReport> nodeReports, List<FoundingGroup> groups) {
+    if (needsNoOperator(nodeReports, groups)) {
       return Optional.of("the cluster is not waiting for any node, so nothing need be given up");
     }
     List<String> answered = namesOf(nodeReports, _ -> true);
-    if (names.size() < 2 || !answered.containsAll(names)) {
+    Optional<FoundingGroup> small =
+        groups.stream().filter(group -> namesOf(group.named(), _ -> true).size() < 2).findFirst();
+    if (small.isPresent() || !answered.containsAll(names)) {
+      String where =
+          small
+              .filter(_ -> self.group().isPartitioned())
+              .map(group -> " and run this release, in every group; " + group.id() + " has fewer")
+              .orElse("");
       return Optional.of(
-          "nodes: name two or more that answer. For all that do, give --nodes "
-              + String.join(",", answered));
+          "nodes: name two or more that answer%s. For all that do, give --nodes %s"
+              .formatted(where, String.join(",", answered)));
     }
 
-    LogId end = endOf(best(named).getValue());
-    List<String> better = namesOf(nodeReports, nodeReport -> endOf(nodeReport).compareTo(end) > 0);
+    List<String> better = groups.stream().flatMap(group -> group.better().stream()).toList();
     if (!mayGiveUp.containsAll(better)) {
       return Optional.of(
           "nodes: none of them has the best log. Name %1$s too; or, to go on without those writes, add --give-up %1$s"
               .formatted(String.join(",", better)));
     }
-    if (end.equals(LogId.START) && !mayGiveUp.contains(ForcedRecovery.EVERYTHING)) {
+    if (groups.stream().allMatch(group -> group.end().equals(LogId.START))
+        && !mayGiveUp.contains(ForcedRecovery.EVERYTHING)) {
       return Optional.of(
           "every named node is empty. Start one that has data, or restore a backup; to go on with no listings, add --give-up "
               + ForcedRecovery.EVERYTHING);
     }
-    return Optional.empty();
+    return self.group().isPartitioned()
+        ? new GroupLosses(groups, mayGiveUp).objection()
+        : Optional.empty();
   }
 
-  private void found(Versioned old, Map<Member, NodeReport> named) {
-    ClusterRecord next = successorOf(old.record(), named);
-    LOG.warn("An operator founds cluster {} on {}", next.clusterId(), namesOf(named, _ -> true));
+  private void found(Versioned old, List<FoundingGroup> groups) {
+    List<ClusterRecord> records = successorsOf(old.record(), groups);
+    ClusterRecord next = records.getFirst();
+    LOG.warn(
+        "An operator founds cluster {} on {}", next.clusterId(), namesOf(named(groups), _ -> true));
     // Whatever the answer, the change may have landed.
-    coordinator.compareAndSet(old, next, _ -> awaitPrimary(next.clusterId(), named, self.now()));
+    create(
+        records.subList(1, records.size()),
+        () ->
+            coordinator.compareAndSet(
+                old, next, _ -> awaitPrimary(next.clusterId(), groups, self.now())));
   }
 
-  private ClusterRecord successorOf(ClusterRecord old, Map<Member, NodeReport> named) {
+  private void create(List<ClusterRecord> partitions, Runnable then) {
+    if (partitions.isEmpty()) {
+      then.run();
+      return;
+    }
+    coordinator.create(
+        partitions.getFirst(),
+        created -> {
+          if (created) {
+            create(partitions.subList(1, partitions.size()), then);
+          } else {
+            fail(Code.UNAVAILABLE, "the coordinators did not answer");
+          }
+        });
+  }
+
+  private List<ClusterRecord> successorsOf(ClusterRecord old, List<FoundingGroup> groups) {
     long clusterId = self.newClusterId();
-    Epoch known = Collections.max(List.of(self.epoch(), old.roster().epoch()));
-    Map.Entry<Member, NodeReport> best = best(named);
+    Epoch epoch =
+        Stream.concat(Stream.of(self.epoch()), groups.stream().map(FoundingGroup::newestEpoch))
+            .max(Comparator.naturalOrder())
+            .orElseThrow()
+            .ofNewCluster(clusterId);
     // The old cluster may itself be so new that no log names its ancestors yet.
     Stream<Long> earlier =
         Stream.concat(
             old.ancestors().stream(),
-            named.values().stream().flatMap(each -> Stream.ofNullable(each.unloggedAncestor())));
-    var origin =
-        new ClusterOrigin(
-            Stream.concat(earlier, Stream.of(old.clusterId())).distinct().toList(),
-            named.keySet().stream().map(ClusterOrigin.Founder::of).toList(),
-            endOf(best.getValue()));
-    Member holder = best.getKey();
-    Roster roster = Roster.restored(known.ofNewCluster(clusterId), holder.name(), holder.diskId());
-    return new ClusterRecord(clusterId, old.config(), roster, origin);
+            named(groups).values().stream()
+                .flatMap(each -> Stream.ofNullable(each.unloggedAncestor())));
+    List<Long> ancestors = Stream.concat(earlier, Stream.of(old.clusterId())).distinct().toList();
+    ClusterOrigin.Founding founding =
+        self.group().isPartitioned()
+            ? new ClusterOrigin.Founding(epoch, new GroupLosses(groups, mayGiveUp).givenUp())
+            : null;
+    List<ClusterRecord> records = new ArrayList<>();
+    for (FoundingGroup group : groups) {
+      var origin =
+          new ClusterOrigin(
+              ancestors,
+              group.named().keySet().stream().map(ClusterOrigin.Founder::of).toList(),
+              group.end(),
+              founding);
+      Map.Entry<Member, NodeReport> best = group.best();
+      Member holder = best.getKey();
+      Roster roster = Roster.restored(epoch, holder.name(), holder.diskId());
+      records.add(new ClusterRecord(clusterId, old.config(), roster, origin, group.id()));
+    }
+    return records;
   }
 
   /** A node that is asked under another id reads the record, so the polls also spread the news. */
-  private void awaitPrimary(long clusterId, Map<Member, NodeReport> named, long idleSince) {
+  private void awaitPrimary(long clusterId, List<FoundingGroup> groups, long idleSince) {
     if (self.store().clusterId() != clusterId) {
       context.coordination().doubt();
     }
     context
         .poller()
         .askAll(
-            others(named.keySet().stream()),
+            others(named(groups).keySet().stream()),
             ClusterSurvey.POLL,
-            nodeReports -> review(clusterId, named, nodeReports, idleSince));
+            nodeReports -> review(clusterId, groups, nodeReports, idleSince));
   }
 
   private void review(
       long clusterId,
-      Map<Member, NodeReport> named,
+      List<FoundingGroup> groups,
       Map<Member, NodeReport> nodeReports,
       long idleSince) {
     boolean moved = self.store().clusterId() == clusterId;
-    Optional<Member> primary = survey.workingPrimary(nodeReports);
-    Member holder = best(named).getKey();
-    NodeReport ofHolder = nodeReports.get(holder);
+    Optional<Member> primary = workingPrimary(nodeReports);
+    List<Member> holders = groups.stream().map(group -> group.best().getKey()).toList();
+    NodeReport ofHolder = nodeReports.get(holders.getFirst());
     if (moved && primary.filter(node -> !node.peer().isEmpty()).isPresent()) {
       result.complete(primary.orElseThrow().name());
-    } else if (moved && ofHolder != null && ofHolder.trouble() != null) {
+    } else if (moved && holders.size() == 1 && ofHolder != null && ofHolder.trouble() != null) {
       salvage.run();
     } else if (!self.passed(PATIENCE, idleSince)) {
       long since = moved && isTakingOver(nodeReports) ? self.now() : idleSince;
-      self.loop().schedule(RECHECK, () -> awaitPrimary(clusterId, named, since));
+      self.loop().schedule(RECHECK, () -> awaitPrimary(clusterId, groups, since));
     } else if (moved) {
+      String awaited = holders.stream().map(Member::name).collect(Collectors.joining(", "));
       fail(
           Code.UNAVAILABLE,
-          "cluster %d is founded, and goes on once %s and a second node have joined it. If they cannot, repeat the request with other nodes"
-              .formatted(clusterId, holder.name()));
+          "cluster %d is founded, and goes on once %s and a second node%s have joined it. If they cannot, repeat the request with other nodes"
+              .formatted(clusterId, awaited, holders.size() == 1 ? "" : " of each group"));
     } else {
       fail(
           Code.UNAVAILABLE,
@@ -214,36 +302,36 @@ public final class NewClusterRecovery {
     }
   }
 
+  /** With partitions, one serves only once every group is aligned. */
+  private Optional<Member> workingPrimary(Map<Member, NodeReport> nodeReports) {
+    if (!self.group().isPartitioned()) {
+      return survey.workingPrimary(nodeReports);
+    }
+    return nodeReports.entrySet().stream()
+        .filter(entry -> entry.getValue().role() == Role.PRIMARY && entry.getValue().serving())
+        .map(Map.Entry::getKey)
+        .filter(node -> node.group().ordersWrites())
+        .findAny();
+  }
+
   private List<Member> others(Stream<Member> nodes) {
     return nodes.filter(node -> !node.sharesAddressWith(self.member())).distinct().toList();
   }
 
+  /** A candidate that the partitions keep waiting is not. */
   private static boolean isTakingOver(Map<Member, NodeReport> nodeReports) {
-    return nodeReports.values().stream().anyMatch(nodeReport -> nodeReport.silentNanos() == 0);
+    return nodeReports.values().stream()
+        .anyMatch(
+            each ->
+                each.silentNanos() == 0
+                    && each.role() != Role.PRIMARY
+                    && each.health().hardship() == null);
   }
 
-  /** Of equal logs this node's is best, since the new cluster will wait for the holder. */
-  private Map.Entry<Member, NodeReport> best(Map<Member, NodeReport> nodeReports) {
-    return Collections.max(
-        nodeReports.entrySet(),
-        Comparator.<Map.Entry<Member, NodeReport>, LogId>comparing(entry -> endOf(entry.getValue()))
-            .thenComparing(entry -> entry.getValue().trouble() == null)
-            .thenComparing(entry -> entry.getKey().equals(self.member())));
-  }
-
-  /** A forced recovery that failed adds nothing to a log's worth. */
-  private static LogId endOf(NodeReport nodeReport) {
-    return nodeReport.beforeOpening();
-  }
-
-  private static List<String> namesOf(
-      Map<Member, NodeReport> nodeReports, Predicate<NodeReport> chosen) {
-    return nodeReports.entrySet().stream()
-        .filter(entry -> chosen.test(entry.getValue()))
-        .map(entry -> entry.getKey().name())
-        .distinct()
-        .sorted()
-        .toList();
+  private static Map<Member, NodeReport> named(List<FoundingGroup> groups) {
+    Map<Member, NodeReport> named = new LinkedHashMap<>();
+    groups.forEach(group -> named.putAll(group.named()));
+    return named;
   }
 
   private void fail(Code code, String why) {

@@ -96,7 +96,7 @@ public final class ClusterRecordStore {
     return createOne(first);
   }
 
-  private ClusterRecord createOne(ClusterRecord first) throws IOException {
+  ClusterRecord createOne(ClusterRecord first) throws IOException {
     String path = pathOf(first.clusterId(), first.group());
     byte[] frame = encode(first);
     return sessions.race(

@@ -112,6 +112,13 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
     offload(() -> record.compareAndSet(expected, next), done);
   }
 
+  @Override
+  public void create(ClusterRecord first, Consumer<Boolean> done) {
+    offload(
+        () -> Optional.of(new Versioned(record.createOne(first), 0)),
+        created -> done.accept(created.isPresent()));
+  }
+
   private void offload(RecordCall call, Consumer<Optional<Versioned>> done) {
     Thread.startVirtualThread(
         () -> {

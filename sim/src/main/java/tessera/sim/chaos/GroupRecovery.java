@@ -3,7 +3,10 @@ package tessera.sim.chaos;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import tessera.cluster.api.Service;
 import tessera.index.Refusal;
 import tessera.sim.cluster.Cluster;
@@ -14,7 +17,8 @@ import tessera.sim.world.Dice;
 /**
  * A blackout under load from which a machine of some groups does not return, and perhaps not the
  * coordinators' data. Every committed record is on two disks, so an operator must be able to
- * recover each group with nothing lost.
+ * recover each group, or without the records found a new cluster, with nothing lost. Nodes restart
+ * meanwhile.
  */
 record GroupRecovery(Cluster cluster, Dice dice) {
   private static final Duration SESSION = Duration.ofSeconds(20);
@@ -43,8 +47,72 @@ record GroupRecovery(Cluster cluster, Dice dice) {
       }
     }
     cluster.runFor(SESSION);
-    cluster.groups().forEach(this::recover);
+    if (losesRecords) {
+      foundCluster();
+    } else {
+      cluster.groups().forEach(this::recover);
+    }
     cluster.machines().forEach(Machine::start);
+  }
+
+  private void foundCluster() {
+    long oldId = recordedId();
+    String refusal = "";
+    for (int tries = 0;
+        recordedId() == oldId && !cluster.groups().stream().allMatch(this::isLed);
+        tries++) {
+      if (tries == MOST_TRIES) {
+        throw cluster.stuck("nothing is lost, and no cluster can be founded: " + refusal);
+      }
+      Set<String> names = new TreeSet<>(cluster.running().stream().map(Machine::name).toList());
+      refusal =
+          request(
+              dice.pick(cluster.running()),
+              service -> service.foundCluster(names, Set.of()),
+              "partitioned clusters founded",
+              tries == 0);
+    }
+    cluster.await(
+        "the named nodes move", () -> cluster.running().stream().noneMatch(cluster::isLeftBehind));
+    // One that was emptied has joined the old cluster, if it ran at all.
+    cluster.machines().stream().filter(machine -> !machine.isUp()).forEach(Machine::wipe);
+  }
+
+  private long recordedId() {
+    return cluster.coordinator().current().record().clusterId();
+  }
+
+  /** Gives the refusal, if there is one. */
+  private String request(
+      Machine asked,
+      Function<Service, CompletableFuture<String>> command,
+      String success,
+      boolean mayRestart) {
+    CompletableFuture<String> result = asked.call(command);
+    if (mayRestart && dice.chance(0.5)) {
+      cluster.world().runUntil(result::isDone, Duration.ofMillis(dice.spread(5, 45_000)));
+      restartOtherThan(asked);
+    }
+    cluster.world().runUntil(result::isDone, PATIENCE);
+    try {
+      cluster.await(result);
+      cluster.world().coverage().count(success);
+      return "";
+    } catch (Refusal refused) {
+      cluster.runFor(Duration.ofSeconds(5));
+      return refused.detail();
+    }
+  }
+
+  private void restartOtherThan(Machine asked) {
+    List<Machine> victims =
+        dice.pick(cluster.groups()).running().stream()
+            .filter(machine -> !machine.equals(asked) && dice.chance(0.7))
+            .toList();
+    victims.forEach(Machine::cutPower);
+    cluster.runFor(dice.millis(10, 1_500));
+    victims.forEach(Machine::start);
+    cluster.world().coverage().add("restarts during a recovery", victims.size());
   }
 
   private void recover(SimulatedGroup group) {
@@ -54,18 +122,12 @@ record GroupRecovery(Cluster cluster, Dice dice) {
           group.running().stream()
               .max(Comparator.comparing(machine -> machine.store().validEnd().beforeOpening()))
               .orElseThrow();
-      CompletableFuture<String> result = best.call(Service::forceRecovery);
-      cluster.world().runUntil(result::isDone, PATIENCE);
-      try {
-        cluster.await(result);
-        cluster
-            .world()
-            .coverage()
-            .count(group.id().ordersWrites() ? "primaries recovered" : "partitions recovered");
-      } catch (Refusal refused) {
-        refusal = refused.detail();
-        cluster.runFor(Duration.ofSeconds(5));
-      }
+      refusal =
+          request(
+              best,
+              Service::forceRecovery,
+              group.id().ordersWrites() ? "primaries recovered" : "partitions recovered",
+              tries == 0);
     }
     if (!isLed(group)) {
       throw cluster.stuck(group + " has lost nothing, and cannot be recovered: " + refusal);

@@ -23,6 +23,9 @@ public final class PartitionedSimulation {
                   "records written again",
                   "rows lost",
                   "partitions recovered",
+                  "partitioned clusters founded",
+                  "restarts during a recovery",
+                  "primary's groups with old disks",
                   "groups cut off",
                   "clusters that placed their nodes",
                   "rounds with lines for 3 partitions",
@@ -102,6 +105,9 @@ public final class PartitionedSimulation {
     if (dice.chance(0.25) && blow.isPossible() && recovery.happensByItself()) {
       clients.expectTrouble(Duration.ofMinutes(15));
       blow.strike(clients::stop);
+    } else if (dice.chance(0.15) && blow.isPossible() && recovery.happensByItself()) {
+      clients.expectTrouble(Cluster.PATIENCE.multipliedBy(2));
+      new OldPrimaryDisks(cluster, dice).strike();
     }
   }
 

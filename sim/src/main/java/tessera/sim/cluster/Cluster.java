@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -68,10 +69,11 @@ public final class Cluster {
 
   private final World world;
   private final Layout layout;
-  private final OneOrderOfRounds rounds;
+  private OneOrderOfRounds rounds;
   private final SimulatedNetwork network;
   private final SimulatedCoordinator coordinator;
   private OneHistory history;
+  private final Map<SimulatedGroup, OneHistory> partitionHistories = new LinkedHashMap<>();
   private long clusterId = CLUSTER_ID;
   private final OneSchema schemas = new OneSchema(this);
   private final OneThesaurus synonyms = new OneThesaurus(this);
@@ -108,13 +110,14 @@ public final class Cluster {
     groups.forEach(
         group -> invariants.addFirst(within(group, new PassedPrimaryIsIdle(this, group.id()))));
     rounds = new OneOrderOfRounds(this);
-    invariants.add(rounds);
+    watchThisCluster(rounds);
     invariants.add(schemas);
     invariants.add(synonyms);
     invariants.add(floors);
     watchDurability(primaryGroup(), history);
     for (SimulatedGroup partition : groups.subList(1, groups.size())) {
       OneHistory own = new OneHistory(this);
+      partitionHistories.put(partition, own);
       watchThisCluster(within(partition, own));
       watchDurability(partition, own);
       coordinator.observe(
@@ -167,8 +170,16 @@ public final class Cluster {
     if (recorded != clusterId) {
       clusterId = recorded;
       history = history.ofNewCluster();
+      partitionHistories.replaceAll((_, own) -> own.ofNewCluster());
+      rounds = rounds.ofNewCluster();
       if (isWithinFaultModel) {
-        watchThisCluster(history);
+        watchThisCluster(within(primaryGroup(), history));
+        watchThisCluster(rounds);
+        partitionHistories.forEach(
+            (partition, own) -> {
+              watchThisCluster(within(partition, own));
+              watchDurability(partition, own);
+            });
         watchDurability(primaryGroup(), history);
         watchThisCluster(new ServesWithinLag(this));
       }

@@ -64,7 +64,9 @@ final class OneHistory implements Invariant {
 
   /** That of a cluster which goes on from the records of this one that its first primary has. */
   OneHistory ofNewCluster() {
-    return new OneHistory(cluster, everCommitted, checksums, seqs);
+    var next = new OneHistory(cluster, everCommitted, checksums, seqs);
+    next.lagSeqs.addAll(lagSeqs);
+    return next;
   }
 
   /** The last record that any node has committed. */
@@ -205,7 +207,7 @@ final class OneHistory implements Invariant {
 
   private void checkFormat(Machine machine, LogRecord record) {
     int inUse = machine.store().config().map(config -> config.formats().log()).orElse(Formats.LOG);
-    if (record.edit().logFormat() > inUse) {
+    if (record.edit().logFormat() > inUse && !(record.edit() instanceof Edit.Align)) {
       throw cluster.stuck("%s is of a later log format than %d".formatted(record.id(), inUse));
     }
   }

@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import tessera.store.Store;
 import tessera.store.config.Limits;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
-import tessera.store.id.LogPosition;
 import tessera.store.log.SeqJump;
 import tessera.store.round.Attempt;
 import tessera.store.round.Round;
@@ -25,19 +27,33 @@ import tessera.verify.history.History;
  */
 final class OneOrderOfRounds implements Invariant {
   /** The furthest state that any node of a partition has committed. */
-  private record Progress(LogPosition position, long round, Optional<Attempt> prepared) {
-    static final Progress NONE = new Progress(LogPosition.START, 0, Optional.empty());
+  private record Progress(LogId last, long round, Optional<Attempt> prepared) {
+    static final Progress NONE = new Progress(LogId.START, 0, Optional.empty());
   }
 
   private final Cluster cluster;
   private final List<Round> decided = new ArrayList<>();
   private final List<Progress> partitions;
+
+  /** The last seq of each earlier cluster. */
+  private final Set<Long> foundedAfter = new TreeSet<>();
+
   private final Map<Machine, LogId> checked = new HashMap<>();
   private final Map<Machine, Long> shownEarly = new HashMap<>();
 
   OneOrderOfRounds(Cluster cluster) {
     this.cluster = cluster;
     partitions = new ArrayList<>(Collections.nCopies(cluster.layout().partitions(), Progress.NONE));
+  }
+
+  /** That of a cluster which is founded on all of this one's rounds, and takes a seq for that. */
+  OneOrderOfRounds ofNewCluster() {
+    var next = new OneOrderOfRounds(cluster);
+    next.decided.addAll(decided);
+    Collections.copy(next.partitions, partitions);
+
+    next.foundedAfter.addAll(foundedAfter);
+    return next;
   }
 
   @Override
@@ -54,6 +70,7 @@ final class OneOrderOfRounds implements Invariant {
       return;
     }
     if (store.groupId().ordersWrites()) {
+      store.snapshots().ancestors().forEach(ancestor -> foundedAfter.add(ancestor.lastSeq()));
       store.untrimmedRounds().forEach(round -> checkDecision(machine, round));
       checkTrimming(machine, store.committedRound() - store.untrimmedRounds().size());
     } else {
@@ -66,6 +83,12 @@ final class OneOrderOfRounds implements Invariant {
    * and only up to a thousand times its epoch.
    */
   List<History.SeqJump> seqJumps() {
+    return Stream.concat(
+            forcedJumps(), foundedAfter.stream().map(seq -> new History.SeqJump(seq, seq + 1)))
+        .toList();
+  }
+
+  private Stream<History.SeqJump> forcedJumps() {
     return decided.stream()
         .filter(round -> round.prepared().isEmpty() && round.config() == null)
         .filter(
@@ -74,8 +97,7 @@ final class OneOrderOfRounds implements Invariant {
                     round.number() == 1 ? Epoch.NONE : round(round.number() - 1).epoch(),
                     round.epoch()))
         .filter(round -> round.lastSeq() == 1000 * round.epoch().value())
-        .map(round -> new History.SeqJump(round.firstSeq() - 1, round.lastSeq()))
-        .toList();
+        .map(round -> new History.SeqJump(round.firstSeq() - 1, round.lastSeq()));
   }
 
   /** What a builder shows ahead of its own commits is the end of a round that is decided. */
@@ -97,7 +119,7 @@ final class OneOrderOfRounds implements Invariant {
 
   private void checkDecision(Machine machine, Round round) {
     if (round.number() == decided.size() + 1) {
-      if (round.firstSeq() != seqAfter(decided.size()) + 1) {
+      if (!endsAt(decided.size(), round.firstSeq() - 1)) {
         throw cluster.stuck("%s leaves a gap in the seqs: %s".formatted(machine, round));
       }
       decided.add(round);
@@ -159,21 +181,26 @@ final class OneOrderOfRounds implements Invariant {
           "%s has published round %d, which is not committed".formatted(machine, round));
     }
     long seq = store.stats().snapshot();
-    if (seq != seqAfter(round)) {
+    if (!endsAt(round, seq)) {
       throw cluster.stuck(
           "%s is at seq %d after round %d, and not at %d"
               .formatted(machine, seq, round, seqAfter(round)));
     }
     int partition = store.groupId().partition();
-    if (store.committed().position().isAfter(partitions.get(partition).position)) {
-      partitions.set(
-          partition, new Progress(store.committed().position(), round, store.preparedAttempt()));
+    Progress known = partitions.get(partition);
+    // A new cluster's log may lack records of the old one's, and so be shorter.
+    if (store.committed().compareTo(known.last) > 0) {
+      partitions.set(partition, new Progress(store.committed(), round, store.preparedAttempt()));
       checkPrepared(partition);
     }
   }
 
   private long publishedEverywhere() {
     return partitions.stream().mapToLong(Progress::round).min().orElseThrow();
+  }
+
+  private boolean endsAt(long round, long seq) {
+    return seq == seqAfter(round) || (seq == seqAfter(round) + 1 && foundedAfter.contains(seq - 1));
   }
 
   private long seqAfter(long round) {

@@ -67,12 +67,22 @@ public final class SimulatedCoordinator {
     ANSWER_HELD
   }
 
+  private record Path(long clusterId, GroupId group) {
+    static Path of(ClusterRecord record) {
+      return new Path(record.clusterId(), record.group());
+    }
+  }
+
   private record Registration(Member member, long expiresNanos) {}
 
   private final World world;
   private final Dice dice;
   private final GroupId primaryGroup;
   private final Map<GroupId, Versioned> records = new HashMap<>();
+
+  /** The partitions' records of other clusters than the one that is served. */
+  private final Map<Path, Versioned> shelved = new HashMap<>();
+
   private final List<ClusterRecord> proposed = new ArrayList<>();
   private final Map<String, Registration> registry = new TreeMap<>();
   private final List<Rule> rules = new ArrayList<>();
@@ -155,6 +165,7 @@ public final class SimulatedCoordinator {
     ClusterRecord lost = current().record();
     initialise(new ClusterRecord(lost.clusterId(), lost.config(), Roster.LOST));
     registry.clear();
+    shelved.clear();
     placements = Placements.NONE;
   }
 
@@ -181,13 +192,24 @@ public final class SimulatedCoordinator {
 
   private Optional<Versioned> replace(Versioned expected, ClusterRecord next) {
     GroupId group = next.group();
+    var written = new Versioned(next, expected.version() + 1);
     if (!current(group).equals(expected)) {
-      return Optional.empty();
+      return Optional.of(written).filter(_ -> shelved.replace(Path.of(next), expected, written));
     }
-    records.put(group, new Versioned(next, expected.version() + 1));
+    List<GroupId> switched =
+        next.clusterId() != expected.record().clusterId() && group.isPartitioned()
+            ? group.partitionGroups()
+            : List.of();
+    for (GroupId partition : switched) {
+      shelved.put(Path.of(current(partition).record()), current(partition));
+      records.put(
+          partition, Objects.requireNonNull(shelved.remove(new Path(next.clusterId(), partition))));
+    }
+    records.put(group, written);
     proposed.removeIf(record -> record.group().equals(group));
     world.note(() -> "the coordinator records " + describe(group));
     observer.accept(next);
+    switched.forEach(partition -> observer.accept(current(partition).record()));
     return Optional.of(current(group));
   }
 
@@ -292,7 +314,12 @@ public final class SimulatedCoordinator {
 
     @Override
     public void read(long clusterId, GroupId group, Consumer<Optional<Versioned>> done) {
-      call(new Call(node, Kind.READ, null), () -> find(records, group), done);
+      call(
+          new Call(node, Kind.READ, null),
+          () ->
+              Optional.ofNullable(shelved.get(new Path(clusterId, group)))
+                  .or(() -> find(records, group)),
+          done);
     }
 
     private Optional<Versioned> find(Map<GroupId, Versioned> among, GroupId group) {
@@ -317,6 +344,14 @@ public final class SimulatedCoordinator {
       }
       Call call = new Call(node, Kind.COMPARE_AND_SET, next.roster());
       call(call, () -> replace(expected, next), done);
+    }
+
+    @Override
+    public void create(ClusterRecord first, Consumer<Boolean> done) {
+      call(
+          new Call(node, Kind.COMPARE_AND_SET, first.roster()),
+          () -> Optional.of(shelved.computeIfAbsent(Path.of(first), _ -> new Versioned(first, 0))),
+          answer -> done.accept(answer.isPresent()));
     }
 
     @Override

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.sim.cluster.Cluster.around;
 import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.sentBy;
+import static tessera.sim.cluster.Cluster.sentTo;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -16,31 +18,194 @@ import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.AskAgreement;
 import tessera.cluster.env.Message.Deliver;
+import tessera.cluster.env.Network.Envelope;
 import tessera.cluster.group.Roster;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.cluster.SimulatedGroup;
+import tessera.store.config.ConfigChange;
+import tessera.store.env.Loop.Lane;
 import tessera.store.id.Epoch;
 import tessera.store.id.Token;
+import tessera.store.log.SeqJump;
+import tessera.store.manifest.EpochHistory;
+import tessera.store.read.Snapshot;
 
 /** A group of a partitioned cluster goes on by force only from a log that the others agree with. */
 class GroupRecoveryTest extends PartitionScenario {
   @Test
-  void everyGroupGoesOnAfterTheRecordsAndOneOfItsDisksAreLost() {
+  void everyGroupGoesOnAfterABlackoutFromWhichNoLeaderReturns() {
     start();
     Token saved = save(put(A, 1), put(B, 1));
-    cluster.groups().forEach(group -> group.standbys().getFirst().wipe());
     cluster.machines().forEach(Machine::kill);
-    cluster.coordinator().loseAll();
-    cluster.machines().forEach(Machine::start);
-    cluster.runFor(A_WHILE);
-    assertThatThrownBy(() -> recoverWithout(builder)).hasMessageContaining("recover that first");
+    cluster.groups().forEach(group -> group.standbys().forEach(Machine::start));
+    cluster.runFor(ofSeconds(20));
+    assertThatThrownBy(() -> recoverWithout(best(groupOf(A))))
+        .hasMessageContaining("recover that first");
 
     cluster.groups().forEach(group -> recoverWithout(best(group)));
 
     assertGoesOn();
     assertThat(refusalOf(builder, after(saved))).isEmpty();
+  }
+
+  @Test
+  void aStaleNodeDoesNotSpeakForItsPartition() {
+    start();
+    Machine[] row =
+        cluster.groups().stream().map(group -> group.standbys().getFirst()).toArray(Machine[]::new);
+    Machine[] away =
+        cluster.machines().stream()
+            .filter(each -> !List.of(row).contains(each))
+            .toArray(Machine[]::new);
+    var fromCoordinator = cutFromCoordinator(away);
+    var cut = drop(around(row));
+    save(put(A, 1), put(B, 1));
+    Stream.of(away).forEach(Machine::kill);
+    Stream.of(row).forEach(Machine::restart);
+    fromCoordinator.lift();
+    cut.lift();
+    leaveOnly(s1);
+
+    assertThatThrownBy(() -> recoverWithout(s1))
+        .hasMessageContainingAll("do not answer", builder.name(), "--new-cluster");
+    assertGoesOn();
+  }
+
+  @Test
+  void norDoBothStandbysForARoundThatOnlyTheirBuilderHas() {
+    start();
+    cluster.checkOnlySeqs();
+    drop(logTo(s1));
+    drop(roundsTo(groupOf(B).leader()));
+    drop(logTo(groupOf(A).standbys().toArray(Machine[]::new)));
+    save(put(B, 1));
+    groupOf(A).machines().forEach(Machine::kill);
+    groupOf(A).standbys().forEach(Machine::start);
+    leaveOnly(s1);
+    cluster.heal();
+
+    assertThatThrownBy(() -> recoverWithout(s1))
+        .hasMessageContainingAll("do not answer", builder.name());
+  }
+
+  @Test
+  void aPromiseOutlivesARestart() {
+    start();
+    var late = holdARoundThatWillBeGivenUp();
+    recoverUntilThePartitionsHavePromised();
+    var reserved = reserveRecordFor(builder);
+    groupOf(A).machines().forEach(Machine::cutPower);
+    groupOf(A).machines().forEach(Machine::start);
+    cluster.await(
+        "the builder leads again",
+        () -> groupOf(A).roster().primary().filter(builder::is).isPresent());
+    cluster.runFor(A_MOMENT);
+
+    assertIsNotPublished(late, builder);
+    reserved.lift();
+  }
+
+  @Test
+  void andPassesToABuilderThatWasNotAsked() {
+    start();
+    Machine unasked = groupOf(A).standbys().getFirst();
+    drop(sentTo(unasked).and(carrying(AskAgreement.class)));
+    var late = holdARoundThatWillBeGivenUp();
+    recoverUntilThePartitionsHavePromised();
+    reserveRecordFor(unasked);
+    urge(unasked);
+    cluster.await("it leads", () -> groupOf(A).roster().primary().filter(unasked::is).isPresent());
+    cluster.runFor(A_MOMENT);
+
+    assertIsNotPublished(late, unasked);
+  }
+
+  @Test
+  void aPartitionPromisesNothingToAnother() {
+    start();
+    Machine other = groupOf(B).leader();
+    Epoch forced = SeqJump.forcedAfter(other.store().promised());
+    var stray = new AskAgreement(1, other.store().rounds().committed().end(), forced);
+    cluster
+        .network()
+        .from(other.name())
+        .send(
+            builder.name(),
+            new Envelope(other.store().clusterId(), other.self().orElseThrow(), forced, stray));
+    cluster.runFor(A_MOMENT);
+
+    save(put(A, 1));
+    assertThat(stock(A)).as("the stock, after a stray question").contains(1L);
+  }
+
+  @Test
+  void aPrimaryWithoutALeaseDeliversNothing() {
+    start();
+    var undelivered = drop(roundsTo(builder));
+    save(put(A, 1));
+    cutFromCoordinator(p);
+    drop(around(s1, s2));
+    cutFromCoordinator(s1, s2);
+    cluster.runFor(ofSeconds(35));
+    undelivered.lift();
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(stock(A)).as("a round without a lease").isEmpty();
+  }
+
+  @Test
+  void aPartitionIndexesAgainWhatOnlyItsLostNodesHadIndexed() {
+    start();
+    save(put(A, 1), put(B, 1));
+    Machine left = groupOf(A).standbys().getFirst();
+    drop(
+        roundsTo(builder)
+            .and(delivering(round -> round.config() != null && round.config().schemaSince() > 0)));
+    long before = p.store().committedRound();
+    drop(logTo(left).and(_ -> left.store().rounds().logged().end().round() > before));
+    cutFromCoordinator(builder);
+    builder.setJobTime(Duration.ofMillis(20));
+    cluster.await(
+        cluster.reindex(p, "{\"fields\":{\"title\":{\"type\":\"text\",\"language\":\"de\"}}}"));
+
+    cluster.await("the switch", () -> p.store().config().orElseThrow().schemaSince() > 0);
+    leaveOnly(left);
+    cluster.heal();
+
+    recoverWithout(left);
+
+    assertGoesOn();
+    assertThat(left.store().config()).isEqualTo(p.store().config());
+  }
+
+  @Test
+  void aDeposedBuilderTakesBackARoundThatItShowedAndThatWasGivenUp() {
+    start();
+    cluster.machines().forEach(each -> each.loop().stall(Lane.MERGE));
+    Duration aLongTime = Duration.ofMinutes(10);
+    cluster.await(
+        p.call(
+            node ->
+                node.reconfigure(
+                    new ConfigChange.SetLimits(null, aLongTime, aLongTime, null, null))));
+    var late = holdARoundThatWillBeGivenUp();
+    cutFromCoordinator(builder);
+    drop(around(builder).and(carrying(Deliver.class).negate()));
+    cluster.network().from(s1.name()).send(builder.name(), late);
+    cluster.await(
+        "it shows the round",
+        () -> builder.store().snapshots().readableSeq() > builder.store().snapshots().newestSeq());
+    cluster.runFor(A_WHILE);
+
+    recoverWithout(s1);
+
+    cluster.heal();
+    cluster.awaitHealthy();
+    save(delete(A));
+    cluster.awaitHealthy();
+    assertThat(cluster.holds(builder, A2)).as("a listing that only that round deleted").isTrue();
   }
 
   @Test
@@ -119,6 +284,7 @@ class GroupRecoveryTest extends PartitionScenario {
     var late = hold(sentBy(p).and(carrying(Deliver.class)));
     Token lost = save(put(A, 5), put(B, 5));
     leaveOnly(s1);
+    var forcedRound = hold(sentBy(s1).and(carrying(Deliver.class)));
     CompletableFuture<String> recovery = s1.call(Service::forceRecovery);
     awaitSent(
         "the forced epoch's question",
@@ -127,12 +293,56 @@ class GroupRecoveryTest extends PartitionScenario {
     cluster.runFor(A_MOMENT);
     late.lift();
     cluster.await(recovery);
+    cluster.runFor(A_MOMENT);
+    forcedRound.lift();
 
     assertThat(stock(A)).as("the stock, after a late round").contains(1L);
     assertGoesOn();
     assertThat(save(put(A, 2)).seq()).as("the next seq").isGreaterThan(1L << 40);
     assertThat(refusalOf(builder, after(lost))).contains(Code.WRITE_LOST);
     assertThat(refusalOf(builder, at(lost))).isPresent();
+    try (Snapshot newest = s1.store().snapshots().newest()) {
+      assertThat(newest.manifest().orElseThrow().history().givenUp())
+          .as("the seqs whose backups are to be kept")
+          .singleElement()
+          .extracting(EpochHistory.SeqRange::firstSeq)
+          .isEqualTo(lost.seq());
+    }
+  }
+
+  /** Gives the message that would deliver it. Only a standby that lacks it is left. */
+  private Envelope holdARoundThatWillBeGivenUp() {
+    save(
+        Stream.concat(OF_THE_FIRST.stream(), Stream.of(B))
+            .map(id -> put(id, 1))
+            .toArray(String[]::new));
+    cluster.runFor(ofSeconds(1));
+    cluster.checkOnlySeqs();
+    var behind = drop(logTo(s1));
+    var undelivered = drop(sentBy(p).and(carrying(Deliver.class)));
+    save(put(A, 5), delete(A2), put(B, 5));
+    var late =
+        new Envelope(
+            p.store().clusterId(),
+            p.self().orElseThrow(),
+            p.store().promised(),
+            new Deliver(p.store().untrimmedRounds()));
+    leaveOnly(s1);
+    behind.lift();
+    undelivered.lift();
+    return late;
+  }
+
+  /** The forced primary's own rounds are kept back. */
+  private void recoverUntilThePartitionsHavePromised() {
+    drop(sentBy(s1).and(carrying(Deliver.class)));
+    recoverWithout(s1);
+  }
+
+  private void assertIsNotPublished(Envelope late, Machine receiver) {
+    cluster.network().from(s2.name()).send(receiver.name(), late);
+    cluster.runFor(ofSeconds(1));
+    assertThat(stock(A)).as("the stock, after a late round").contains(1L);
   }
 
   private void assertRefusedIfItMissesAWrite(Machine left) {
@@ -154,6 +364,10 @@ class GroupRecoveryTest extends PartitionScenario {
     standbys.stream().filter(other -> !other.equals(standby)).forEach(Machine::wipe);
     standbys.forEach(Machine::start);
     cluster.runFor(ofSeconds(20));
+  }
+
+  private static String delete(String id) {
+    return "{'delete':{'id':'%s'}}".formatted(id);
   }
 
   private static Machine best(SimulatedGroup group) {

@@ -225,7 +225,7 @@ class GroupsTest extends Scenario {
             () ->
                 cluster.await(
                     p.call(service -> service.foundCluster(Set.of(), Set.of(), Caller.PATIENT))))
-        .hasMessageContaining("with partitions, leave this out");
+        .hasMessageContaining("the cluster is not waiting");
   }
 
   private ClusterStatus statusOn(Machine node) {

@@ -19,6 +19,7 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.cluster.SimulatedGroup;
 import tessera.sim.probe.Reader;
+import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
@@ -66,6 +67,14 @@ abstract class PartitionScenario extends Scenario {
     assertThat(outcome).isInstanceOf(Saved.class);
     cluster.runFor(ofMillis(20));
     return ((Saved) outcome).token();
+  }
+
+  static void restartOn(List<Machine> machines, List<Backup> disks) {
+    machines.forEach(Machine::kill);
+    for (int i = 0; i < machines.size(); i++) {
+      machines.get(i).rollBack(disks.get(i));
+      machines.get(i).start();
+    }
   }
 
   SimulatedGroup groupOf(String id) {

@@ -35,6 +35,7 @@ import tessera.store.id.LogPosition;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
 import tessera.store.log.EditCodec;
+import tessera.store.log.HistoryCodec;
 import tessera.store.log.SeqJump;
 import tessera.store.manifest.EpochHistory;
 import tessera.store.manifest.IndexState;
@@ -126,7 +127,7 @@ public final class CheckpointCodec {
       EditCodec.write(out, manifest.group().get());
     }
     if (!ancestors.isEmpty()) {
-      writeAncestors(out, ancestors);
+      HistoryCodec.writeAncestors(out, ancestors);
     }
     writeHistory(out, manifest.history());
     if (hasRounds) {
@@ -215,7 +216,8 @@ public final class CheckpointCodec {
     int has = in.readVInt();
     Optional<Edit.Group> group =
         (has & HAS_GROUP) == 0 ? Optional.empty() : Optional.of((Edit.Group) EditCodec.read(in));
-    List<AncestorCluster> ancestors = (has & HAS_ANCESTORS) == 0 ? List.of() : readAncestors(in);
+    List<AncestorCluster> ancestors =
+        (has & HAS_ANCESTORS) == 0 ? List.of() : HistoryCodec.readAncestors(in);
     List<EpochHistory.Term> terms = readTerms(in);
     CheckpointRounds rounds =
         (has & HAS_ROUNDS) == 0 ? CheckpointRounds.NONE : CheckpointRounds.read(in);
@@ -289,23 +291,6 @@ public final class CheckpointCodec {
       out.writeVLong(term.seqBefore());
       term.jump().write(out);
     }
-  }
-
-  private static void writeAncestors(DataOutput out, List<AncestorCluster> ancestors)
-      throws IOException {
-    out.writeVInt(ancestors.size());
-    for (AncestorCluster ancestor : ancestors) {
-      out.writeLong(ancestor.clusterId());
-      out.writeVLong(ancestor.lastSeq());
-    }
-  }
-
-  private static List<AncestorCluster> readAncestors(DataInput in) throws IOException {
-    List<AncestorCluster> ancestors = new ArrayList<>();
-    for (int left = in.readVInt(); left > 0; left--) {
-      ancestors.add(new AncestorCluster(in.readLong(), in.readVLong()));
-    }
-    return List.copyOf(ancestors);
   }
 
   private static List<EpochHistory.Term> readTerms(DataInput in) throws IOException {

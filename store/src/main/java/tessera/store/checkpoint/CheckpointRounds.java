@@ -5,14 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
-import tessera.store.id.Epoch;
 import tessera.store.log.EditCodec;
-import tessera.store.manifest.EpochHistory;
+import tessera.store.log.HistoryCodec;
 import tessera.store.manifest.LogState;
 import tessera.store.round.Round;
+import tessera.store.round.RoundTerm;
 
 /** What a checkpoint of a partitioned cluster says about its rounds. */
-record CheckpointRounds(long last, List<EpochHistory.RoundTerm> terms, List<Round> untrimmed) {
+record CheckpointRounds(long last, List<RoundTerm> terms, List<Round> untrimmed) {
   static final CheckpointRounds NONE = new CheckpointRounds(0, List.of(), List.of());
 
   static CheckpointRounds of(LogState log) {
@@ -21,24 +21,17 @@ record CheckpointRounds(long last, List<EpochHistory.RoundTerm> terms, List<Roun
 
   static CheckpointRounds read(DataInput in) throws IOException {
     long last = in.readVLong();
-    List<EpochHistory.RoundTerm> terms = new ArrayList<>();
-    for (int left = in.readVInt(); left > 0; left--) {
-      terms.add(new EpochHistory.RoundTerm(new Epoch(in.readVLong()), in.readVLong()));
-    }
+    List<RoundTerm> terms = HistoryCodec.readRoundTerms(in);
     List<Round> untrimmed = new ArrayList<>();
     for (int left = in.readVInt(); left > 0; left--) {
       untrimmed.add(EditCodec.readRound(in));
     }
-    return new CheckpointRounds(last, List.copyOf(terms), untrimmed);
+    return new CheckpointRounds(last, terms, untrimmed);
   }
 
   void write(DataOutput out) throws IOException {
     out.writeVLong(last);
-    out.writeVInt(terms.size());
-    for (EpochHistory.RoundTerm term : terms) {
-      out.writeVLong(term.epoch().value());
-      out.writeVLong(term.firstSeq());
-    }
+    HistoryCodec.writeRoundTerms(out, terms);
     out.writeVInt(untrimmed.size());
     for (Round round : untrimmed) {
       EditCodec.writeRound(out, round);

@@ -36,6 +36,7 @@ public final class IdentityFile {
   private final FileSyncer syncer;
   private final LogMarker logMarker;
   private final FallbackMarker fallback;
+  private final PrimaryFence primaryFence;
   private volatile long clusterId;
   private volatile GroupId group = GroupId.SOLE;
   private long diskId;
@@ -57,6 +58,7 @@ public final class IdentityFile {
       ancestorId = ANCESTOR.decodeAt(file, ANCESTOR_OFFSET).map(values -> values[0]).orElse(0L);
       logMarker = new LogMarker(file, syncer, diskId);
       fallback = new FallbackMarker(file, syncer);
+      primaryFence = new PrimaryFence(file, syncer, clusterId);
     } catch (RuntimeException failure) {
       file.close();
       throw failure;
@@ -79,6 +81,10 @@ public final class IdentityFile {
 
   public LogMarker logMarker() {
     return logMarker;
+  }
+
+  public PrimaryFence primaryFence() {
+    return primaryFence;
   }
 
   public Epoch promised() {

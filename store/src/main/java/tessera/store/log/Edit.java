@@ -12,6 +12,7 @@ import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.round.Attempt;
 import tessera.store.round.Round;
+import tessera.store.round.SharedState;
 
 /** What one record does to the manifest. */
 public sealed interface Edit {
@@ -39,7 +40,7 @@ public sealed interface Edit {
       case Commit _, Prepare _ -> true;
       case Merge _ -> parts().stream().anyMatch(Part::inline);
       case Decide decide -> decide.keys.isPresent() && decide.round.config() == null;
-      case Reclaim _, Configure _, Lead _, Ancestors _, Group _, Publish _ -> false;
+      case Reclaim _, Configure _, Lead _, Ancestors _, Align _, Group _, Publish _ -> false;
     };
   }
 
@@ -179,6 +180,19 @@ public sealed interface Edit {
     }
   }
 
+  /**
+   * Begins a new cluster in each of its groups, if it has several. It keeps the listings as they
+   * are, and drops any {@link Prepare}. Every node of that cluster reads it, whatever the formats.
+   */
+  record Align(SharedState state) implements Edit {
+    public static final int LOG_FORMAT = 5;
+
+    @Override
+    public int logFormat() {
+      return LOG_FORMAT;
+    }
+  }
+
   record Group(byte[] group) implements Edit {}
 
   /** A step of a write across partitions. */
@@ -189,6 +203,11 @@ public sealed interface Edit {
     default int logFormat() {
       return LOG_FORMAT;
     }
+  }
+
+  /** A round's last step, in either kind of group. */
+  sealed interface EndsRound extends OfRound {
+    Round round();
   }
 
   /**
@@ -212,7 +231,7 @@ public sealed interface Edit {
    *
    * @param appliesPrepared whether the pending {@link Prepare} is applied. If not, any is dropped.
    */
-  record Publish(Round round, boolean appliesPrepared) implements OfRound {}
+  record Publish(Round round, boolean appliesPrepared) implements EndsRound {}
 
   /**
    * In the primary's group: decides a round, and keeps it for the partitions.
@@ -220,7 +239,7 @@ public sealed interface Edit {
    * @param keys the answers to those of its batches that had idempotency keys
    * @param trimmedThrough every partition has committed this round, so those up to it are dropped
    */
-  record Decide(Round round, Optional<Part> keys, long trimmedThrough) implements OfRound {
+  record Decide(Round round, Optional<Part> keys, long trimmedThrough) implements EndsRound {
     @Override
     public List<Part> parts() {
       return keys.stream().toList();

@@ -26,6 +26,7 @@ import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.round.Attempt;
 import tessera.store.round.Round;
+import tessera.store.round.SharedState;
 
 /**
  * The encoding of edits. Numbers are variable-length; lists and strings follow their length.
@@ -50,6 +51,7 @@ import tessera.store.round.Round;
  * PREPARE = 11 number attempt commit:part part... patchBytes
  * PUBLISH = 12 round appliesPrepared:i8
  * ROUND   = 13 round keys:part? trimmedThrough
+ * ALIGN   = 15 number seq servedMillis (epoch firstSeq)... (clusterId:i64 lastSeq)... CONFIG
  *
  * round     = number attempt firstSeq lastSeq servedMillis partition... CONFIG?
  * attempt   = epoch number
@@ -73,6 +75,7 @@ public final class EditCodec {
   private static final byte PUBLISH = 12;
   private static final byte ROUND = 13;
   private static final byte CONFIG_WITH_KEY = 14;
+  private static final byte ALIGN = 15;
 
   private static final List<VersionFloor.Unit> UNITS = List.of(VersionFloor.Unit.values());
 
@@ -110,6 +113,7 @@ public final class EditCodec {
         out.writeVInt(group.length);
         out.writeBytes(group, group.length);
       }
+      case Edit.Align(SharedState state) -> writeAlign(out, state);
       case Edit.Prepare prepare -> writePrepare(out, prepare);
       case Edit.Publish(Round round, boolean appliesPrepared) -> {
         out.writeByte(PUBLISH);
@@ -134,6 +138,7 @@ public final class EditCodec {
       case CONFIG, CONFIG_PAST_SECOND_RELEASE -> new Edit.Configure(readConfig(in, type != CONFIG));
       case EPOCH -> new Edit.Lead(SeqJump.read(in));
       case ANCESTORS -> readAncestors(in);
+      case ALIGN -> readAlign(in);
       case CONFIG_WITH_KEY -> {
         Optional<Part> keys = Optional.of(Part.read(in));
         yield new Edit.Configure(readConfig(in, in.readByte() != CONFIG), keys);
@@ -206,6 +211,27 @@ public final class EditCodec {
 
   private static Attempt readAttempt(DataInput in) throws IOException {
     return new Attempt(new Epoch(in.readVLong()), in.readVLong());
+  }
+
+  private static void writeAlign(DataOutput out, SharedState state) throws IOException {
+    out.writeByte(ALIGN);
+    out.writeVLong(state.round());
+    out.writeVLong(state.seq());
+    out.writeVLong(state.servedMillis());
+    HistoryCodec.writeRoundTerms(out, state.terms());
+    HistoryCodec.writeAncestors(out, state.ancestors());
+    writeConfig(out, state.config());
+  }
+
+  private static Edit readAlign(DataInput in) throws IOException {
+    return new Edit.Align(
+        new SharedState(
+            in.readVLong(),
+            in.readVLong(),
+            in.readVLong(),
+            HistoryCodec.readRoundTerms(in),
+            HistoryCodec.readAncestors(in),
+            readConfig(in, in.readByte() != CONFIG)));
   }
 
   private static Edit readAncestors(DataInput in) throws IOException {

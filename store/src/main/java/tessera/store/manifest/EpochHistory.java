@@ -1,5 +1,7 @@
 package tessera.store.manifest;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -11,6 +13,8 @@ import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
 import tessera.store.log.SeqJump;
 import tessera.store.round.Round;
+import tessera.store.round.RoundTerm;
+import tessera.store.round.SharedState;
 
 /**
  * The epochs and the earlier clusters that a log has passed through, oldest first.
@@ -21,9 +25,6 @@ import tessera.store.round.Round;
 public record EpochHistory(
     List<Term> terms, List<AncestorCluster> ancestors, List<RoundTerm> roundTerms) {
   static final EpochHistory EMPTY = new EpochHistory(List.of(), List.of(), List.of());
-
-  /** A primary's epoch, and the first seq that it gave or would have given. */
-  public record RoundTerm(Epoch epoch, long firstSeq) {}
 
   /**
    * One epoch.
@@ -48,13 +49,30 @@ public record EpochHistory(
 
   /** The seqs whose writes it lacks, wholly or in part, because a recovery gave them up. */
   public List<SeqRange> givenUp() {
+    return Stream.concat(givenUpByEpochs(), givenUpByRounds()).toList();
+  }
+
+  /** The first round of a forced primary takes all the seqs that it passes. */
+  private Stream<SeqRange> givenUpByRounds() {
+    List<SeqRange> passed = new ArrayList<>();
+    Epoch before = Epoch.NONE;
+    for (RoundTerm term : roundTerms) {
+      if (SeqJump.isForcedBetween(before, term.epoch())) {
+        long openingSeq = SeqJump.BY_EPOCH.openingSeq(term.epoch(), term.firstSeq() - 1);
+        passed.add(new SeqRange(term.firstSeq(), openingSeq - 1));
+      }
+      before = Collections.max(List.of(before, term.epoch()));
+    }
+    return passed.stream().filter(range -> range.firstSeq <= range.lastSeq);
+  }
+
+  private Stream<SeqRange> givenUpByEpochs() {
     return terms.stream()
         .filter(term -> term.jump != SeqJump.NONE)
         .map(
             term ->
                 new SeqRange(
-                    isSalvaged(term.seqBefore) ? 1 : term.seqBefore + 1, term.openingSeq() - 1))
-        .toList();
+                    isSalvaged(term.seqBefore) ? 1 : term.seqBefore + 1, term.openingSeq() - 1));
   }
 
   EpochHistory with(Term term) {
@@ -71,11 +89,15 @@ public record EpochHistory(
         terms, ancestors, Stream.concat(roundTerms.stream(), Stream.of(term)).toList());
   }
 
+  EpochHistory alignedTo(SharedState state) {
+    return new EpochHistory(terms, state.ancestors(), state.terms());
+  }
+
   /**
    * The epoch of the last round, or {@link Epoch#NONE}. No earlier epoch has a seq still to come.
    */
   public Epoch lastRoundEpoch() {
-    return roundTerms.isEmpty() ? Epoch.NONE : roundTerms.getLast().epoch;
+    return roundTerms.isEmpty() ? Epoch.NONE : roundTerms.getLast().epoch();
   }
 
   /** With just these ancestors. A new one passes on what the last epoch inherited. */
@@ -136,12 +158,12 @@ public record EpochHistory(
   /** The epoch in which a seq up to the newest was logged, unless a jump passed over it. */
   public Optional<Epoch> epochOf(long seq) {
     for (RoundTerm term : roundTerms.reversed()) {
-      if (seq >= term.firstSeq) {
-        return Optional.of(term.epoch);
+      if (seq >= term.firstSeq()) {
+        return Optional.of(term.epoch());
       }
     }
     if (seq == 0 && !roundTerms.isEmpty()) {
-      return Optional.of(roundTerms.getFirst().epoch);
+      return Optional.of(roundTerms.getFirst().epoch());
     }
     for (Term term : terms.reversed()) {
       if (seq >= term.firstSeq()) {

@@ -22,6 +22,7 @@ import tessera.store.keys.Receipt;
 import tessera.store.log.Edit;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
+import tessera.store.round.RoundsEnd;
 import tessera.store.segment.StoredSegment;
 
 /**
@@ -101,6 +102,12 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
     return log.round();
   }
 
+  public RoundsEnd roundsEnd() {
+    Prepared pending = prepared();
+    return new RoundsEnd(
+        round(), history().lastRoundEpoch(), seq(), pending == null ? null : pending.attempt());
+  }
+
   public List<StoredSegment> segments() {
     return index.segments();
   }
@@ -160,6 +167,11 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
     return next == null
         ? List.of()
         : segments().stream().filter(each -> !each.hasEdition(next)).toList();
+  }
+
+  /** Whether a schema could come into force in this state. */
+  public boolean isIndexedFor(Schema other) {
+    return other.equals(schema()) || segments().stream().allMatch(each -> each.hasEdition(other));
   }
 
   /** Of a readable manifest: whether it has a next schema, which could now come into force. */

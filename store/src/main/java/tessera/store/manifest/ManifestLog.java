@@ -2,9 +2,11 @@ package tessera.store.manifest;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.CorruptDataException;
 import tessera.store.blob.BlobStore;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
@@ -16,6 +18,7 @@ import tessera.store.log.Log;
 import tessera.store.log.LogRecord;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
+import tessera.store.round.Round;
 import tessera.store.segment.SegmentJournals;
 
 /**
@@ -37,10 +40,15 @@ public final class ManifestLog {
   private @Nullable Manifest early;
 
   /**
-   * What the committed {@code PREPARE} leaves, once readers may have seen that. It is never undone,
-   * since in any log the next record to change the index is the {@code PUBLISH} that applies it.
+   * What the committed {@code PREPARE} leaves, once readers may have seen that. It cannot be
+   * undone, and need not be unless the primary's group loses that round.
    */
   private @Nullable IndexState appliedEarly;
+
+  /** The rounds that readers may have seen, and that are not committed yet. */
+  private final Deque<Round> shownEarly = new ArrayDeque<>();
+
+  private boolean hasShownGivenUpRound;
 
   private record Step(
       Manifest after, int recordBytes, boolean mergesSegments, @Nullable LogRecord publish) {}
@@ -78,6 +86,11 @@ public final class ManifestLog {
   /** The size of the records that are staged. */
   long stagedBytes() {
     return stagedBytes;
+  }
+
+  /** If so it commits no more, since it cannot take that round out of its segments. */
+  public boolean hasShownGivenUpRound() {
+    return hasShownGivenUpRound;
   }
 
   /** How many merges of segments it has committed. */
@@ -176,18 +189,23 @@ public final class ManifestLog {
         appliedEarly = step.after.index();
       }
       early = Replay.applyEarly(before, step.publish, parts);
+      if (!shownEarly.contains(edit.round())) {
+        shownEarly.add(edit.round());
+      }
       readers.accept(early);
     }
   }
 
   /** A deposed builder may not know that the records on which a round rests are committed. */
   private static boolean hasAllFor(Edit.Publish edit, Manifest before, Manifest after) {
+    if (edit.round().firstSeq() != before.seq() + 1) {
+      return false;
+    }
     Prepared pending = before.prepared();
     if (edit.appliesPrepared()) {
       return pending != null && pending.attempt().equals(edit.round().attempt());
     }
-    return after.schema().equals(before.schema())
-        || before.segments().stream().allMatch(each -> each.hasEdition(after.schema()));
+    return before.isIndexedFor(after.schema());
   }
 
   public void commit(LogPosition position) {
@@ -200,6 +218,7 @@ public final class ManifestLog {
       early = null;
       if (step.publish != null) {
         appliedEarly = null;
+        shownEarly.poll();
       }
       merges += step.mergesSegments ? 1 : 0;
       blobs.advanceTo(step.after.id());
@@ -214,6 +233,7 @@ public final class ManifestLog {
 
   private Step next(Manifest before) {
     LogRecord record = log.read(before.position().next());
+    requireWhatWasShown(record, before);
     boolean mergesSegments =
         record.edit() instanceof Edit.Merge merge && merge.kind() == PartId.Kind.SEGMENT;
     return new Step(
@@ -221,6 +241,19 @@ public final class ManifestLog {
         record.bytes().length,
         mergesSegments,
         record.edit() instanceof Edit.Publish ? record : null);
+  }
+
+  private void requireWhatWasShown(LogRecord record, Manifest before) {
+    Optional<Round> shown =
+        shownEarly.stream().filter(round -> round.number() == before.round() + 1).findAny();
+    boolean replacesIt =
+        record.edit() instanceof Edit.Publish publish
+            ? !shown.equals(Optional.of(publish.round()))
+            : record.edit() instanceof Edit.Align;
+    if (shown.isPresent() && replacesIt) {
+      hasShownGivenUpRound = true;
+      throw new CorruptDataException("the index in memory", "has a round that was given up");
+    }
   }
 
   private final class LocalParts implements Replay.Parts {

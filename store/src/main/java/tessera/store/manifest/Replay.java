@@ -26,6 +26,7 @@ import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
 import tessera.store.part.UnopenedPart;
 import tessera.store.round.Round;
+import tessera.store.round.SharedState;
 import tessera.store.segment.SegmentJournals;
 import tessera.store.segment.StoredSegment;
 
@@ -114,6 +115,7 @@ public final class Replay {
         history = history.descendingFrom(clusterIds);
         seq++;
       }
+      case Edit.Align(SharedState state) -> align(state);
       case Edit.Group next -> group = Optional.of(next);
       case Edit.Prepare prepare -> prepare(prepare);
       case Edit.Publish publish -> publish(publish);
@@ -198,6 +200,16 @@ public final class Replay {
             .filter(each -> each.number() > decide.trimmedThrough())
             .toList();
     end(decide.round());
+  }
+
+  private void align(SharedState state) {
+    require(state.seq() > seq, "takes a seq again");
+    dropPrepared();
+    setConfig(state.config());
+    round = state.round();
+    untrimmed = List.of();
+    history = history.alignedTo(state);
+    advanceTo(state.seq(), state.servedMillis());
   }
 
   private void requireNext(Round next) {

@@ -377,7 +377,9 @@ public final class SnapshotRegistry implements Snapshots {
       return false;
     }
     if (token.seq() == 0
-        || (!ahead && manifest.history().epochOf(token.seq()).equals(Optional.of(token.epoch())))) {
+        || (!ahead
+            && token.epoch().isAfter(Epoch.NONE)
+            && manifest.history().epochOf(token.seq()).equals(Optional.of(token.epoch())))) {
       return true;
     }
     throw WRITE_LOST.because("seq " + token.seq() + " of epoch " + token.epoch() + " was given up");

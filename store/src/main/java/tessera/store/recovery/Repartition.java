@@ -31,6 +31,7 @@ import tessera.store.manifest.Manifest;
 import tessera.store.part.Blob;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
+import tessera.store.round.RoundTerm;
 import tessera.store.segment.StoredSegment;
 
 /**
@@ -132,10 +133,8 @@ public final class Repartition {
    * round.
    */
   private LogState logState(Manifest first) {
-    List<EpochHistory.RoundTerm> roundTerms =
-        group.isPartitioned()
-            ? List.of(new EpochHistory.RoundTerm(epoch, first.seq() + 1))
-            : List.of();
+    List<RoundTerm> roundTerms =
+        group.isPartitioned() ? List.of(new RoundTerm(epoch, first.seq() + 1)) : List.of();
     return new LogState(
         first.id(),
         first.seq(),

@@ -49,6 +49,11 @@ public interface Builders {
   /** By partition. */
   List<? extends Builder> all();
 
+  /** Why no round may be logged, if none may. */
+  default Optional<String> obstacle() {
+    return Optional.empty();
+  }
+
   /** Tells them all, from now on. */
   default void keep(KeptBatch kept) {}
 

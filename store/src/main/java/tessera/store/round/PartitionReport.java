@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param preparesBulk whether it is selecting or indexing for a batch with a filter
  * @param wantedFloor the version floor that its clock and its versions call for, or 0
  * @param reindex under the configuration of the committed round
+ * @param logged names the logged round. A builder of 0.4.0 leaves it out.
  */
 public record PartitionReport(
     long loggedRound,
@@ -20,7 +21,8 @@ public record PartitionReport(
     boolean mergesBehind,
     boolean preparesBulk,
     long wantedFloor,
-    ReindexReport reindex) {
+    ReindexReport reindex,
+    @Nullable RoundsEnd logged) {
   public static final PartitionReport NONE =
-      new PartitionReport(0, 0, null, false, false, 0, ReindexReport.NONE);
+      new PartitionReport(0, 0, null, false, false, 0, ReindexReport.NONE, null);
 }

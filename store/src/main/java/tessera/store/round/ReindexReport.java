@@ -5,8 +5,8 @@ package tessera.store.round;
  *
  * @param neededBytes the free disk space that indexing every listing again would need
  * @param spareBytes what it can spare
- * @param isDone whether every committed segment has an edition for the next schema. That stays so,
- *     under any builder, until the configuration changes.
+ * @param isDone whether every committed segment has an edition for the next schema. That stays so
+ *     until the configuration changes, unless the group loses committed records.
  * @param isExhausted whether that schema's index has proved too large for the disk or the heap
  */
 public record ReindexReport(

@@ -1,11 +1,21 @@
 package tessera.store.round;
 
 import org.jspecify.annotations.Nullable;
+import tessera.store.id.Epoch;
 
 /**
- * How far the rounds in a log go, committed or not.
+ * How far the rounds in a log go.
  *
- * @param seq the last of that round
+ * @param epoch of the primary that logged that round. A node of 0.4.0 leaves it out.
+ * @param seq the last of that round, or the first of a cluster that was founded after it
  * @param prepared in a partition, the attempt at the next round that it has prepared
  */
-public record RoundsEnd(long round, long seq, @Nullable Attempt prepared) {}
+public record RoundsEnd(long round, @Nullable Epoch epoch, long seq, @Nullable Attempt prepared) {
+  public static RoundsEnd of(Round last) {
+    return new RoundsEnd(last.number(), last.epoch(), last.lastSeq(), null);
+  }
+
+  boolean mayBeOf(Epoch primary) {
+    return epoch == null || epoch.equals(primary);
+  }
+}

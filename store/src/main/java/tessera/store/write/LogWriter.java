@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.index.schema.Schema;
 import tessera.store.blob.BlobStore;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
@@ -22,6 +23,7 @@ import tessera.store.merge.MergeScheduler;
 import tessera.store.part.Blob;
 import tessera.store.part.PartId;
 import tessera.store.read.SnapshotRegistry;
+import tessera.store.round.SharedState;
 
 /**
  * What the leader of any group logs in its epoch, whoever orders the writes: merges, sweeps of
@@ -92,6 +94,21 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
       phase = Phase.SERVING;
       noteRequest();
       planMerges();
+    }
+  }
+
+  @Override
+  public void align(SharedState first) {
+    Manifest staged = tail.staged();
+    if (phase != Phase.SERVING || !tail.isSound() || staged.seq() >= first.seq()) {
+      return;
+    }
+    String schema = first.config().schema();
+    if (staged.isIndexedFor(Schema.parse(schema))) {
+      tryToLog(new Edit.Align(first));
+    } else if (!schema.equals(staged.config().nextSchema())) {
+      // It has lost the rounds in which the schema changed.
+      tryToLog(new Edit.Configure(staged.config().withNextSchema(schema)));
     }
   }
 

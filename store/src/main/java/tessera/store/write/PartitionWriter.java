@@ -18,6 +18,7 @@ import tessera.index.Refusal;
 import tessera.index.listing.BatchShare;
 import tessera.index.schema.Schema;
 import tessera.store.blob.BlobStore;
+import tessera.store.config.Config;
 import tessera.store.config.ConfigChange;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
@@ -34,6 +35,7 @@ import tessera.store.round.LinesAhead;
 import tessera.store.round.PartitionReport;
 import tessera.store.round.Proposal;
 import tessera.store.round.Round;
+import tessera.store.round.SharedState;
 import tessera.store.round.Vote;
 
 /**
@@ -147,7 +149,8 @@ public final class PartitionWriter extends LogWriter {
         merges.isBehind(),
         bulk.isPreparing(),
         wantedFloor,
-        merges.reindexReport(tail.committed()));
+        merges.reindexReport(tail.committed()),
+        tail.staged().roundsEnd());
   }
 
   /**
@@ -155,6 +158,15 @@ public final class PartitionWriter extends LogWriter {
    */
   public Optional<String> loss() {
     return Optional.ofNullable(loss);
+  }
+
+  @Override
+  public void align(SharedState first) {
+    long before = tail.staged().seq();
+    super.align(first);
+    if (tail.staged().seq() > before) {
+      loss = null;
+    }
   }
 
   /** While so, it refuses batches, so that a standby which is falling behind stays fresh. */
@@ -264,6 +276,12 @@ public final class PartitionWriter extends LogWriter {
       stopAt(round);
       return;
     }
+    Config config = round.config();
+    if (config != null && !tail.staged().isIndexedFor(Schema.parse(config.schema()))) {
+      // A log that was recovered may lack merges that an earlier builder reported. They are made
+      // again, and the round is delivered until then.
+      return;
+    }
     Schema nextSchema = tail.staged().nextSchema();
     try {
       tail.append(new Edit.Publish(round, applies), List.of());
@@ -287,7 +305,7 @@ public final class PartitionWriter extends LogWriter {
           "its log lacks the writes of round %d, which the primary has committed"
               .formatted(round.number());
       LOG.error(
-          "Partition {} stops here: {}. Unless another builder has taken over, restore the cluster from a backup",
+          "Partition {} stops here: {}. Unless another builder has taken over, bring back a node that has them, or see `tessera recover --new-cluster`",
           partition,
           loss);
     }

@@ -111,7 +111,7 @@ final class RoundRunner implements BatchLogger {
 
   @Override
   public boolean getReady() {
-    if (!log.isWindowOpen()) {
+    if (builders.obstacle().isPresent() || !log.isWindowOpen()) {
       return false;
     }
     windowOpenNanos = context.jobs().nanos();
@@ -124,7 +124,10 @@ final class RoundRunner implements BatchLogger {
   @Override
   public Optional<String> outage() {
     return hasPassed(RoundIntake.HOLD, windowOpenNanos)
-        ? Optional.of("a partition is too far behind, so no write is applied until it is back")
+        ? Optional.of(
+            builders
+                .obstacle()
+                .orElse("a partition is too far behind, so no write is applied until it is back"))
         : Optional.empty();
   }
 

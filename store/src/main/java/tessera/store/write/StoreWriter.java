@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.store.config.ConfigChange;
 import tessera.store.id.LogPosition;
 import tessera.store.part.Blob;
+import tessera.store.round.SharedState;
 
 /**
  * The primary's side of a store, for one epoch: it turns batches and merges into records. It never
@@ -15,6 +16,11 @@ import tessera.store.part.Blob;
 public interface StoreWriter {
   /** Starts to take batches and to merge. Until then it refuses with {@code unavailable}. */
   void start();
+
+  /**
+   * Logs the first state of a new cluster, unless it has. If it cannot yet, it must be asked again.
+   */
+  void align(SharedState first);
 
   /**
    * Queues a batch for the next flush. {@code done} runs exactly once: when the batch is committed

@@ -1,0 +1,83 @@
+package tessera.cluster.recovery;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tessera.cluster.env.Message.NodeReport;
+import tessera.store.id.GroupId;
+import tessera.store.log.Edit;
+import tessera.store.round.Alignment;
+import tessera.store.round.RoundHistory;
+
+/** What it costs that the best logs of a new cluster's groups do not fit together. */
+record GroupLosses(List<FoundingGroup> groups, Set<String> mayGiveUp) {
+  /** The groups whose losses the operator has accepted. */
+  List<GroupId> givenUp() {
+    return groups.stream()
+        .map(FoundingGroup::id)
+        .filter(id -> mayGiveUp.contains(nameOf(id)))
+        .toList();
+  }
+
+  Optional<String> objection() {
+    List<String> outdated =
+        groups.stream()
+            .flatMap(
+                group ->
+                    FoundingGroup.namesOf(
+                        group.named(), each -> each.reads().newest().log() < Edit.Align.LOG_FORMAT)
+                        .stream())
+            .toList();
+    if (!outdated.isEmpty()) {
+      return Optional.of(
+          "upgrade %s first: an earlier release cannot join a new cluster with partitions"
+              .formatted(String.join(" and ", outdated)));
+    }
+    Map<GroupId, RoundHistory> histories = new LinkedHashMap<>();
+    for (FoundingGroup group : groups) {
+      NodeReport best = group.best().getValue();
+      RoundHistory rounds = best.rounds();
+      if (rounds == null || best.trouble() != null) {
+        return Optional.of(
+            "%s has the best log of %s, and %s. Mend that first, or stop it to go on without that log"
+                .formatted(
+                    group.best().getKey().name(),
+                    group.id(),
+                    Objects.requireNonNullElse(best.trouble(), "is damaged")));
+      }
+      histories.put(group.id(), rounds);
+    }
+    var alignment = new Alignment(histories);
+    List<GroupId> lossy = alignment.withLosses();
+    if (givenUp().containsAll(lossy)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "%s. Bring back a node that has them, or restore a backup; to go on with all that is left, add %s"
+            .formatted(
+                lossy.stream()
+                    .map(id -> describe(id, alignment.lastSeqKeptBy(id)))
+                    .collect(Collectors.joining("; ")),
+                ForcedRecovery.option(
+                    Stream.concat(mayGiveUp.stream(), lossy.stream().map(GroupLosses::nameOf)))));
+  }
+
+  private static String describe(GroupId group, long keptSeq) {
+    return "%s has lost its part of the writes after seq %d, %s"
+        .formatted(
+            group,
+            keptSeq,
+            group.ordersWrites()
+                ? "so a repeat of one of those batches would be applied again"
+                : "so those batches would stay applied in the other partitions only");
+  }
+
+  private static String nameOf(GroupId group) {
+    return group.ordersWrites() ? "last-keys" : "last-writes-of-partition-" + group.partition();
+  }
+}

@@ -1,0 +1,30 @@
+# Evidence between groups
+
+**The problem.** Within a group, evidence is a synced promise from every commit set, about records that are known by epoch and position. Between groups it was one answer, a field in memory and a round's number.
+Testers showed six ways to lose writes or stop a cluster by that. This replaces rules 2, 4 and 6 of [recovering partitions](recovering-partitions.md).
+
+## The rules
+
+1. A round is its number, its primary's epoch and its seq.
+2. The primary's group hears a member of every commit set of each partition, with its listed disk, under the roster in the coordinators' record. A member that answers with another disk has nothing more to tell.
+3. If its own nodes do not meet its own commit sets, a round may really be lost. It then hears all that could yet be committed: the builder's unbroken run, or every member.
+4. A takeover that rests on restarted nodes keeps rule 2, before it opens its epoch.
+5. A promise is synced, and passes to a partition's next candidate. A primary delivers only under its lease.
+6. A primary that meets a round which it lacks stops vouching and writing.
+7. All else is [a new cluster](new-partitioned-cluster.md), which needs no fence.
+
+## Options
+
+These were reasoned through, and only the rules above were built.
+
+| option | verdict |
+| --- | --- |
+| Ask each partition for an `ElectionQuorum` | After a power cut that takes a row, no group has one, and each would wait for the others. |
+| Standbys refuse a `PUBLISH` that was given up | A recovery may fail after they have promised, and that round is then valid again. They cannot tell. |
+| A new builder truncates such a round | It cannot know that it is uncommitted, and adopts it again from the next standby. Rule 3 refuses in its place. |
+| Keep the promise in the coordinators | Every builder's takeover would read a second record, and a lost record would lose it. |
+| Every takeover asks the partitions | A dead partition would then stop the primary's failover, and an unbroken member already has every round. |
+
+## What is left
+
+A partition's node on an old disk passes for one that has restarted. If such nodes speak for a partition beside a primary's group with old disks, the takeover goes on. Rule 6 stops it when the true disks return.

@@ -1,0 +1,248 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.sim.cluster.Cluster.around;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentTo;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.env.Message;
+import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
+import tessera.sim.cluster.SimulatedGroup;
+import tessera.sim.world.SimulatedDisk.Backup;
+import tessera.store.id.Token;
+import tessera.store.write.WriteOutcome.Saved;
+
+/** All groups go on together under a new id, with each write that some named disk has. */
+class NewPartitionedClusterTest extends PartitionScenario {
+  private static final String WRITES_OF_A = "last-writes-of-partition-0";
+
+  @Test
+  void aClusterThatWorksIsLeftAlone() {
+    start();
+
+    assertThatThrownBy(() -> found(builder)).hasMessageContaining("not waiting");
+  }
+
+  @Test
+  void everyGroupGoesOnAfterTheRecordsAndOneOfItsDisksAreLost() {
+    start();
+    save(put(A, 2), put(B, 2));
+    drop(roundsTo(builder));
+    var sold = (Saved) cluster.await(writeUnder("key", sell(A), sell(B)));
+    loseTheRecordsAndADiskOfEachGroup();
+
+    goOnAsANewCluster(builder);
+
+    recover();
+    assertThat(((Saved) cluster.await(writeUnder("key", sell(A), sell(B)))).token().seq())
+        .isEqualTo(sold.token().seq());
+    assertStocks(1, 1);
+    assertEveryNode(sold.token(), Optional.empty());
+  }
+
+  @Test
+  void rowsThatWorkUnseenKeepTheirIdAndTheirWrites() {
+    start(Layout.of(5).withPartitions(2));
+    Token shared = save(put(A, 1), put(B, 1));
+    cluster.awaitHealthy();
+    List<Machine> here =
+        cluster.groups().stream()
+            .flatMap(
+                group ->
+                    group.machines().stream()
+                        .filter(
+                            each ->
+                                !each.equals(group.leader())
+                                    && !group.standbys().subList(1, 3).contains(each)))
+            .toList();
+    Machine[] away =
+        cluster.machines().stream().filter(each -> !here.contains(each)).toArray(Machine[]::new);
+    here.forEach(Machine::kill);
+    cluster.runFor(A_WHILE);
+    drop(around(away));
+    cutFromCoordinator(away);
+    cluster.coordinator().loseAll();
+    here.forEach(Machine::start);
+    cluster.runFor(A_WHILE);
+
+    assertThatThrownBy(() -> recoverWithout(s1, away))
+        .hasMessageContaining("the coordinators' record is lost");
+    Set<String> names = Set.copyOf(here.stream().map(Machine::name).toList());
+    cluster.await(s1.call(service -> service.foundCluster(names, Set.of())));
+
+    Token theirs = ((Saved) cluster.await(cluster.put(p, A2))).token();
+    cluster.runFor(ofSeconds(1));
+    assertThat(save(sell(A), sell(B)).clusterId()).isNotEqualTo(theirs.clusterId());
+    cluster.heal();
+    cluster.runFor(A_WHILE);
+    assertThat(away)
+        .allMatch(
+            each ->
+                each.store().clusterId() == theirs.clusterId()
+                    && each.store().snapshots().reached(theirs)
+                    && !each.isServing());
+    assertThat(refusalOf(s1, after(shared))).isEmpty();
+    assertThat(refusalOf(s1, after(theirs))).contains(Code.WRITE_LOST);
+  }
+
+  @Test
+  void aPartitionThatHasLostWritesGoesOnOnlyOnceTheyAreGivenUp() {
+    start();
+    Token kept = save(put(A, 1), put(B, 1));
+    List<Backup> images = imagesOf(groupOf(A));
+    Token torn = ((Saved) cluster.await(writeUnder("key", put(A, 5), put(B, 5)))).token();
+    goBackTo(groupOf(A), images);
+
+    assertThatThrownBy(() -> found(p))
+        .hasMessageContainingAll("after seq " + kept.seq(), "--give-up " + WRITES_OF_A);
+    found(p, WRITES_OF_A);
+
+    recover();
+    assertStocks(1, 5);
+    cluster.machines().forEach(Machine::cutPower);
+    recover();
+    assertEveryNode(kept, Optional.empty());
+    assertEveryNode(torn, Optional.of(Code.WRITE_LOST));
+    assertEveryNode(
+        ((Saved) cluster.await(writeUnder("key", put(A, 5), put(B, 5)))).token(),
+        Optional.of(Code.WRITE_LOST));
+    assertEveryNode(save(sell(A), sell(B)), Optional.empty());
+  }
+
+  @Test
+  void itIsIndexedForASchemaThatItHasMissed() {
+    start();
+    save(put(A, 1), put(B, 1));
+    List<Backup> images = imagesOf(groupOf(A));
+    changeTheSchema();
+    goBackTo(groupOf(A), images);
+
+    found(p, WRITES_OF_A);
+
+    recover();
+    assertStocks(1, 1);
+    assertAllHaveTheNewSchema();
+  }
+
+  @Test
+  void thePrimarysGroupTakesWhatItLacksFromThePartitions() {
+    start();
+    List<Backup> images = imagesOf(cluster.primaryGroup());
+    changeTheSchema();
+    var undelivered = drop(roundsTo(builder));
+    Token saved = save(put(A, 5), put(B, 5));
+    goBackTo(cluster.primaryGroup(), images);
+    undelivered.lift();
+
+    assertThatThrownBy(() -> found(p)).hasMessageEndingWith("--give-up last-keys");
+    found(p, "last-keys");
+
+    recover();
+    assertStocks(5, 5);
+    assertAllHaveTheNewSchema();
+    assertEveryNode(saved, Optional.empty());
+  }
+
+  @Test
+  void aLossAfterTheFoundingIsNotGivenUpUnasked() {
+    start();
+    save(put(A, 1), put(B, 1));
+    List<Backup> images = imagesOf(groupOf(A));
+    save(put(A, 5), put(B, 5));
+    cluster.runFor(A_MOMENT);
+    loseTheRecordsAndADiskOfEachGroup();
+    cutFromCoordinator(groupOf(A).machines().toArray(Machine[]::new));
+    assertThatThrownBy(() -> found(p)).hasMessageContaining("is founded");
+    restartOn(groupOf(A).machines(), images);
+    cluster.heal();
+    groupOf(A).machines().stream()
+        .filter(each -> !each.equals(builder))
+        .forEach(
+            each -> {
+              each.wipe();
+              each.start();
+            });
+    cluster.runFor(A_WHILE);
+
+    assertThat(cluster.machines()).as("the nodes that serve").noneMatch(Machine::isServing);
+    found(p, WRITES_OF_A);
+    recover();
+    assertStocks(1, 5);
+  }
+
+  @Test
+  void aSuccessorFinishesTheAlignment() {
+    start();
+    Token saved = save(put(A, 1), put(B, 1));
+    loseTheRecordsAndADiskOfEachGroup();
+    drop(sentTo(groupOf(A).machines().toArray(Machine[]::new)).and(carrying(Message.Align.class)));
+    assertThatThrownBy(() -> found(builder)).hasMessageContaining("is founded");
+
+    cluster.machines().forEach(Machine::cutPower);
+    recover();
+
+    assertStocks(1, 1);
+    assertEveryNode(saved, Optional.empty());
+  }
+
+  private void loseTheRecordsAndADiskOfEachGroup() {
+    cluster.groups().forEach(group -> group.standbys().getFirst().wipe());
+    cluster.machines().forEach(Machine::kill);
+    cluster.coordinator().loseAll();
+    cluster.heal();
+    cluster.machines().forEach(Machine::start);
+    cluster.runFor(A_WHILE);
+  }
+
+  private List<Backup> imagesOf(SimulatedGroup group) {
+    cluster.awaitHealthy();
+    cluster.runFor(ofSeconds(1));
+    cluster.checkOnlySeqs();
+    return group.machines().stream().map(Machine::backup).toList();
+  }
+
+  private void goBackTo(SimulatedGroup group, List<Backup> images) {
+    cluster.runFor(A_MOMENT);
+    restartOn(group.machines(), images);
+    cluster.runFor(A_WHILE);
+  }
+
+  private void changeTheSchema() {
+    cluster.await(cluster.addFields(p, "{\"colour\":{\"type\":\"keyword\"}}"));
+    cluster.awaitHealthy();
+  }
+
+  private void assertAllHaveTheNewSchema() {
+    assertThat(cluster.machines())
+        .allMatch(each -> each.store().config().orElseThrow().schema().contains("colour"));
+  }
+
+  private void found(Machine asked, String... givenUp) {
+    Set<String> names = Set.copyOf(cluster.running().stream().map(Machine::name).toList());
+    cluster.await(asked.call(service -> service.foundCluster(names, Set.of(givenUp))));
+  }
+
+  private void assertStocks(long ofA, long ofB) {
+    assertThat(List.of(stock(A), stock(B)))
+        .as("the stocks")
+        .containsExactly(Optional.of(ofA), Optional.of(ofB));
+  }
+
+  private void assertEveryNode(Token token, Optional<Code> verdict) {
+    cluster.runFor(A_MOMENT);
+    assertThat(cluster.machines())
+        .allSatisfy(
+            each ->
+                assertThat(refusalOf(each, after(token)))
+                    .as("the verdict on %s", token)
+                    .isEqualTo(verdict));
+  }
+}

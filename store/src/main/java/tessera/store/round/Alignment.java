@@ -1,0 +1,94 @@
+package tessera.store.round;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import tessera.store.config.AncestorCluster;
+import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
+
+/**
+ * How the groups of a new cluster come to one state from these logs, with no log rolled back. They
+ * take the rounds of the log that has the latest. A group that cannot get there skips the rest.
+ *
+ * @param histories of every group, the primary's first
+ */
+public record Alignment(Map<GroupId, RoundHistory> histories) {
+  /** The group whose rounds all the others take. Of equals it is the first. */
+  public GroupId furthest() {
+    Comparator<RoundHistory> byLastRound =
+        Comparator.comparing(RoundHistory::lastEpoch)
+            .thenComparingLong(history -> history.end().round())
+            .thenComparingLong(history -> history.end().seq());
+    return Collections.max(histories.keySet(), Comparator.comparing(this::of, byLastRound));
+  }
+
+  /** The rounds that a group is still to publish before it is aligned. */
+  public List<Round> dueTo(GroupId group) {
+    return group.ordersWrites()
+        ? List.of()
+        : of(furthest()).roundsFor(of(group).end(), group.partition());
+  }
+
+  /** The groups that have lost some of those rounds, or have others in their place. */
+  public List<GroupId> withLosses() {
+    RoundHistory best = of(furthest());
+    return histories.keySet().stream().filter(group -> !lacksNothing(group, best)).toList();
+  }
+
+  /** Up to here a group has all that the furthest has. */
+  public long lastSeqKeptBy(GroupId group) {
+    return of(furthest()).lastSeqSharedWith(of(group));
+  }
+
+  /**
+   * The first state of the new cluster, once no round is due.
+   *
+   * @param best that of the {@link #furthest} group
+   */
+  public SharedState firstState(SharedState best, List<Long> ancestorIds) {
+    long firstSeq =
+        1 + histories.values().stream().mapToLong(each -> each.end().seq()).max().orElseThrow();
+    long whole = lastWholeSeq();
+    Stream<AncestorCluster> added =
+        ancestorIds.stream()
+            .filter(id -> !best.ancestorIds().contains(id))
+            .map(id -> new AncestorCluster(id, whole));
+    List<AncestorCluster> ancestors =
+        Stream.concat(best.ancestors().stream(), added)
+            .map(each -> new AncestorCluster(each.clusterId(), Math.min(each.lastSeq(), whole)))
+            .toList();
+    List<RoundTerm> terms = new ArrayList<>(best.terms());
+    if (whole + 1 < firstSeq && !terms.isEmpty()) {
+      terms.removeIf(term -> term.firstSeq() > whole + 1);
+      terms.add(new RoundTerm(Epoch.NONE, whole + 1));
+      terms.add(new RoundTerm(best.terms().getLast().epoch(), firstSeq));
+    }
+    return new SharedState(
+        best.round(), firstSeq, best.servedMillis(), List.copyOf(terms), ancestors, best.config());
+  }
+
+  /** A primary's group that is merely behind has lost keys, but no batch is torn for that. */
+  private long lastWholeSeq() {
+    RoundHistory best = of(furthest());
+    return withLosses().stream()
+        .filter(group -> group.holdsListings() || !best.has(of(group).end()))
+        .mapToLong(this::lastSeqKeptBy)
+        .min()
+        .orElse(best.end().seq());
+  }
+
+  private boolean lacksNothing(GroupId group, RoundHistory best) {
+    RoundsEnd end = of(group).end();
+    return best.canBringLevel(end, group.partition())
+        && (group.holdsListings() || end.round() == best.end().round());
+  }
+
+  private RoundHistory of(GroupId group) {
+    return Objects.requireNonNull(histories.get(group));
+  }
+}
