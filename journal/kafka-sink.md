@@ -32,3 +32,5 @@ So its version must be in a header.
 
 After a key has moved to a Kafka partition with lower offsets, its updates are stale. So are those of any replay, and the answer does not say by how much, so the sink cannot tell the two apart.
 The manual gives the steps, with `version.base`.
+
+0.5.0 replaced the offset as the default version, and those steps: see [the checkpoints and the clock](kafka-checkpoints.md).

@@ -31,7 +31,11 @@ final class Eventually {
 
   /** Returns once they all hold together, or throws the last failure. */
   static void holds(Assertions assertions) throws Exception {
-    long dueNanos = System.nanoTime() + PATIENCE.toNanos();
+    holds(PATIENCE, assertions);
+  }
+
+  static void holds(Duration patience, Assertions assertions) throws Exception {
+    long dueNanos = System.nanoTime() + patience.toNanos();
     while (true) {
       try {
         assertions.check();

@@ -38,6 +38,8 @@ final class Kafka implements AutoCloseable {
         transaction.state.log.min.isr=1
         transaction.state.log.num.partitions=1
         group.initial.rebalance.delay.ms=0
+        auto.create.topics.enable=false
+        log.cleaner.backoff.ms=500
         """
             .formatted(ports.get(0), ports.get(1)));
     String id = "--cluster-id=" + Uuid.randomUuid();
@@ -89,6 +91,7 @@ final class Kafka implements AutoCloseable {
         offset.flush.interval.ms=500
         scheduled.rebalance.max.delay.ms=0
         consumer.session.timeout.ms=10000
+        consumer.metadata.max.age.ms=1000
         """
             .formatted(ports.get(0), connect(), directory.resolve("plugins")));
     worker = java("org.apache.kafka.connect.cli.ConnectDistributed", "worker.properties");

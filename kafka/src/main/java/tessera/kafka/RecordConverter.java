@@ -38,11 +38,15 @@ final class RecordConverter {
   }
 
   /** Throws a {@link DataException} that says what is wrong with a bad record. */
-  Operation convert(SinkRecord record) {
+  Operation convert(SinkRecord record, long defaultVersion) {
     try {
       String id = text(record.key(), "the key");
       ObjectNode listing = record.value() == null ? null : listing(id, record.value());
-      long version = Math.addExact(config.versionBase(), version(record, listing));
+      String field = config.versionField();
+      long version =
+          field == null
+              ? defaultVersion
+              : Math.addExact(config.versionBase(), version(field, record, listing));
       Operation operation = operation(id, listing);
       return config.orEqual() ? operation.versionOrEqual(version) : operation.version(version);
     } catch (JacksonException | IllegalArgumentException | ArithmeticException bad) {
@@ -57,7 +61,7 @@ final class RecordConverter {
     return config.patches() ? Operation.patch(id, listing) : Operation.put(listing);
   }
 
-  private static ObjectNode listing(String id, Object value) {
+  private ObjectNode listing(String id, Object value) {
     JsonNode json =
         value instanceof String || value instanceof byte[]
             ? JSON.readTree(text(value, "the value"))
@@ -68,15 +72,15 @@ final class RecordConverter {
     if (listing.hasNonNull("id") && !listing.get("id").asString("").equals(id)) {
       throw new DataException("the value's id must agree with the key");
     }
+    if (config.patches() && value instanceof Struct) {
+      // A struct cannot leave a field out, so its null does not ask for a removal.
+      listing.removeNulls();
+    }
     return listing.put("id", id);
   }
 
   /** A delete without one would, when delivered again, remove a listing that was put since. */
-  private long version(SinkRecord record, @Nullable ObjectNode listing) {
-    String name = config.versionField();
-    if (name == null) {
-      return record.originalKafkaOffset();
-    }
+  private static long version(String name, SinkRecord record, @Nullable ObjectNode listing) {
     Header header = record.headers().lastWithName(name);
     String digits = "";
     if (listing != null && listing.hasNonNull(name)) {

@@ -2,6 +2,8 @@ package tessera.kafka;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.Map;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
@@ -21,6 +23,7 @@ final class SinkConfig extends AbstractConfig {
   private static final String VERSION_FIELD = "version.field";
   private static final String VERSION_BASE = "version.base";
   private static final String OR_EQUAL = "version.or.equal";
+  static final String ACCEPT_GAPS_UNTIL = "accept.gaps.until";
 
   static final ConfigDef DEFINITION =
       new ConfigDef()
@@ -49,20 +52,27 @@ final class SinkConfig extends AbstractConfig {
               null,
               new ConfigDef.NonEmptyString(),
               Importance.MEDIUM,
-              "The value's field, or else the record's header, that has the version. By default it is the offset.")
+              "The value's field, or else the record's header, that has the version. By default it follows the timestamps, in the order of the offsets.")
           .define(
               VERSION_BASE,
               ConfigDef.Type.LONG,
               0L,
               ConfigDef.Range.atLeast(0),
               Importance.LOW,
-              "Is added to every version. Raise it before keys move to other partitions.")
+              "Is added to every version.")
           .define(
               OR_EQUAL,
               ConfigDef.Type.BOOLEAN,
               false,
               Importance.LOW,
-              "Whether a listing's last record applies again when the topic is replayed.");
+              "Whether a listing's last record applies again when the topic is replayed.")
+          .define(
+              ACCEPT_GAPS_UNTIL,
+              ConfigDef.Type.STRING,
+              Instant.EPOCH.toString(),
+              SinkConfig::requireInstant,
+              Importance.LOW,
+              "Until this time, the sink goes on though Kafka has removed records that the index may lack.");
 
   SinkConfig(Map<String, String> settings) {
     super(DEFINITION, settings, /* doLog= */ false);
@@ -89,6 +99,18 @@ final class SinkConfig extends AbstractConfig {
 
   boolean orEqual() {
     return getBoolean(OR_EQUAL);
+  }
+
+  boolean acceptsGapsAt(Instant now) {
+    return now.isBefore(Instant.parse(getString(ACCEPT_GAPS_UNTIL)));
+  }
+
+  private static void requireInstant(String name, Object value) {
+    try {
+      Instant unused = Instant.parse(String.valueOf(value));
+    } catch (DateTimeParseException malformed) {
+      throw new ConfigException(name, value, "must be a time such as 2027-01-31T18:00:00Z");
+    }
   }
 
   private Credentials credentials() {

@@ -33,7 +33,7 @@ public final class TesseraSinkConnector extends SinkConnector {
 
   @Override
   public Class<? extends Task> taskClass() {
-    return TesseraSinkTask.class;
+    return ListingSinkTask.class;
   }
 
   @Override

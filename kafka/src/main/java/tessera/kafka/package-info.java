@@ -1,9 +1,10 @@
 /**
  * How does a Kafka topic become the index?
  *
- * <p>A task returns from {@code put} only when the cluster has acknowledged every record, so
- * Connect commits no offset early. Every operation has a version, so a record that is delivered
- * again, or by a task that has lost its partition, undoes nothing. One thread uses each task.
+ * <p>An offset is committed with a checkpoint, whose token names the writes of all records before
+ * it. A task goes on from there only while the cluster honours that token and the topic is the
+ * same. Every operation has a version, so a record that is delivered again, or by a task that has
+ * lost its partition, undoes nothing. One thread uses each task.
  */
 @NullMarked
 package tessera.kafka;

@@ -24,16 +24,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class RecordConverterTest {
   @Test
-  void jsonKeepsItsDigitsAndTheOffsetIsTheVersion() {
+  void jsonKeepsItsDigitsAndNullDeletes() {
     byte[] json = "{\"price\":19.90,\"n\":0.1234567890123456789012}".getBytes(UTF_8);
     assertThat(line(record(12L, json), Map.of()))
         .isEqualTo("{'put':{'price':19.90,'n':0.1234567890123456789012,'id':'12'},'version':7}");
-    assertThat(line(record("a", null), Map.of("version.base", "100")))
-        .isEqualTo("{'delete':{'id':'a'},'version':107}");
+    assertThat(line(record("a", null), Map.of())).isEqualTo("{'delete':{'id':'a'},'version':7}");
   }
 
   @Test
-  void aStructKeepsItsDecimalsTimesAndNulls() {
+  void aStructKeepsItsDecimalsAndTimesAndItsUnsetFieldsEraseNothing() {
     Schema schema =
         SchemaBuilder.struct()
             .field("price", Decimal.schema(2))
@@ -46,7 +45,10 @@ class RecordConverterTest {
             .put("created", Date.from(Instant.parse("2026-01-02T03:04:05.678Z")));
     assertThat(line(record("a", value), Map.of("operation", "patch", "version.or.equal", "true")))
         .isEqualTo(
-            "{'patch':{'id':'a','price':19.90,'created':'2026-01-02T03:04:05.678Z','stock':null},'version':7,'or_equal':true}");
+            "{'patch':{'id':'a','price':19.90,'created':'2026-01-02T03:04:05.678Z'},'version':7,'or_equal':true}");
+    assertThat(line(record("a", value), Map.of())).contains("'stock':null");
+    assertThat(line(record("a", "{\"stock\":null}"), Map.of("operation", "patch")))
+        .contains("'stock':null");
   }
 
   @Test
@@ -57,6 +59,8 @@ class RecordConverterTest {
     assertThatThrownBy(() -> line(delete, named)).isInstanceOf(DataException.class);
     delete.headers().addString("rev", "4");
     assertThat(line(delete, named)).isEqualTo("{'delete':{'id':'a'},'version':4}");
+    assertThat(line(delete, Map.of("version.field", "rev", "version.base", "100")))
+        .endsWith("'version':104}");
   }
 
   static Stream<SinkRecord> badRecords() {
@@ -87,6 +91,9 @@ class RecordConverterTest {
   private static String line(SinkRecord record, Map<String, String> settings) {
     Map<String, String> all = new HashMap<>(settings);
     all.put("tessera.addresses", "127.0.0.1:7400");
-    return new RecordConverter(new SinkConfig(all)).convert(record).toString().replace('"', '\'');
+    return new RecordConverter(new SinkConfig(all))
+        .convert(record, 7)
+        .toString()
+        .replace('"', '\'');
   }
 }

@@ -1,0 +1,165 @@
+package tessera.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+import static tessera.acceptance.Sink.FIRST_PARTITION;
+import static tessera.acceptance.Sink.TOPIC;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.client.Operation;
+import tessera.client.Tessera;
+
+/** The manual's sink, while its topics change under it. */
+@Timeout(600)
+class KafkaTopicIT {
+  private static final TopicPartition DEAD_LETTERS = new TopicPartition("listings-rejected", 0);
+
+  @TempDir(cleanup = ON_SUCCESS)
+  Path directory;
+
+  private Testbed bed;
+  private Sink sink;
+
+  @BeforeEach
+  void startServers() throws Exception {
+    bed = new Testbed(directory.resolve("tessera"), 1, Testbed.limits(15, 300, 0));
+    sink = new Sink(directory, List.of(bed.addresses()));
+    sink.createTopic(1, Map.of("retention.ms", "-1"));
+  }
+
+  @AfterEach
+  void stopServers() throws Exception {
+    IOUtils.close(() -> bed.close(), () -> sink.close());
+  }
+
+  @Test
+  void noChangeIsLostWhenKeysMoveInAnIndexThatWasFedByOffsets() throws Exception {
+    for (int round = 0; round < 5; round++) {
+      sink.send(0, 100, "first");
+    }
+    // What 0.4.0 left: offsets as versions, and commits with no metadata.
+    try (Tessera client = sink.connect()) {
+      client.write(
+          IntStream.range(0, 100)
+              .mapToObj(
+                  i -> Operation.put(Map.of("id", "a" + i, "title", "first")).version(400 + i))
+              .toList());
+    }
+    var old = Map.of(FIRST_PARTITION, new OffsetAndMetadata(450));
+    sink.admin.alterConsumerGroupOffsets("connect-tessera", old).all().get();
+    sink.send(0, 20, "with an early timestamp", _ -> 0L);
+    sink.start();
+    sink.awaitRightIndex();
+
+    sink.growTopic(2);
+    sink.send(0, 50, null, _ -> 1000L);
+    sink.send(50, 100, "moved");
+    sink.awaitRightIndex();
+
+    sink.kafka.killWorker();
+    sink.send(0, 100, "unread");
+    sink.growTopic(3);
+    sink.send(0, 50, "moved again");
+    sink.send(50, 100, null);
+    sink.kafka.startWorker();
+    sink.awaitRightIndex();
+
+    sink.followManual("Starting over");
+    sink.awaitRightIndex();
+  }
+
+  @Test
+  void aReplacedTopicIsReadFromItsStart() throws Exception {
+    sink.send(0, 100, "first");
+    sink.start();
+    sink.awaitRightIndex();
+
+    sink.ask("PUT", "pause", "");
+    sink.awaitTasks("PAUSED");
+    sink.replaceTopic(1);
+    sink.send(0, 150, "while paused");
+    sink.ask("PUT", "resume", "");
+    sink.awaitRightIndex();
+
+    sink.replaceTopic(2);
+    sink.send(50, 150, "while running");
+    sink.awaitRightIndex();
+
+    sink.kafka.killWorker();
+    sink.replaceTopic(1);
+    sink.send(140, 150, null);
+    sink.kafka.startWorker();
+    sink.awaitRightIndex();
+  }
+
+  @Test
+  void aRefusedDeadLetterStopsTheTaskUntilThereIsRoomForIt() throws Exception {
+    sink.send(0, 1, "first");
+    sink.start();
+    sink.awaitRightIndex();
+
+    String bad = "{\"price\":\"free\",\"description\":\"" + "word ".repeat(209_600) + "\"}";
+    sink.send(List.of(new ProducerRecord<>(TOPIC, "a0", bad)));
+    sink.awaitFailure("max.request.size");
+    assertThat(sink.committed().get(FIRST_PARTITION).offset()).isEqualTo(1);
+
+    var larger =
+        new AlterConfigOp(
+            new ConfigEntry("max.message.bytes", "4000000"), AlterConfigOp.OpType.SET);
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, DEAD_LETTERS.topic());
+    sink.admin.incrementalAlterConfigs(Map.of(topic, List.of(larger))).all().get();
+    sink.set("producer.override.max.request.size", "4000000");
+    sink.awaitRightIndex();
+    assertThat(sink.read(DEAD_LETTERS)).map(ConsumerRecord::key).contains("a0");
+  }
+
+  @Test
+  void recordsThatExpireUnreadStopTheTaskAndABackfillNeedsNoneOfThem() throws Exception {
+    long nowMillis = System.currentTimeMillis();
+    sink.send(0, 10, "first", i -> nowMillis - i);
+    sink.start();
+    sink.awaitRightIndex();
+
+    // The later records' versions were raised to follow that of the first.
+    expireBefore(1);
+    try (Tessera client = sink.connect()) {
+      client.patch("a5", Map.of("title", "to be filled again"));
+    }
+    sink.set("version.or.equal", "true");
+    sink.followManual("Starting over");
+    sink.awaitRightIndex();
+
+    sink.kafka.killWorker();
+    sink.send(List.of(new ProducerRecord<>(TOPIC, "expires", "{}")));
+    expireBefore(11);
+    sink.kafka.startWorker();
+    sink.awaitFailure("retention has removed records");
+    sink.set("accept.gaps.until", "2200-01-01T00:00:00Z");
+    sink.send(0, 10, "last");
+    sink.awaitRightIndex();
+  }
+
+  private void expireBefore(long offset) throws Exception {
+    sink.admin
+        .deleteRecords(Map.of(FIRST_PARTITION, RecordsToDelete.beforeOffset(offset)))
+        .all()
+        .get();
+  }
+}

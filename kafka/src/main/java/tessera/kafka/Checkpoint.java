@@ -1,0 +1,110 @@
+package tessera.kafka;
+
+import static java.util.Comparator.comparingDouble;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * What the sink knows of one Kafka partition. It is committed as the metadata of the partition's
+ * offset, as {@link #PREFIX} and a JSON array, so it outlives the task and goes when an operator
+ * changes the offset.
+ *
+ * @param endOffset where the partition was last seen to end under this layout
+ * @param positions oldest first. The last is the present one, and the others are to go back to.
+ */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
+record Checkpoint(Layout layout, long endOffset, Move move, List<Position> positions) {
+  private static final String PREFIX = "tessera-1 ";
+  private static final JsonMapper JSON = new JsonMapper();
+
+  /** A broker takes 4,096 characters of metadata by default. */
+  private static final int MAX_POSITIONS = 32;
+
+  private static final Duration RECENT = Duration.ofMinutes(10);
+
+  /** Keys move when this changes. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Layout(String topicId, int partitions) {}
+
+  /** From this offset on, records are newer than all that was written under the last layout. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Move(long offset, long version) {
+    static final Move NONE = new Move(0, -1);
+
+    long floorAt(long recordOffset) {
+      return recordOffset >= offset ? version : NONE.version;
+    }
+  }
+
+  /**
+   * A cluster that honours the token has every record before the offset.
+   *
+   * @param version that of the last of those records
+   * @param caughtUpAtMillis the deletes that the index still needs could not be compacted before
+   */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Position(
+      long offset, long version, long caughtUpAtMillis, long reachedAtMillis, String token) {}
+
+  static Optional<Checkpoint> in(@Nullable OffsetAndMetadata committed) {
+    return Optional.ofNullable(committed)
+        .map(OffsetAndMetadata::metadata)
+        .filter(text -> text.startsWith(PREFIX))
+        .map(text -> JSON.readValue(text.substring(PREFIX.length()), Checkpoint.class));
+  }
+
+  OffsetAndMetadata committedAt(long offset) {
+    return new OffsetAndMetadata(offset, PREFIX + JSON.writeValueAsString(this));
+  }
+
+  Position position() {
+    return positions.get(positions.size() - 1);
+  }
+
+  /** The greatest version that is known here to have been given before this layout. */
+  long versionBefore(Layout current) {
+    return layout.equals(current) ? move.version : Math.max(move.version, position().version);
+  }
+
+  Checkpoint movedTo(Layout grown, long versionBefore) {
+    long end = Math.max(endOffset, position().offset);
+    return new Checkpoint(grown, end, new Move(end, versionBefore), positions);
+  }
+
+  Checkpoint rewoundTo(Position earlier) {
+    return new Checkpoint(
+        layout, endOffset, move, List.copyOf(positions.subList(0, positions.indexOf(earlier) + 1)));
+  }
+
+  Checkpoint advancedTo(Position next, long end) {
+    List<Position> kept = new ArrayList<>(positions);
+    if (position().token.equals(next.token)) {
+      kept.remove(kept.size() - 1);
+    }
+    kept.add(next);
+    if (kept.size() > MAX_POSITIONS) {
+      kept.remove(leastNeeded(kept, next.reachedAtMillis));
+    }
+    return new Checkpoint(layout, end, move, List.copyOf(kept));
+  }
+
+  /** Spaces them in proportion to their age, so a rewind goes little further than it must. */
+  private static int leastNeeded(List<Position> all, long nowMillis) {
+    double[] ages =
+        all.stream()
+            .mapToDouble(each -> Math.max(0, nowMillis - each.reachedAtMillis) + RECENT.toMillis())
+            .toArray();
+    return IntStream.range(1, ages.length - 1)
+        .boxed()
+        .min(comparingDouble(i -> ages[i - 1] / ages[i + 1]))
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,185 @@
+package tessera.kafka;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTaskContext;
+import tessera.client.TesseraException;
+import tessera.kafka.Checkpoint.Layout;
+import tessera.kafka.PartitionProgress.Step;
+
+/** Keeps the index in step with a task's Kafka partitions. */
+final class Feed {
+  private final SinkTaskContext context;
+  private final SinkConfig config;
+  private final Brokers brokers;
+  private final Index index;
+  private final DeadLetters deadLetters;
+
+  /** Where the consumer stood in each partition whose checkpoint is yet to be read. */
+  private final Map<TopicPartition, Long> opened = new HashMap<>();
+
+  private final Map<TopicPartition, PartitionProgress> partitions = new HashMap<>();
+
+  /** Their records are dropped until the consumer has been sent to their checkpoints. */
+  private final Set<TopicPartition> misplaced = new HashSet<>();
+
+  /** Nothing is written to a cluster before it has shown that it is the one that was fed. */
+  private boolean clusterIsProven;
+
+  Feed(SinkTaskContext context, SinkConfig config, Brokers brokers, Index index) {
+    this.context = context;
+    this.config = config;
+    this.brokers = brokers;
+    this.index = index;
+    this.deadLetters = new DeadLetters(context.errantRecordReporter());
+  }
+
+  void open(Collection<TopicPartition> assigned) {
+    close(assigned);
+    assigned.forEach(partition -> opened.put(partition, brokers.position(partition)));
+  }
+
+  void close(Collection<TopicPartition> revoked) {
+    opened.keySet().removeAll(revoked);
+    partitions.keySet().removeAll(revoked);
+    misplaced.removeAll(revoked);
+  }
+
+  boolean hasNewPartitions() {
+    return !opened.isEmpty();
+  }
+
+  /**
+   * Writes a poll's records, if any, and checks what earlier writes rest on. If it throws, the same
+   * records must come again.
+   */
+  void put(Collection<SinkRecord> records, long polledAtMillis) {
+    try {
+      loadCheckpoints();
+      long nowMillis = System.currentTimeMillis();
+      // In this order, the records and the ends are known to be of the layout.
+      Map<TopicPartition, Long> ends = brokers.endOffsets(partitions.keySet());
+      followLayouts();
+      if (!clusterIsProven) {
+        rewindAll(honoured());
+        clusterIsProven = true;
+      }
+      write(plan(records, polledAtMillis), ends, nowMillis);
+    } catch (TesseraException failure) {
+      // A client keeps to its cluster, which may have given way to a restored one.
+      index.close();
+      clusterIsProven = false;
+      throw failure;
+    }
+    misplaced.forEach(
+        each -> context.offset(each, progress(each).checkpoint().position().offset()));
+    misplaced.clear();
+  }
+
+  /** All of them or none, since Connect commits any that is left out with no metadata. */
+  Map<TopicPartition, OffsetAndMetadata> commits(Map<TopicPartition, OffsetAndMetadata> delivered) {
+    Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
+    if (partitions.keySet().containsAll(delivered.keySet())) {
+      delivered.forEach(
+          (partition, limit) -> {
+            Checkpoint checkpoint = progress(partition).checkpoint();
+            long offset = Math.min(limit.offset(), checkpoint.position().offset());
+            commits.put(partition, checkpoint.committedAt(offset));
+          });
+    }
+    return commits;
+  }
+
+  private void loadCheckpoints() {
+    Map.copyOf(opened)
+        .forEach(
+            (each, offset) -> {
+              partitions.put(each, new PartitionProgress(each, offset, brokers, index, config));
+              opened.remove(each);
+              misplaced.add(each);
+              clusterIsProven = false;
+            });
+  }
+
+  private void followLayouts() {
+    Map<String, Layout> layouts = new HashMap<>();
+    partitions.forEach(
+        (partition, progress) -> {
+          if (progress.follow(layouts.computeIfAbsent(partition.topic(), brokers::layout))) {
+            misplaced.add(partition);
+          }
+        });
+  }
+
+  private void rewindAll(Predicate<String> honoured) {
+    partitions.forEach(
+        (partition, progress) -> {
+          if (progress.rewind(honoured)) {
+            misplaced.add(partition);
+          }
+        });
+  }
+
+  private Map<TopicPartition, Step> plan(Collection<SinkRecord> records, long polledAtMillis) {
+    Map<TopicPartition, List<SinkRecord>> polled =
+        records.stream()
+            .collect(
+                groupingBy(
+                    each ->
+                        new TopicPartition(each.originalTopic(), each.originalKafkaPartition())));
+    Map<TopicPartition, Step> steps = new HashMap<>();
+    partitions.forEach(
+        (each, progress) -> {
+          if (!misplaced.contains(each)) {
+            steps.put(each, progress.plan(polled.getOrDefault(each, List.of()), polledAtMillis));
+          }
+        });
+    return steps;
+  }
+
+  private void write(
+      Map<TopicPartition, Step> steps, Map<TopicPartition, Long> ends, long nowMillis) {
+    var delivery = new Delivery(config, index);
+    delivery.send(steps.values().stream().flatMap(step -> step.records().stream()).toList());
+    // The last token stands for the earlier writes only if none was lost before it was given.
+    List<String> tokens = delivery.tokens();
+    Predicate<String> honoured = honoured();
+    rewindAll(honoured);
+    if (!tokens.stream().limit(Math.max(0, tokens.size() - 1)).allMatch(honoured)) {
+      misplaced.addAll(steps.keySet());
+      return;
+    }
+    deadLetters.send(delivery.badRecords());
+    steps.keySet().removeAll(misplaced);
+    steps.forEach(
+        (partition, step) -> {
+          PartitionProgress progress = progress(partition);
+          String token =
+              tokens.isEmpty()
+                  ? progress.checkpoint().position().token()
+                  : tokens.get(tokens.size() - 1);
+          progress.advance(step, token, requireNonNull(ends.get(partition)), nowMillis);
+        });
+  }
+
+  /** Asks about each token once. */
+  private Predicate<String> honoured() {
+    Map<String, Boolean> answers = new HashMap<>();
+    return token -> answers.computeIfAbsent(token, index::honours);
+  }
+
+  private PartitionProgress progress(TopicPartition partition) {
+    return requireNonNull(partitions.get(partition));
+  }
+}

@@ -1,0 +1,110 @@
+package tessera.kafka;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.client.ExportStream;
+import tessera.client.Operation;
+import tessera.client.Query;
+import tessera.client.RefusedException;
+import tessera.client.Tessera;
+import tessera.client.Versions;
+import tessera.client.Written;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Whichever cluster is at the sink's addresses. It connects when it is first needed. */
+final class Index implements AutoCloseable {
+  /** Far below the time after which Kafka takes a consumer for dead. */
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Only a forced recovery takes seq this far. */
+  private static final long RECOVERED_SEQ = 10_000_000_000_000L;
+
+  private static final Query NOTHING = Query.all().limit(0).countUpTo(0);
+
+  private final Tessera.Builder builder;
+  private @Nullable Tessera client;
+
+  Index(SinkConfig config) {
+    builder = config.client().writeTimeout(WRITE_TIMEOUT);
+  }
+
+  Written write(List<Operation> batch) {
+    return client().writeSkippingInvalid(batch);
+  }
+
+  String newestToken() {
+    return client().session().search(NOTHING.fresh()).token();
+  }
+
+  /** Whether the cluster has, as of now, all that the token names. */
+  boolean honours(String token) {
+    try {
+      client().session(token).search(NOTHING.fresh());
+      return true;
+    } catch (RefusedException refusal) {
+      if (refusal.code().equals("write_lost") || refusal.detail().startsWith("token:")) {
+        return false;
+      }
+      throw refusal;
+    }
+  }
+
+  /** Whether it has ever been restored or recovered by force. */
+  boolean hasGoneBack() {
+    if (client().session().search(NOTHING.fresh()).snapshot() >= RECOVERED_SEQ) {
+      return true;
+    }
+    try {
+      // Just the clusters that have an ancestor refuse to name a snapshot by its number.
+      client().session().search(NOTHING.at(client().session().snapshot()));
+      return false;
+    } catch (RefusedException refusal) {
+      if (refusal.code().equals("invalid_request")) {
+        return true;
+      }
+      if (refusal.code().equals("snapshot_expired")) {
+        return false;
+      }
+      throw refusal;
+    }
+  }
+
+  /** For each of these listings that exists, the versions of its last put and of later patches. */
+  Map<String, List<Long>> versionsOf(Collection<String> ids) {
+    Map<String, List<Long>> found = new HashMap<>();
+    Query query = Query.all().where("id", ids).fields("id").withVersions().fresh();
+    try (ExportStream export = client().session().export(query)) {
+      export.forEach(each -> each.versions().ifPresent(it -> found.put(each.id(), numbersIn(it))));
+    }
+    return found;
+  }
+
+  /** The next use connects anew, perhaps to another cluster. */
+  @Override
+  public void close() {
+    if (client != null) {
+      client.close();
+      client = null;
+    }
+  }
+
+  private Tessera client() {
+    if (client == null) {
+      client = builder.connect();
+    }
+    return client;
+  }
+
+  private static List<Long> numbersIn(Versions versions) {
+    JsonNode json = JsonMapper.shared().readTree(versions.toString());
+    return Stream.concat(json.optional("whole").stream(), json.path("fields").valueStream())
+        .map(JsonNode::asLong)
+        .toList();
+  }
+}

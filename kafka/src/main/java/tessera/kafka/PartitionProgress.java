@@ -1,0 +1,231 @@
+package tessera.kafka;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.kafka.Checkpoint.Layout;
+import tessera.kafka.Checkpoint.Move;
+import tessera.kafka.Checkpoint.Position;
+
+/**
+ * How much of one Kafka partition the index has. Any method throws a {@link ConnectException} that
+ * names the cure if the topic can no longer make the index right.
+ */
+final class PartitionProgress {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionProgress.class);
+
+  private static final String START_OVER =
+      "To start over, stop the connector, delete its offsets, and resume it on an empty cluster with a topic that has every listing.";
+
+  /** What a first reading of a compacted topic may take, beside its delete.retention.ms. */
+  private static final Duration FIRST_READ = Duration.ofMinutes(1);
+
+  /** A record with the version that it gets unless it has its own. */
+  record Stamped(SinkRecord record, long version) {}
+
+  /** Some records, and where the partition stands once they are written. */
+  record Step(List<Stamped> records, long offset, long version) {}
+
+  private record End(long offset, long seenAtMillis) {}
+
+  private final TopicPartition partition;
+  private final Brokers brokers;
+  private final SinkConfig config;
+  private Checkpoint checkpoint;
+  private @Nullable End goal;
+
+  /** Goes on from the committed checkpoint, or if there is none, from this offset. */
+  PartitionProgress(
+      TopicPartition partition, long offset, Brokers brokers, Index index, SinkConfig config) {
+    this.partition = partition;
+    this.brokers = brokers;
+    this.config = config;
+    Layout layout = brokers.layout(partition.topic());
+    Map<TopicPartition, Checkpoint> committed = brokers.checkpoints(partition.topic(), layout);
+    Checkpoint own = committed.get(partition);
+    if (own == null) {
+      var move = new Move(0, versionBefore(layout, committed));
+      Position first =
+          offset == 0 && !move.equals(Move.NONE)
+              ? startOfAdded(committed.values())
+              : startAt(offset, index);
+      own = new Checkpoint(layout, offset, move, List.of(first));
+      brokers.commit(partition, own);
+    }
+    checkpoint = own;
+  }
+
+  Checkpoint checkpoint() {
+    return checkpoint;
+  }
+
+  /** Takes note of added partitions. Returns whether the topic was replaced, and begins anew. */
+  boolean follow(Layout layout) {
+    if (layout.equals(checkpoint.layout())) {
+      return false;
+    }
+    long before =
+        Math.max(
+            checkpoint.versionBefore(layout),
+            versionBefore(layout, brokers.checkpoints(partition.topic(), layout)));
+    boolean replaced = !layout.topicId().equals(checkpoint.layout().topicId());
+    Checkpoint next = checkpoint.movedTo(layout, before);
+    if (replaced) {
+      LOG.warn("The topic of {} was replaced, and is read from its start", partition);
+      long nowMillis = System.currentTimeMillis();
+      long start = brokers.startOffset(partition);
+      var first = new Position(start, before, nowMillis, nowMillis, checkpoint.position().token());
+      next = new Checkpoint(layout, start, new Move(start, before), List.of(first));
+    }
+    // The next owner must give the same versions.
+    brokers.commit(partition, next);
+    checkpoint = next;
+    goal = null;
+    return replaced;
+  }
+
+  /** Goes back to the last position that the cluster has. Returns whether that is another. */
+  boolean rewind(Predicate<String> honoured) {
+    List<Position> positions = checkpoint.positions();
+    if (honoured.test(checkpoint.position().token())) {
+      return false;
+    }
+    for (int i = positions.size() - 2; i >= 0; i--) {
+      Position earlier = positions.get(i);
+      if (honoured.test(earlier.token())) {
+        LOG.warn("The cluster has lost writes: {} goes back to {}", partition, earlier.offset());
+        checkpoint = checkpoint.rewoundTo(earlier);
+        return true;
+      }
+    }
+    throw new ConnectException(
+        "the cluster has none of the sink's writes from %s: it is another cluster, or a restore or a recovery gave them up. %s"
+            .formatted(partition, START_OVER));
+  }
+
+  /** Call it with the partition's records of the last poll, even if there are none. */
+  Step plan(List<SinkRecord> records, long polledAtMillis) {
+    Position from = checkpoint.position();
+    long position = brokers.position(partition);
+    requireUnbroken(records, position);
+    var clock =
+        new VersionClock(
+            config.versionBase(), partition.partition(), polledAtMillis, from.version());
+    List<Stamped> stamped = new ArrayList<>();
+    for (SinkRecord record : records) {
+      long offset = record.originalKafkaOffset();
+      if (config.versionField() == null) {
+        clock.next(offset, record.timestamp(), checkpoint.move().floorAt(offset));
+      }
+      stamped.add(new Stamped(record, clock.last()));
+    }
+    return new Step(stamped, position, clock.last());
+  }
+
+  /** The partition ended at {@code end} no earlier than {@code nowMillis}. */
+  void advance(Step step, String token, long end, long nowMillis) {
+    long caughtUpAtMillis = checkpoint.position().caughtUpAtMillis();
+    if (goal == null || step.offset >= end) {
+      goal = new End(end, nowMillis);
+    }
+    if (step.offset >= goal.offset) {
+      caughtUpAtMillis = goal.seenAtMillis;
+      goal = null;
+    }
+    checkpoint =
+        checkpoint.advancedTo(
+            new Position(step.offset, step.version, caughtUpAtMillis, nowMillis, token), end);
+  }
+
+  /**
+   * It rests on no write, so any cluster will do that the topic's other partitions can go on with.
+   */
+  private static Position startOfAdded(Collection<Checkpoint> others) {
+    Position oldest =
+        others.stream()
+            .map(each -> each.positions().get(0))
+            .min(Comparator.comparingLong(Position::reachedAtMillis))
+            .orElseThrow();
+    long nowMillis = System.currentTimeMillis();
+    return new Position(0, -1, nowMillis, nowMillis, oldest.token());
+  }
+
+  /** Nothing tells a new sink from one that was rewound to make up for what a cluster has lost. */
+  private Position startAt(long offset, Index index) {
+    String token = index.newestToken();
+    long nowMillis = System.currentTimeMillis();
+    long readUpToMillis =
+        brokers.newestTimestampBefore(
+            partition, offset, nowMillis + VersionClock.MAX_SKEW.toMillis());
+    var clock = new VersionClock(config.versionBase(), partition.partition(), nowMillis, -1);
+    if (offset > 0 && config.versionField() == null) {
+      clock.next(offset - 1, readUpToMillis, -1);
+    }
+    if (!index.hasGoneBack()) {
+      return new Position(
+          offset, clock.last(), nowMillis + FIRST_READ.toMillis(), nowMillis, token);
+    }
+    if (offset > 0 && offset <= brokers.startOffset(partition)) {
+      requireNothingMissedAt(0);
+    }
+    return new Position(offset, clock.last(), readUpToMillis, nowMillis, token);
+  }
+
+  private void requireUnbroken(List<SinkRecord> records, long position) {
+    long expected = checkpoint.position().offset();
+    boolean gapSeen = false;
+    for (int i = 0; i <= records.size(); i++) {
+      long offset = i < records.size() ? records.get(i).originalKafkaOffset() : position;
+      if (offset < expected) {
+        throw new ConnectException(
+            "%s went back from offset %d to %d, so the index has records that Kafka has lost. %s"
+                .formatted(partition, expected, offset, START_OVER));
+      }
+      if (offset > expected && !gapSeen) {
+        gapSeen = true;
+        requireNothingMissedAt(expected);
+      }
+      expected = offset + 1;
+    }
+  }
+
+  /** Most gaps are harmless: transactions, filters and superseded records leave them too. */
+  private void requireNothingMissedAt(long offset) {
+    if (config.acceptsGapsAt(Instant.now())) {
+      return;
+    }
+    if (offset < brokers.startOffset(partition)) {
+      throw gap(offset, "retention has removed records");
+    }
+    OptionalLong keptMillis = brokers.deleteRetentionMillis(partition.topic());
+    long behindMillis = System.currentTimeMillis() - checkpoint.position().caughtUpAtMillis();
+    if (keptMillis.isPresent() && behindMillis > keptMillis.getAsLong()) {
+      throw gap(offset, "compaction may have removed tombstones older than delete.retention.ms");
+    }
+  }
+
+  private ConnectException gap(long offset, String cause) {
+    return new ConnectException(
+        "the index may need %s from offset %d, where %s. %s To go on without them, set %s to a time by which the sink will have caught up."
+            .formatted(partition, offset, cause, START_OVER, SinkConfig.ACCEPT_GAPS_UNTIL));
+  }
+
+  private static long versionBefore(Layout layout, Map<TopicPartition, Checkpoint> checkpoints) {
+    return checkpoints.values().stream()
+        .mapToLong(each -> each.versionBefore(layout))
+        .max()
+        .orElse(Move.NONE.version());
+  }
+}

@@ -1,0 +1,49 @@
+package tessera.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.junit.jupiter.api.Test;
+import tessera.kafka.Checkpoint.Layout;
+import tessera.kafka.Checkpoint.Move;
+import tessera.kafka.Checkpoint.Position;
+
+class CheckpointTest {
+  private static final int MINUTES = 365 * 24 * 60;
+
+  @Test
+  void aYearFitsInACommitAndNoRewindGoesThriceAsFarAsItMust() {
+    var checkpoint = new Checkpoint(new Layout("i".repeat(22), 4), 0, Move.NONE, List.of(at(0)));
+    for (int now = 1; now <= MINUTES; now++) {
+      checkpoint = checkpoint.advancedTo(at(now), at(now).offset());
+    }
+    List<Position> kept = checkpoint.positions();
+    assertThat(kept).startsWith(at(0)).endsWith(at(MINUTES));
+    for (int i = 1; i < kept.size(); i++) {
+      assertThat(ageMinutes(kept.get(i - 1))).isLessThan(3 * ageMinutes(kept.get(i)) + 20);
+    }
+    assertThat(checkpoint.committedAt(7).metadata()).hasSizeLessThan(4096);
+    assertThat(Checkpoint.in(checkpoint.committedAt(7))).contains(checkpoint);
+  }
+
+  @Test
+  void theCommittedFormIsStable() {
+    var checkpoint =
+        new Checkpoint(
+            new Layout("id", 2), 3, new Move(4, 5), List.of(new Position(6, 7, 8, 9, "t")));
+    assertThat(checkpoint.committedAt(6).metadata())
+        .isEqualTo("tessera-1 [[\"id\",2],3,[4,5],[[6,7,8,9,\"t\"]]]");
+    assertThat(Checkpoint.in(new OffsetAndMetadata(6))).isEmpty();
+  }
+
+  private static Position at(long minute) {
+    long millis = 1_800_000_000_000L + minute * 60_000;
+    return new Position(
+        minute * 6_000_000, millis * 1_000_000, millis, millis, "%39d".formatted(minute));
+  }
+
+  private static long ageMinutes(Position position) {
+    return (at(MINUTES).reachedAtMillis() - position.reachedAtMillis()) / 60_000;
+  }
+}
