@@ -82,6 +82,35 @@ class RoundRunnerTest extends PartitionScenario {
   }
 
   @Test
+  void aDeferredBatchDoesNotStartWhileItsClientIsBeingAsked() {
+    start();
+    save(put(A, 1), put(B, 0));
+    var votes = holdARoundOpen();
+    var refused = queued(write(sell(A), sell(B)));
+    var standsStill = new AtomicBoolean();
+    Caller client =
+        (waiting, gone) -> {
+          if (standsStill.get()) {
+            world.after(
+                ofMillis(300), () -> gone.accept(Code.UNAVAILABLE.because("it was not applied")));
+          } else {
+            waiting.run();
+          }
+        };
+    byte[] body = (sell(A) + "\n" + put(B, 5)).replace('\'', '"').getBytes(UTF_8);
+    var deferred = queued(s1.call(service -> service.write(body, null, client)));
+    standsStill.set(true);
+    // A round that is late defers the batches whose verdicts are in doubt.
+    cluster.network().slow(carrying(Voted.class), ofMillis(80));
+
+    votes.lift();
+
+    assertThat(refusalOf(cluster.await(refused))).isEqualTo(Code.PRECONDITION_FAILED);
+    assertThat(refusalOf(cluster.await(deferred))).isEqualTo(Code.UNAVAILABLE);
+    assertStock(1, 0);
+  }
+
+  @Test
   void aRestockDoesNotPassAnOlderSaleThatIsDeferred() {
     start();
     List<String> chain = IntStream.range(0, 20).mapToObj(i -> idsOf(i % 2).get(i / 2)).toList();

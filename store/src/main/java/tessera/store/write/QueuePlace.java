@@ -27,13 +27,17 @@ final class QueuePlace {
     this.request = request;
   }
 
-  /** Whether the batch may be in the round that follows this seq. An answer counts only once. */
+  /**
+   * Whether the batch may be in the round that follows this seq. An answer counts only once. While
+   * one is awaited the batch must not start, since the node that says no tells its client that
+   * nothing was applied.
+   */
   boolean claimAfter(long seq) {
     if (client == Client.WAITING) {
       client = Client.NOT_ASKED;
       heldAtSeq = seq;
     }
-    return heldAtSeq == seq;
+    return client == Client.NOT_ASKED && heldAtSeq == seq;
   }
 
   void askClient(long nowNanos) {
