@@ -11,7 +11,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -46,14 +45,14 @@ class PartitionedAnswersIT {
               directory.resolve("p" + partitions), partitions, 1, Testbed.limits(15, 300, 0));
       beds.add(bed);
       commit(bed, lines(1, PartitionedAnswersIT::put));
-      // In one batch, since remembered deletes are in the order of each cluster's own clock.
+
       commit(
           bed,
           lines(3, "{\"delete\": {\"id\": \"k%d\"}, \"version\": 6}"::formatted)
               + lines(
                   900,
                   "{\"patch\": {\"id\": \"early%d\", \"stock\": 1}, \"version\": 9}"::formatted));
-      Thread.sleep(Duration.ofSeconds(1));
+
       commit(bed, lines(100, "{\"delete\": {\"id\": \"later%d\"}, \"version\": 7}"::formatted));
       String node = bed.driver.nodes().getFirst();
       send(bed, node, "/v1/config/schema", "{\"fields\": {\"weight\": {\"type\": \"integer\"}}}");

@@ -1,5 +1,6 @@
 package tessera.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -45,6 +46,14 @@ class VersionFloorTest {
   @AfterEach
   void close() {
     rig.close();
+  }
+
+  @Test
+  void aLaterCommitsDeleteRanksHigherThoughNoTimeHasPassed() {
+    save(op("delete", "a", 2));
+    save(op("delete", "b", 2));
+
+    assertThat(rankOf("b")).isGreaterThan(rankOf("a"));
   }
 
   @Test
@@ -266,6 +275,15 @@ class VersionFloorTest {
 
   private VersionFloor floor() {
     return rig.store.config().orElseThrow().limits().floor();
+  }
+
+  private long rankOf(String id) {
+    byte[] bytes = id.getBytes(UTF_8);
+    try (Snapshot newest = rig.store.snapshots().newest()) {
+      LiveSegment rows =
+          newest.versions().stream().filter(each -> each.find(bytes) >= 0).findAny().orElseThrow();
+      return rows.segment().rank(rows.find(bytes));
+    }
   }
 
   private long rows() {

@@ -62,7 +62,6 @@ public final class ExportHandler implements AutoCloseable {
         read -> {
           Supplier<ExportStream> parser =
               () -> parse(exchange, read, arguments.rest(), extras, cursor, parsing.bytes());
-          // The cursors of an export with words may take a search to choose.
           if (arguments.rest().has("q") || ParsePolicy.mayBeSlow(arguments.rest(), read.index())) {
             parsers.execute(() -> read.run(_ -> admitOnLoop(read, parser.get())));
           } else {

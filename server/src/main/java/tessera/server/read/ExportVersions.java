@@ -14,12 +14,13 @@ import tessera.index.segment.SegmentAccess;
 import tessera.store.manifest.VersionRetention;
 
 /**
- * Reads a snapshot's versions for one slice of an export. A row's rank is the time at which its
- * listing was deleted, or negative if the listing exists, so the deletes come first in a segment.
+ * Reads a snapshot's versions for one slice of an export. A row's rank grows with the seq at which
+ * its listing was deleted, and is negative if the listing exists, so the deletes come first in a
+ * segment.
  */
 final class ExportVersions {
   /** The place of a remembered delete, in an order that is the same in any segments. */
-  record Tombstone(long deletedMillis, BytesRef id) {
+  record Tombstone(long deleteRank, BytesRef id) {
     static final Tombstone BEFORE_ALL = new Tombstone(Long.MAX_VALUE, new BytesRef());
 
     /** No place among the listings starts with this byte. */
@@ -39,7 +40,7 @@ final class ExportVersions {
     byte[] encode() {
       return ByteBuffer.allocate(HEADER_BYTES + id.length)
           .put(MARK)
-          .putLong(deletedMillis)
+          .putLong(deleteRank)
           .put(id.bytes, id.offset, id.length)
           .array();
     }
@@ -76,9 +77,7 @@ final class ExportVersions {
     byte[] id = bytesOf(tombstone.id);
     boolean exists = listings.segments().stream().anyMatch(live -> live.find(id) >= 0);
     FieldVersions versions = exists ? null : find(id, /* deleted= */ true);
-    return versions == null || retention.forgets(tombstone.deletedMillis, versions)
-        ? null
-        : versions;
+    return versions == null || retention.forgets(tombstone.deleteRank, versions) ? null : versions;
   }
 
   /** The delete after this one, which on all calls but the first must be the last one returned. */
@@ -87,7 +86,7 @@ final class ExportVersions {
     if (positions == null) {
       positions =
           segments.stream()
-              .mapToInt(live -> live.segment().firstAfter(after.deletedMillis, after.id))
+              .mapToInt(live -> live.segment().firstAfter(after.deleteRank, after.id))
               .toArray();
     }
     int first = -1;

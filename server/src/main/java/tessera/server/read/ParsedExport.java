@@ -40,7 +40,7 @@ record ParsedExport(
     @Override
     public int compareTo(Place other) {
       if (tombstone != null && other.tombstone != null) {
-        int order = Long.compare(other.tombstone.deletedMillis(), tombstone.deletedMillis());
+        int order = Long.compare(other.tombstone.deleteRank(), tombstone.deleteRank());
         return order != 0 ? order : tombstone.id().compareTo(other.tombstone.id());
       }
       return listing != null && other.listing != null

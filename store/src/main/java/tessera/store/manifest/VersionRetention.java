@@ -15,7 +15,7 @@ public record VersionRetention(long floor, long keptFromMillis) {
   }
 
   /** Takes a row's rank, which is negative if its listing exists. */
-  public boolean forgets(long deletedMillis, FieldVersions versions) {
-    return deletedMillis >= 0 && (deletedMillis < keptFromMillis || versions.newest() < floor);
+  public boolean forgets(long deleteRank, FieldVersions versions) {
+    return deleteRank >= 0 && (deleteRank < keptFromMillis || versions.newest() < floor);
   }
 }

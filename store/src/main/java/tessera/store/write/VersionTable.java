@@ -22,14 +22,14 @@ import tessera.store.segment.StoredSegment;
  * deleted.
  */
 final class VersionTable {
-  /** The rank of a row whose listing exists. Served time is never negative. */
+  /** The rank of a row whose listing exists. A delete's is never negative. */
   static final long NOT_DELETED = -1;
 
   /** A look-up holds no larger row, since one batch may name 10,000 of a MiB each. */
   private static final int MAX_HELD_ROW_BYTES = 1024;
 
   /** An id's versions, and where the manifest has its row. */
-  record Entry(int segment, int position, FieldVersions versions, long deletedMillis) {
+  record Entry(int segment, int position, FieldVersions versions, long deleteRank) {
     static final Entry NONE = new Entry(IdFinder.NOWHERE, 0, FieldVersions.NONE, NOT_DELETED);
 
     /** Just the place of its row. */
@@ -37,8 +37,8 @@ final class VersionTable {
       return with(FieldVersions.NONE, NOT_DELETED);
     }
 
-    Entry with(FieldVersions next, long nextDeletedMillis) {
-      return new Entry(segment, position, next, nextDeletedMillis);
+    Entry with(FieldVersions next, long nextDeleteRank) {
+      return new Entry(segment, position, next, nextDeleteRank);
     }
   }
 
@@ -66,7 +66,7 @@ final class VersionTable {
 
   /** The entry, or just the place of its row if it is forgotten. */
   Entry remembered(Entry entry) {
-    return retention.forgets(entry.deletedMillis, entry.versions) ? entry.forgotten() : entry;
+    return retention.forgets(entry.deleteRank, entry.versions) ? entry.forgotten() : entry;
   }
 
   /** The entries of those ids that have a row. */
@@ -86,7 +86,7 @@ final class VersionTable {
           BytesRefBuilder row = new BytesRefBuilder();
           readers.getFirst().segment().expectStored(entry.position);
           readers.getFirst().segment().stored(entry.position, row);
-          return entry.with(FieldVersions.decode(row.get(), schema), entry.deletedMillis);
+          return entry.with(FieldVersions.decode(row.get(), schema), entry.deleteRank);
         });
   }
 
@@ -109,10 +109,10 @@ final class VersionTable {
   }
 
   private Found found(Entry place, BytesRef row) {
-    if (row.length > MAX_HELD_ROW_BYTES && place.deletedMillis == NOT_DELETED) {
+    if (row.length > MAX_HELD_ROW_BYTES && place.deleteRank == NOT_DELETED) {
       return new Found(place, row.length);
     }
-    Entry entry = remembered(place.with(FieldVersions.decode(row, schema), place.deletedMillis));
+    Entry entry = remembered(place.with(FieldVersions.decode(row, schema), place.deleteRank));
     return row.length > MAX_HELD_ROW_BYTES && entry.versions.hasNewerFields()
         ? new Found(place, row.length)
         : new Found(entry, 0);

@@ -48,7 +48,7 @@ final class Versioning {
   private final int format;
 
   /** The time that its deletes get. */
-  private final long deletedMillis;
+  private final long deleteRank;
 
   private final Map<ListingId, Found> inBase = new HashMap<>();
   private final Map<ListingId, Written> changes = new LinkedHashMap<>();
@@ -58,7 +58,8 @@ final class Versioning {
     table = new VersionTable(base);
     schema = base.schema();
     format = base.config().formats().segment();
-    deletedMillis = base.servedMillis();
+    // A lower rank would be that of a delete which 0.3.0 had forgotten.
+    deleteRank = base.deletesKeptFromMillis() + base.seq();
   }
 
   /** Refuses a batch with a filter below the floor, whatever listings that selects. */
@@ -136,7 +137,7 @@ final class Versioning {
             each ->
                 new RowSegments.Row(
                     each.getKey().bytes(),
-                    each.getValue().entry.deletedMillis(),
+                    each.getValue().entry.deleteRank(),
                     each.getValue().bytes))
         .toList();
   }
@@ -164,7 +165,7 @@ final class Versioning {
     @Nullable Operation admit(Batch.Line line, @Nullable Supplier<Listing> listing) {
       Operation operation = line.operation();
       Entry now = needsEntry(line) ? entryOf(line.id()) : Entry.NONE;
-      if (listing != null && now.deletedMillis() != NOT_DELETED) {
+      if (listing != null && now.deleteRank() != NOT_DELETED) {
         // The first two releases did not log that they had forgotten this delete.
         now = now.forgotten();
       }
@@ -203,7 +204,7 @@ final class Versioning {
         return next.hasNewerFields() ? next.amended(put, schema) : put;
       }
       FieldVersions next = holding(known.afterDelete(operation.version()), listing);
-      write(line, now.with(next, deletedMillis));
+      write(line, now.with(next, deleteRank));
       return operation;
     }
 
@@ -257,7 +258,7 @@ final class Versioning {
         if (own.hasNewerFields() && newer.hasNewerFields()) {
           hold(line, now, next);
         } else {
-          write(line, now.with(next, deletedMillis));
+          write(line, now.with(next, deleteRank));
         }
         return isPut || isStale ? null : whole;
       }
@@ -295,7 +296,7 @@ final class Versioning {
             "line %d: the patches that wait for this listing's put would pass %d bytes"
                 .formatted(line.operation().line(), OperationReader.MAX_LISTING_BYTES));
       }
-      write(line, now.with(next, deletedMillis));
+      write(line, now.with(next, deleteRank));
     }
 
     private void noteUnversioned(Batch.Line line, Entry now, @Nullable Supplier<Listing> listing) {
@@ -306,9 +307,9 @@ final class Versioning {
       } else if (isPut && listing == null) {
         write(line, now.with(versions.withoutValues(), NOT_DELETED));
       } else if (!isPut && listing != null) {
-        write(line, now.with(holding(versions, listing), deletedMillis));
+        write(line, now.with(holding(versions, listing), deleteRank));
       } else if (!isPut && now.versions().isEarly()) {
-        write(line, now.with(versions, now.deletedMillis()));
+        write(line, now.with(versions, now.deleteRank()));
       }
     }
 
