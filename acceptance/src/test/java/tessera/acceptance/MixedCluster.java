@@ -108,8 +108,13 @@ final class MixedCluster implements AutoCloseable {
         () ->
             nodes.stream()
                     .allMatch(node -> ask(node, "/v1/status").path("serving").asBoolean(false))
-                && withRole("standby").size() == Math.min(3, nodes.size() - 1)
+                && withRole("standby").size() == standbysWanted()
                 && ask(nodes.getFirst(), "/v1/cluster").path("can_fail_over").asBoolean(false));
+  }
+
+  private int standbysWanted() {
+    int groups = 1 + withRole("builder").size();
+    return groups * Math.min(3, nodes.size() / groups - 1);
   }
 
   List<String> withRole(String role) {

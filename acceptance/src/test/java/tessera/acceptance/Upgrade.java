@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,10 +57,18 @@ abstract class Upgrade {
 
   /** Leaves versions, remembered deletes, keys, synonyms, an added field and merged segments. */
   void startOn(String commit, String workload) throws Exception {
+    startOn(commit, workload, List.of("--replicas=3"));
+  }
+
+  void startOn(String commit, String workload, List<String> layout) throws Exception {
     previous = Release.of(commit);
     previousHoldsEarlyPatches = !Set.of(Release.FIRST, Release.SECOND).contains(commit);
     String lease = "--pin-lease=" + LIMITS.pinLease().toSeconds() + "s";
-    cluster = new MixedCluster(directory.resolve("cluster"), previous, "--replicas=3", lease);
+    cluster =
+        new MixedCluster(
+            directory.resolve("cluster"),
+            previous,
+            Stream.concat(layout.stream(), Stream.of(lease)).toArray());
     cluster.startAll(previous);
     shop = new Shop(cluster.nodes.stream().map(cluster::address).toList(), Shop.Lines.of(workload));
     // Nodes come and go from here on, so their pins may go unheard.
