@@ -105,6 +105,8 @@
           <systemPropertyVariables>
             <tessera.home>${project.basedir}/..</tessera.home>
             <tessera.version>${project.version}</tessera.version>
+            <junit.jupiter.tempdir.cleanup.mode.default>ON_SUCCESS</junit.jupiter.tempdir.cleanup.mode.default>
+            <junit.jupiter.tempdir.factory.default>tessera.acceptance.FailureLogs</junit.jupiter.tempdir.factory.default>
           </systemPropertyVariables>
         </configuration>
         <executions>

@@ -15,22 +15,30 @@ final class HeldExport {
   private final CountDownLatch underWay = new CountDownLatch(1);
   private final CountDownLatch letGo = new CountDownLatch(1);
   private final FutureTask<ExportTrace> reading;
+  private final long millisPerLine;
   private volatile long snapshot;
-  private volatile long millisPerLine = MILLIS_PER_LINE;
 
   HeldExport(Testbed bed, String node) throws InterruptedException {
+    this(bed, node, MILLIS_PER_LINE);
+  }
+
+  private HeldExport(Testbed bed, String node, long millisPerLine) throws InterruptedException {
+    this.millisPerLine = millisPerLine;
     reading = new FutureTask<>(() -> bed.driver.export(node, Testbed.fresh(), this::pace));
     Thread.ofVirtual().start(reading);
     assertThat(underWay.await(Testbed.PATIENCE.toSeconds(), SECONDS)).as("it started").isTrue();
   }
 
-  long snapshot() {
-    return snapshot;
+  /**
+   * One that asks for no further line, since a client that waited for a paused node would time out
+   * and leave.
+   */
+  static HeldExport stopped(Testbed bed, String node) throws InterruptedException {
+    return new HeldExport(bed, node, Long.MAX_VALUE);
   }
 
-  /** Until {@link #finish}. A client that waited for a paused node would time out and leave. */
-  void stopReading() {
-    millisPerLine = Long.MAX_VALUE;
+  long snapshot() {
+    return snapshot;
   }
 
   /** Reads the rest at full speed. */

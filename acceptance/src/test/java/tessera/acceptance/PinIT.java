@@ -101,8 +101,7 @@ class PinIT {
       String primary = bed.primary();
       String paused = bed.driver.nodesWithRole("replica").getFirst();
       bed.rewrite(LARGE_CATALOGUE);
-      HeldExport export = new HeldExport(bed, paused);
-      export.stopReading();
+      HeldExport export = HeldExport.stopped(bed, paused);
       bed.pause(paused);
 
       // With the pin held, each round would add all its log and merge output to the disk.
@@ -136,7 +135,7 @@ class PinIT {
   }
 
   private static void assertExpired(ExportTrace trace) {
-    assertThat(trace.error().map(Answer::code)).contains("snapshot_expired");
+    assertThat(trace.error().map(Answer::code)).as("%s", trace).contains("snapshot_expired");
   }
 
   private static Answer searchAt(Testbed bed, String node, long snapshot) {

@@ -220,6 +220,7 @@ public final class Driver implements AutoCloseable {
         }
       }
     } catch (IOException e) {
+      trace.failed(e);
       if (opened != null && !trace.isDone()) {
         counted("export under way", trace.error().orElse(Answer.NONE));
       }

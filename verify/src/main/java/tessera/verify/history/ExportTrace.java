@@ -2,6 +2,7 @@ package tessera.verify.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class ExportTrace {
   private int listingCount;
   private int listingsSinceCursor;
   private boolean done;
+  private String ending = "its reader left";
   private @Nullable Answer error;
   private @Nullable String malformation;
 
@@ -54,9 +56,22 @@ public final class ExportTrace {
 
   /** The response ended in the way that tells an HTTP client that it has all of it. */
   public void endedWhole() {
+    ending = "the response ended whole";
     if (!done) {
       malformed("the response ended as if whole, without a done line");
     }
+  }
+
+  /** The connection was cut, reset or silent. */
+  public void failed(IOException failure) {
+    ending = failure + (failure.getCause() == null ? "" : ", by " + failure.getCause());
+  }
+
+  @Override
+  public String toString() {
+    return "an export of %d listings with %s, after which %s"
+        .formatted(
+            listingCount, done ? "its last line" : error == null ? "no last line" : error, ending);
   }
 
   /** The refusal or the first line, or {@link Answer#NONE} if neither came. */
