@@ -92,7 +92,7 @@ class RoundRunnerTest extends PartitionScenario {
         (waiting, gone) -> {
           if (standsStill.get()) {
             world.after(
-                ofMillis(300), () -> gone.accept(Code.UNAVAILABLE.because("it was not applied")));
+                ofMillis(50), () -> gone.accept(Code.UNAVAILABLE.because("it was not applied")));
           } else {
             waiting.run();
           }
