@@ -26,6 +26,7 @@ import tessera.bench.cluster.LocalCluster;
 import tessera.bench.cluster.Security;
 import tessera.client.NodeClient;
 import tessera.client.Reply;
+import tessera.client.Tessera;
 
 /** A deleted listing stays deleted on real nodes, through full disks and through an export. */
 @Timeout(300)
@@ -146,6 +147,30 @@ class VersionFloorIT {
           .isEqualTo("precondition_failed");
       assertThat(tessera(1, "import", earlier, "--to", copy.address()))
           .contains("below the cluster's version floor", "--no-versions", "1 row rejected");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void anImportSetsTheFloorThoughTheNodeThatItWasGivenHasDied(int partitions) throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.create(
+            directory.resolve("own"), partitions, 2, Testbed.limits(5, 300, 0), Security.NONE)) {
+      var given = cluster.nodes().getLast();
+      Process importing = Launcher.command("import", "-", "--to", given.address().http()).start();
+      try (var rows = importing.outputWriter()) {
+        // More than a pipe holds. The command reads only once it has found the cluster's nodes.
+        rows.write("\n".repeat(2 << 20));
+        rows.flush();
+        given.kill();
+        rows.write("{\"id\":\"a\"}\n{\"tessera:versions\":{\"floor\":10}}\n");
+      }
+      assertThat(importing.inputReader().readAllAsString())
+          .contains("The version floor is now 10.");
+      assertThat(importing.waitFor()).isZero();
+      try (Tessera client = Tessera.connect(cluster.nodes().getFirst().address().http())) {
+        assertThat(client.config().at("/limits/version_floor").asLong()).isEqualTo(10);
+      }
     }
   }
 

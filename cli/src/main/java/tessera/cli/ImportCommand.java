@@ -23,8 +23,10 @@ import tessera.cli.feed.ImportMode;
 import tessera.cli.feed.ImportReport;
 import tessera.cli.feed.Importer;
 import tessera.cli.feed.Progress;
-import tessera.client.NodeClient;
+import tessera.cli.feed.ResumePoint;
 import tessera.client.Operation;
+import tessera.client.Tessera;
+import tessera.client.TesseraException;
 import tessera.client.Writer;
 import tessera.client.Written;
 
@@ -54,8 +56,9 @@ final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--from-line",
       paramLabel = "N",
-      description = "Skip the rows before this line, which an earlier run imported.")
-  long fromLine;
+      converter = ResumePoint.Converter.class,
+      description = "Skip the rows that a stopped import has done. Give all that it printed.")
+  ResumePoint fromLine = ResumePoint.START;
 
   @Spec CommandSpec spec;
 
@@ -66,12 +69,11 @@ final class ImportCommand implements Callable<Integer> {
     }
     FileFormat layout = format.of(file);
     var progress = new Progress(spec.commandLine().getErr());
-    var report = new ImportReport(progress, fromLine);
+    var report = new ImportReport(progress);
     var work = new FutureTask<>(() -> importAll(layout, progress, report));
     Thread worker = Thread.ofPlatform().name("import").daemon().start(work);
-    long floor;
     try {
-      floor = work.get();
+      return work.get();
     } catch (InterruptedException stopped) {
       worker.interrupt();
       worker.join(STOP_PATIENCE);
@@ -83,32 +85,60 @@ final class ImportCommand implements Callable<Integer> {
     } finally {
       progress.clear();
     }
-    spec.commandLine().getOut().println(summary(report, progress));
-    if (floor > 0 && !dryRun) {
-      raiseFloor(floor, report, progress);
+  }
+
+  /**
+   * Returns the exit status. No interrupt ends a read of a pipe or a writer's last wait, so this
+   * has its own thread.
+   */
+  private int importAll(FileFormat layout, Progress progress, ImportReport report)
+      throws IOException {
+    try (var cluster = ClusterConnection.to(target)) {
+      Tessera tessera = cluster.tessera();
+      long floor;
+      try (var importer = new Importer(file, layout, dialect, mode, cluster.schema(), progress);
+          Writer writer = tessera.writer(WRITING)) {
+        floor =
+            importer.run(
+                fromLine,
+                ExistingListings.of(tessera),
+                dryRun ? ImportCommand::pretend : writer::submit,
+                report);
+      }
+      progress.clear();
+      spec.commandLine().getOut().println(summary(report, progress));
+      long earlier = report.firstRejectedEarlier();
+      if (earlier > 0) {
+        progress.say(
+            "Some of the skipped rows had been rejected, the first on line " + earlier + ".");
+      }
+      boolean isWhole = report.rejected() == 0 && earlier == 0;
+      if (floor > 0 && !dryRun) {
+        raiseFloor(tessera, floor, isWhole, progress);
+      }
+      return isWhole ? 0 : 1;
     }
-    return report.rejected() == 0 ? 0 : 1;
   }
 
   /** It comes after the last row, since a row below it could then not be imported. */
-  private void raiseFloor(long floor, ImportReport report, Progress progress) {
+  private static void raiseFloor(Tessera tessera, long floor, boolean isWhole, Progress progress) {
     String advice =
         "late updates can bring deleted listings back until you run `tessera set --version-floor %d --force`"
             .formatted(floor);
     try {
-      if (target.ask(NodeClient::freshConfig).at("/limits/version_floor").asLong(0) >= floor) {
+      if (tessera.config().at("/limits/version_floor").asLong(0) >= floor) {
         return;
       }
-      if (report.rejected() > 0) {
+      if (!isWhole) {
         progress.say(
             "The file's version floor is not set, so that the rejected rows can still be imported; "
                 + advice
                 + ".");
         return;
       }
-      target.ask(client -> client.raiseVersionFloor(floor));
+      tessera.raiseVersionFloor(floor);
       progress.say("The version floor is now " + floor + ".");
-    } catch (IOException | CommandFailure failure) {
+    } catch (TesseraException failure) {
       throw new CommandFailure(
           "the file's version floor could not be set: "
               + CommandFailure.describe(failure)
@@ -117,25 +147,15 @@ final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  /** No interrupt ends a read of a pipe or a writer's last wait, so this has its own thread. */
-  private long importAll(FileFormat layout, Progress progress, ImportReport report)
-      throws IOException {
-    try (var cluster = ClusterConnection.to(target);
-        var importer = new Importer(file, layout, dialect, mode, cluster.schema(), progress);
-        Writer writer = cluster.tessera().writer(WRITING)) {
-      ExistingListings existing = ExistingListings.of(cluster.tessera());
-      return importer.run(
-          fromLine, existing, dryRun ? ImportCommand::pretend : writer::submit, report);
-    }
-  }
-
   private void sayWhereToGoOn(ImportReport report, Progress progress) {
-    long line = report.resumeLine();
-    if (!dryRun && line > fromLine) {
-      progress.say(
-          "Stopped after %s. Run it again, with --from-line %d to skip what is done."
-              .formatted(progress.tally(report.imported()), line));
-    }
+    report
+        .resumePoint()
+        .filter(_ -> !dryRun)
+        .ifPresent(
+            point ->
+                progress.say(
+                    "Stopped after %s. Run it again, with --from-line %s to skip what is done."
+                        .formatted(progress.tally(report.imported()), point)));
   }
 
   private static CompletableFuture<Written> pretend(Operation operation) {

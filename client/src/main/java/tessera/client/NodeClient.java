@@ -158,7 +158,7 @@ public final class NodeClient implements AutoCloseable {
    * never falls.
    */
   public Reply raiseVersionFloor(long floor) throws IOException {
-    return setLimits("{\"version_floor\":" + floor + ",\"force\":true}");
+    return call(Request.versionFloor(floor));
   }
 
   /** Begins to add fields. The JSON has {@code fields}, as a schema file does. */

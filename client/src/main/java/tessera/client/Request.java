@@ -88,6 +88,10 @@ record Request(String method, String target, Map<String, String> headers, byte[]
     return json("POST", "/v1/export", json);
   }
 
+  static Request versionFloor(long floor) {
+    return json("PATCH", "/v1/config/limits", "{\"version_floor\":" + floor + ",\"force\":true}");
+  }
+
   static Request write(byte[] ndjson, @Nullable String idempotencyKey) {
     Map<String, String> headers =
         idempotencyKey == null

@@ -45,7 +45,12 @@ public final class Tessera extends Session implements AutoCloseable {
 
   /** The indexed fields, as a schema file gives them. */
   public JsonNode schema() {
-    return Call.read(cluster, Request.get("/v1/config?fresh=true")).run().json().required("schema");
+    return config().required("schema");
+  }
+
+  /** The limits and the schema, with every change that was acknowledged before now. */
+  public JsonNode config() {
+    return Call.read(cluster, Request.get("/v1/config?fresh=true")).run().json();
   }
 
   /** The limits and the schema of a snapshot, as {@code GET /v1/config} gives them. */
@@ -57,6 +62,15 @@ public final class Tessera extends Session implements AutoCloseable {
   public JsonNode config(Page page) {
     String target = "/v1/config?at=" + page.snapshot() + "&token=" + page.token();
     return Call.read(cluster, Request.get(target)).run().json();
+  }
+
+  /**
+   * {@linkplain NodeClient#raiseVersionFloor Raises the version floor} through any node, as after
+   * the last {@link Operation#restore}. It needs an admin key, and is safe to repeat if it fails.
+   */
+  public void raiseVersionFloor(long floor) {
+    Call.write(cluster, Request.versionFloor(floor), Transport.countdown(cluster.timeouts.write()))
+        .run();
   }
 
   /** The addresses of the nodes other than the primary that are thought to serve reads. */

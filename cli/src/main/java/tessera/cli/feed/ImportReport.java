@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -45,13 +46,22 @@ public final class ImportReport {
   private final AtomicLong rejected = new AtomicLong();
   private final LongAccumulator firstUnwritten = new LongAccumulator(Math::min, Long.MAX_VALUE);
   private final AtomicLong stale = new AtomicLong();
+  private final LongAccumulator firstRejected = new LongAccumulator(Math::min, Long.MAX_VALUE);
+  private ResumePoint start = ResumePoint.START;
   private boolean hasSent;
   private long nextLine;
   private long repeats;
 
-  public ImportReport(Progress progress, long firstLine) {
+  public ImportReport(Progress progress) {
     this.progress = progress;
-    this.nextLine = firstLine;
+  }
+
+  synchronized void startAt(ResumePoint point) {
+    start = point;
+    nextLine = point.line();
+    if (point.firstRejectedLine() > 0) {
+      noteRejected(point.firstRejectedLine());
+    }
   }
 
   public long imported() {
@@ -72,8 +82,26 @@ public final class ImportReport {
     return stale.get();
   }
 
-  /** Every row before this line is imported, or was reported. Any thread may ask, at any time. */
-  public synchronized long resumeLine() {
+  /** The line of the first row that was skipped though no earlier run has imported it, or 0. */
+  public synchronized long firstRejectedEarlier() {
+    return firstRejectedBefore(start.line());
+  }
+
+  /** Where another run can go on, if that saves it anything. Any thread may ask, at any time. */
+  public synchronized Optional<ResumePoint> resumePoint() {
+    long line = resumeLine();
+    return line > start.line()
+        ? Optional.of(new ResumePoint(line, start.checksum(), firstRejectedBefore(line)))
+        : Optional.empty();
+  }
+
+  private long firstRejectedBefore(long line) {
+    long first = firstRejected.get();
+    return first < line ? first : 0;
+  }
+
+  /** Every row before this line is imported, or was reported. */
+  synchronized long resumeLine() {
     dropSettled();
     long firstOpen = unsettled.isEmpty() ? nextLine : unsettled.element().line;
     return doubtful.stream()
@@ -87,7 +115,12 @@ public final class ImportReport {
     }
   }
 
+  void noteRejected(long line) {
+    firstRejected.accumulate(line);
+  }
+
   void reject(long line, String cause) {
+    noteRejected(line);
     rejected.incrementAndGet();
     progress.say("line " + line + ": " + cause);
   }

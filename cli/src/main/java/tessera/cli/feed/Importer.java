@@ -71,17 +71,20 @@ public final class Importer implements AutoCloseable {
   /**
    * Passes on each good row that starts on or after a line, and reports each bad one.
    *
-   * @param fromLine 0 if none was given, and then a start without any good row ends it
+   * @param asked if no line was given, a start without any good row ends it
    * @return the version floor that is to be set once the rows are in, or 0
    * @throws IOException before any is passed on, if the file cannot be read to its end or as a
    *     whole would store wrong data
    */
   public long run(
-      long fromLine,
+      ResumePoint asked,
       ExistingListings existing,
       Function<Operation, CompletableFuture<Written>> writer,
       ImportReport report)
       throws IOException {
+    ResumePoint start = startFor(asked);
+    long fromLine = start.line();
+    report.startAt(start);
     FileSurvey survey = survey();
     if (fromLine > Math.max(1, survey.lastLine())) {
       throw new IOException(
@@ -125,6 +128,8 @@ public final class Importer implements AutoCloseable {
                   String fault = deliver(row, continuations, attributes, writer, report);
                   if (!fault.isEmpty() && row.line >= fromLine) {
                     report.reject(row.line, fault);
+                  } else if (!fault.isEmpty()) {
+                    report.noteRejected(row.line);
                   }
                 }
                 report.lookUpStale(existing);
@@ -140,6 +145,24 @@ public final class Importer implements AutoCloseable {
   @Override
   public void close() throws IOException {
     source.close();
+  }
+
+  /**
+   * A line number holds only for the bytes in which it was counted. Two exports of one snapshot
+   * differ in their order, and nobody can look into a pipe to see that.
+   */
+  private ResumePoint startFor(ResumePoint asked) throws IOException {
+    String checksum = source.checksum();
+    boolean isBare = asked.checksum().isEmpty();
+    if (asked.line() <= 1 || (isBare ? !source.isPipe() : asked.checksum().equals(checksum))) {
+      return new ResumePoint(asked.line(), checksum, asked.firstRejectedLine());
+    }
+    progress.say(
+        "note: no row is skipped, since "
+            + (isBare
+                ? "a line number alone does not show that a pipe holds what it did before"
+                : "the input is not the same as when that --from-line was printed"));
+    return new ResumePoint(1, checksum, 0);
   }
 
   private FileSurvey survey() throws IOException {
@@ -245,7 +268,7 @@ public final class Importer implements AutoCloseable {
     }
   }
 
-  /** A row that is skipped still has its values read, since the next may continue it. */
+  /** A row before the line is judged too: the next may continue it, and a floor would bar it. */
   private Verdict judge(Row row, RowConverter converter, long fromLine) {
     RowDraft given = null;
     try {
@@ -253,9 +276,9 @@ public final class Importer implements AutoCloseable {
       RowDraft draft = mode.patch ? read : read.withoutNulls();
       given = mode.isGuarded() ? draft.copy() : draft;
       boolean isDelete = draft.members().has(MetadataMembers.DELETED);
-      boolean isSkipped = row.line() < fromLine || (mode.noVersions && isDelete);
+      Operation operation = mode.noVersions && isDelete ? null : converter.operation(draft);
       return new Verdict(
-          row.line(), given, draft, isSkipped ? null : converter.operation(draft), isDelete, "");
+          row.line(), given, draft, row.line() < fromLine ? null : operation, isDelete, "");
     } catch (BadRow fault) {
       return new Verdict(row.line(), given, null, null, false, String.valueOf(fault.getMessage()));
     }

@@ -2,11 +2,15 @@ package tessera.cli.feed;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.HexFormat;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +39,19 @@ final class InputFile implements AutoCloseable {
 
   long sizeBytes() {
     return sizeBytes;
+  }
+
+  boolean isPipe() {
+    return original == null;
+  }
+
+  /** Reads all of it, as {@link #open} does. */
+  String checksum() throws IOException {
+    var crc = new CRC32C();
+    try (var in = new CheckedInputStream(open(), crc)) {
+      in.transferTo(OutputStream.nullOutputStream());
+    }
+    return HexFormat.of().toHexDigits((int) crc.getValue());
   }
 
   /** Reads from the start. The stream before it must no longer be in use. */

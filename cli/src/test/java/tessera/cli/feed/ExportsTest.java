@@ -203,9 +203,9 @@ class ExportsTest {
   void theAdviceForAHopelessStartSkipsNoRow() throws IOException {
     String oneLine = "[" + "{\"id\":1,\"price\":\"ask\"},".repeat(1500) + "{\"id\":2}]";
     assertThatThrownBy(() -> run.of("a.json", oneLine)).hasMessageEndingWith("--from-line 1");
-    run.fromLine = 2;
+    run.fromLine = "2";
     assertThatThrownBy(() -> run.of("a.json", oneLine)).hasMessageContaining("past the last row");
-    run.fromLine = 1;
+    run.fromLine = "1";
     run.of("a.json", oneLine);
     assertThat(run.listings()).hasSize(1);
   }

@@ -28,14 +28,14 @@ final class ImportRun {
   private final Path directory;
   private final StringWriter said = new StringWriter();
   private final Progress progress = new Progress(new PrintWriter(said));
-  final ImportReport report = new ImportReport(progress, 1);
+  final ImportReport report = new ImportReport(progress);
   final List<Operation> operations = new ArrayList<>();
 
   /** The JSON of the listings that exist, by id. */
   final Map<String, String> existing = new HashMap<>();
 
   Schema schema = Schema.listings();
-  long fromLine;
+  String fromLine = "0";
   long floor;
   Function<Operation, CompletableFuture<Written>> writer =
       operation -> {
@@ -52,7 +52,10 @@ final class ImportRun {
   }
 
   void of(String name, byte[] bytes, String... options) throws IOException {
-    Path file = Files.write(directory.resolve(name), bytes);
+    of(Files.write(directory.resolve(name), bytes), options);
+  }
+
+  void of(Path file, String... options) throws IOException {
     var dialect = new Dialect();
     var mode = new ImportMode();
     new CommandLine(dialect)
@@ -68,7 +71,9 @@ final class ImportRun {
                 .map(line -> withVersions ? line : line.replaceFirst(",\"tessera:versions.*", "}"))
                 .forEach(found);
     try (var importer = new Importer(file, format, dialect, mode, schema, progress)) {
-      floor = importer.run(fromLine, existingListings, writer, report);
+      floor =
+          importer.run(
+              new ResumePoint.Converter().convert(fromLine), existingListings, writer, report);
     }
   }
 

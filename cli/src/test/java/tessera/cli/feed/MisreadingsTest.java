@@ -192,7 +192,8 @@ class MisreadingsTest {
 
   @ParameterizedTest
   @CsvSource({"on request, 0", "3, 3"})
-  void aRowThatTheCheckPassedOverIsNotWritten(String priceAbove, long fromLine) throws IOException {
+  void aRowThatTheCheckPassedOverIsNotWritten(String priceAbove, String fromLine)
+      throws IOException {
     run.existing.put("b", "{\"id\":\"b\",\"title\":\"Toaster\"}");
     run.fromLine = fromLine;
     run.of(
@@ -244,7 +245,7 @@ class MisreadingsTest {
         "id,title,brand,price\ntee,Tee,Acme,1\ncap,Cap,Acme,2\ncap-m,,,3\n"
       })
   void aRowThatContinuesAnotherIsRejectedEvenAfterAResume(String table) throws IOException {
-    run.fromLine = 3;
+    run.fromLine = "3";
     run.of("a.csv", table);
     assertThat(run.operations).extracting(Operation::id).containsExactly("cap");
     assertThat(run.said()).contains("line 4: has", "--replace");
