@@ -2,6 +2,7 @@ package tessera.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+import static tessera.acceptance.Sink.DEAD_LETTERS;
 import static tessera.acceptance.Sink.FIRST_PARTITION;
 import static tessera.acceptance.Sink.TOPIC;
 
@@ -15,7 +16,6 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -29,7 +29,6 @@ import tessera.client.Tessera;
 /** The manual's sink, while its topics change under it. */
 @Timeout(600)
 class KafkaTopicIT {
-  private static final TopicPartition DEAD_LETTERS = new TopicPartition("listings-rejected", 0);
 
   @TempDir(cleanup = ON_SUCCESS)
   Path directory;

@@ -42,6 +42,7 @@ import tools.jackson.databind.JsonNode;
 final class Sink implements AutoCloseable {
   static final String TOPIC = "listings";
   static final TopicPartition FIRST_PARTITION = new TopicPartition(TOPIC, 0);
+  static final TopicPartition DEAD_LETTERS = new TopicPartition("listings-rejected", 0);
 
   private static final Duration PATIENCE = Testbed.PATIENCE.multipliedBy(2);
 
@@ -63,6 +64,12 @@ final class Sink implements AutoCloseable {
   void start() throws Exception {
     kafka.awaitWorker();
     followManual("Starting a sink");
+  }
+
+  void stop() throws Exception {
+    awaitTasks("RUNNING");
+    ask("PUT", "stop", "");
+    await(() -> assertThat(tasks().findValuesAsString("state")).doesNotContain("RUNNING"));
   }
 
   void followManual(String heading) throws Exception {

@@ -47,7 +47,7 @@ record Checkpoint(Layout layout, long endOffset, Move move, List<Position> posit
   /**
    * A cluster that honours the token has every record before the offset.
    *
-   * @param version that of the last of those records
+   * @param version the greatest that those records may have
    * @param caughtUpAtMillis the deletes that the index still needs could not be compacted before
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)

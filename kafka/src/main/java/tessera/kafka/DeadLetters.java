@@ -7,9 +7,12 @@ import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Where bad records go. */
 final class DeadLetters {
+  private static final Logger LOG = LoggerFactory.getLogger(DeadLetters.class);
   private static final int MOST_NAMED = 10;
 
   record BadRecord(SinkRecord record, DataException why) {
@@ -24,16 +27,23 @@ final class DeadLetters {
   }
 
   private final @Nullable ErrantRecordReporter reporter;
+  private final boolean tolerated;
   private final Optional<Producer<?, ?>> producer;
 
-  DeadLetters(@Nullable ErrantRecordReporter reporter) {
+  DeadLetters(@Nullable ErrantRecordReporter reporter, boolean tolerated) {
+    this.tolerated = tolerated;
     this.reporter = reporter;
     this.producer = Optional.ofNullable(reporter).flatMap(ConnectInternals::deadLetterProducer);
   }
 
-  /** Returns once Kafka has these, and all that a converter or a transform has failed on. */
-  void send(List<BadRecord> records) {
+  /**
+   * Returns once Kafka has these, and all that a converter or a transform has failed on.
+   *
+   * @param early patches that the cluster holds. They stop no task, since their puts may be coming.
+   */
+  void send(List<BadRecord> records, List<BadRecord> early) {
     records.forEach(this::report);
+    early.forEach(reporter != null && tolerated ? this::report : each -> LOG.warn(each.describe()));
     if (producer.isPresent() && !isAllSent(producer.get())) {
       throw new DataException(
           "a dead letter was not taken, and the worker's log says why. If it was too large, raise that topic's max.message.bytes and the sink's producer.override.max.request.size. Then restart the task. "

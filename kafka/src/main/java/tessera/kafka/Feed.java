@@ -25,6 +25,7 @@ final class Feed {
   private final Brokers brokers;
   private final Index index;
   private final DeadLetters deadLetters;
+  private final Ties ties = new Ties();
 
   /** Where the consumer stood in each partition whose checkpoint is yet to be read. */
   private final Map<TopicPartition, Long> opened = new HashMap<>();
@@ -42,7 +43,7 @@ final class Feed {
     this.config = config;
     this.brokers = brokers;
     this.index = index;
-    this.deadLetters = new DeadLetters(context.errantRecordReporter());
+    this.deadLetters = new DeadLetters(context.errantRecordReporter(), config.toleratesErrors());
   }
 
   void open(Collection<TopicPartition> assigned) {
@@ -106,6 +107,8 @@ final class Feed {
         .forEach(
             (each, offset) -> {
               partitions.put(each, new PartitionProgress(each, offset, brokers, index, config));
+              Checkpoint checkpoint = progress(each).checkpoint();
+              ties.follow(Math.max(checkpoint.move().version(), checkpoint.position().version()));
               opened.remove(each);
               misplaced.add(each);
               clusterIsProven = false;
@@ -150,8 +153,9 @@ final class Feed {
 
   private void write(
       Map<TopicPartition, Step> steps, Map<TopicPartition, Long> ends, long nowMillis) {
-    var delivery = new Delivery(config, index);
-    delivery.send(steps.values().stream().flatMap(step -> step.records().stream()).toList());
+    var delivery = new Delivery(config, index, ties);
+    int done =
+        delivery.send(steps.values().stream().flatMap(step -> step.records().stream()).toList());
     // The last token stands for the earlier writes only if none was lost before it was given.
     List<String> tokens = delivery.tokens();
     Predicate<String> honoured = honoured();
@@ -160,17 +164,35 @@ final class Feed {
       misplaced.addAll(steps.keySet());
       return;
     }
-    deadLetters.send(delivery.badRecords());
-    steps.keySet().removeAll(misplaced);
-    steps.forEach(
-        (partition, step) -> {
-          PartitionProgress progress = progress(partition);
-          String token =
-              tokens.isEmpty()
-                  ? progress.checkpoint().position().token()
-                  : tokens.get(tokens.size() - 1);
-          progress.advance(step, token, requireNonNull(ends.get(partition)), nowMillis);
-        });
+    deadLetters.send(delivery.badRecords(), delivery.earlyRecords());
+    for (Map.Entry<TopicPartition, Step> each : steps.entrySet()) {
+      TopicPartition partition = each.getKey();
+      Step step = each.getValue();
+      int share = Math.min(done, step.records().size());
+      boolean whole = share == step.records().size();
+      done -= share;
+      if (!misplaced.contains(partition) && (whole || share > 0)) {
+        advance(
+            partition,
+            whole ? step : step.first(share),
+            tokens,
+            requireNonNull(ends.get(partition)),
+            nowMillis);
+      }
+      if (!whole) {
+        misplaced.add(partition);
+      }
+    }
+  }
+
+  private void advance(
+      TopicPartition partition, Step step, List<String> tokens, long end, long nowMillis) {
+    PartitionProgress progress = progress(partition);
+    progress.advance(
+        config.versionField() == null ? step : step.withVersion(ties.greatestVersion()),
+        tokens.isEmpty() ? progress.checkpoint().position().token() : tokens.get(tokens.size() - 1),
+        end,
+        nowMillis);
   }
 
   /** Asks about each token once. */

@@ -1,13 +1,14 @@
 package tessera.kafka;
 
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.client.ExportStream;
+import tessera.client.Filter;
 import tessera.client.Operation;
 import tessera.client.Query;
 import tessera.client.RefusedException;
@@ -26,6 +27,8 @@ final class Index implements AutoCloseable {
   private static final long RECOVERED_SEQ = 10_000_000_000_000L;
 
   private static final Query NOTHING = Query.all().limit(0).countUpTo(0);
+  private static final Filter ABSENT = Filter.not(Filter.exists("id"));
+  private static final int IDS_PER_QUERY = 500;
 
   private final Tessera.Builder builder;
   private @Nullable Tessera client;
@@ -76,13 +79,42 @@ final class Index implements AutoCloseable {
   }
 
   /** For each of these listings that exists, the versions of its last put and of later patches. */
-  Map<String, List<Long>> versionsOf(Collection<String> ids) {
+  Map<String, List<Long>> versionsOf(List<String> ids) {
     Map<String, List<Long>> found = new HashMap<>();
-    Query query = Query.all().where("id", ids).fields("id").withVersions().fresh();
-    try (ExportStream export = client().session().export(query)) {
-      export.forEach(each -> each.versions().ifPresent(it -> found.put(each.id(), numbersIn(it))));
+    for (List<String> some : inQueries(ids)) {
+      Query query = Query.all().where("id", some).fields("id").withVersions().fresh();
+      try (ExportStream export = client().session().export(query)) {
+        export.forEach(
+            each -> each.versions().ifPresent(it -> found.put(each.id(), numbersIn(it))));
+      }
     }
     return found;
+  }
+
+  /** Those of these stale puts whose listings are absent by a delete of just their version. */
+  List<Change> tiedWithDeletes(List<Change> puts) {
+    Map<String, Change> byId = new HashMap<>();
+    puts.stream()
+        .filter(put -> put.version() < Long.MAX_VALUE)
+        .forEach(put -> byId.put(put.id(), put));
+    for (List<String> some : inQueries(List.copyOf(byId.keySet()))) {
+      client()
+          .session()
+          .getAll(some, Query.all().fields("id").fresh())
+          .forEach(present -> byId.remove(present.id()));
+    }
+    if (!byId.isEmpty()) {
+      client()
+          .write(byId.values().stream().map(Index::probeAbove).toList())
+          .stale()
+          .forEach(byId::remove);
+    }
+    return List.copyOf(byId.values());
+  }
+
+  /** Puts listings that are absent, and leaves their versions as they are. */
+  Written create(List<Change> puts) {
+    return write(puts.stream().map(put -> put.unversioned().onlyIf(ABSENT)).toList());
   }
 
   /** The next use connects anew, perhaps to another cluster. */
@@ -99,6 +131,17 @@ final class Index implements AutoCloseable {
       client = builder.connect();
     }
     return client;
+  }
+
+  /** Changes nothing, since a patch with an {@code if} is not held, but tells if it is stale. */
+  private static Operation probeAbove(Change put) {
+    return Operation.remove(put.id(), "tessera_probe").version(put.version() + 1).onlyIf(ABSENT);
+  }
+
+  private static List<List<String>> inQueries(List<String> ids) {
+    return IntStream.iterate(0, from -> from < ids.size(), from -> from + IDS_PER_QUERY)
+        .mapToObj(from -> ids.subList(from, Math.min(ids.size(), from + IDS_PER_QUERY)))
+        .toList();
   }
 
   private static List<Long> numbersIn(Versions versions) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -31,6 +32,10 @@ public final class ListingSinkTask extends SinkTask {
 
   /** For retries, for commits, and for checking the cluster and the topic while no record comes. */
   private static final Duration PERIOD = Duration.ofSeconds(1);
+
+  /** The refusals that come of a change between two of the sink's own requests. */
+  private static final Set<String> RACES =
+      Set.of("snapshot_expired", "write_lost", "precondition_failed");
 
   private @Nullable Brokers brokers;
   private @Nullable Index index;
@@ -79,7 +84,7 @@ public final class ListingSinkTask extends SinkTask {
       requireNonNull(brokers).passOnWakeup();
       tryAgain(records, signal);
     } catch (RefusedException refusal) {
-      if (!refusal.code().equals("snapshot_expired") && !refusal.code().equals("write_lost")) {
+      if (!RACES.contains(refusal.code())) {
         throw new ConnectException(refusal.getMessage(), refusal);
       }
       tryAgain(records, refusal);

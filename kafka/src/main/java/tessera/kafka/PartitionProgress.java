@@ -36,7 +36,17 @@ final class PartitionProgress {
   record Stamped(SinkRecord record, long version) {}
 
   /** Some records, and where the partition stands once they are written. */
-  record Step(List<Stamped> records, long offset, long version) {}
+  record Step(List<Stamped> records, long offset, long version) {
+    Step first(int count) {
+      Stamped last = records.get(count - 1);
+      return new Step(
+          records.subList(0, count), last.record.originalKafkaOffset() + 1, last.version);
+    }
+
+    Step withVersion(long greatest) {
+      return new Step(records, offset, greatest);
+    }
+  }
 
   private record End(long offset, long seenAtMillis) {}
 

@@ -38,7 +38,7 @@ final class RecordConverter {
   }
 
   /** Throws a {@link DataException} that says what is wrong with a bad record. */
-  Operation convert(SinkRecord record, long defaultVersion) {
+  Change convert(SinkRecord record, long defaultVersion) {
     try {
       String id = text(record.key(), "the key");
       ObjectNode listing = record.value() == null ? null : listing(id, record.value());
@@ -47,8 +47,7 @@ final class RecordConverter {
           field == null
               ? defaultVersion
               : Math.addExact(config.versionBase(), version(field, record, listing));
-      Operation operation = operation(id, listing);
-      return config.orEqual() ? operation.versionOrEqual(version) : operation.version(version);
+      return new Change(record, operation(id, listing), version, config.orEqual());
     } catch (JacksonException | IllegalArgumentException | ArithmeticException bad) {
       throw new DataException(bad.getMessage(), bad);
     }

@@ -101,6 +101,10 @@ final class SinkConfig extends AbstractConfig {
     return getBoolean(OR_EQUAL);
   }
 
+  boolean toleratesErrors() {
+    return "all".equalsIgnoreCase(originalsStrings().get("errors.tolerance"));
+  }
+
   boolean acceptsGapsAt(Instant now) {
     return now.isBefore(Instant.parse(getString(ACCEPT_GAPS_UNTIL)));
   }

@@ -93,6 +93,7 @@ class RecordConverterTest {
     all.put("tessera.addresses", "127.0.0.1:7400");
     return new RecordConverter(new SinkConfig(all))
         .convert(record, 7)
+        .operation()
         .toString()
         .replace('"', '\'');
   }

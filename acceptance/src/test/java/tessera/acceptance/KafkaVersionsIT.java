@@ -1,0 +1,153 @@
+package tessera.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+import static tessera.acceptance.Launcher.tessera;
+import static tessera.acceptance.Sink.DEAD_LETTERS;
+import static tessera.acceptance.Sink.FIRST_PARTITION;
+import static tessera.acceptance.Sink.TOPIC;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.client.Operation;
+import tessera.client.Tessera;
+
+/** The manual's sink, with versions that the producers give. */
+@Timeout(600)
+class KafkaVersionsIT {
+  @TempDir(cleanup = ON_SUCCESS)
+  Path directory;
+
+  private Testbed bed;
+  private Sink sink;
+
+  @AfterEach
+  void stopServers() throws Exception {
+    IOUtils.close(() -> bed.close(), () -> sink.close());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void theLastRecordWinsAmongEqualVersions(int partitions) throws Exception {
+    startStopped(partitions, Map.of());
+    sink.ask("PUT", "resume", "");
+    sendFirstOfEachPair("");
+    sendSecondOfEachPair("");
+    sendFirstOfEachPair(" across a restart");
+    sink.awaitRightIndex();
+
+    sink.kafka.killWorker();
+    sendSecondOfEachPair(" across a restart");
+    sink.kafka.startWorker();
+    sink.awaitRightIndex();
+
+    sink.send(
+        List.of(record("replaced", 4, "late"), record("replaced across a restart", 6, "next")));
+    sink.titles.put("replaced across a restart", "next");
+    sink.awaitRightIndex();
+  }
+
+  @Test
+  void aPatchThatFindsNoListingGetsADeadLetter() throws Exception {
+    startStopped(1, Map.of("operation", "patch"));
+    try (Tessera client = sink.connect()) {
+      client.put(Map.of("id", "a"));
+      sink.send(
+          List.of(
+              record("a", 1, "found"),
+              record("a", 2, null),
+              record("a", 3, "gone"),
+              record("b", 2, "early")));
+      sink.ask("PUT", "resume", "");
+      sink.awaitRightIndex();
+      assertThat(sink.read(DEAD_LETTERS))
+          .map(ConsumerRecord::value)
+          .containsOnly(value("gone"), value("early"));
+
+      client.write(List.of(Operation.put(Map.of("id", "b")).version(1)));
+      assertThat(sink.indexedTitles()).isEqualTo(Map.of("b", "early"));
+    }
+  }
+
+  @Test
+  void recordsBelowTheFloorAreCommittedAsTheyAreWorkedOff() throws Exception {
+    int count = 300_000;
+    startStopped(
+        1,
+        Map.of(
+            "consumer.override.max.poll.records",
+            "" + count,
+            "consumer.override.max.partition.fetch.bytes",
+            "40000000"));
+    tessera(0, "set", "--to", bed.addresses()[0], "--version-floor=10", "--force");
+    sink.send(
+        IntStream.range(0, count).mapToObj(i -> record("a" + i, i == 3 ? 10 : 1, "t")).toList());
+    sink.ask("PUT", "resume", "");
+
+    Sink.await(
+        () ->
+            assertThat(sink.committed().get(FIRST_PARTITION))
+                .isNotNull()
+                .matches(it -> it.offset() > 3));
+    long committed = sink.committed().get(FIRST_PARTITION).offset();
+    assertThat(committed).isLessThan(count);
+    assertThat(sink.indexedTitles()).containsOnlyKeys("a3");
+    assertThat(sink.read(DEAD_LETTERS).stream().map(ConsumerRecord::key).distinct().count())
+        .isGreaterThanOrEqualTo(committed - 1);
+  }
+
+  private void sendFirstOfEachPair(String suffix) throws Exception {
+    sink.send(
+        List.of(
+            record("changed" + suffix, 5, "old"),
+            record("deleted" + suffix, 5, "old"),
+            record("replaced" + suffix, 5, null),
+            record("late" + suffix, 6, null)));
+    sink.titles.putAll(Map.of("changed" + suffix, "old", "deleted" + suffix, "old"));
+  }
+
+  private void sendSecondOfEachPair(String suffix) throws Exception {
+    sink.send(
+        List.of(
+            record("changed" + suffix, 5, "new"),
+            record("deleted" + suffix, 5, null),
+            record("replaced" + suffix, 5, "new"),
+            record("late" + suffix, 5, "new")));
+    sink.titles.putAll(Map.of("changed" + suffix, "new", "replaced" + suffix, "new"));
+    sink.titles.remove("deleted" + suffix);
+  }
+
+  private void startStopped(int partitions, Map<String, String> settings) throws Exception {
+    bed = new Testbed(directory.resolve("tessera"), partitions, 1, Testbed.limits(15, 300, 0));
+    sink = new Sink(directory, List.of(bed.addresses()));
+    sink.createTopic(1, Map.of());
+    sink.start();
+    sink.stop();
+    sink.set("version.field", "rev");
+    for (Map.Entry<String, String> setting : settings.entrySet()) {
+      sink.set(setting.getKey(), setting.getValue());
+    }
+  }
+
+  private static ProducerRecord<String, String> record(String id, long version, String title) {
+    var record = new ProducerRecord<>(TOPIC, id, title == null ? null : value(title));
+    record.headers().add("rev", Long.toString(version).getBytes(UTF_8));
+    return record;
+  }
+
+  private static String value(String title) {
+    return "{\"title\":\"" + title + "\"}";
+  }
+}
