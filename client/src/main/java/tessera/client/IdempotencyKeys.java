@@ -1,5 +1,7 @@
 package tessera.client;
 
+import java.time.Instant;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,10 +19,11 @@ final class IdempotencyKeys {
     return "tessera-" + wallMillis + "-" + UUID.randomUUID();
   }
 
-  /** False for a caller's key, whose age only the caller knows. */
-  static boolean isPastItsLife(String key, long wallMillis) {
-    Matcher own = OWN.matcher(key);
-    return own.matches() && wallMillis - Long.parseLong(own.group(1)) > Write.KEY_LIFE.toMillis();
+  /** Empty for a caller's key. */
+  static Optional<Instant> madeAt(String key) {
+    return Optional.of(OWN.matcher(key))
+        .filter(Matcher::matches)
+        .map(own -> Instant.ofEpochMilli(Long.parseLong(own.group(1))));
   }
 
   static void requireSendable(String key) {

@@ -2,12 +2,16 @@ package tessera.client;
 
 import static java.util.stream.Collectors.joining;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -150,10 +154,28 @@ public sealed class Session permits Tessera {
    * Ends the doubt about a write without sending it again: returns what was written under the key
    * within the last ten minutes, or else makes sure that nothing will be.
    *
-   * @throws OutcomeUnknownException if a client made the key longer ago than that, and the cluster
-   *     has no write under it. It may have been applied and forgotten, but no try will be now.
+   * @throws OutcomeUnknownException if the cluster has no write under the key, which is older than
+   *     that or of unknown age. It may have been applied and forgotten, but no try will be now. The
+   *     age is known if a client made the key, or if this one was left in doubt about its write.
    */
   public Optional<Written> settle(String idempotencyKey) {
+    Stream<Supplier<Duration>> ages =
+        Stream.concat(
+            IdempotencyKeys.madeAt(idempotencyKey).map(Session::since).stream(),
+            cluster.unsettled.ageOf(idempotencyKey).stream());
+    return settleAged(idempotencyKey, ages.toList());
+  }
+
+  /** The same for a key of the caller's, which was first sent no earlier than this. */
+  public Optional<Written> settle(String idempotencyKey, Instant firstTry) {
+    return settleAged(idempotencyKey, List.of(since(firstTry)));
+  }
+
+  private static Supplier<Duration> since(Instant start) {
+    return () -> Duration.between(start, Instant.now());
+  }
+
+  private Optional<Written> settleAged(String idempotencyKey, List<Supplier<Duration>> ages) {
     IdempotencyKeys.requireSendable(idempotencyKey);
     placeMark();
     Optional<Written> written;
@@ -165,8 +187,9 @@ public sealed class Session permits Tessera {
           "the key is not settled, so its write may or may not be applied", failure);
     }
     cluster.unsettled.remove(idempotencyKey);
-    if (written.isEmpty()
-        && IdempotencyKeys.isPastItsLife(idempotencyKey, System.currentTimeMillis())) {
+    boolean isKept =
+        !ages.isEmpty() && ages.stream().allMatch(age -> age.get().compareTo(Write.KEY_LIFE) < 0);
+    if (written.isEmpty() && !isKept) {
       throw OutcomeUnknownException.forgotten(idempotencyKey);
     }
     written.ifPresent(done -> advance(done.seq(), done.token()));

@@ -3,8 +3,10 @@ package tessera.client;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -16,14 +18,27 @@ import java.util.function.Supplier;
  */
 final class UnsettledWrites {
   private static final String NOT_SENT = "not sent, since an earlier write could not be settled";
+  private static final int MOST_AGES = 10_000;
 
   private final Map<String, Write> byKey = new ConcurrentHashMap<>();
+
+  /** They outlast the settling, since a write's own caller may ask later. */
+  private final Map<String, Supplier<Duration>> ages = new LinkedHashMap<>();
 
   /** Spares the cluster from every thread's asking about every key. */
   private final Lock settling = new ReentrantLock();
 
-  void add(String key, Write write) {
+  synchronized void add(String key, Write write) {
     byKey.put(key, write);
+    ages.putIfAbsent(key, write.age());
+    if (ages.size() > MOST_AGES) {
+      ages.remove(ages.keySet().iterator().next());
+    }
+  }
+
+  /** Empty unless a write with this key has lately been in doubt. */
+  synchronized Optional<Supplier<Duration>> ageOf(String key) {
+    return Optional.ofNullable(ages.get(key));
   }
 
   void remove(String key) {

@@ -25,10 +25,7 @@ final class Write {
   private final String key;
   private final Request request;
   private final Consumer<Written> onWritten;
-  private final LongSupplier nanos;
-  private final LongSupplier wallMillis;
-  private final long startNanos;
-  private final long startMillis;
+  private final Supplier<Duration> age;
   private @Nullable OutcomeUnknownException unknown;
 
   Write(
@@ -48,10 +45,7 @@ final class Write {
       Consumer<Written> onWritten,
       LongSupplier nanos,
       LongSupplier wallMillis) {
-    this.wallMillis = wallMillis;
-    this.startMillis = wallMillis.getAsLong();
-    this.nanos = nanos;
-    this.startNanos = nanos.getAsLong();
+    this.age = stopwatch(nanos, wallMillis);
     this.cluster = cluster;
     this.key = key;
     this.request = request;
@@ -119,14 +113,24 @@ final class Write {
     }
   }
 
-  /** The monotonic clock stands still while a machine sleeps, and the wall clock may go back. */
+  /** The time since its first try. It holds nothing of the batch. */
+  Supplier<Duration> age() {
+    return age;
+  }
+
   private Duration keyLeft() {
-    Duration age =
+    return KEY_LIFE.minus(KEY_MARGIN).minus(age.get());
+  }
+
+  /** The monotonic clock stands still while a machine sleeps, and the wall clock may go back. */
+  private static Supplier<Duration> stopwatch(LongSupplier nanos, LongSupplier wallMillis) {
+    long startNanos = nanos.getAsLong();
+    long startMillis = wallMillis.getAsLong();
+    return () ->
         Collections.max(
             List.of(
                 Duration.ofNanos(nanos.getAsLong() - startNanos),
                 Duration.ofMillis(wallMillis.getAsLong() - startMillis)));
-    return KEY_LIFE.minus(KEY_MARGIN).minus(age);
   }
 
   /** If the key is another body's, no try of this one can be applied. */

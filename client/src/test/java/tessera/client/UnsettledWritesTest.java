@@ -7,6 +7,7 @@ import static tessera.client.FakeCluster.written;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -103,12 +104,27 @@ class UnsettledWritesTest {
 
     long now = System.currentTimeMillis();
     long tooLong = Write.KEY_LIFE.toMillis() + 1;
-    assertThat(IdempotencyKeys.isPastItsLife(recent, now + tooLong)).isTrue();
     String old = IdempotencyKeys.create(now - tooLong);
     assertThatThrownBy(() -> tessera.settle(old)).isInstanceOf(OutcomeUnknownException.class);
 
     settleWith(written(7));
     assertThat(tessera.settle(old)).map(Written::seq).contains(7L);
+  }
+
+  @Test
+  void aCallersKeyOfUnknownAgeIsNotCalledUnapplied() {
+    settleWith(SETTLED);
+    tessera.write("applied", BATCH);
+    assertThatThrownBy(() -> tessera.settle("applied")).isInstanceOf(OutcomeUnknownException.class);
+    assertThat(tessera.settle("old")).isEmpty();
+  }
+
+  @Test
+  void theCallerMayGiveAKeysAge() {
+    settleWith(SETTLED);
+    assertThat(tessera.settle("theirs", Instant.now())).isEmpty();
+    assertThatThrownBy(() -> tessera.settle("old", Instant.now().minus(Write.KEY_LIFE)))
+        .isInstanceOf(OutcomeUnknownException.class);
   }
 
   @Test
