@@ -63,12 +63,14 @@ public record ClusterRecord(
   /**
    * Whether a node older than 0.3.0 must have put this roster in place of a lost one, which it does
    * with no evidence. Nothing else joins the {@code init} of 0.4.0 or later, a group that no such
-   * release has listed, and a log that old.
+   * release has listed, and a log that old. No such node reads the record of a cluster with
+   * partitions.
    */
   public boolean wasRewrittenByAnOldNode(Formats ofLog) {
     return ofLog.log() <= Formats.SECOND_LOG
         && config.formats().log() > Formats.THIRD_LOG
         && origin == null
+        && place == null
         && !roster.members().isEmpty()
         && roster.leased() == null;
   }

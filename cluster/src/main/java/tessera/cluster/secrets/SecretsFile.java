@@ -89,7 +89,12 @@ public final class SecretsFile {
   }
 
   private static void write(FileChannel out, Secrets secrets) throws IOException {
-    Channels.newOutputStream(out).write(SecretsFormat.format(secrets).getBytes(UTF_8));
+    byte[] text = SecretsFormat.format(secrets).getBytes(UTF_8);
+    if (text.length > MAX_BYTES) {
+      throw new IOException(
+          "the secrets would take over 1 MiB; revoke some keys, or shorten their scopes");
+    }
+    Channels.newOutputStream(out).write(text);
     out.force(true);
   }
 

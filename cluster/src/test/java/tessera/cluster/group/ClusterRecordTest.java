@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
 import tessera.store.config.Limits;
+import tessera.store.id.GroupId;
 
 class ClusterRecordTest {
   private static final Formats OLD = new Formats(2, Formats.SECOND_LOG, 5, 2);
@@ -18,6 +19,12 @@ class ClusterRecordTest {
   @Test
   void anOldLogsGroupUnderThisReleasesInitWasWrittenWithoutEvidence() {
     assertThat(new ClusterRecord(1, CONFIG, LISTED).wasRewrittenByAnOldNode(OLD)).isTrue();
+  }
+
+  @Test
+  void anOldBackupThatIsClonedIntoPartitionsIsNotTakenForThat() {
+    ClusterRecord clone = new ClusterRecord(1, CONFIG, LISTED).forGroup(new GroupId(0, 2));
+    assertThat(clone.forAllGroups()).noneMatch(record -> record.wasRewrittenByAnOldNode(OLD));
   }
 
   @Test

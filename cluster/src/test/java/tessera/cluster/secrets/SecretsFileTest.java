@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +56,19 @@ class SecretsFileTest {
         .containsExactly("export", "write", "admin", "shop");
     assertThat(permissions()).isEqualTo("rw-r-----");
     assertThat(file.getParent().toFile().list()).containsExactly("secrets");
+  }
+
+  @Test
+  void aChangeThatCouldNotBeReadBackIsRefused() throws IOException {
+    var many =
+        new Secrets(
+            secrets.authority(),
+            IntStream.range(0, 20_000)
+                .mapToObj(n -> ApiKey.generate("shop" + n, Access.SEARCH))
+                .toList());
+
+    assertThatThrownBy(() -> SecretsFile.change(file, _ -> many)).hasMessageContaining("1 MiB");
+    assertThat(SecretsFile.read(file)).isEqualTo(secrets);
   }
 
   @Test
