@@ -7,38 +7,37 @@ import contextlib
 import os
 import random
 
-import rig
+from rig import CONTROL, main
 
 LISTINGS, PATCHES, BATCH = 200_000, 40_000, 2_000
 ALLOWANCE = 0.11
 LEAST_BALLAST = 4 << 20
 
 
-def weigh(node):
+def weigh(data):
     """Gives its bytes on disk, and those of its ballast that are held for patches."""
     sizes = {}
-    for file in os.scandir(os.path.join(node.data, "data")):
+    for file in os.scandir(data):
         with contextlib.suppress(FileNotFoundError):
             sizes[file.name] = file.stat().st_size
     checkpoint = max((size for name, size in sizes.items() if name.startswith("checkpoint-")), default=0)
     return sum(sizes.values()), max(0, sizes["ballast"] - LEAST_BALLAST - 2 * checkpoint)
 
 
-def test(cluster):
-    cluster.add_nodes(3)
-    cluster.start()
-    (primary,) = cluster.with_role("primary")
+def test(c):
+    c.up(1, size=3, heap="1g", flags="-XX:ActiveProcessorCount=2", index_memory="2GiB")
+    primary = c.leader("primary")
     dice = random.Random(1)
     for first in range(0, LISTINGS, BATCH):
-        primary.save([{"put": {"id": n, "title": "kettle", "price": 1}} for n in range(first, first + BATCH)])
+        c.write(primary, [{"put": {"id": n, "title": "kettle", "price": 1}} for n in range(first, first + BATCH)])
     weights = []
     for _ in range(PATCHES // BATCH):
-        primary.save([{"patch": {"id": n} | ({"price": 2} if rig.CONTROL else {"images": dice.randbytes(400).hex()})}
+        c.write(primary, [{"patch": {"id": n} | ({"price": 2} if CONTROL else {"images": dice.randbytes(400).hex()})}
                       for n in dice.sample(range(LISTINGS), BATCH)])
-        weights.append(weigh(primary))
+        weights.append(weigh(c.path(primary)))
     peak, without = max(total for total, _ in weights), max(total - held for total, held in weights)
     return (peak > (1 + ALLOWANCE) * without,
             f"the disk peaked at {peak >> 20} MiB, and at {without >> 20} MiB without the ballast for patches")
 
 
-rig.run(test)
+main(test)

@@ -4,48 +4,58 @@ The standbys have 16 MiB each, which a preloaded library shows as a quota on a l
 --control leaves out the restart.
 """
 import os
-import subprocess
 import threading
 import time
 
-import rig
-from quota import QUOTA
+from rig import CONTROL, main, until
+
+QUOTA = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+#define REAL(name) __typeof__(name) *real = dlsym(RTLD_NEXT, #name)
+#define WRITE(name, offset) ssize_t name(int file, const void *bytes, size_t count, offset at) { \
+    REAL(name); ssize_t n = real(file, bytes, count, at); if (n < 0 && errno == ENOSPC) errno = EDQUOT; return n; }
+#define STAT(name) int name(const char *path, struct name *s) { REAL(name); int n = real(path, s); \
+    if (!n) { s->f_blocks += 1 << 22; s->f_bfree += 1 << 22; s->f_bavail += 1 << 22; } return n; }
+WRITE(pwrite, off_t) WRITE(pwrite64, off64_t) STAT(statvfs) STAT(statvfs64)
+"""
 
 
-def meets_quotas(cluster, primary, standbys):
+def meets_quotas(c, primary, standbys):
     """False if the batch ends before both standbys have met it, as when a busy machine costs the primary its role."""
     def are_met():
-        return all(node.status().get("free_disk_bytes", 1 << 40) < 1 << 30 for node in standbys)
+        return all(c.status(node).get("free_disk_bytes", 1 << 40) < 1 << 30 for node in standbys)
 
-    cluster.make_primary(primary)
+    until(lambda: c.leader("primary") == primary or c.call(primary, "POST", "/v1/cluster/handover", {"successor": primary})[0] == 200, 90, "a handover")
+    c.settle(c.names, 240, fail_over=True)
     batch = [{"put": {"id": f"k{n}", "details": os.urandom(4000).hex()}} for n in range(2800)]
-    writer = threading.Thread(target=primary.write, args=[batch], daemon=True)
+    writer = threading.Thread(target=c.try_write, args=[primary, batch, None, 60], daemon=True)
     writer.start()
-    rig.until(lambda: are_met() or not writer.is_alive(), "the standbys to meet their quotas")
+    until(lambda: are_met() or not writer.is_alive(), 120, "the standbys to meet their quotas")
     return are_met()
 
 
-def test(cluster):
-    library = os.path.join(cluster.directory, "quota.so")
-    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, "-xc", "-", "-ldl"], input=QUOTA.encode(), check=True)
-    primary, *standbys = cluster.add_nodes(3)
-    for node in cluster.nodes:
-        subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=200m" if node is primary else "size=16m", "tmpfs", node.data])
-        node.environment["LD_PRELOAD"] = library
-    cluster.start()
-    rig.until(lambda: meets_quotas(cluster, primary, standbys), "a batch to reach the standbys", 300)
-    if not rig.CONTROL:
-        for node in cluster.nodes:
-            node.kill()
-        for node in cluster.nodes:
-            node.start()
-    end = rig.now() + 90
-    while rig.now() < end:
-        status, answer = standbys[0].write([{"delete": {"id": "k1"}}], timeout=15)
+def test(c):
+    library = c.preload(QUOTA)
+    c.env = lambda name: {"LD_PRELOAD": library} if name[0] == "p" else {}
+    for name, size in {"p0": "200m", "p1": "16m", "p2": "16m"}.items():
+        c.small_disk(name, size)
+    primary, *standbys = c.up(1, size=3, heap="1g", flags="-XX:ActiveProcessorCount=2", index_memory="2GiB")
+    until(lambda: meets_quotas(c, primary, standbys), 300, "a batch to reach the standbys")
+    if not CONTROL:
+        c.kill(*c.names)
+        for name in c.names:
+            c.node(name)
+    end = time.monotonic() + 90
+    while time.monotonic() < end:
+        status, answer = c.try_write(standbys[0], [{"delete": {"id": "k1"}}], timeout=15)
         if status == 200:
             return False, "deletes are taken"
         time.sleep(0.5)
-    return True, f"90 s later a delete gets {status}: {answer['detail']}"
+    return True, f"90 s later a delete gets {status}: {answer.get('detail')}"
 
 
-rig.run(test)
+main(test)
