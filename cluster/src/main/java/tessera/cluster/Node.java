@@ -154,7 +154,7 @@ public final class Node implements Network.Listener, AutoCloseable {
             transitions,
             self,
             coordination,
-            new LogFallback(self, coordination, transitions),
+            new LogFallback(self, coordination, poller, transitions),
             poller,
             congestion,
             freshness,
@@ -283,7 +283,12 @@ public final class Node implements Network.Listener, AutoCloseable {
         roleState.onReport();
       }
       case AskNodeReport ask -> context.poller().onAsk(from, ask);
-      case NodeReport nodeReport -> context.poller().onNodeReport(from, nodeReport);
+      case NodeReport nodeReport -> {
+        context.poller().onNodeReport(from, nodeReport);
+        if (roleState instanceof Candidate candidate) {
+          candidate.onMessage(from, nodeReport);
+        }
+      }
       case Message.AskSurvey _,
           Message.AskHandOver _,
           Message.AskRemoval _,
@@ -392,7 +397,9 @@ public final class Node implements Network.Listener, AutoCloseable {
               store.last());
         }
         self.learn(fence.claim());
-        if (!context.fallback().isKept()) {
+        if (store.isLogSetAside()) {
+          self.send(from, nodeReport(new AskNodeReport(0)));
+        } else if (!context.fallback().isKept()) {
           self.send(
               from, new Fenced(Candidate.fencedLog(store, fence.claim()), store.oldestPrimary()));
         }
@@ -489,6 +496,9 @@ public final class Node implements Network.Listener, AutoCloseable {
         roleState.unheardStandbys(),
         Boolean.TRUE.equals(ask.withRounds())
             ? context.agreement().ownRoundsToPassOn().orElse(null)
+            : null,
+        roleState instanceof Repairing || store.isLogSetAside()
+            ? new Message.UnusableLog(store.reach(), store.isLogSetAside())
             : null);
   }
 
@@ -499,6 +509,9 @@ public final class Node implements Network.Listener, AutoCloseable {
     }
     if (context.fallback().isKeptForAnother()) {
       return "is copying the log of a forced recovery";
+    }
+    if (store.isLogSetAside()) {
+      return "has set its log aside, and is copying another";
     }
     if (store.isDiskHung()) {
       return "has a disk that hangs";
@@ -518,7 +531,7 @@ public final class Node implements Network.Listener, AutoCloseable {
 
   private void repair(CorruptDataException damage) {
     if (store.hasShownGivenUpRound()) {
-      context.transitions().startOver("it has shown a round that a recovery gave up");
+      context.fallback().replaceLog("it has shown a round that a recovery gave up");
       return;
     }
     store.repairs().examine(damage);
@@ -634,10 +647,10 @@ public final class Node implements Network.Listener, AutoCloseable {
     public void install(Image image) {
       reads.rememberFloor();
       store.install(image);
-      if (store.committed().equals(image.at())) {
-        LOG.info("Installed a copy at record {}", image.at());
-      } else {
+      LOG.info("Installed a copy at record {}", image.at());
+      if (store.isDamaged()) {
         context.freshness().forget();
+        moveTo(new Repairing(context));
       }
       renew();
       committed();
@@ -659,7 +672,7 @@ public final class Node implements Network.Listener, AutoCloseable {
 
     @Override
     public void startOver(String reason) {
-      LOG.error("Giving up this node's log, to copy it again: {}", reason);
+      LOG.error("Giving up this node's log, once it has copied another: {}", reason);
       reads.rememberFloor();
       context.freshness().forget();
       follow();

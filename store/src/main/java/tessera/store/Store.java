@@ -36,6 +36,7 @@ import tessera.store.id.LogPosition;
 import tessera.store.identity.IdentityFile;
 import tessera.store.log.Edit;
 import tessera.store.log.Log;
+import tessera.store.log.LogReach;
 import tessera.store.log.LogRecord;
 import tessera.store.log.LogRecovery;
 import tessera.store.log.RecordReader;
@@ -95,8 +96,12 @@ public final class Store implements AutoCloseable {
    */
   private @Nullable DamagedStore damagedStore;
 
-  /** The log that the store can go back to, and the epoch that was promised when it was left. */
-  private record Fallback(ValidLogEnd end, Epoch since) {}
+  /**
+   * The log that the store can go back to.
+   *
+   * @param since the forced epoch for which it was left, if it was
+   */
+  private record Fallback(ValidLogEnd end, LogReach reach, @Nullable Epoch since) {}
 
   private @Nullable Fallback fallback;
   private ValidLogEnd validEnd = new ValidLogEnd(LogId.START, LogId.START);
@@ -128,6 +133,7 @@ public final class Store implements AutoCloseable {
     blobs = new BlobStore(context, () -> manifestLog().committed().parts(), kept::newestIndex);
     recovery = new StoreRecovery(context, identity, blobs, kept, random);
     recovery.switchToFallback();
+    context.directory().spareNone();
     if (identity.diskId() == 0) {
       LogRecovery.findDiskId(context)
           .ifPresentOrElse(identity::adoptOrphan, recovery::switchToEmpty);
@@ -323,6 +329,7 @@ public final class Store implements AutoCloseable {
   public void append(LogRecord record) {
     requireNoWriter();
     if (fallback != null
+        && fallback.since() != null
         && !fallback.since().isAfter(record.id().epoch())
         && !(record.edit() instanceof Edit.Lead
             || record.edit() instanceof Edit.Configure
@@ -553,7 +560,8 @@ public final class Store implements AutoCloseable {
 
   /**
    * Durably replaces log and state with an image, whose blobs must all be held and which is after
-   * {@link #committed}. Revokes older snapshots and renews the disk id.
+   * {@link #committed}. Revokes older snapshots and renews the disk id. A blob that was held before
+   * may prove to be {@linkplain #isDamaged damaged}.
    */
   public void install(Image image) {
     requireNoWriter();
@@ -562,11 +570,10 @@ public final class Store implements AutoCloseable {
     }
     recovery.switchTo(image);
     maintenance.stop();
-    maintenance = recovery.recoverOrStartEmpty(context.onDamage());
-    if (!committed().equals(image.at())) {
-      blobs.survey();
+    maintenance = recover();
+    if (!isDamaged()) {
+      maintenance.start(this::leads);
     }
-    maintenance.start(this::leads);
   }
 
   /** Durably gives a new store its group's share of a backup, whose files are in its directory. */
@@ -611,6 +618,14 @@ public final class Store implements AutoCloseable {
     return validEnd;
   }
 
+  /** How far that same log goes, past any damage. */
+  public LogReach reach() {
+    if (fallback != null) {
+      return fallback.reach();
+    }
+    return damagedStore != null ? damagedStore.reach() : new LogReach(last(), committed());
+  }
+
   /**
    * Keeps the present log and its files through any {@link #reset} or {@link #install}, unless one
    * is kept already. The store goes back to it at {@link #fallBack}, or when it is next opened. It
@@ -620,8 +635,19 @@ public final class Store implements AutoCloseable {
     if (fallback == null) {
       identity.keepFallback();
       context.directory().spareAll();
-      fallback = new Fallback(validEnd(), promised());
+      fallback = new Fallback(validEnd(), reach(), promised());
     }
+  }
+
+  /** The same, but from now on it is dropped only on request. */
+  public void setLogAside() {
+    keepFallback();
+    fallback = new Fallback(validEnd(), reach(), null);
+  }
+
+  /** Whether it has, so that nothing which is appended now would be there after a restart. */
+  public boolean isLogSetAside() {
+    return fallback != null && fallback.since() == null;
   }
 
   public boolean hasFallback() {

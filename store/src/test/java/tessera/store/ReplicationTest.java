@@ -5,6 +5,8 @@ import static tessera.store.Rig.delete;
 import static tessera.store.Rig.patch;
 import static tessera.store.Rig.put;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.index.Refusal;
+import tessera.store.checkpoint.Image;
 import tessera.store.part.Blob;
 import tessera.store.write.WriteOutcome;
 
@@ -77,6 +80,39 @@ class ReplicationTest {
 
     assertThat(replica.stock()).isEqualTo(expected);
     assertThat(replica.write(delete("absent"), "first")).isEqualTo(first);
+  }
+
+  @Test
+  void aCopyOverAFileThatProvesDamagedCostsOnlyThatFile() throws IOException {
+    write(60);
+    Image image = primary.image();
+    image.blobs().forEach(blob -> replica.fetch(blob, primary));
+    Blob blob = primary.store.largeBlobs().getFirst();
+    Files.delete(replica.path.resolve(blob.name()));
+
+    replica.store.install(image);
+
+    assertThat(replica.store.repairs().wanted()).containsExactly(blob);
+    assertThat(replica.store.reach().last()).isEqualTo(image.at());
+  }
+
+  @Test
+  void aLogThatIsSetAsideKeepsAFileWhoseNameABadCopyTakes() {
+    write(60);
+    replica.copy(primary);
+    Blob blob = primary.store.largeBlobs().getFirst();
+    replica.store.setLogAside();
+    replica.store.reset();
+    replica.loop.settle();
+    replica.store.dropSparesOtherThan(List.of());
+    replica.store.blobs().write(blob, new byte[(int) blob.lengthBytes()], () -> {});
+    replica.loop.pass(Duration.ofSeconds(5));
+
+    replica.restart();
+
+    assertThat(replica.store.isDamaged()).isFalse();
+    assertThat(replica.stock()).isEqualTo(expected);
+    assertThat(replica.files("displaced")).isEmpty();
   }
 
   @Test

@@ -24,6 +24,7 @@ import tessera.cluster.env.Message.Decline;
 import tessera.cluster.env.Message.Fence;
 import tessera.cluster.env.Message.Fenced;
 import tessera.cluster.env.Message.LogEnd;
+import tessera.cluster.env.Message.NodeReport;
 import tessera.cluster.env.Message.Probe;
 import tessera.cluster.env.Message.SubtreeReport;
 import tessera.cluster.group.Coordinator.Versioned;
@@ -32,6 +33,7 @@ import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.cluster.replication.Subscription;
 import tessera.cluster.role.ElectionReason;
+import tessera.cluster.role.Evidence;
 import tessera.cluster.role.NodeContext;
 import tessera.cluster.role.RoleState;
 import tessera.index.Refusal;
@@ -85,6 +87,10 @@ public final class Candidate implements RoleState {
   private final Set<Member> passedOver = new HashSet<>();
   private final IntervalTimer repeat;
   private Stage stage = new Asking();
+
+  /** What the nodes that have set their logs aside send in answer to the fence. */
+  private final Map<Member, NodeReport> withoutLogs = new LinkedHashMap<>();
+
   private long movedAt;
   private boolean askAll;
 
@@ -101,7 +107,12 @@ public final class Candidate implements RoleState {
     Roster roster = record.record().roster();
 
     this.recorded = roster.epoch();
-    this.claim = forced ? roster.forcedBy(self.member()) : roster.claimedBy(self.member());
+    this.claim =
+        forced
+            ? roster.forcedBy(self.member())
+            : electionReason.inDoubt()
+                ? roster.claimedInDoubtBy(self.member())
+                : roster.claimedBy(self.member());
     this.movedAt = self.now();
     LOG.info("Claiming epoch {}{}", claim.epoch(), forced ? " by force" : "");
     context
@@ -169,6 +180,10 @@ public final class Candidate implements RoleState {
       answers.put(
           salvaged ? from.emptied() : from, foreign || salvaged ? LogEnd.NONE : fenced.log());
       gatherEvidence();
+    } else if (stage instanceof Fencing
+        && message instanceof NodeReport nodeReport
+        && nodeReport.roster().equals(claim)) {
+      withoutLogs.put(from, nodeReport);
     } else if (stage instanceof Adopting adopting && adopting.holder().equals(from)) {
       if (message instanceof Append append) {
         adopting.subscription().onAppend(append);
@@ -294,10 +309,16 @@ public final class Candidate implements RoleState {
     return new LogEnd(store.last(), store.retainedAfter());
   }
 
+  private ElectionQuorum quorum() {
+    List<LogId> ends = answers.values().stream().map(LogEnd::last).toList();
+    List<Member> emptied = new Evidence(context.coordination(), withoutLogs).setAsideBehind(ends);
+    return new ElectionQuorum(
+            claim, Stream.concat(answers.keySet().stream(), emptied.stream()).toList())
+        .withLogs(ends.stream());
+  }
+
   private void gatherEvidence() {
-    ElectionQuorum quorum =
-        new ElectionQuorum(claim, answers.keySet())
-            .withLogs(answers.values().stream().map(LogEnd::last));
+    ElectionQuorum quorum = quorum();
     if (!askAll && (forced || (quorum.restsOnRestarted() && quorum.suffices()))) {
       // The others get their full time, however long the group took.
       askAll = true;
@@ -398,10 +419,34 @@ public final class Candidate implements RoleState {
   }
 
   /**
+   * Restarted nodes cannot know that their disks are not older copies. That is taken on trust,
+   * unless one has lost its disk, or the primary lacks a record that it committed.
+   */
+  private boolean mayLackAWrite() {
+    ElectionQuorum quorum = quorum();
+    LogId committed = self.store().committed();
+    return quorum.lacksADisk()
+        || (quorum.restsOnRestarted()
+            && answers.entrySet().stream()
+                .filter(answer -> answer.getKey().sharesAddressWith(claim.members().getFirst()))
+                .anyMatch(answer -> answer.getValue().last().compareTo(committed) < 0));
+  }
+
+  /**
    * Restarted nodes may all have old disks, which only the partitions can tell. They are asked
    * before the epoch is opened, since that would outrank the log of a node that returns with more.
    */
   private void lead(Versioned record) {
+    if (!forced && !claim.wasClaimedInDoubt() && mayLackAWrite()) {
+      LOG.warn("Only restarted nodes answer for a lost or old disk, so seq will jump");
+      context
+          .transitions()
+          .claim(
+              record,
+              new ElectionReason(
+                  /* forced= */ false, /* inDoubt= */ true, List.copyOf(answers.keySet())));
+      return;
+    }
     if (forced || !askAll || !context.agreement().isNeededForTakeover(record.record())) {
       open(record);
       return;
@@ -425,6 +470,7 @@ public final class Candidate implements RoleState {
     }
     objection = refusal.detail();
     answers.clear();
+    withoutLogs.clear();
     moveTo(new Asking());
     ifClaimStands(_ -> fence());
   }

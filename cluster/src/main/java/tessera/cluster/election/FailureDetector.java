@@ -214,7 +214,7 @@ public final class FailureDetector {
       }
       if (complaints.isDue()) {
         LOG.warn(
-            "No primary; waiting for {}",
+            "No primary; waiting for {}. If a node is gone for good, run `tessera recover`",
             quorum.suffices() ? "a second node" : quorum.waitingFor());
       }
     } else if (!mayRestOnCopies(quorum, nodeReports) && isMyTurn(ofWitnesses(nodeReports))) {

@@ -458,8 +458,11 @@ public final class CoordinatorClient {
       return false;
     }
     // A record that this node has worked under, or that lists it, has gone back past a recovery.
+    // A leap that no operator has made is no other cluster's either.
     boolean isFamiliar =
-        joined || record.roster().members().stream().anyMatch(self.member()::continues);
+        joined
+            || self.roster().mayHaveLostWritesOf(record.roster().epoch())
+            || record.roster().members().stream().anyMatch(self.member()::continues);
     if (promised.leapsFrom(record.roster().epoch()) && !record.roster().isLost() && !isFamiliar) {
       if (complaints.isDue()) {
         LOG.error(

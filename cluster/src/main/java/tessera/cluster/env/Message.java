@@ -22,6 +22,7 @@ import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
+import tessera.store.log.LogReach;
 import tessera.store.part.Blob;
 import tessera.store.round.Attempt;
 import tessera.store.round.KeptBatch;
@@ -237,8 +238,16 @@ public sealed interface Message {
    * Subscribes to the records after one. Only a candidate asks for the uncommitted {@code tail}.
    * With {@code anyOrder}, the child puts appends back in order. A parent of 0.3.0 sends a large
    * record in pieces only if {@code inPieces} is true, as it always is.
+   *
+   * @param lastWrite one after that record, if a takeover may have lost it
    */
-  record Follow(long session, LogId after, boolean tail, boolean anyOrder, boolean inPieces)
+  record Follow(
+      long session,
+      LogId after,
+      boolean tail,
+      boolean anyOrder,
+      boolean inPieces,
+      @Nullable LogId lastWrite)
       implements Message {}
 
   /** Ends a subscription from the parent's side. */
@@ -393,6 +402,7 @@ public sealed interface Message {
    * @param unloggedAncestor the cluster that it has come from, unless its log names that
    * @param unheard from a standby: the others that have not answered it lately
    * @param rounds those of its log, if they were asked for and that is sound
+   * @param unusableLog its log, if no takeover can adopt that
    */
   @JsonTypeName("Opinion")
   record NodeReport(
@@ -413,7 +423,8 @@ public sealed interface Message {
       @Nullable Boolean underQuota,
       @Nullable Long unloggedAncestor,
       @Nullable List<String> unheard,
-      @Nullable RoundHistory rounds)
+      @Nullable RoundHistory rounds,
+      @Nullable UnusableLog unusableLog)
       implements Message {
     /** Those of the nodes that can be counted on to answer a fence. */
     public static List<Member> witnesses(Map<Member, NodeReport> nodeReports) {
@@ -423,6 +434,13 @@ public sealed interface Message {
           .toList();
     }
   }
+
+  /**
+   * A log that is damaged, or is being replaced.
+   *
+   * @param setAside whether its node has stopped trying to repair it
+   */
+  record UnusableLog(LogReach reach, boolean setAside) {}
 
   /** A log's last record, and the position after which its records can be read. */
   record LogEnd(LogId last, LogPosition retainedAfter) {

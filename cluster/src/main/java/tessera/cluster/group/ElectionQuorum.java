@@ -15,9 +15,8 @@ import tessera.store.id.LogId;
  *
  * <p>Each such record is on a whole commit set, so every commit set needs a witness. A member that
  * has run since it was listed is one. A restarted member cannot know that its disk is not an older
- * copy. So one with its listed disk counts only if the whole set answers, or together with a second
- * if either is the primary. While the primary's disk is intact, no number of old disks can then
- * lose a write.
+ * copy. So one with its listed disk counts only if the whole set answers. A write can then be lost
+ * only with every copy that its commit needed.
  *
  * <p>A sealed group has committed nothing past its seal, so any log that reaches that will do, once
  * one of the {@linkplain Roster#witnesses witnesses} answers with its disk.
@@ -36,6 +35,7 @@ public final class ElectionQuorum {
   private final Optional<LogId> seal;
 
   private boolean restsOnRestarted;
+  private boolean lacksADisk;
 
   public ElectionQuorum(Roster roster, Collection<Member> answered) {
     boolean hasWitness =
@@ -84,9 +84,16 @@ public final class ElectionQuorum {
     return waitingFor.isEmpty();
   }
 
-  /** If so, two old disks could have fooled it, and it is worth asking every other node too. */
+  /** If so, old disks could have fooled it, and it is worth asking every other node too. */
   public boolean restsOnRestarted() {
     return restsOnRestarted;
+  }
+
+  /**
+   * Whether a commit set of restarted members has lost a disk, so that old ones may be all it has.
+   */
+  public boolean lacksADisk() {
+    return lacksADisk;
   }
 
   /** The nodes that would have to answer, or come back with their listed disk. */
@@ -100,13 +107,12 @@ public final class ElectionQuorum {
       return;
     }
     restsOnRestarted = true;
+    lacksADisk |= witnesses.contains(Witness.OTHER_DISK);
     int disks = Collections.frequency(witnesses, Witness.RESTARTED);
     List<Member> absent =
         commitSet.stream().filter(listed -> witness(listed, answered) == Witness.ABSENT).toList();
     boolean allDisksGone = absent.isEmpty() && disks == 0;
-    if (disks < 2 || witnesses.getFirst() != Witness.RESTARTED) {
-      (allDisksGone ? commitSet : absent).forEach(listed -> waitingFor.add(listed.name()));
-    }
+    (allDisksGone ? commitSet : absent).forEach(listed -> waitingFor.add(listed.name()));
   }
 
   private static Witness witness(Member listed, Collection<Member> answered) {

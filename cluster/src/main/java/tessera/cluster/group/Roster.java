@@ -17,8 +17,9 @@ import tessera.store.log.SeqJump;
  * @param candidate the node that has claimed the epoch, until it has listed its group
  * @param group null only until the first takeover
  * @param forcedIn the last epoch that an operator began without evidence
- * @param forcedSince the first such epoch since the group was listed, if any. Nothing of it or of a
- *     later one has been committed. An earlier release drops it, so rosters are equal without it.
+ * @param forcedSince the first epoch since the group was listed that was forced or claimed in
+ *     doubt, if any. Nothing of it or of a later one has been committed. An earlier release drops
+ *     it, so rosters are equal without it.
  * @param leased whether the group's primary needs a lease. 0.3.0 drops this too.
  */
 public record Roster(
@@ -67,6 +68,29 @@ public record Roster(
         forced,
         Objects.requireNonNullElse(forcedSince, forced),
         leased);
+  }
+
+  /** A claim whose evidence may lack a write. Its epoch leaps as a forced one does. */
+  public Roster claimedInDoubtBy(Member node) {
+    Epoch leapt = SeqJump.forcedAfter(epoch);
+    return new Roster(
+        leapt,
+        revision + 1,
+        node,
+        group,
+        forcedIn,
+        Objects.requireNonNullElse(forcedSince, leapt),
+        leased);
+  }
+
+  /** Whether such a claim has been made since the group was listed, and no forced one after it. */
+  public boolean wasClaimedInDoubt() {
+    return forcedSince != null && SeqJump.isForcedBetween(forcedIn, epoch);
+  }
+
+  /** Whether one has been made since that epoch, whose writes no operator has given up. */
+  public boolean mayHaveLostWritesOf(Epoch earlier) {
+    return SeqJump.isForcedBetween(earlier, epoch) && !forcedIn.isAfter(earlier);
   }
 
   public Roster with(Group next) {

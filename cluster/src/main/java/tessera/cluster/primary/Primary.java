@@ -118,7 +118,7 @@ public final class Primary implements RoleState {
         store.lead(
             initial.withFormats(initial.formats().min(self.reads().newest())),
             claim.record().ancestorsAtOpening(),
-            forced,
+            forced || roster.wasClaimedInDoubt(),
             builders,
             this::onAppend);
     this.voter =

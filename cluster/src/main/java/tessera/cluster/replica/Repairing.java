@@ -2,7 +2,6 @@ package tessera.cluster.replica;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
@@ -22,6 +21,7 @@ import tessera.cluster.env.Message.Invite;
 import tessera.cluster.env.Message.NodeReport;
 import tessera.cluster.group.Member;
 import tessera.cluster.replication.BlobFetcher;
+import tessera.cluster.role.Evidence;
 import tessera.cluster.role.Inactive;
 import tessera.cluster.role.NodeContext;
 import tessera.store.part.Blob;
@@ -31,9 +31,9 @@ import tessera.store.repair.Repairer;
  * The state of a node that has found damage. It asks one peer after another for just the damaged
  * pieces, and once they are repaired it is the node that it was, with its log and its ids.
  *
- * <p>If no peer has a piece, the node does without it where it can. Failing that it gives up its
- * log, but only once the others can show that they hold every committed record without it, or to be
- * the standby of a forced recovery, for which it keeps a fallback.
+ * <p>If no peer has a piece, the node does without it where it can. Failing that it sets its log
+ * aside and copies another, but only once the others seem to hold every committed record without
+ * it, or to be the standby of a forced recovery.
  */
 public final class Repairing implements Inactive {
   private static final Logger LOG = LoggerFactory.getLogger(Repairing.class);
@@ -233,42 +233,40 @@ public final class Repairing implements Inactive {
     polling = true;
     context
         .poller()
-        .ask(self.others().toList(), POLL, nodeReports -> giveUpLogIfSafe(ended, nodeReports));
+        .ask(
+            self.others().toList(),
+            POLL,
+            nodeReports -> replaceLogIfDispensable(ended, nodeReports));
   }
 
-  private void giveUpLogIfSafe(Round ended, Map<Member, NodeReport> nodeReports) {
+  private void replaceLogIfDispensable(Round ended, Map<Member, NodeReport> nodeReports) {
     polling = false;
     if (closed || repairs.isExamining() || repairs.wanted().isEmpty()) {
       return;
     }
     String reason = "it " + trouble() + ", and no peer has one";
-    if (nodeReports.size() > 1
-        && ended.asked.containsAll(nodeReports.keySet())
-        && isDispensable(nodeReports, ended.damaged)) {
+    boolean hasAskedAll = nodeReports.size() > 1 && ended.asked.containsAll(nodeReports.keySet());
+    if (hasAskedAll && self.store().isDamagedBeforeAnyWrite()) {
       context.transitions().startOver(reason);
-    } else if (inviter != null
-        && !self.passed(INVITATION, invitedAt)
-        && self.roster().forcer().equals(Optional.of(inviter))) {
-      context.fallback().keepIfForced();
-      context.transitions().startOver(reason);
+    } else if (isInvitedByForce() || (hasAskedAll && isDispensable(nodeReports, ended.damaged))) {
+      context.fallback().replaceLog(reason);
     } else if (complaints.isDue()) {
       LOG.error("This node {}, and keeps its log until a peer has one", trouble());
     }
   }
 
-  /**
-   * Whether there would be evidence even if every node in trouble or with damage came back empty.
-   */
+  private boolean isInvitedByForce() {
+    return inviter != null
+        && !self.passed(INVITATION, invitedAt)
+        && self.roster().forcer().equals(Optional.of(inviter));
+  }
+
   private boolean isDispensable(Map<Member, NodeReport> nodeReports, Set<Member> damaged) {
     // A log that cannot be opened names no group, and the coordinators' may have gone back.
     if (self.roster().members().isEmpty() || self.epoch().isAfter(self.roster().epoch())) {
-      return self.store().isDamagedBeforeAnyWrite();
+      return false;
     }
-    List<Member> after = new ArrayList<>();
-    nodeReports.forEach(
-        (node, nodeReport) ->
-            after.add(
-                nodeReport.trouble() == null && !damaged.contains(node) ? node : node.emptied()));
-    return context.weigh(after, nodeReports).suffices();
+    return !context.fallback().hasDiverged()
+        && new Evidence(context.coordination(), nodeReports).sufficesWithout(damaged);
   }
 }

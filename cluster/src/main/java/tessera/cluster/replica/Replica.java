@@ -84,6 +84,13 @@ public final class Replica implements RoleState {
   }
 
   @Override
+  public Optional<String> hardship() {
+    return uplink != null && uplink.hasDiverged()
+        ? Optional.of("keeps writes that the cluster has lost")
+        : Optional.empty();
+  }
+
+  @Override
   public boolean hearsTheGroup() {
     return failureDetector.hearsTheGroup();
   }

@@ -249,8 +249,7 @@ final class Uplink {
   private void diverge() {
     LogId committed = self.store().committed();
     if (self.roster().forcedIn().isAfter(committed.epoch()) || self.holdsOnlyASalvage()) {
-      context.fallback().keepIfForced();
-      context.transitions().startOver("a forced recovery gave up record " + committed);
+      context.fallback().replaceLog("a forced recovery gave up record " + committed);
       return;
     }
     diverged = true;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.Ack;
@@ -21,6 +22,7 @@ import tessera.store.Store;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.log.RecordReader;
+import tessera.store.log.SeqJump;
 import tessera.store.part.Blob;
 
 /** A parent's end of one stream of records, and what it knows of the child at the other. */
@@ -217,6 +219,9 @@ public final class Child {
         return Optional.of(Decline.Reason.DIVERGED);
       }
     }
+    if (follow.lastWrite() != null && wasPassedOver(follow.lastWrite())) {
+      return Optional.of(Decline.Reason.DIVERGED);
+    }
     if (store.retainedAfter().isAfter(sent)) {
       return Optional.of(Decline.Reason.RECLAIMED);
     }
@@ -310,5 +315,16 @@ public final class Child {
     if (record.needsFiles()) {
       needingFiles.add(sent);
     }
+  }
+
+  /** Whether the epoch that took this write's place leapt, and so could not rule out its commit. */
+  private boolean wasPassedOver(LogId write) {
+    Store store = self.store();
+    LogPosition end = write.position().min(store.last().position());
+    return LongStream.rangeClosed(follow.after().position().value() + 1, end.value())
+        .mapToObj(position -> store.epochAt(new LogPosition(position)))
+        .filter(epoch -> epoch.isAfter(write.epoch()))
+        .limit(1)
+        .anyMatch(epoch -> SeqJump.isForcedBetween(write.epoch(), epoch));
   }
 }

@@ -82,7 +82,30 @@ public final class Subscription {
     this.received = start;
     this.matched = start.position();
     this.anyOrder = self.isFarFrom(parent);
-    self.send(parent, new Follow(session, start, tail, anyOrder, true));
+    self.send(parent, new Follow(session, start, tail, anyOrder, true, lastWriteInDoubt()));
+  }
+
+  /** The last write that is not known to be committed, if a takeover since may have lost one. */
+  private @Nullable LogId lastWriteInDoubt() {
+    Store store = self.store();
+    LogId record = store.last();
+    if (!self.roster().mayHaveLostWritesOf(record.epoch())) {
+      return null;
+    }
+    try {
+      while (record.position().isAfter(store.committed().position())) {
+        LogRecord read = store.read(record.position());
+        if (read.edit() instanceof Edit.Commit
+            || read.edit() instanceof Edit.Configure
+            || read.edit() instanceof Edit.OfRound) {
+          return record;
+        }
+        record = read.previous();
+      }
+      return null;
+    } catch (CorruptDataException reported) {
+      return record;
+    }
   }
 
   public long session() {
@@ -312,7 +335,10 @@ public final class Subscription {
       // Only of the very next record, so that the window still bounds those that wait.
       Integer nextBytes =
           arriving != null && waiting.isEmpty() ? assembler.heldBytesOf(arriving) : null;
-      self.send(parent, new Ack(session, matched, matched.min(self.store().durable()), nextBytes));
+      // A restart would go back to a log that is set aside.
+      LogPosition durable =
+          self.store().isLogSetAside() ? LogPosition.START : matched.min(self.store().durable());
+      self.send(parent, new Ack(session, matched, durable, nextBytes));
     }
   }
 }

@@ -1,6 +1,7 @@
 package tessera.cluster.role;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
@@ -11,20 +12,27 @@ import tessera.cluster.env.CoordinatorClient;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.env.NodePoller;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
+import tessera.store.Store;
 import tessera.store.id.LogId;
+import tessera.store.log.LogReach;
 
 /**
- * Makes a forced recovery that fails cost no log. A node that must replace its own for one, by a
- * salvage or by a copy, keeps it until that recovery has listed its group, and otherwise goes back
- * to it. Meanwhile it reports the log that it keeps, and answers no fence.
+ * Keeps a log that the node is replacing until the replacement is sure, and otherwise goes back to
+ * it. Meanwhile the node reports the log that it keeps, and answers no fence.
+ *
+ * <p>For a forced recovery, by a salvage or by a copy, that is until the recovery has listed its
+ * group. And any log is kept until the copy goes as far, since its source may yet prove damaged.
  */
 public final class LogFallback {
   private static final Logger LOG = LoggerFactory.getLogger(LogFallback.class);
 
   /** A recovery that is under way invites each such node several times in this. */
   private static final Duration UNINVITED = Duration.ofSeconds(8);
+
+  private static final Duration POLL = Duration.ofSeconds(2);
 
   private sealed interface Cause {}
 
@@ -33,14 +41,24 @@ public final class LogFallback {
 
   private record Copy(Member leader) implements Cause {}
 
+  /** The log is of no use as it is, and the others seem to have all that it had. */
+  private record SetAside(boolean holdsOnlyASalvage) implements Cause {}
+
   private final LocalNode self;
+  private final NodePoller poller;
   private final CoordinatorClient coordination;
   private final RoleTransitions transitions;
   private final IntervalTimer rereading;
   private @Nullable Cause cause;
   private long invitedAt;
+  private boolean hasDiverged;
 
-  public LogFallback(LocalNode self, CoordinatorClient coordination, RoleTransitions transitions) {
+  public LogFallback(
+      LocalNode self,
+      CoordinatorClient coordination,
+      NodePoller poller,
+      RoleTransitions transitions) {
+    this.poller = poller;
     this.self = self;
     this.coordination = coordination;
     this.transitions = transitions;
@@ -78,6 +96,20 @@ public final class LogFallback {
     }
   }
 
+  /** Starts again with an empty log, and keeps the present one for as long as it may be needed. */
+  public void replaceLog(String reason) {
+    keepIfForced();
+    if (!isKept()) {
+      setAside();
+    }
+    transitions.startOver(reason);
+  }
+
+  /** Whether a copy has lacked a record that this log knows to be committed. */
+  public boolean hasDiverged() {
+    return hasDiverged && !wasGivenUp(self.store().reach().committed());
+  }
+
   /** Whether this node has salvaged its log without having asked that one, which has data. */
   public boolean hasOverlooked(Member node, NodeReport nodeReport) {
     return isKept()
@@ -94,13 +126,23 @@ public final class LogFallback {
 
   /** Must run before the primary of a new roster can commit. */
   public void onRoster() {
-    if (isKept() && self.roster().members().stream().limit(1).anyMatch(leader()::equals)) {
-      self.store().dropFallback();
+    if (isKept()
+        && !(cause instanceof SetAside)
+        && self.roster().members().stream().limit(1).anyMatch(leader()::equals)) {
+      if (cause instanceof Copy && self.roster().forcedIn().isAfter(self.store().last().epoch())) {
+        setAside();
+      } else {
+        self.store().dropFallback();
+      }
     }
   }
 
   public void tick() {
     if (!isKept()) {
+      return;
+    }
+    if (cause instanceof SetAside setAside) {
+      watchCopy(setAside);
       return;
     }
     Optional<String> candidate =
@@ -116,6 +158,51 @@ public final class LogFallback {
               transitions.fallBack();
             }
           });
+    }
+  }
+
+  private void setAside() {
+    cause = new SetAside(self.holdsOnlyASalvage());
+    self.store().setLogAside();
+  }
+
+  private void watchCopy(SetAside setAside) {
+    Store store = self.store();
+    LogReach kept = store.reach();
+    if (self.roster().forcer().isPresent()) {
+      transitions.fallBack();
+    } else if (!kept.isCoveredBy(store.last()) || store.last().equals(LogId.START)) {
+      if (rereading.isDue()) {
+        Member asker = self.member();
+        poller.ask(
+            self.others().toList(), POLL, nodeReports -> fallBackIfNeeded(asker, nodeReports));
+      }
+    } else if (store.contains(kept.committed())
+        || wasGivenUp(kept.committed())
+        || setAside.holdsOnlyASalvage()) {
+      store.syncNow();
+      store.dropFallback();
+      LOG.info("The copy has reached {}, so the log that was set aside can go", store.last());
+    } else {
+      LOG.error(
+          "Keeping the old log: record {} is committed there, and the copy lacks it",
+          kept.committed());
+      hasDiverged = true;
+      transitions.fallBack();
+    }
+  }
+
+  private boolean wasGivenUp(LogId record) {
+    return self.roster().forcedIn().isAfter(record.epoch());
+  }
+
+  /** Only with its old log can this node give a peer a piece of it, or an operator the rest. */
+  private void fallBackIfNeeded(Member asker, Map<Member, NodeReport> nodeReports) {
+    if (self.store().isLogSetAside()
+        && self.member().equals(asker)
+        && nodeReports.size() > 1
+        && !new Evidence(coordination, nodeReports).sufficesWithout(Set.of())) {
+      transitions.fallBack();
     }
   }
 

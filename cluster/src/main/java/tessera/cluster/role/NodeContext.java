@@ -2,7 +2,6 @@ package tessera.cluster.role;
 
 import java.util.Collection;
 import java.util.Map;
-import java.util.stream.Stream;
 import tessera.cluster.env.CoordinatorClient;
 import tessera.cluster.env.LinkCongestion;
 import tessera.cluster.env.LocalNode;
@@ -34,11 +33,6 @@ public record NodeContext(
     GroupAgreement agreement) {
   /** Whether a takeover can be had if these nodes answer, with the logs that they have reported. */
   public ElectionQuorum weigh(Collection<Member> answering, Map<Member, NodeReport> nodeReports) {
-    return coordination
-        .weigh(answering)
-        .withLogs(
-            answering.stream()
-                .flatMap(node -> Stream.ofNullable(nodeReports.get(node)))
-                .map(coordination::worthOf));
+    return new Evidence(coordination, nodeReports).ofTakeover(answering);
   }
 }

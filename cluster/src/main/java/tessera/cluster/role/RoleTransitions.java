@@ -27,7 +27,10 @@ public interface RoleTransitions {
   /** Nothing is known to be damaged any more. Becomes a replica, unless recovery finds more. */
   void repaired();
 
-  /** Gives up the store's log, and starts again as a new incarnation and a replica. */
+  /**
+   * Starts again with an empty log, as a new incarnation and a replica. The old log is deleted
+   * unless {@link LogFallback} keeps it.
+   */
   void startOver(String reason);
 
   /** Goes back to the log that its {@link LogFallback} has kept, as a new incarnation. */

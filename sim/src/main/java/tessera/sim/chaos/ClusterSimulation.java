@@ -17,6 +17,8 @@ public final class ClusterSimulation {
       Stream.concat(
               Stream.of(
                   "takeovers",
+                  "claims in doubt",
+                  "stores reset",
                   "forced recoveries",
                   "working primaries passed",
                   "records lost",

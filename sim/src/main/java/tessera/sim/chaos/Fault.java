@@ -25,7 +25,11 @@ enum Fault {
   FULL_DISK,
   EMPTY_DISK,
   OLD_DISK,
+  /** A group loses power, and as many of its disks as may come back old or empty. */
+  OLD_GROUP,
   FLIPPED_BYTE,
+  /** One node's checkpoint is damaged, and a file of a running peer that has yet to find that. */
+  DAMAGE_ON_TWO,
   /** One segment or run of keys has a byte flipped on several nodes, but once at most on each. */
   ROTTEN_FILE,
   ISOLATION,

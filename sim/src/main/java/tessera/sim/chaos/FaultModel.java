@@ -1,6 +1,5 @@
 package tessera.sim.chaos;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -16,9 +15,8 @@ import tessera.store.id.LogId;
 /** What the protocol claims to survive, and when it claims to go on without an operator. */
 record FaultModel(Cluster cluster) {
   /**
-   * Any disk may be emptied, and any outside the group may be anything. So may every standby's, if
-   * the primary has lost nothing since it was listed. Otherwise a commit set may have only one old
-   * disk, and then needs one that has lost nothing.
+   * Any disk may be emptied, and any outside the group may be anything. A commit set with an old
+   * disk needs one that has lost nothing since it was listed.
    */
   boolean allows(Machine victim, Loss loss) {
     return cluster.coordinator().possibleRosters(cluster.groupOf(victim).id()).stream()
@@ -33,12 +31,7 @@ record FaultModel(Cluster cluster) {
                                 ? loss
                                 : cluster.machine(listed).lossSince(listed))
                     .toList())
-        .allMatch(
-            losses ->
-                losses.getFirst() == Loss.NONE
-                    || !losses.contains(Loss.OLD)
-                    || (Collections.frequency(losses, Loss.OLD) == 1
-                        && losses.contains(Loss.NONE)));
+        .allMatch(losses -> !losses.contains(Loss.OLD) || losses.contains(Loss.NONE));
   }
 
   /** Whether the machines that are up can show that one of them has every committed record. */
@@ -91,8 +84,7 @@ record FaultModel(Cluster cluster) {
             .filter(member -> cluster.machine(member).store().diskId() == member.diskId())
             .toList();
     return present.stream().anyMatch(member -> cluster.machine(member).is(member))
-        || (present.equals(commitSet) && !withDisks.isEmpty())
-        || (withDisks.size() >= 2 && withDisks.contains(commitSet.getFirst()));
+        || (present.equals(commitSet) && !withDisks.isEmpty());
   }
 
   private static Stream<List<Member>> commitSets(Roster roster) {

@@ -29,6 +29,7 @@ import tessera.store.write.WriteOutcome.Saved;
  */
 record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
   private static final long SEQ_JUMP = 1L << 40;
+  private static final String NO_COPY = "no node that runs has a sound copy of ";
   private static final Pattern ELSEWHERE = Pattern.compile("send the request to (\\w+)");
 
   private static final Pattern SILENT = Pattern.compile("^(.+) must answer ");
@@ -85,6 +86,7 @@ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
     Machine through = cluster.world().dice().pick(reachable());
     Set<String> refusals = new HashSet<>();
     Set<String> off = new HashSet<>();
+    boolean hasReplacedADisk = false;
     if (cluster.world().dice().chance(0.5)) {
       cutOff.forEach(each -> off.add(each.name()));
     }
@@ -94,6 +96,10 @@ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
         forceThrough(through, off);
         return;
       } catch (Refusal refusal) {
+        if (hasReplacedADisk && refusal.detail().contains("is not waiting")) {
+          // It waited only for what that disk might hold. Seq must jump all the same.
+          return;
+        }
         if (cluster.coordinator().roster().epoch().isAfter(before)
             || !refusals.add(kindOf(refusal.detail(), through))) {
           throw cluster.stuck("a forced recovery failed: " + refusal.detail());
@@ -107,6 +113,7 @@ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
         if (silent.find()) {
           off.addAll(requireReasonToWait(List.of(silent.group(1).split(" and "))));
         } else {
+          hasReplacedADisk |= refusal.detail().startsWith(NO_COPY);
           through = follow(refusal.detail(), through);
         }
         cluster.runFor(Duration.ofSeconds(1));
@@ -197,7 +204,7 @@ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
     Matcher elsewhere = ELSEWHERE.matcher(advice);
     if (elsewhere.find()) {
       return requireReasonToSend(asked, cluster.machine(elsewhere.group(1)), advice);
-    } else if (advice.startsWith("no node that runs has a sound copy of ")) {
+    } else if (advice.startsWith(NO_COPY)) {
       giveUpDamagedLog(asked, advice);
     } else {
       // That includes one which blames a takeover: none has begun, since the epoch is as it was.

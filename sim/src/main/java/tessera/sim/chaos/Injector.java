@@ -66,6 +66,8 @@ final class Injector {
           .<Class<? extends Message>>map(kind -> kind.asSubclass(Message.class))
           .toList();
 
+  private static final String PARTS = "(segment|keys)-.*";
+
   private final Cluster cluster;
   private final SimulatedNetwork network;
   private final Dice dice;
@@ -102,7 +104,7 @@ final class Injector {
               REINDEX,
               NEW_SYNONYMS ->
               victim.isRunning();
-          case EMPTY_DISK, ROTTEN_FILE -> model.allows(victim, Loss.EMPTY);
+          case EMPTY_DISK, ROTTEN_FILE, DAMAGE_ON_TWO -> model.allows(victim, Loss.EMPTY);
           case OLD_DISK, FLIPPED_BYTE -> model.allows(victim, Loss.OLD);
           default -> true;
         };
@@ -130,6 +132,8 @@ final class Injector {
       case OLD_DISK -> stop(victim, () -> victim.rollBack(oldDisk(victim)));
       case FLIPPED_BYTE -> stop(victim, victim::flipByte);
       case ROTTEN_FILE -> rot(victim, other);
+      case OLD_GROUP -> ageGroupOf(victim);
+      case DAMAGE_ON_TWO -> damageTwo(victim);
       case ISOLATION -> cut(around(victim));
       case PARTITION -> cut(around(side(victim)));
       case ONE_WAY_PARTITION -> cut(dice.chance(0.5) ? oneWay(side(victim)) : oneWay(victim));
@@ -250,10 +254,7 @@ final class Injector {
   }
 
   private Runnable rot(Machine victim, Machine spared) {
-    List<String> files =
-        victim.disk().list().stream()
-            .filter(name -> name.startsWith("segment-") || name.startsWith("keys-"))
-            .toList();
+    List<String> files = filesOf(victim, PARTS);
     if (files.isEmpty()) {
       return () -> {};
     }
@@ -269,6 +270,41 @@ final class Injector {
       machine.flipByte(file, dice.nextInt(machine.disk().length(file)));
     }
     return () -> hit.forEach(Machine::start);
+  }
+
+  private Runnable damageTwo(Machine victim) {
+    victim.kill();
+    filesOf(victim, "checkpoint-.*").forEach(file -> flipOnce(victim, file));
+    Machine peer = dice.pick(cluster.groupOf(victim).machines());
+    List<String> shared =
+        filesOf(peer, PARTS).stream().filter(victim.disk().list()::contains).toList();
+    if (!peer.equals(victim) && !shared.isEmpty() && model.allows(peer, Loss.EMPTY)) {
+      flipOnce(peer, dice.pick(shared));
+    }
+    return victim::start;
+  }
+
+  private void flipOnce(Machine machine, String file) {
+    if (machine.disk().length(file) > 0 && rotten.add(machine.name() + "/" + file)) {
+      machine.flipByte(file, dice.nextInt(machine.disk().length(file)));
+    }
+  }
+
+  private static List<String> filesOf(Machine machine, String pattern) {
+    return machine.disk().list().stream().filter(name -> name.matches(pattern)).toList();
+  }
+
+  private Runnable ageGroupOf(Machine victim) {
+    List<Machine> group = cluster.groupOf(victim).machines();
+    Runnable end = blackOut(group);
+    for (Machine machine : Stream.concat(Stream.of(victim), group.stream()).distinct().toList()) {
+      if (dice.chance(0.2) && model.allows(machine, Loss.EMPTY)) {
+        machine.wipe();
+      } else if (model.allows(machine, Loss.OLD)) {
+        machine.rollBack(oldDisk(machine));
+      }
+    }
+    return end;
   }
 
   /** One from long ago, or only without what it had not synced. */

@@ -17,6 +17,8 @@ public final class PartitionedSimulation {
       Stream.concat(
               Stream.of(
                   "takeovers",
+                  "claims in doubt",
+                  "stores reset",
                   "handovers done",
                   "records lost",
                   "records rolled back",

@@ -24,6 +24,7 @@ final class Recovery {
     this.world = cluster.world();
     this.dice = dice;
     this.model = new FaultModel(cluster);
+    DoubtedTails.attendTo(cluster);
   }
 
   /**

@@ -18,6 +18,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.NodeSettings;
@@ -75,6 +76,7 @@ public final class Cluster {
   private OneHistory history;
   private final Map<SimulatedGroup, OneHistory> partitionHistories = new LinkedHashMap<>();
   private long clusterId = CLUSTER_ID;
+  private final SeqJumpsOnlyInDoubt doubts = new SeqJumpsOnlyInDoubt(this);
   private final OneSchema schemas = new OneSchema(this);
   private final OneThesaurus synonyms = new OneThesaurus(this);
   private final OneFloor floors = new OneFloor(this);
@@ -111,6 +113,7 @@ public final class Cluster {
         group -> invariants.addFirst(within(group, new PassedPrimaryIsIdle(this, group.id()))));
     rounds = new OneOrderOfRounds(this);
     watchThisCluster(rounds);
+    invariants.add(within(primaryGroup(), doubts));
     invariants.add(schemas);
     invariants.add(synonyms);
     invariants.add(floors);
@@ -120,6 +123,7 @@ public final class Cluster {
       partitionHistories.put(partition, own);
       watchThisCluster(within(partition, own));
       watchDurability(partition, own);
+      invariants.add(within(partition, new SeqJumpsOnlyInDoubt(this)));
       coordinator.observe(
           partition.id(), roster -> check(clusterId, partition, each -> each.afterRoster(roster)));
     }
@@ -151,6 +155,7 @@ public final class Cluster {
   private void watchDurability(SimulatedGroup group, OneHistory ofGroup) {
     watchThisCluster(within(group, new CommittedIsDurable(this, ofGroup)));
     watchThisCluster(within(group, new SyncedIsKept(this, ofGroup)));
+    watchThisCluster(within(group, new LogOutlastsItsCopying(this, ofGroup)));
   }
 
   /** Shows the invariant only that group's machines and rosters. */
@@ -428,7 +433,7 @@ public final class Cluster {
   }
 
   public List<History.SeqJump> seqJumps() {
-    return rounds.seqJumps();
+    return Stream.concat(rounds.seqJumps().stream(), doubts.jumps().stream()).toList();
   }
 
   /** Each rise of the version floor that a node has committed. */
@@ -465,7 +470,7 @@ public final class Cluster {
 
   /** Whether a forced recovery gave this write up; empty in the few cases that are not known. */
   public Optional<Boolean> wasGivenUp(Token token) {
-    return history.wasGivenUp(token);
+    return history.wasGivenUp(token, token.clusterId() != clusterId);
   }
 
   /** A failure that shows where every node stands. */

@@ -84,8 +84,8 @@ final class OneHistory implements Invariant {
         && (id.equals(LogId.START) || entry(id.position()).id().equals(id));
   }
 
-  Optional<Boolean> wasGivenUp(Token token) {
-    if (!forcedIn.isAfter(token.epoch()) || token.seq() <= surelyKeptSeq) {
+  Optional<Boolean> wasGivenUp(Token token, boolean isOfAnAncestor) {
+    if (!(isOfAnAncestor || forcedIn.isAfter(token.epoch())) || token.seq() <= surelyKeptSeq) {
       return Optional.of(false);
     }
     return token.seq() > maybeKeptSeq ? Optional.of(true) : Optional.empty();

@@ -79,8 +79,8 @@ final class OneOrderOfRounds implements Invariant {
   }
 
   /**
-   * Only the first round after a forced recovery may take seqs with no lines and no configuration,
-   * and only up to a thousand times its epoch.
+   * Only the first round after a forced recovery or a takeover in doubt may take seqs with no lines
+   * and no configuration, and only up to a thousand times its epoch.
    */
   List<History.SeqJump> seqJumps() {
     return Stream.concat(

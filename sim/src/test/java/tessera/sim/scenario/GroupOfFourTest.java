@@ -153,14 +153,15 @@ class GroupOfFourTest extends Scenario {
   }
 
   @Test
-  void afterAPowerCutOneStandbyNeedNotReturn() {
+  void afterAPowerCutTheOthersWaitUntilAStandbyIsGivenUp() {
     start(4);
     saveOnlyOn(s1, s2);
     cluster.machines().forEach(Machine::cutPower);
     cluster.heal();
     boot(p, s2, s3);
 
-    cluster.await("the others take over", () -> !roster().lists(s1.name()));
+    assertWaits(p, s1);
+    recoverOnlyWithout(p, List.of(s1));
     assertRecoversWith(W);
   }
 

@@ -371,7 +371,7 @@ class RepairTest extends Scenario {
     cluster.runFor(ofMillis(500));
     assertThat(List.of(p, s2)).as("those that have yet to find it").anyMatch(Machine::takesPart);
 
-    cluster.runFor(A_WHILE);
+    var _ = world.runUntil(() -> !diskIds().equals(diskIds), A_WHILE);
     assertThat(diskIds()).as("the disk ids").isEqualTo(diskIds);
     s1.flipByte(file.name(), BODY);
     assertRecoversWith("batch1-0");
@@ -443,7 +443,7 @@ class RepairTest extends Scenario {
     cluster.machines().forEach(RepairTest::flipCheckpointAtRest);
     cluster.coordinator().loseAllToAnEarlierInit();
     boot(p, s1, s2);
-    cluster.runFor(A_WHILE);
+    var _ = world.runUntil(() -> !diskIds().equals(diskIds), A_WHILE);
 
     assertThat(diskIds()).as("the disk ids").isEqualTo(diskIds);
   }

@@ -397,7 +397,7 @@ class SalvageTest extends GroupOfThreeScenario {
     String inBackup = "%s.%08x".formatted(lost.name(), lost.checksum());
     cluster.machines().forEach(Machine::kill);
     cluster.machines().forEach(each -> each.disk().delete(lost.name()));
-    boot(p, s1, s2);
+    cluster.machines().forEach(Machine::start);
     cluster.runFor(A_WHILE);
 
     try (Disk.File file = s1.disk().create(inBackup)) {

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
+import org.junit.platform.commons.support.ReflectionSupport;
 import tessera.sim.ChildJvm;
 
 /**
@@ -62,7 +63,7 @@ final class WeakenedBuild extends ClassLoader {
     int dot = scenario.indexOf('.');
     Class<?> type = loadClass("tessera.sim.scenario." + scenario.substring(0, dot));
     Constructor<?> constructor = type.getDeclaredConstructor();
-    Method method = type.getDeclaredMethod(scenario.substring(dot + 1));
+    Method method = ReflectionSupport.findMethod(type, scenario.substring(dot + 1)).orElseThrow();
     constructor.setAccessible(true);
     method.setAccessible(true);
     try (AutoCloseable instance = (AutoCloseable) constructor.newInstance()) {

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tessera.index.io.BackgroundWork;
@@ -28,6 +29,9 @@ public final class DataDirectory {
       Pattern.compile(
           "(log|checkpoint|segment|versions|keys|changes|prepared|image|scratch)(-[0-9a-f]+)+");
 
+  /** Begins the name of a spared file whose own name a new one has taken. */
+  private static final String DISPLACED = "displaced-";
+
   private final Disk disk;
   private final long mostOpenFiles;
   private final Jobs jobs;
@@ -39,6 +43,7 @@ public final class DataDirectory {
   private List<DataFile> closing = List.of();
   private List<Arena> closingScratch = List.of();
   private Set<String> spared = Set.of();
+  private final Set<String> displaced = new TreeSet<>();
   private long scratchFiles;
   private boolean creationFailed;
 
@@ -50,6 +55,9 @@ public final class DataDirectory {
     this.deleter = new FileDeleter(jobs);
     this.memoryBudget = new MemoryBudget(jobs.indexMemoryBytes());
     names().forEach(this::open);
+    disk.list().stream()
+        .filter(name -> name.startsWith(DISPLACED))
+        .forEach(name -> displaced.add(name.substring(DISPLACED.length())));
   }
 
   /** The names of the files that it manages, sorted. */
@@ -71,6 +79,11 @@ public final class DataDirectory {
 
   /** Creates a file. Whoever has an older one of that name open goes on reading the older. */
   public DataFile create(String name) {
+    if (spared.contains(name) && !displaced.contains(name)) {
+      disk.rename(name, DISPLACED + name);
+      displaced.add(name);
+      sync();
+    }
     disk.delete(name);
     creationFailed = true;
     DataFile created = track(name, disk.create(name));
@@ -170,13 +183,25 @@ public final class DataDirectory {
     }
   }
 
-  /** Sweeps will close the files that are there now, but will not delete them. */
+  /** Sweeps will close the files that are there now, but nothing will delete them. */
   public void spareAll() {
     spared = Set.copyOf(names());
   }
 
+  /** Durably gives each spared file its name back, even one that an earlier process spared. */
+  public void restoreSpared() {
+    displaced.forEach(name -> disk.rename(DISPLACED + name, name));
+    displaced.clear();
+    sync();
+  }
+
   /** Leaves the files that were spared to the next sweep. */
   public void spareNone() {
+    if (!displaced.isEmpty()) {
+      displaced.forEach(name -> disk.delete(DISPLACED + name));
+      displaced.clear();
+      sync();
+    }
     Set<String> closed = new HashSet<>(spared);
     open.forEach(file -> closed.remove(file.name()));
     spared = Set.of();

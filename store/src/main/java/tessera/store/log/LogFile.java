@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,7 @@ import tessera.store.file.Extent;
 import tessera.store.file.HeaderFormat;
 import tessera.store.file.ValueLayouts;
 import tessera.store.id.LogPosition;
+import tessera.store.part.Part;
 import tessera.store.part.RepairUnit;
 
 /**
@@ -250,12 +252,11 @@ final class LogFile {
     if (HEADER.decode(file.salvage(0, HEADER.sizeBytes())).isPresent()) {
       return;
     }
-    long last = 0;
-    for (Optional<Found> found = soundRecordFrom(soundFrom);
-        found.isPresent();
-        found = soundRecordFrom(found.get().endOffset())) {
-      last = found.get().record.id().position().value();
-    }
+    long last =
+        soundRecordsFrom(soundFrom)
+            .mapToLong(found -> found.record.id().position().value())
+            .max()
+            .orElse(0);
     file.overwrite(0, HEADER.encode(last));
     file.sync();
   }
@@ -275,6 +276,33 @@ final class LogFile {
     } catch (CorruptDataException unreadable) {
       return true;
     }
+  }
+
+  /** Every sound record, those behind damage too. Reads the whole file. */
+  Stream<LogRecord> soundRecords() {
+    return soundRecordsFrom(HEADER.sizeBytes()).map(Found::record);
+  }
+
+  /** The parts that lie in those. */
+  Stream<RepairUnit> inlineParts() {
+    return soundRecordsFrom(HEADER.sizeBytes()).flatMap(this::inlineParts);
+  }
+
+  private Stream<RepairUnit> inlineParts(Found found) {
+    long start = found.frameOffset + FRAME_BYTES;
+    return found.record.edit().parts().stream()
+        .filter(Part::inline)
+        .map(
+            part ->
+                new RepairUnit(part.blob(), part.at(file, start + found.record.offsetOf(part))));
+  }
+
+  private Stream<Found> soundRecordsFrom(long offset) {
+    return Stream.iterate(
+            soundRecordFrom(offset),
+            Optional::isPresent,
+            found -> soundRecordFrom(found.orElseThrow().endOffset()))
+        .map(Optional::orElseThrow);
   }
 
   private record Found(long frameOffset, LogRecord record) {
@@ -375,6 +403,15 @@ final class LogFile {
       return 0;
     }
     return HEADER.decode(file.read(0, HEADER.sizeBytes())).map(values -> values[0]).orElse(0L);
+  }
+
+  /** The same, or 0 if the header cannot be read. */
+  long readableSyncedMark() {
+    try {
+      return syncedMark();
+    } catch (CorruptDataException unreadable) {
+      return 0;
+    }
   }
 
   void markSynced(LogPosition synced) {

@@ -2,6 +2,7 @@ package tessera.store.log;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import tessera.index.io.CorruptDataException;
 import tessera.store.context.StoreContext;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
+import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.identity.LogMarker;
@@ -234,6 +236,40 @@ public final class LogRecovery {
         sound.isEmpty() ? checkpoint : LogFile.decode(sound.lastEntry().getValue()).id(),
         checkpoint.position(),
         position -> LogFile.decode(Objects.requireNonNull(sound.get(position.value()))));
+  }
+
+  /**
+   * How far the files show that the log goes, by their marks and their sound records.
+   *
+   * @param checkpointBegun where the last checkpoint was made, whether or not it is sound
+   */
+  public LogReach reach(LogId checkpoint, LogPosition checkpointBegun) {
+    NavigableMap<LogPosition, Epoch> epochs = new TreeMap<>();
+    epochs.put(checkpoint.position(), checkpoint.epoch());
+    LogPosition committed = checkpointBegun.max(checkpoint.position());
+    long synced = committed.value();
+    for (int i = 0; i < chain.size(); i++) {
+      LogFile file = chain.get(i);
+      long limit = limitOf(i);
+      synced = Math.max(synced, Math.min(file.readableSyncedMark(), limit - 1));
+      for (Iterator<LogRecord> sound = file.soundRecords().iterator(); sound.hasNext(); ) {
+        LogRecord record = sound.next();
+        if (record.id().position().value() < limit) {
+          epochs.put(record.id().position(), record.id().epoch());
+          committed = committed.max(record.knownCommitted());
+        }
+      }
+    }
+    Map.Entry<LogPosition, Epoch> last = epochs.lastEntry();
+    Map.Entry<LogPosition, Epoch> known = Objects.requireNonNull(epochs.floorEntry(committed));
+    return new LogReach(
+        new LogId(last.getValue(), last.getKey().max(new LogPosition(synced))),
+        new LogId(known.getValue(), known.getKey()));
+  }
+
+  /** The parts that lie in its sound records, which a damaged checkpoint can no longer find. */
+  public List<RepairUnit> inlineParts() {
+    return chain.stream().flatMap(LogFile::inlineParts).toList();
   }
 
   /** The position at which a file of the chain is superseded. */

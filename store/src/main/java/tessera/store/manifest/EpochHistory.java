@@ -52,6 +52,12 @@ public record EpochHistory(
     return Stream.concat(givenUpByEpochs(), givenUpByRounds()).toList();
   }
 
+  /** Whether a jump passed over this seq, which is not after the newest. */
+  public boolean hasPassedOver(long seq) {
+    return epochOf(seq).isEmpty()
+        || givenUpByRounds().anyMatch(range -> range.firstSeq <= seq && seq <= range.lastSeq);
+  }
+
   /** The first round of a forced primary takes all the seqs that it passes. */
   private Stream<SeqRange> givenUpByRounds() {
     List<SeqRange> passed = new ArrayList<>();

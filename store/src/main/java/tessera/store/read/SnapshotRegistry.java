@@ -326,7 +326,7 @@ public final class SnapshotRegistry implements Snapshots {
     SnapshotState latest = newest;
     if (latest != null
         && seq < expiredBeforeSeq
-        && latest.manifest().history().epochOf(seq).isPresent()) {
+        && !latest.manifest().history().hasPassedOver(seq)) {
       throw SNAPSHOT_EXPIRED.because("snapshot " + seq + " has been reclaimed");
     }
   }
@@ -464,7 +464,7 @@ public final class SnapshotRegistry implements Snapshots {
     // In this order: a state that was revoked is then sure to be behind one of the two.
     Map.Entry<Long, SnapshotState> oldest = newestBySeq.firstEntry();
     SnapshotState latest = newest;
-    if (latest != null && latest.manifest().history().epochOf(seq).isEmpty()) {
+    if (latest != null && latest.manifest().history().hasPassedOver(seq)) {
       return WRITE_LOST.because("snapshot " + seq + " was given up by a forced recovery");
     }
     requireUnreclaimed(seq);

@@ -10,6 +10,7 @@ import tessera.store.file.DataDirectory;
 import tessera.store.file.Extent;
 import tessera.store.id.LogId;
 import tessera.store.log.LogGap;
+import tessera.store.log.LogReach;
 import tessera.store.log.ValidLogEnd;
 import tessera.store.part.Blob;
 import tessera.store.part.PartId;
@@ -20,7 +21,9 @@ import tessera.store.repair.ExpectedData;
 public final class DamagedStore implements ExpectedData {
   private final DataDirectory directory;
   private final List<RepairUnit> pieces;
+  private final List<RepairUnit> inlineParts;
   private final ValidLogEnd validEnd;
+  private final LogReach reach;
   private final Optional<LogGap> gap;
   private final LongPredicate mayGoBeyond;
   private final Map<Blob, RepairUnit> unmet = new HashMap<>();
@@ -28,14 +31,18 @@ public final class DamagedStore implements ExpectedData {
   DamagedStore(
       DataDirectory directory,
       List<RepairUnit> pieces,
+      List<RepairUnit> inlineParts,
       ValidLogEnd validEnd,
+      LogReach reach,
       Optional<LogGap> gap,
       LongPredicate mayGoBeyond) {
     this.mayGoBeyond = mayGoBeyond;
     this.gap = gap;
     this.directory = directory;
     this.pieces = pieces;
+    this.inlineParts = inlineParts;
     this.validEnd = validEnd;
+    this.reach = reach;
   }
 
   @Override
@@ -48,6 +55,7 @@ public final class DamagedStore implements ExpectedData {
   public Optional<RepairUnit> offered(Blob blob) {
     return ExpectedData.super
         .offered(blob)
+        .or(() -> inlineParts.stream().filter(part -> part.blob().equals(blob)).findAny())
         .or(() -> Optional.of(blob).filter(this::hasFile).map(this::open));
   }
 
@@ -66,6 +74,10 @@ public final class DamagedStore implements ExpectedData {
     return validEnd;
   }
 
+  public LogReach reach() {
+    return reach;
+  }
+
   /** Whether it has just the two records that begin every log, and only these are damaged. */
   public boolean holdsNoWrite(List<Blob> damaged) {
     List<Blob> held = pieces.stream().map(RepairUnit::blob).toList();
@@ -77,7 +89,13 @@ public final class DamagedStore implements ExpectedData {
   /** The same, for a log of which no prefix can be replayed. */
   public DamagedStore withoutLog() {
     return new DamagedStore(
-        directory, pieces, new ValidLogEnd(LogId.START, LogId.START), gap, mayGoBeyond);
+        directory,
+        pieces,
+        inlineParts,
+        new ValidLogEnd(LogId.START, LogId.START),
+        reach,
+        gap,
+        mayGoBeyond);
   }
 
   private boolean hasFile(Blob blob) {

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +79,8 @@ public final class StoreRecovery {
     }
     // An earlier release that has run here since knows no fallback, and has deleted its files.
     if (hasFiles(identity.fallback().get())) {
-      LOG.warn("Going back to the log from before a forced recovery that did not succeed");
+      LOG.warn("Going back to the log that was set aside, since nothing has replaced it");
+      context.directory().restoreSpared();
       identity.fallBack();
     } else {
       identity.dropFallback();
@@ -202,7 +202,9 @@ public final class StoreRecovery {
     return new DamagedStore(
         context.directory(),
         Stream.concat(met.stream(), log.framed().stream()).toList(),
+        log.inlineParts(),
         log.soundEnd(checkpointMet),
+        log.reach(checkpointMet, lastCheckpointBegun(identity.diskId())),
         log.gap(),
         log::mayGoBeyond);
   }
@@ -214,17 +216,6 @@ public final class StoreRecovery {
     ManifestLog empty =
         new ManifestLog(context, Log.none(context), blobs, Manifest.EMPTY, kept::publish);
     return new Maintenance(context, identity.diskId(), empty, Checkpoint.NONE, kept, blobs);
-  }
-
-  /** Recovers, or if data is damaged gives it all up and says so. */
-  public Maintenance recoverOrStartEmpty(Consumer<CorruptDataException> onDamage) {
-    try {
-      return recover();
-    } catch (CorruptDataException damage) {
-      switchToEmpty();
-      onDamage.accept(damage);
-      return recover();
-    }
   }
 
   private Extent recover(Blob blob) {

@@ -1,0 +1,17 @@
+package tessera.sim.scenario;
+
+import org.junit.jupiter.api.Test;
+import tessera.sim.cluster.Layout;
+
+/** The same faults in the primary's group, with two partitions. */
+class LastCopyOfARoundTest extends LastCopyScenario {
+  @Override
+  Layout adapt(Layout layout) {
+    return layout.withPartitions(2);
+  }
+
+  @Test
+  void theSeqOfARoundThatNoPartitionHadIsNotIssuedAgain() {
+    assertSeqIsNotIssuedAgain(loseBothCopies());
+  }
+}

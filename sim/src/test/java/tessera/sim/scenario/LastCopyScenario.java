@@ -1,0 +1,331 @@
+package tessera.sim.scenario;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentBy;
+import static tessera.sim.cluster.Cluster.sentTo;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.env.Message.Ack;
+import tessera.cluster.env.Message.Append;
+import tessera.cluster.env.Message.Chunk;
+import tessera.cluster.env.Message.Deliver;
+import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.group.Member;
+import tessera.index.Refusal.Code;
+import tessera.index.listing.Partitioner;
+import tessera.sim.cluster.Machine;
+import tessera.sim.cluster.SimulatedGroup;
+import tessera.sim.world.SimulatedDisk.Backup;
+import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.env.Loop.Lane;
+import tessera.store.file.Extent;
+import tessera.store.id.LogPosition;
+import tessera.store.id.Token;
+import tessera.store.part.StoredPart;
+import tessera.store.read.Snapshot;
+
+/** Whatever is damaged or old, no node deletes what may be the last copy of a write. */
+abstract class LastCopyScenario extends Scenario {
+  /** The group whose disks fail, and which the cast is of. */
+  SimulatedGroup struck() {
+    return cluster.primaryGroup();
+  }
+
+  /** The group that stores {@link #W}. */
+  SimulatedGroup holders() {
+    int partitions = cluster.layout().partitions();
+    return partitions == 1
+        ? cluster.primaryGroup()
+        : cluster.partition(Partitioner.partitionOf(W, partitions));
+  }
+
+  @Override
+  void cast() {
+    List<Machine> standbys = struck().standbys();
+    p = struck().leader();
+    s1 = standbys.getFirst();
+    s2 = standbys.getLast();
+    s3 = standbys.size() < 3 ? null : standbys.get(1);
+    r =
+        struck().machines().stream()
+            .filter(each -> !struck().roster().lists(each.name()))
+            .findFirst()
+            .orElse(null);
+  }
+
+  @Test
+  void twoNodesWithDamageInDifferentFilesRepairEachOther() {
+    startWithoutTheFirstRecords(2);
+    cluster.save(W);
+    copyFromAStandbyWithUnfoundDamage();
+
+    assertAllRecoverWithTheWrite();
+  }
+
+  @Test
+  void soTheyDoIfTheSoundPieceHasTheNameOfTheCopy() {
+    startWithoutTheFirstRecords(2);
+    cluster.save(W);
+    // An image gives each small part a file of its own.
+    p.wipe();
+    p.start();
+    cluster.awaitHealthy();
+    copyFromAStandbyWithUnfoundDamage();
+
+    assertAllRecoverWithTheWrite();
+  }
+
+  @Test
+  void soTheyDoIfThePowerFailsDuringTheCopy() {
+    startWithoutTheFirstRecords(2);
+    cluster.save(W);
+    copyFromAStandbyWithUnfoundDamage();
+    cutPower();
+
+    assertAllRecoverWithTheWrite();
+  }
+
+  @Test
+  void aDamagedLogThatGoesFurtherThanAnOldDiskIsWaitedFor() {
+    start(3);
+    Backup old = s1.backup();
+    saveWithout(s2);
+    LogPosition damaged = p.store().last().position().next();
+    saveBatch();
+    saveBatch();
+    Runnable flip = flipperOf(p, damaged);
+    cutPower();
+    s1.rollBack(old);
+    flip.run();
+
+    assertGroupWaitsWith(p, s1, s2);
+    assertThat(p.store().isDamaged()).as("the log is at hand for an operator").isTrue();
+    p.kill();
+    flip.run();
+    assertAllRecoverWithTheWrite();
+  }
+
+  @Test
+  void soIsOneThatCannotTellWhetherItsLastWriteWasCommitted() {
+    startWithoutTheFirstRecords(3);
+    Backup old = s1.backup();
+    drop(carrying(Deliver.class));
+    saveWithout(s2);
+    cutPower();
+    s1.rollBack(old);
+    flipCheckpoint(p);
+
+    assertGroupWaitsWith(p, s1, s2);
+    flipCheckpoint(p);
+    assertAllRecoverWithTheWrite();
+  }
+
+  @Test
+  void soIsOneThatWasSetAsideBeforeTheOtherDiskWentBack() {
+    startWithoutTheFirstRecords(3);
+    Backup old = s1.backup();
+    saveWithout(s2);
+    cutPower();
+    flipCheckpoint(p);
+    reserveRecordFor(p);
+    drop(logTo(p, s2).or(carrying(Chunk.class)));
+    boot(p, s1, s2);
+    cluster.await("the log is set aside", () -> !p.store().isDamaged());
+    s1.rollBack(old);
+    cluster.heal();
+    // Or it would see the need, and go back to its log.
+    drop(sentTo(p).and(carrying(NodeReport.class)));
+
+    assertGroupWaitsWith(s1);
+    flipCheckpoint(p);
+    assertAllRecoverWithTheWrite();
+  }
+
+  @Test
+  void aDamagedLogThatAnotherCoversHoldsUpNoTakeover() {
+    startWithoutTheFirstRecords(3);
+    cluster.save(W);
+    cluster.awaitHealthy();
+    cluster.machines().forEach(Machine::kill);
+    flipCheckpoint(p);
+    List<String> old = checkpointsOf(p);
+
+    assertAllRecoverWithTheWrite();
+    cluster.await("the old log is deleted", () -> !p.disk().list().containsAll(old));
+  }
+
+  @Test
+  void aCopyThatARestartWouldDropIsNotAcknowledgedAsDurable() {
+    start(3);
+    saveLongListings(1);
+    saveLongListings(2);
+    cluster.save(W);
+    s1.kill();
+    s1.flipByte("identity", 10);
+    s1.flipByte("identity", 4106);
+    List<Packet> acks =
+        watch(sentBy(s1).and(carrying(Ack.class)).and(_ -> s1.store().hasFallback()));
+    drop(
+        sentTo(s1)
+            .and(
+                packet ->
+                    packet.message() instanceof Append append
+                        && append.after().isAfter(LogPosition.START)));
+    s1.start();
+    cluster.await("the copy has begun", () -> s1.store().last().position().value() > 0);
+    s1.loop().execute(s1.store()::syncNow);
+    cluster.runFor(ofSeconds(1));
+
+    assertAllRecoverWithTheWrite();
+    assertThat(acks)
+        .as("what is called durable")
+        .isNotEmpty()
+        .allMatch(packet -> ((Ack) packet.message()).durable().equals(LogPosition.START));
+  }
+
+  @Test
+  void anOldPrimaryAndAnOldStandbyWaitForTheThirdHolder() {
+    start(4);
+    Backup first = p.backup();
+    Backup second = s1.backup();
+    saveWithout(s3);
+    cutPower();
+    p.rollBack(first);
+    s1.rollBack(second);
+
+    assertGroupWaitsWith(p, s1, s3);
+    assertAllRecoverWithTheWrite();
+  }
+
+  @Test
+  void aPlainPowerCutLeavesNoGapInTheSeqs() {
+    start(3);
+    Token saved = saveWithout(s2);
+    cutPower();
+    boot(p, s1, s2);
+    cluster.awaitHealthy();
+
+    assertThat(saveNext().seq()).isEqualTo(saved.seq() + 1);
+  }
+
+  @Test
+  void aLostDiskAndAPowerCutLoseNothing() {
+    start(3);
+    Token saved = saveWithout(s2);
+    cutPower();
+    p.wipe();
+
+    assertAllRecoverWithTheWrite();
+    assertThat(cluster.machines()).allMatch(each -> refusalOf(each, after(saved)).isEmpty());
+  }
+
+  Token loseBothCopies() {
+    start(3);
+    Backup old = s1.backup();
+    drop(carrying(Deliver.class));
+    Token lost = saveWithout(s2);
+    cutPower();
+    cluster.checkOnlySeqs();
+    p.wipe();
+    s1.rollBack(old);
+    return lost;
+  }
+
+  void assertSeqIsNotIssuedAgain(Token lost) {
+    boot(p, s1, s2);
+    cluster.awaitHealthy();
+
+    assertThat(saveNext().seq()).as("the next seq").isGreaterThan(lost.seq());
+    cluster.awaitHealthy();
+    for (Machine each : cluster.machines()) {
+      assertThat(refusalOf(each, after(lost))).contains(Code.WRITE_LOST);
+      assertThat(refusalOf(each, at(lost))).contains(Code.WRITE_LOST);
+    }
+  }
+
+  private void copyFromAStandbyWithUnfoundDamage() {
+    p.kill();
+    cluster.runFor(A_WHILE);
+    flipCheckpoint(p);
+    s1.loop().stall(Lane.MAINTENANCE);
+    try (Snapshot newest = s1.store().snapshots().newest()) {
+      Extent small =
+          newest.manifest().orElseThrow().parts().stream()
+              .filter(part -> !part.hasOwnFile())
+              .map(StoredPart::extent)
+              .toList()
+              .getLast();
+      s1.flipByte(small.file().name(), (int) (small.offset() + small.lengthBytes() / 2));
+    }
+    p.start();
+    cluster.await("the copy begins", () -> !p.store().isDamaged());
+    assertThat(s1.takesPart()).as("the standby seems sound").isTrue();
+    cluster.runFor(ofSeconds(1));
+  }
+
+  void startWithoutTheFirstRecords(int nodes) {
+    start(nodes);
+    Set<String> logFiles = new HashSet<>();
+    while (p.disk().list().containsAll(logFiles)) {
+      p.disk().list().stream()
+          .filter(name -> name.startsWith("log-") && p.disk().length(name) > 4096)
+          .forEach(logFiles::add);
+      writeFor(ofSeconds(2));
+    }
+    cluster.runFor(limits().maxPinAge());
+  }
+
+  Token saveWithout(Machine standby) {
+    drop(logTo(standby));
+    return cluster.save(W).token();
+  }
+
+  Token saveNext() {
+    cluster.runFor(ofSeconds(1));
+    return cluster.save("next").token();
+  }
+
+  void cutPower() {
+    struck().machines().forEach(Machine::cutPower);
+    cluster.heal();
+  }
+
+  /** Doing it again mends the file. */
+  static void flipCheckpoint(Machine machine) {
+    machine.kill();
+    checkpointsOf(machine).forEach(name -> machine.flipByte(name, 10));
+  }
+
+  static List<String> checkpointsOf(Machine machine) {
+    return machine.disk().list().stream().filter(name -> name.startsWith("checkpoint-")).toList();
+  }
+
+  private static Runnable flipperOf(Machine machine, LogPosition position) {
+    var record = new String(machine.store().read(position).bytes(), ISO_8859_1);
+    for (String file : machine.disk().list()) {
+      int offset = new String(machine.disk().bytes(file), ISO_8859_1).indexOf(record);
+      if (offset >= 0) {
+        return () -> machine.flipByte(file, offset + record.length() / 2);
+      }
+    }
+    throw new AssertionError("no file has record " + position);
+  }
+
+  private void assertGroupWaitsWith(Machine... started) {
+    List<Member> group = struck().roster().members();
+    boot(started);
+    cluster.runFor(A_WHILE.multipliedBy(2));
+    assertThat(struck().roster().members()).as("the group, without evidence").isEqualTo(group);
+  }
+
+  private void assertAllRecoverWithTheWrite() {
+    recover();
+    assertThat(holders().machines()).as("holders of w").allMatch(each -> cluster.holds(each, W));
+  }
+}

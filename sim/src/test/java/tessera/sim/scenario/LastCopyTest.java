@@ -1,0 +1,163 @@
+package tessera.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentTo;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.api.Service;
+import tessera.cluster.env.Message.Chunk;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedCoordinator.Fate;
+import tessera.sim.world.SimulatedDisk.Backup;
+import tessera.store.id.LogId;
+import tessera.store.id.Token;
+
+/** With one partition, and also what follows once a write has been lost. */
+class LastCopyTest extends LastCopyScenario {
+  @Test
+  void theSeqOfAWriteThatAnEmptyAndAnOldDiskHaveLostIsNotIssuedAgain() {
+    assertSeqIsNotIssuedAgain(loseBothCopies());
+  }
+
+  @Test
+  void norIfThePrimaryIsOldAndTheStandbyEmpty() {
+    start(3);
+    Backup old = p.backup();
+    Token lost = saveWithout(s2);
+    cutPower();
+    cluster.checkOnlySeqs();
+    p.rollBack(old);
+    s1.wipe();
+
+    assertSeqIsNotIssuedAgain(lost);
+  }
+
+  @Test
+  void norIsItIfTheFirstTakeoverFails() {
+    Token lost = loseBothCopies();
+    List.of(p, s1, s2).forEach(each -> imposeOnListing(Fate.REFUSED, each));
+    boot(p, s1, s2);
+    cluster.runFor(A_WHILE);
+    assertThat(s1.store().last().epoch()).isGreaterThan(lost.epoch());
+    cutPower();
+
+    assertSeqIsNotIssuedAgain(lost);
+    assertThat(roster().epoch().value()).as("an epoch after one leap").isLessThan(20_000_000_000L);
+  }
+
+  @Test
+  void norIfThePrimaryIsSeenToBeOld() {
+    start(3);
+    Backup older = p.backup();
+    saveBatch();
+    saveBatch();
+    cluster.awaitHealthy();
+    Backup old = s1.backup();
+    Token lost = saveWithout(s2);
+    cutPower();
+    cluster.checkOnlySeqs();
+    p.rollBack(older);
+    s1.rollBack(old);
+
+    assertSeqIsNotIssuedAgain(lost);
+  }
+
+  @Test
+  void aNodeThatReturnsWithALostWriteKeepsItThoughItNeverSawItCommitted() {
+    start(5);
+    LogId write = leaveTheWriteOnlyOnTheReplica(() -> {});
+    r.start();
+    assertThat(r.store().committed()).isLessThan(write);
+    cluster.runFor(A_WHILE);
+
+    assertThat(r.store().contains(write)).as("the last copy is kept").isTrue();
+    assertThat(r.isServing()).isFalse();
+    assertThat(cluster.await(r.call(Service::cluster)).nodes())
+        .anyMatch(node -> "keeps writes that the cluster has lost".equals(node.trouble()));
+  }
+
+  @Test
+  void soItDoesOnceTheOthersHaveReclaimedThatPartOfTheLog() {
+    start(5);
+    LogId write = leaveTheWriteOnlyOnTheReplica(() -> {});
+    writeFor(A_WHILE);
+    assertThat(cluster.primary().store().retainedAfter()).isGreaterThan(write.position());
+    r.start();
+    cluster.runFor(A_WHILE);
+
+    assertThat(r.store().contains(write)).as("the last copy is kept").isTrue();
+  }
+
+  @Test
+  void soDoesOneWhoseLogIsDamaged() {
+    startWithoutTheFirstRecords(5);
+    leaveTheWriteOnlyOnTheReplica(() -> cluster.save("later"));
+    flipCheckpoint(r);
+    List<String> old = checkpointsOf(r);
+    r.start();
+    cluster.runFor(A_WHILE);
+
+    assertThat(r.disk().list()).as("the last copy is kept").containsAll(old);
+    r.kill();
+    old.forEach(name -> r.flipByte(name, 10));
+    r.start();
+    assertThat(cluster.holds(r, W)).isTrue();
+  }
+
+  @Test
+  void aLogThatARecoveryHasPassedStaysUntilTheNewHistoryIsCopied() {
+    startWithoutTheFirstRecords(5);
+    saveOnlyOn(s1, s2);
+    cluster.save("later");
+    long diskId = p.store().diskId();
+    List.of(p, s1, s2).forEach(Machine::cutPower);
+    cluster.heal();
+    cluster.runFor(A_WHILE);
+    recoverWithout(s3, p, s1, s2);
+    String old = "checkpoint-" + Long.toHexString(diskId);
+    drop(sentTo(p).and(carrying(Chunk.class)));
+    p.start();
+    cluster.await("it starts over", () -> p.store().last().equals(LogId.START));
+    cluster.runFor(A_WHILE);
+
+    assertThat(p.disk().list())
+        .as("the files of the old log")
+        .anyMatch(name -> name.startsWith(old));
+    assertRecoversWithout(W);
+  }
+
+  @Test
+  void aDamagedLogOutlastsARecoveryThatEndsBeforeItsCopy() {
+    startWithoutTheFirstRecords(4);
+    cluster.save(W);
+    cluster.awaitHealthy();
+    cutPower();
+    flipCheckpoint(s1);
+    drop(sentTo(s1).and(carrying(Chunk.class)));
+    boot(s1, s2, s3);
+    cluster.runFor(A_WHILE);
+    recoverWithout(s2, p);
+    cluster.runFor(A_WHILE);
+
+    assertThat(s1.store().hasFallback()).isTrue();
+    assertRecoversWith(W);
+  }
+
+  private LogId leaveTheWriteOnlyOnTheReplica(Runnable afterIt) {
+    List<Machine> standbys = List.of(s1, s2, s3);
+    List<Backup> old = standbys.stream().map(Machine::backup).toList();
+    cluster.save(W);
+    LogId write = p.store().last();
+    afterIt.run();
+    cluster.await("the replica has it", () -> r.store().contains(p.store().last()));
+    cluster.machines().forEach(Machine::kill);
+    cluster.checkOnlySeqs();
+    p.wipe();
+    standbys.forEach(each -> each.rollBack(old.get(standbys.indexOf(each))));
+    boot(p, s1, s2, s3);
+    cluster.awaitHealthy();
+    return write;
+  }
+}
