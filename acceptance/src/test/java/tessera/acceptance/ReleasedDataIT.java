@@ -193,8 +193,15 @@ class ReleasedDataIT {
     assertThat(response.statusCode())
         .as("%s: %s", what, response.body())
         .isEqualTo(frozen.required("status").asInt());
-    assertHas(
-        lines(response.body()), lines(frozen.required("answer").asString()), what, seqsDiffer);
+    // A minute after the start, the rise of the formats takes a seq.
+    boolean haveMoved = seqsDiffer || (!frozen.has("key") && haveFormatsRisen(node));
+    assertHas(lines(response.body()), lines(frozen.required("answer").asString()), what, haveMoved);
+  }
+
+  private boolean haveFormatsRisen(String node) throws Exception {
+    var request = HttpRequest.newBuilder(URI.create("http://" + node + "/v1/cluster")).build();
+    String report = http.send(request, HttpResponse.BodyHandlers.ofString()).body();
+    return Json.parse(report).path("formats").equals(Upgrade.newest());
   }
 
   private static JsonNode lines(String ndjson) {

@@ -73,6 +73,7 @@ abstract class Upgrade {
     shop = new Shop(cluster.nodes.stream().map(cluster::address).toList(), Shop.Lines.of(workload));
     // Nodes come and go from here on, so their pins may go unheard.
     shop.driver.history().add(new History.Fault(0, Long.MAX_VALUE));
+    shop.driver.history().add(new History.EarlierFormats(/* risenBySeq= */ 0));
     if (commit.equals(Release.FIRST)) {
       shop.driver.history().noteFirstRelease();
     }

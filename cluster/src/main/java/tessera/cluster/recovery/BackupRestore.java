@@ -128,7 +128,8 @@ public final class BackupRestore {
     Config saved = store.config().orElseThrow();
     Config config = saved.withLimits(saved.limits().withNodesPerDisk(plan.nodesPerDisk));
     if (plan.group.isPartitioned()) {
-      config = config.raisedTo(Formats.Range.THIS_RELEASE.newest());
+      // A further rise would take a seq, which only a round may.
+      config = config.raisedTo(Formats.PREVIOUS);
     }
     store.promise(epoch);
     store.openRestored(config, parent);

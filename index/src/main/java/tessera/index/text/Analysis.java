@@ -86,7 +86,7 @@ public record Analysis(int version, List<Language> languages) {
             : shown(new BytesRef(wellFormed(text))).utf8ToString());
   }
 
-  private String lowered(String text) {
+  String lowered(String text) {
     return readsRaisedMarks() ? RaisedMarks.likely(text) : text;
   }
 
@@ -205,6 +205,12 @@ public record Analysis(int version, List<Language> languages) {
     return new QueryParser(this, wellFormed(query), prefix).parse();
   }
 
+  /** Reads a finished query, and leaves no stop word out. */
+  public ParsedQuery parseEveryWord(String query) {
+    String text = wellFormed(query);
+    return new QueryParser(this, text, false).parse(QueryText.withStopWords(this, text));
+  }
+
   /** Gives a text with no HTML all its words, with no short cut. */
   void indexRules(String text, Consumer<String> words) {
     indexRules(
@@ -249,16 +255,24 @@ public record Analysis(int version, List<Language> languages) {
 
   String fold(String text) {
     if (isRevised()) {
-      return Scripts.fold(Numbers.withZeroBeforeAnyPoint(Folding.keepingToneMarks(lowered(text))));
+      return foldByNewestRules(lowered(text));
     }
     String folded = Folding.fold(text);
     return isExtended() ? Scripts.fold(Numbers.withZeroBeforePoint(folded)) : folded;
   }
 
+  static String foldByNewestRules(String text) {
+    return Scripts.fold(Numbers.withZeroBeforeAnyPoint(Folding.keepingToneMarks(text)));
+  }
+
+  static List<TextPiece> piecesByNewestRules(String folded) {
+    return Symbols.THIRD.inQuery(WordSplitter.splitByIcu(folded));
+  }
+
   /** Cuts folded text into the pieces that a query asks for. */
   List<TextPiece> queryPieces(String folded) {
     if (isRevised()) {
-      return Symbols.THIRD.inQuery(WordSplitter.splitByIcu(folded));
+      return piecesByNewestRules(folded);
     }
     List<TextPiece> pieces = WordSplitter.split(folded);
     return isExtended() ? Symbols.SECOND.inQuery(pieces) : pieces;

@@ -43,7 +43,7 @@ final class Codes {
     return chains;
   }
 
-  private static boolean areLinked(TextPiece left, TextPiece right) {
+  static boolean areLinked(TextPiece left, TextPiece right) {
     return left.isLinked() && left.kind() == Kind.WORD && right.kind() == Kind.WORD;
   }
 

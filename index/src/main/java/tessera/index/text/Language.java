@@ -69,6 +69,10 @@ public enum Language {
     }
   }
 
+  static boolean isStem(String word) {
+    return word.startsWith("~");
+  }
+
   /**
    * Gives each word as it was written, and its stem as a word of the index. A stem is marked with
    * its language, since it need not mean what the same letters do in another field. No query's word

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * that mix letters and digits are mostly hashes and references, whose parts nobody types.
  */
 final class ModelNames {
-  private static final int MIN_NAME_LETTERS = 3;
+  static final int MIN_NAME_LETTERS = 3;
   private static final int MAX_NUMBER_DIGITS = 4;
   private static final int MIN_PART_CHARS = 4;
   private static final int MAX_CODE_CHARS = 20;

@@ -39,7 +39,10 @@ final class QueryParser {
   }
 
   ParsedQuery parseByTheRules() {
-    QueryText query = new QueryText(analysis, text);
+    return parse(new QueryText(analysis, text));
+  }
+
+  ParsedQuery parse(QueryText query) {
     List<QueryWord> words = query.words();
     if (!analysis.isExtended()) {
       return of(words, query.typed(), List.of());

@@ -22,6 +22,10 @@ final class QueryText {
   private final int[] firstWords;
 
   QueryText(Analysis analysis, String written) {
+    this(analysis, written, !analysis.isExtended());
+  }
+
+  private QueryText(Analysis analysis, String written, boolean keepsStopWords) {
     this.analysis = analysis;
     this.written = written;
     folded = analysis.fold(written);
@@ -29,13 +33,17 @@ final class QueryText {
     firstWords = new int[pieces.size() + 1];
     StopWords stopWords = new StopWords(written, pieces, analysis.languages());
     for (int i = 0; i < pieces.size(); i++) {
-      boolean counts = !analysis.isExtended() || !stopWords.isLeftOut(i);
+      boolean counts = keepsStopWords || !stopWords.isLeftOut(i);
       if (counts && stopWords.mayBeOne(i)) {
         links.add(words.size());
       }
       addWords(pieces.get(i), counts);
       firstWords[i + 1] = words.size();
     }
+  }
+
+  static QueryText withStopWords(Analysis analysis, String written) {
+    return new QueryText(analysis, written, true);
   }
 
   List<TextPiece> pieces() {

@@ -28,7 +28,7 @@ final class Spellings {
   private static final int MAX_JOINED_PARTS = 8;
 
   /** Shorter numbers keep their punctuation, or 1/2 would be found as 12, and v1.2 as v12. */
-  private static final int MIN_CODE_DIGITS = 5;
+  static final int MIN_CODE_DIGITS = 5;
 
   /** From version 3 on, a code of fewer digits is kept whole with this for its links: 10-12. */
   static final String NUMBER_LINK = "-";
@@ -240,13 +240,20 @@ final class Spellings {
   }
 
   /** In a long code, as against a number or a size, points are only separators: 0.601.902.100. */
-  private void emitWithoutPoints(String word) {
+  static String withoutSeparators(String word) {
     int point = word.indexOf('.');
-    if (point >= 0
-        && (!Ascii.isDigitAt(word, 0) || word.lastIndexOf('.') > point)
-        && word.indexOf('x', 1) < 0
-        && countDigits(word) >= MIN_CODE_DIGITS) {
-      emit(word.replace(".", ""));
+    boolean isCode =
+        point >= 0
+            && (!Ascii.isDigitAt(word, 0) || word.lastIndexOf('.') > point)
+            && word.indexOf('x', 1) < 0
+            && countDigits(word) >= MIN_CODE_DIGITS;
+    return isCode ? word.replace(".", "") : word;
+  }
+
+  private void emitWithoutPoints(String word) {
+    String bare = withoutSeparators(word);
+    if (bare.length() < word.length()) {
+      emit(bare);
     }
   }
 

@@ -54,6 +54,13 @@ final class Stems {
 
   /** Those under which a listing's text is found. */
   static void index(String text, Language language, WordLimit wordLimit, Consumer<String> stems) {
+    ofWholeWords(text, language, stems);
+    if (language == Language.GERMAN) {
+      addParts(text, wordLimit, wordLimit.extra(stems));
+    }
+  }
+
+  static void ofWholeWords(String text, Language language, Consumer<String> stems) {
     Set<String> spellings = new LinkedHashSet<>();
     for (TextPiece piece : WordSplitter.splitByIcu(Folding.fold(text))) {
       if (hasStems(piece)) {
@@ -61,9 +68,6 @@ final class Stems {
       }
     }
     language.stem(String.join(" ", spellings), (_, stem) -> stems.accept(stem));
-    if (language == Language.GERMAN) {
-      addParts(text, wordLimit, wordLimit.extra(stems));
-    }
   }
 
   /** The outer parts of all words come first, since they matter most if the allowance ends. */

@@ -198,7 +198,7 @@ final class Symbols {
         && (below == 3 || (above % 2 == 1 && Integer.bitCount(below) == 1));
   }
 
-  private boolean isMeasure(TextPiece fraction, @Nullable TextPiece next) {
+  boolean isMeasure(TextPiece fraction, @Nullable TextPiece next) {
     return !fraction.endsWithDigit()
         || fraction.hasInchMark()
         || (next != null && MeasureUnits.isUnit(next.text()) && fraction.gap().matches("[ -]"))

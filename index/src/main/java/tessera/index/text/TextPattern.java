@@ -1,5 +1,6 @@
 package tessera.index.text;
 
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -12,18 +13,66 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Words that some texts must have between them, and perhaps one of them side by side.
+ * Words that some texts must be indexed by between them, and what else only the texts can show.
  *
  * @param words for each, its spellings, of which each is some words that are needed together
- * @param sequence the folded {@link Tokens} of a phrase, or else none
+ * @param check null if the words suffice
  */
 public record TextPattern(
-    Analysis analysis, List<List<List<String>>> words, List<String> sequence) {
+    Analysis analysis, List<List<List<String>>> words, @Nullable Predicate<List<Value>> check) {
   /** One value of a field. */
-  public record Value(String text, @Nullable Language language) {}
+  public record Value(String text, @Nullable Language language) {
+    String shownBy(Analysis analysis) {
+      return analysis.shown(Analysis.wellFormed(text));
+    }
+  }
 
-  public static TextPattern of(String text, boolean isPhrase, Analysis analysis) {
-    ParsedQuery query = analysis.parse(text, false);
+  /** Every word of a text, by any spelling, stem or guess. */
+  public static TextPattern ofWords(String text, Analysis analysis) {
+    return new TextPattern(analysis, spellingsOf(analysis.parseEveryWord(text)), null);
+  }
+
+  /** The same without the guesses. */
+  public static TextPattern ofCertainWords(String text, Analysis analysis) {
+    return new TextPattern(
+        analysis, ofWords(text, analysis).words, new CertainWords(text, analysis)::areIn);
+  }
+
+  /** A text's words side by side in one value. It takes no stems, and so no languages. */
+  public static TextPattern ofPhrase(String text, Presence least, int analysisVersion) {
+    Analysis analysis = new Analysis(analysisVersion, List.of());
+    String shown = new Value(text, null).shownBy(analysis);
+    PhraseMatcher phrase = new PhraseMatcher(shown);
+    return new TextPattern(
+        analysis,
+        spellingsOf(analysis.parse(shown, false)),
+        inAny(value -> phrase.in(value.shownBy(analysis)).compareTo(least) >= 0));
+  }
+
+  /** Words or a phrase as 0.4.0 matches them. */
+  public static TextPattern ofPreviousRelease(String text, boolean isPhrase, Analysis analysis) {
+    List<String> sequence = isPhrase ? previousTokens(new Value(text, null), analysis) : List.of();
+    return new TextPattern(
+        analysis,
+        spellingsOf(analysis.parse(text, false)),
+        sequence.size() < 2
+            ? null
+            : inAny(
+                value ->
+                    Collections.indexOfSubList(previousTokens(value, analysis), sequence) >= 0));
+  }
+
+  /** One with no word is in no text. */
+  public boolean isIn(List<Value> values) {
+    return passesCheck(values) && hasWords(values);
+  }
+
+  /** As {@link #isIn}, for values that are known to have the words. */
+  public boolean passesCheck(List<Value> values) {
+    return check == null || check.test(values);
+  }
+
+  private static List<List<List<String>>> spellingsOf(ParsedQuery query) {
     Map<String, Set<List<String>>> spellings = new LinkedHashMap<>();
     List<String> forms = query.forms();
     forms.forEach(form -> spellings.put(form, new LinkedHashSet<>(List.of(List.of(form)))));
@@ -32,28 +81,15 @@ public record TextPattern(
         Objects.requireNonNull(spellings.get(form)).add(other.words());
       }
     }
-    List<String> sequence =
-        isPhrase ? tokensOf(text, analysis).stream().map(Plurals::fold).toList() : List.of();
-    return new TextPattern(
-        analysis,
-        spellings.values().stream().map(List::copyOf).toList(),
-        sequence.size() > 1 ? sequence : List.of());
+    return spellings.values().stream().map(List::copyOf).toList();
   }
 
-  /** One with no word is in no text. */
-  public boolean isIn(List<Value> values) {
-    return hasSequence(values) && hasWords(values);
+  private static Predicate<List<Value>> inAny(Predicate<Value> test) {
+    return values -> values.stream().anyMatch(test);
   }
 
-  /** As {@link #isIn}, for values that are known to have the words. */
-  public boolean hasSequence(List<Value> values) {
-    return sequence.isEmpty() || values.stream().anyMatch(value -> isSequenceIn(value.text));
-  }
-
-  private boolean isSequenceIn(String text) {
-    return PlainPhrase.reads(text)
-        ? PlainPhrase.isIn(text, sequence)
-        : isSequenceAmong(tokensOf(text, analysis));
+  private static List<String> previousTokens(Value value, Analysis analysis) {
+    return PreviousTokens.of(value.shownBy(analysis)).stream().map(Plurals::fold).toList();
   }
 
   private boolean hasWords(List<Value> values) {
@@ -66,28 +102,5 @@ public record TextPattern(
     Predicate<List<String>> isHeld =
         parts -> parts.stream().map(BytesRef::new).noneMatch(lacked::contains);
     return !words.isEmpty() && words.stream().allMatch(word -> word.stream().anyMatch(isHeld));
-  }
-
-  private boolean isSequenceAmong(List<String> tokens) {
-    for (int start = 0; start + sequence.size() <= tokens.size(); start++) {
-      int length = 0;
-      while (length < sequence.size()
-          && foldsTo(tokens.get(start + length), sequence.get(length))) {
-        length++;
-      }
-      if (length == sequence.size()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** No plural changes a first letter, which saves folding most tokens. */
-  private static boolean foldsTo(String token, String folded) {
-    return token.charAt(0) == folded.charAt(0) && Plurals.fold(token).equals(folded);
-  }
-
-  private static List<String> tokensOf(String text, Analysis analysis) {
-    return Tokens.of(analysis.shown(Analysis.wellFormed(text)));
   }
 }

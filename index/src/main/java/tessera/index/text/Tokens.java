@@ -1,63 +1,153 @@
 package tessera.index.text;
 
-import com.ibm.icu.lang.UCharacter;
-import com.ibm.icu.lang.UProperty;
-import com.ibm.icu.lang.UScript;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tessera.index.text.Token.Kind;
+import tessera.index.text.Token.Seam;
 
 /**
- * Cuts a text into a plain sequence, by which a query and a title can be compared word for word.
- * The index knows a text by many spellings, but not by their order.
+ * A text's words in their order, which the index does not keep. They are the pieces from which
+ * {@link Analysis} makes the index's words, divided wherever sellers disagree on a space.
  *
- * <p>A token is a run of letters, a run of digits, or one character of an unspaced script. Case,
- * accents and apostrophes are folded, and plurals are not.
+ * <p>They are never stored, so listings of every analysis get the newest rules.
  */
 public final class Tokens {
-  private enum Kind {
-    BREAK,
-    LETTER,
-    DIGIT,
-    UNSPACED
-  }
+  /** A longer word is cut. */
+  public static final int MAX_CHARS = WordSplitter.MAX_WORD_CHARS;
+
+  private static final Pattern UNIT_MARK = Pattern.compile("(\"|''?)| (\"|''?)(?=\\s)");
+
+  private final List<Token> tokens = new ArrayList<>();
+  private Seam seam = Seam.SPACE;
 
   private Tokens() {}
 
-  public static List<String> of(String text) {
-    String folded = Folding.fold(text).replace("'", "");
-    List<String> tokens = new ArrayList<>();
-    Kind open = Kind.BREAK;
-    int start = 0;
-    for (int at = 0; at <= folded.length(); ) {
-      int c = at < folded.length() ? folded.codePointAt(at) : ' ';
-      Kind kind = kindOf(c);
-      if (kind != open || kind == Kind.UNSPACED) {
-        if (open != Kind.BREAK) {
-          tokens.add(folded.substring(start, at));
-        }
-        open = kind;
-        start = at;
+  /** The words of a text that has no HTML, with their plurals. A fraction is one. */
+  public static List<String> of(String shown) {
+    List<String> words = new ArrayList<>();
+    for (Token token : ofFolded(Analysis.foldByNewestRules(shown))) {
+      if (token.seam().isFraction()) {
+        words.add(words.removeLast() + "/" + token.text());
+      } else if (token.kind() != Kind.UNIT_MARK && token.kind() != Kind.SIGN) {
+        words.add(token.text());
       }
-      at += Character.charCount(c);
     }
-    return tokens;
+    return words;
   }
 
-  /** Whether a character is of a script that does not mark where its words end. */
-  public static boolean isUnspaced(int c) {
-    return kindOf(c) == Kind.UNSPACED;
+  static List<Token> ofFolded(String folded) {
+    List<TextPiece> pieces = Analysis.piecesByNewestRules(folded);
+    Tokens all = new Tokens();
+    for (int i = 0; i < pieces.size(); i++) {
+      TextPiece piece = pieces.get(i);
+      TextPiece next = i + 1 < pieces.size() ? pieces.get(i + 1) : null;
+      switch (piece.kind()) {
+        case UNSPACED, MARKED -> piece.characters().forEach(each -> all.add(each, Kind.UNSPACED));
+        case EMOJI -> all.add(piece.text(), Kind.EMOJI);
+        case WORD -> {
+          if (folded.startsWith("+", piece.start())) {
+            all.add("+", Kind.SIGN);
+          } else {
+            all.divide(piece, next);
+          }
+        }
+      }
+      all.seam = seamOf(all.addUnitMark(piece, next), piece, next);
+    }
+    return all.tokens;
   }
 
-  private static Kind kindOf(int c) {
-    if (c < 0x80) {
-      return Ascii.isLetter(c) ? Kind.LETTER : Ascii.isDigit(c) ? Kind.DIGIT : Kind.BREAK;
+  private void add(String text, Kind kind) {
+    tokens.add(new Token(text, kind, seam));
+    seam = Seam.SPACE;
+  }
+
+  private void divide(TextPiece piece, @Nullable TextPiece next) {
+    String word = piece.text();
+    for (int from = 0, to; from < word.length(); from = to) {
+      Kind kind = kindAt(word, from);
+      to = endOfRun(word, from);
+      if (kind == null) {
+        seam =
+            switch (word.charAt(from)) {
+              case '/' ->
+                  Symbols.THIRD.isMeasure(piece, next) ? Seam.MEASURED_FRACTION : Seam.FRACTION;
+              case '\'' ->
+                  piece.withoutElision().isPresent() || endOfRun(word, to) - to > 2
+                      ? Seam.ELISION
+                      : Seam.BOND;
+              default -> Seam.BOND;
+            };
+      } else {
+        String run = word.substring(from, to);
+        add(run.replace("'", ""), run.length() > 2 && run.endsWith("'s") ? Kind.POSSESSIVE : kind);
+        seam = to < word.length() && lacksSpace(word, from, to) ? Seam.CLOSED : Seam.IN_CODE;
+      }
     }
-    if (!UCharacter.hasBinaryProperty(c, UProperty.ALPHABETIC)) {
-      return UCharacter.isDigit(c) ? Kind.DIGIT : Kind.BREAK;
+  }
+
+  /** Null for a mark between two tokens. An apostrophe before the last letter is none. */
+  private static @Nullable Kind kindAt(String word, int at) {
+    return switch (word.charAt(at)) {
+      case '+', '#' -> Kind.SIGN;
+      case '&', '/' -> null;
+      case '\'' -> at == word.length() - 2 ? Kind.LETTERS : null;
+      case '.' -> Kind.NUMBER;
+      default -> Ascii.isDigitAt(word, at) ? Kind.NUMBER : Kind.LETTERS;
+    };
+  }
+
+  private static int endOfRun(String word, int from) {
+    int to = from;
+    while (to < word.length() && kindAt(word, to) == kindAt(word, from)) {
+      to++;
     }
-    int script = UScript.getScript(c);
-    return UScript.breaksBetweenLetters(script) || script == UScript.HANGUL
-        ? Kind.UNSPACED
-        : Kind.LETTER;
+    return to;
+  }
+
+  /**
+   * Whether a run and the next are a name and its number, a number and its unit, or of one size. A
+   * unit of one letter is as often a model's, as in Pixel 6a.
+   */
+  private static boolean lacksSpace(String word, int from, int to) {
+    int end = endOfRun(word, to);
+    if (!Ascii.isDigitAt(word, from)) {
+      return Ascii.isDigitAt(word, to)
+          && (from == 0 ? to >= ModelNames.MIN_NAME_LETTERS : word.substring(from, to).equals("x"));
+    }
+    String next = word.substring(to, end);
+    return end < word.length() ? next.equals("x") : next.length() > 1 && MeasureUnits.isUnit(next);
+  }
+
+  /** Returns the rest of the piece's gap. The apostrophe of "80's" is no mark. */
+  private String addUnitMark(TextPiece piece, @Nullable TextPiece next) {
+    String gap = piece.gap();
+    if (!piece.endsWithDigit() || (next != null && gap.equals("'") && next.text().equals("s"))) {
+      return gap;
+    }
+    Matcher mark = UNIT_MARK.matcher(next == null ? gap + " " : gap);
+    if (!mark.lookingAt()) {
+      return gap;
+    }
+    seam = Seam.SPACE;
+    add(mark.group().strip().equals("'") ? "'" : "\"", Kind.UNIT_MARK);
+    return gap.substring(mark.end());
+  }
+
+  private static Seam seamOf(String gap, TextPiece piece, @Nullable TextPiece next) {
+    if (next == null || gap.isBlank()) {
+      return Seam.SPACE;
+    }
+    if (!piece.isLinked()) {
+      return Seam.PUNCTUATION;
+    }
+    boolean isOneNumber =
+        piece.endsWithDigit()
+            && next.startsWithDigit()
+            && (gap.equals("/") ? piece.text().equals("1") : next.text().contains("/"));
+    return isOneNumber ? Seam.BOND : Seam.LINK;
   }
 }

@@ -35,7 +35,7 @@ public record WrittenWord(int start, int end, String text, String folded) {
     StringBuilder folded = new StringBuilder();
     for (int start = 0, end = 0; end <= word.length(); end++) {
       if (end == word.length() || IN_NUMBERS.indexOf(word.charAt(end)) >= 0) {
-        Tokens.of(word.substring(start, end)).forEach(folded::append);
+        PreviousTokens.of(word.substring(start, end)).forEach(folded::append);
         start = Math.min(end + 1, word.length());
         folded.append(word, end, start);
       }

@@ -152,7 +152,7 @@ public final class Clients {
   }
 
   private Verdict check() {
-    cluster.addLagLimitsTo(market.history);
+    cluster.addSettingsTo(market.history);
     cluster.floorChanges().forEach(market.history::add);
     cluster.seqJumps().forEach(market.history::add);
     market.order.check();

@@ -426,8 +426,11 @@ public final class Cluster {
         service -> service.reconfigure(new ConfigChange.SetSynonyms(rules, ifSince)));
   }
 
-  /** Tells a checker's history which lag limits were in force, and which seqs they took. */
-  public void addLagLimitsTo(History clients) {
+  /**
+   * Tells a checker's history which lag limits and formats were in force, and which seqs they took.
+   */
+  public void addSettingsTo(History clients) {
+    history.earlierFormats().ifPresent(clients::add);
     lag.limits().forEach(clients::add);
     history.lagSeqs().forEach(seq -> clients.add(new History.LagChange(seq)));
   }

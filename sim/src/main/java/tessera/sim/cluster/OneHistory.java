@@ -24,6 +24,7 @@ import tessera.store.log.Edit;
 import tessera.store.log.LogRecord;
 import tessera.store.log.RecordReader;
 import tessera.store.part.Part;
+import tessera.verify.history.History;
 
 /**
  * No two nodes ever commit different records at one position. Only a forced recovery gives records
@@ -42,6 +43,8 @@ final class OneHistory implements Invariant {
   private final NavigableMap<LogPosition, Long> seqs;
 
   private final NavigableSet<Long> lagSeqs = new TreeSet<>();
+  private boolean hadEarlierFormats;
+  private long risenBySeq = Long.MAX_VALUE;
   private Epoch forcedIn = Epoch.NONE;
   private Epoch judgedIn = Epoch.NONE;
   private long surelyKeptSeq;
@@ -77,6 +80,10 @@ final class OneHistory implements Invariant {
   /** The seqs that lower lag limits have taken. */
   List<Long> lagSeqs() {
     return List.copyOf(lagSeqs);
+  }
+
+  Optional<History.EarlierFormats> earlierFormats() {
+    return Optional.of(new History.EarlierFormats(risenBySeq)).filter(_ -> hadEarlierFormats);
   }
 
   boolean contains(LogId id) {
@@ -115,7 +122,10 @@ final class OneHistory implements Invariant {
         readIfSound(store, position).ifPresent(record -> noteConfig(machine, record));
       }
     }
-    store.config().ifPresent(this::notePendingLag);
+    store.config().ifPresent(this::noteSeqsOf);
+    if (store.config().filter(config -> !config.formats().mayHavePreviousRelease()).isPresent()) {
+      risenBySeq = Math.min(risenBySeq, store.snapshots().newestSeq());
+    }
     seqs.putIfAbsent(committed.position(), store.snapshots().newestSeq());
   }
 
@@ -131,7 +141,7 @@ final class OneHistory implements Invariant {
 
   private void noteConfig(Machine machine, LogRecord record) {
     Optional<Config> config = configSetBy(record.edit());
-    config.ifPresent(this::notePendingLag);
+    config.ifPresent(this::noteSeqsOf);
     if (machine.store().groupId().ordersWrites()) {
       config.ifPresent(set -> cluster.afterConfig(machine, set));
     }
@@ -145,7 +155,8 @@ final class OneHistory implements Invariant {
     };
   }
 
-  private void notePendingLag(Config config) {
+  private void noteSeqsOf(Config config) {
+    hadEarlierFormats |= config.formats().mayHavePreviousRelease();
     if (config.pendingLag() != null) {
       lagSeqs.add(config.pendingLag().since());
     }

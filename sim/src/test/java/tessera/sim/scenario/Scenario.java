@@ -126,6 +126,13 @@ abstract class Scenario implements AutoCloseable {
     begin(cluster.machines());
   }
 
+  /** Its nodes have just been upgraded, and its formats are still those of 0.4.0. */
+  void startOnThePreviousFormats(Layout layout) {
+    cluster = new Cluster(world, layout);
+    cluster.coordinator().initialiseWith(Formats.PREVIOUS);
+    begin(cluster.machines());
+  }
+
   private void begin(List<Machine> machines) {
     machines.forEach(Machine::start);
     cluster.awaitHealthy();

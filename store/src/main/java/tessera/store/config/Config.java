@@ -45,7 +45,7 @@ public record Config(
         schema, schemaSince, nextSchema, synonyms, limits, next, skippedSecondRelease, pendingLag);
   }
 
-  /** The rise takes no seq, so it must leave {@link #isFromFirstRelease} as it is. */
+  /** Not every rise takes a seq, so it must leave {@link #isFromFirstRelease} as it is. */
   public Config raisedTo(Formats common) {
     Formats next = formats.max(common);
     boolean skipped = isFromFirstRelease() && next.log() > Formats.SECOND_LOG;
@@ -99,6 +99,7 @@ public record Config(
   public boolean takesSeqAfter(Config other) {
     return !schema.equals(other.schema)
         || !synonyms.equals(other.synonyms)
+        || (other.formats.log() <= Formats.FOURTH_LOG && formats.log() > Formats.FOURTH_LOG)
         || limits.floor().value() != other.limits.floor().value()
         || (pendingLag != null && !pendingLag.equals(other.pendingLag));
   }

@@ -98,7 +98,7 @@ final class BulkTask {
 
   /** Whether it was parsed for the schema of this state. */
   boolean isFor(Manifest state) {
-    return batch().schema.fingerprint() == state.schema().fingerprint();
+    return batch().schema.readsRequestsAs(state.schema());
   }
 
   Batch batch() {

@@ -6,6 +6,7 @@ import static tessera.index.Refusal.Code.UNAVAILABLE;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Schema;
 import tessera.store.blob.BlobStore;
 import tessera.store.config.ConfigChange;
 import tessera.store.context.StoreContext;
@@ -83,7 +84,7 @@ public final class EpochWriter extends LogWriter {
     if (phase == Phase.CLOSED) {
       var refusal = new WriteOutcome.Refused(UNAVAILABLE, "the primary has changed");
       context.jobs().later(() -> request.done().accept(refusal));
-    } else if (batch.schema.fingerprint() != tail.staged().schema().fingerprint()) {
+    } else if (!batch.schema.readsRequestsAs(tail.staged().schema())) {
       queue.add(new WriteQueue.Outdated(request));
     } else if (batch.refusal != null) {
       answers.refuseInvalid(request, batch.refusal);
@@ -197,11 +198,13 @@ public final class EpochWriter extends LogWriter {
     sweeper.logReady(servedMillis);
     dropKeysOnShortDisk();
     boolean isReady = flusher.getReady();
+    Schema before = tail.staged().schema();
     if (isReady) {
       reconfigurer.logQueued();
     }
     settlements.logQueued(servedMillis);
-    if (isReady && reconfigurer.logNextSchema()) {
+    if (isReady
+        && (reconfigurer.logNextSchema() || !before.readsRequestsAs(tail.staged().schema()))) {
       // Once they were parsed again, nothing would show that they had lost their places.
       flusher.refusePassed("the schema changed while the batch was held up; it was not applied");
       queue.outdate();

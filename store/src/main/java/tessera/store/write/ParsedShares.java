@@ -83,7 +83,7 @@ final class ParsedShares {
     return proposal.entries().stream()
         .filter(entry -> entry.lines() == null)
         .map(entry -> shares.get(new Key(proposal.attempt().epoch(), entry.batchId())))
-        .allMatch(share -> share != null && share.schema.fingerprint() == schema.fingerprint());
+        .allMatch(share -> share != null && share.schema.readsRequestsAs(schema));
   }
 
   /**
@@ -92,9 +92,7 @@ final class ParsedShares {
    */
   void read(Proposal proposal, Schema schema, Consumer<List<Batch>> done) {
     Epoch primary = proposal.attempt().epoch();
-    dropIf(
-        (key, share) ->
-            !key.primary.equals(primary) || share.schema.fingerprint() != schema.fingerprint());
+    dropIf((key, share) -> !key.primary.equals(primary) || !share.schema.readsRequestsAs(schema));
     List<Share> wanted = new ArrayList<>();
     List<Share> unread = new ArrayList<>();
     for (Proposal.Entry entry : proposal.entries()) {

@@ -1,6 +1,8 @@
 package tessera.verify.check;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -46,7 +48,13 @@ public final class Checker {
   private Verdict run() {
     List<Write> writes = history.writes();
     List<Read> reads = history.reads();
-    Commits commits = new Commits(writes, history.configSeqs(), history.seqJumps(), findings);
+    Set<Long> configSeqs = new HashSet<>(history.configSeqs());
+    if (history.earlierFormats().isPresent()) {
+      long rise = seqOfRise(history.earlierFormats().get());
+      configSeqs.add(rise);
+      oracle.matchAsPreviousReleaseBefore(rise);
+    }
+    Commits commits = new Commits(writes, configSeqs, history.seqJumps(), findings);
     Handles handles = new Handles(writes, reads);
     commits.checkOrder(reads);
     checkTerms(writes, reads, commits, handles);
@@ -62,6 +70,19 @@ public final class Checker {
         contents.coverage(reads.size()),
         Gaps.longest(validWrites, Write::call, write -> write.answer().isOk()),
         Gaps.longest(reads, Read::call, read -> read.answer().isServed()));
+  }
+
+  /** The greatest long if the formats did not rise before the first gap. */
+  private long seqOfRise(History.EarlierFormats formats) {
+    Set<Long> taken = new HashSet<>(history.configSeqs());
+    long first = gaplessSeq(taken) + 1;
+    taken.add(first);
+    return gaplessSeq(taken) >= formats.risenBySeq() ? first : Long.MAX_VALUE;
+  }
+
+  private long gaplessSeq(Set<Long> configSeqs) {
+    return new Commits(history.writes(), configSeqs, history.seqJumps(), new Findings())
+        .gaplessSeq();
   }
 
   /** Everything that can be checked without knowing what the listings are. */

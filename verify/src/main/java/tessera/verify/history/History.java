@@ -3,6 +3,7 @@ package tessera.verify.history;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -39,6 +40,15 @@ public final class History {
   /** A lower lag limit was asked for, and took this seq. */
   public record LagChange(long seq) {}
 
+  /**
+   * The cluster began with the formats of an earlier release, and so matched as 0.4.0 does.
+   *
+   * @param risenBySeq a seq by which they had risen, or the greatest long if they never did. No
+   *     answer names the seq that the rise took, so it is the only one up to there that nothing
+   *     else has. With 0, for a history that knows the outcome of each batch, it is the first such.
+   */
+  public record EarlierFormats(long risenBySeq) {}
+
   /** A forced recovery that lost nothing went from one seq straight to another. */
   public record SeqJump(long fromSeq, long toSeq) {}
 
@@ -54,6 +64,7 @@ public final class History {
   private final Queue<LagChange> lagChanges = new ConcurrentLinkedQueue<>();
   private final Queue<SeqJump> seqJumps = new ConcurrentLinkedQueue<>();
   private volatile boolean isFromFirstRelease;
+  private volatile Optional<EarlierFormats> earlierFormats = Optional.empty();
   private final Queue<ByEarlierRelease> byEarlierReleases = new ConcurrentLinkedQueue<>();
   private final Queue<SynonymChange> synonymChanges = new ConcurrentLinkedQueue<>();
   private final Queue<SchemaChange> schemaChanges = new ConcurrentLinkedQueue<>();
@@ -111,6 +122,14 @@ public final class History {
 
   public List<SeqJump> seqJumps() {
     return List.copyOf(seqJumps);
+  }
+
+  public void add(EarlierFormats formats) {
+    earlierFormats = Optional.of(formats);
+  }
+
+  public Optional<EarlierFormats> earlierFormats() {
+    return earlierFormats;
   }
 
   public void add(LagChange change) {

@@ -28,7 +28,7 @@ record DependentLine(ObjectNode json, Schema schema) {
   }
 
   boolean admits(@Nullable Item listing) {
-    Filters filters = new Filters(schema);
+    Filters filters = Filters.ofWrite(schema);
     JsonNode filter = json.path("if");
     return listing == null ? filters.holdsForNoListing(filter) : filters.of(filter).test(listing);
   }

@@ -16,7 +16,21 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.StringNode;
 
 /** What a filter means, worked out from each listing's JSON. */
-record Filters(Schema schema) {
+record Filters(Schema schema, boolean isOfWrite, boolean isNegated) {
+  /** Those of a search. */
+  Filters(Schema schema) {
+    this(schema, false, false);
+  }
+
+  static Filters ofWrite(Schema schema) {
+    return new Filters(schema, true, false);
+  }
+
+  /** Those under {@code $not} or in {@code exclude}. */
+  Filters negated() {
+    return new Filters(schema, isOfWrite, !isNegated);
+  }
+
   /** Holds if every entry does. */
   Predicate<Item> of(JsonNode filter) {
     return all(filter.propertyStream().map(entry -> entry(entry.getKey(), entry.getValue())));
@@ -26,7 +40,7 @@ record Filters(Schema schema) {
     return switch (name) {
       case "$and" -> all(wanted.valueStream().map(this::of));
       case "$or" -> all(wanted.valueStream().map(filter -> of(filter).negate())).negate();
-      case "$not" -> of(wanted).negate();
+      case "$not" -> negated().of(wanted).negate();
       default -> onField(name, wanted);
     };
   }
@@ -78,11 +92,13 @@ record Filters(Schema schema) {
                   : !values(item, name).isEmpty());
     }
     if (wanted.has("words") || wanted.has("phrase")) {
+      boolean mayGuess = isOfWrite ? isNegated : !isNegated && wanted.has("words");
       return new Phrases(schema)
           .in(
               List.of(field),
               wanted.values().iterator().next().stringValue(),
-              wanted.has("phrase"));
+              wanted.has("phrase"),
+              mayGuess);
     }
     if (wanted.has("near")) {
       return item -> {

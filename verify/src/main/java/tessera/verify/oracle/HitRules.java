@@ -82,7 +82,8 @@ public final class HitRules {
   private Optional<String> misfit(List<Item> hits, String member, boolean mustHold) {
     for (Map.Entry<String, JsonNode> entry : request.path(member).properties()) {
       if (namesIn(entry).map(HitRules::fieldOf).allMatch(isKnown)) {
-        Predicate<Item> holds = new Filters(schema).entry(entry.getKey(), entry.getValue());
+        Predicate<Item> holds =
+            new Filters(schema, false, !mustHold).entry(entry.getKey(), entry.getValue());
         for (Item hit : hits) {
           if (holds.test(hit) != mustHold) {
             return Optional.of(

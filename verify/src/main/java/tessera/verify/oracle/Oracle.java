@@ -148,6 +148,12 @@ public final class Oracle {
     isFromFirstRelease = is;
   }
 
+  /** Says at which seq the formats rose past those of 0.4.0. Call it once, before any batch. */
+  public void matchAsPreviousReleaseBefore(long rise) {
+    schemas.put(rise, schemaAt(rise));
+    schemas.headMap(rise).replaceAll((_, schema) -> schema.matchingAsPreviousRelease());
+  }
+
   public Schema schemaAt(long snapshot) {
     return Objects.requireNonNull(schemas.floorEntry(snapshot)).getValue();
   }
@@ -290,7 +296,8 @@ public final class Oracle {
       }
       isRefused |= line.isBelow(floor);
       JsonNode request = Json.object().set("filter", dependent.where().orElseThrow());
-      List<Match> selected = selection(seq, seq, request).matches();
+      List<Match> selected =
+          selection(new Snapshot(seq), seq, request, Filters.ofWrite(schemaAt(seq))).matches();
       selected.forEach(match -> runPlain(resolve(dependent, match.item().id())));
       matched.add(selected.size());
     }
@@ -499,15 +506,18 @@ public final class Oracle {
   }
 
   private Selection selection(Snapshot listings, long began, JsonNode request) {
-    Schema schema = schemaAt(listings.at);
+    return selection(listings, began, request, new Filters(schemaAt(listings.at)));
+  }
+
+  private Selection selection(Snapshot listings, long began, JsonNode request, Filters filters) {
     Map.Entry<Long, JsonNode> rules = synonymsBySeq.floorEntry(began);
     return new Selection(
         request,
         rules == null ? MissingNode.getInstance() : rules.getValue(),
-        schema,
+        filters,
         vocabulary,
         listings,
-        isFromFirstRelease && !schema.analysis().isExtended());
+        isFromFirstRelease && !filters.schema().analysis().isExtended());
   }
 
   private Line line(ObjectNode line) {

@@ -1,7 +1,6 @@
 package tessera.verify.oracle;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -11,9 +10,11 @@ import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.text.Analysis;
+import tessera.index.text.CertainWords;
 import tessera.index.text.ParsedQuery;
-import tessera.index.text.Plurals;
-import tessera.index.text.Tokens;
+import tessera.index.text.PhraseMatcher;
+import tessera.index.text.Presence;
+import tessera.index.text.TextPattern;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -38,16 +39,25 @@ record Phrases(Schema schema) {
   /** A request's operators, and the text that is left to be matched. */
   record Reading(String words, List<Operator> operators) {}
 
-  Predicate<Item> in(List<Field> fields, String text, boolean isPhrase) {
-    ParsedQuery query = analysisOf(fields).parse(text, false);
-    List<String> sequence = tokens(text);
-    return item ->
-        hasWords(item, fields, query)
-            && (!isPhrase
-                || sequence.size() < 2
-                || fields.stream()
-                    .flatMap(field -> texts(item, field))
-                    .anyMatch(value -> Collections.indexOfSubList(tokens(value), sequence) >= 0));
+  /** What lies side by side in a text is the product's to say. PhrasePropertiesTest checks that. */
+  Predicate<Item> in(List<Field> fields, String text, boolean isPhrase, boolean mayGuess) {
+    if (schema.matchesAsPreviousRelease()) {
+      TextPattern pattern = TextPattern.ofPreviousRelease(text, isPhrase, analysisOf(fields));
+      return item -> pattern.isIn(values(item, fields));
+    }
+    if (isPhrase) {
+      ParsedQuery query = analysisOf(List.of()).parse(shown(text), false);
+      PhraseMatcher phrase = new PhraseMatcher(shown(text));
+      return item ->
+          hasWords(item, fields, query)
+              && values(item, fields).stream()
+                  .map(value -> phrase.in(shown(value.text())))
+                  .anyMatch(
+                      found -> mayGuess ? found != Presence.ABSENT : found == Presence.CERTAIN);
+    }
+    ParsedQuery query = analysisOf(fields).parseEveryWord(text);
+    CertainWords words = new CertainWords(text, analysisOf(fields));
+    return item -> hasWords(item, fields, query) && (mayGuess || words.areIn(values(item, fields)));
   }
 
   Reading read(JsonNode request) {
@@ -74,7 +84,9 @@ record Phrases(Schema schema) {
       if (analysisOf(fields).parse(text, false).words().isEmpty()) {
         words.append(typed);
       } else {
-        operators.add(new Operator(typed, in(fields, text, isPhrase)));
+        operators.add(
+            new Operator(
+                typed, in(fields, text, isPhrase || !schema.matchesAsPreviousRelease(), false)));
         words.append(operators.getLast().isNegated() ? "" : text + " ");
       }
       at = end;
@@ -137,7 +149,14 @@ record Phrases(Schema schema) {
     return new Filters(schema).values(item, field.name()).stream().map(JsonNode::stringValue);
   }
 
-  private List<String> tokens(String text) {
-    return Tokens.of(schema.analysis().shown(text)).stream().map(Plurals::fold).toList();
+  private List<TextPattern.Value> values(Item item, List<Field> fields) {
+    return fields.stream()
+        .flatMap(
+            field -> texts(item, field).map(text -> new TextPattern.Value(text, field.language())))
+        .toList();
+  }
+
+  private String shown(String text) {
+    return schema.analysis().shown(Analysis.wellFormed(text));
   }
 }

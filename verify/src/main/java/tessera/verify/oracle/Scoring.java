@@ -17,7 +17,6 @@ import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tessera.index.text.ParsedQuery;
 import tessera.index.text.Plurals;
-import tessera.index.text.Tokens;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -46,7 +45,7 @@ final class Scoring {
     this.request = request;
     this.schema = schema;
     String q = new Phrases(schema).read(request).words();
-    typed = Tokens.of(q);
+    typed = schema.tokensOf(q);
     words = typed.stream().map(Plurals::fold).toList();
     unfinished = request.path("prefix").asBoolean(false) && q.equals(q.stripTrailing());
     ParsedQuery query =
@@ -172,7 +171,8 @@ final class Scoring {
       if (field.headline() && (!onlyText || field.type() == FieldType.TEXT)) {
         new Filters(schema)
             .values(item, field.name())
-            .forEach(value -> values.add(Tokens.of(schema.analysis().shown(value.stringValue()))));
+            .forEach(
+                value -> values.add(schema.tokensOf(schema.analysis().shown(value.stringValue()))));
       }
     }
     return values;

@@ -117,7 +117,8 @@ record Search(
 
   private void addEntries(String member, boolean holding, Item item, ArrayNode names) {
     for (Map.Entry<String, JsonNode> entry : request.path(member).properties()) {
-      if (new Filters(schema).entry(entry.getKey(), entry.getValue()).test(item) == holding) {
+      if (new Filters(schema, false, holding).entry(entry.getKey(), entry.getValue()).test(item)
+          == holding) {
         names.add(entry.getKey());
       }
     }

@@ -53,10 +53,11 @@ final class Selection {
   Selection(
       JsonNode request,
       JsonNode synonyms,
-      Schema schema,
+      Filters filters,
       Vocabulary vocabulary,
       Listings all,
       boolean countsWithinFilters) {
+    Schema schema = filters.schema();
     this.countsWithinFilters = countsWithinFilters;
     this.vocabulary = vocabulary;
     listings = Scoped.of(all, request, schema);
@@ -76,7 +77,7 @@ final class Selection {
                 : new Selection(
                     request,
                     MissingNode.getInstance(),
-                    schema,
+                    filters,
                     vocabulary,
                     all,
                     countsWithinFilters);
@@ -86,7 +87,6 @@ final class Selection {
     isWordless = words.isEmpty() && !query.isBlank();
     named = Set.copyOf(request.path("also").findValuesAsString("id"));
 
-    Filters filters = new Filters(schema);
     for (Map.Entry<String, JsonNode> entry : request.path("filter").properties()) {
       conditions.add(filters.entry(entry.getKey(), entry.getValue()));
       schema
@@ -101,7 +101,7 @@ final class Selection {
       }
     }
     for (Map.Entry<String, JsonNode> entry : request.path("exclude").properties()) {
-      conditions.add(filters.entry(entry.getKey(), entry.getValue()).negate());
+      conditions.add(filters.negated().entry(entry.getKey(), entry.getValue()).negate());
     }
   }
 

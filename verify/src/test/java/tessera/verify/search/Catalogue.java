@@ -91,6 +91,10 @@ final class Catalogue implements AutoCloseable {
     return catalogue;
   }
 
+  static Catalogue ofPreviousRelease(Path directory) {
+    return new Catalogue(directory, Schema.listings(), List.of(), Long.MAX_VALUE, Formats.PREVIOUS);
+  }
+
   private Catalogue(
       Path directory, Schema schema, List<Schema> later, long indexMemoryBytes, Formats formats) {
     this.formats = formats;
@@ -136,6 +140,26 @@ final class Catalogue implements AutoCloseable {
     WriteOutcome.Saved saved = save(done -> writer.submit(batch, done));
     assertThat(new Oracle.Outcome(saved.missing(), saved.stale(), saved.matched()))
         .isEqualTo(oracle.apply(prepared, saved.token().seq()));
+  }
+
+  /** Raises the formats between two batches, of which the second is queued before the rise. */
+  void raiseFormatsBetween(JsonNode before, JsonNode after) {
+    Schema schema = snapshot().index().schema();
+    oracle.matchAsPreviousReleaseBefore(oracle.seq() + 2);
+    byte[] first = before.toString().getBytes(UTF_8);
+    byte[] second = after.toString().getBytes(UTF_8);
+    long last =
+        save(done -> {
+              writer.submit(Batch.parse(first, null, schema), _ -> {});
+              writer.reconfigure(
+                  new ConfigChange.RaiseFormats(Formats.Range.THIS_RELEASE.newest()), _ -> {});
+              writer.submit(Batch.parse(second, null, schema), done);
+            })
+            .token()
+            .seq();
+    oracle.apply(oracle.prepare(first), last - 2);
+    oracle.skipTo(last - 1);
+    oracle.apply(oracle.prepare(second), last);
   }
 
   void raiseFloor(long floor) {

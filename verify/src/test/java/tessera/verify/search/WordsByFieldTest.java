@@ -35,7 +35,7 @@ class WordsByFieldTest extends ShopFixture {
     assertThat(ids("'filter':{'title':{'words':'leather'}}")).containsExactly("b");
     assertThat(ids("'exclude':{'brand':{'words':'leather'}}")).containsExactly("b", "c");
     assertThat(ids("'filter':{'title':{'words':'27in sofas wifi'}}")).containsExactly("c");
-    assertThat(ids("'filter':{'titel':{'words':'die Handtücher'}}")).containsExactly("c");
+    assertThat(ids("'filter':{'titel':{'words':'Handtücher'}}")).containsExactly("c");
     assertThat(ids("'filter':{'title':{'words':'die sofa'}}")).isEmpty();
     assertThat(ids("'filter':{'title':{'words':' '}}")).isEmpty();
   }

@@ -126,7 +126,7 @@ public final class HintReader {
   private boolean isMeant(WrittenWord word, Value value, int term) {
     String folded = Plurals.fold(word.folded());
     return sought.isTypoOf(term, folded)
-        && new TextPattern(analysis, List.of(List.of(List.of(folded))), List.of())
+        && new TextPattern(analysis, List.of(List.of(List.of(folded))), null)
             .isIn(List.of(new TextPattern.Value(value.text, value.field.language())));
   }
 }

@@ -82,7 +82,7 @@ final class TextFilter implements DocFilter {
     StoredText text = segment.batch().text().stored;
     List<TextPattern.Value> values = condition.valuesOf(field -> text.of(stored, field));
     return condition.listsSuffice()
-        ? condition.pattern().hasSequence(values)
+        ? condition.pattern().passesCheck(values)
         : condition.pattern().isIn(values);
   }
 

@@ -61,6 +61,7 @@ final class HeadlineCache {
   private static final long MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
   final TokenCodes codes;
+  private final boolean hasPreviousTokens;
   private final OffHeapInts slots;
 
   /** An entry may run past its end, into some spare room. */
@@ -72,7 +73,8 @@ final class HeadlineCache {
   private final AtomicBoolean isRetired = new AtomicBoolean();
 
   /** The size is a power of two. */
-  HeadlineCache(long sizeBytes, Arena arena) {
+  HeadlineCache(long sizeBytes, boolean hasPreviousTokens, Arena arena) {
+    this.hasPreviousTokens = hasPreviousTokens;
     ringLongs = (int) (sizeBytes / Long.BYTES);
     codes = new TokenCodes(Math.min(TokenCodes.MAX_SLOTS, ringLongs / LONGS_PER_TOKEN), arena);
     slots =
@@ -83,7 +85,7 @@ final class HeadlineCache {
 
   /**
    * The node's. It grows with the index, up to its budget, and starts afresh when it has no code
-   * left. The collector frees the one before.
+   * left or an upgrade has changed the tokens. The collector frees the one before.
    */
   static @Nullable HeadlineCache of(IndexView view) {
     if (!SearchCaches.ARE_ON) {
@@ -97,10 +99,15 @@ final class HeadlineCache {
         Long.highestOneBit(Math.min(wanted, HeapBudget.OF_THIS_JVM.headlineCacheBytes()));
     AtomicReference<@Nullable HeadlineCache> holder = view.cache().get(KEY, AtomicReference::new);
     HeadlineCache cache = holder.get();
-    if (cache == null || (cache.isOutgrown(sizeBytes) && !cache.isRetired.getAndSet(true))) {
-      holder.compareAndSet(cache, new HeadlineCache(sizeBytes, view.cache().newArena()));
+    boolean isPrevious = view.schema().matchesAsPreviousRelease();
+    if (cache == null
+        || ((cache.isOutgrown(sizeBytes) || (cache.hasPreviousTokens && !isPrevious))
+            && !cache.isRetired.getAndSet(true))) {
+      holder.compareAndSet(
+          cache, new HeadlineCache(sizeBytes, isPrevious, view.cache().newArena()));
     }
-    return holder.get();
+    cache = holder.get();
+    return cache != null && cache.hasPreviousTokens == isPrevious ? cache : null;
   }
 
   private boolean isOutgrown(long wantedBytes) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Schema;
 import tessera.index.search.request.Signal;
 import tessera.index.text.Plurals;
 import tessera.index.text.Tokens;
@@ -67,8 +68,8 @@ final class HeadlineMatcher {
 
   private int listing;
 
-  HeadlineMatcher(String query, boolean prefix) {
-    List<String> tokens = Tokens.of(query);
+  HeadlineMatcher(String query, boolean prefix, Schema schema) {
+    List<String> tokens = schema.tokensOf(query);
     Map<String, Sought> forms = new HashMap<>();
     Map<String, Sought> words = new HashMap<>();
     for (String token : tokens) {

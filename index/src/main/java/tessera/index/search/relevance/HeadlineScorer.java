@@ -55,7 +55,7 @@ final class HeadlineScorer {
     }
     for (int i = 0; listings.next(); i++) {
       context.check();
-      tokens.read(listings.written(), headline, view.schema().analysis(), text);
+      tokens.read(listings.written(), headline, view.schema(), text);
       matcher.score(tokens, scores.get(places.intAt(i)));
       // What is read in place may prove to be damaged, and each such reader has its own serial.
       Hit hit = window.get(places.intAt(i));

@@ -10,7 +10,7 @@ import org.apache.lucene.util.BytesRef;
 import tessera.index.listing.StoredText;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
-import tessera.index.text.Analysis;
+import tessera.index.schema.Schema;
 import tessera.index.text.Tokens;
 
 /**
@@ -62,7 +62,7 @@ final class PackedTokens {
   }
 
   /** Replaces them by those of a stored listing's headline fields. */
-  void read(BytesRef stored, List<Field> headline, Analysis analysis, StoredText text) {
+  void read(BytesRef stored, List<Field> headline, Schema schema, StoredText text) {
     length = 0;
     charsLeft = MAX_CHARS;
     for (Field field : headline) {
@@ -72,7 +72,7 @@ final class PackedTokens {
         for (String value : text.of(stored, field)) {
           if (charsLeft > 0 && !value.isEmpty()) {
             append(mark);
-            Tokens.of(analysis.shown(takeStartOf(value))).forEach(this::add);
+            schema.tokensOf(schema.analysis().shown(takeStartOf(value))).forEach(this::add);
           }
         }
       }
@@ -83,7 +83,7 @@ final class PackedTokens {
   private boolean addPlain(long mark, BytesRef json) {
     byte[] bytes = ArrayUtil.grow(json.bytes, json.offset + json.length + Long.BYTES);
     int end = json.offset + json.length - 1;
-    if (bytes[json.offset] != '"' || json.length > charsLeft) {
+    if (bytes[json.offset] != '"' || json.length > charsLeft || hasLongWord(json)) {
       return false;
     }
     longs = ArrayUtil.grow(longs, length + json.length);
@@ -95,7 +95,7 @@ final class PackedTokens {
       if (isWord || isDigit(bytes[at])) {
         long eight = (long) BitUtil.VH_LE_LONG.get(bytes, at);
         int run = isWord ? runOf(eight | ALL_LOWER_CASE, 'a', 'z') : runOf(eight, '0', '9');
-        if (run < Long.BYTES && bytes[at + run] != '\'') {
+        if (run < Long.BYTES) {
           longs[next++] = (eight | ALL_LOWER_CASE) & ((1L << (Byte.SIZE * run)) - 1);
           at += run + (bytes[at + run] == ' ' ? 1 : 0);
           continue;
@@ -109,7 +109,6 @@ final class PackedTokens {
             longs[next++] = part;
             part = 0;
           }
-          at += bytes[at + 1] == '\'' ? 1 : 0;
         }
         longs[next++] = part;
       } else if (isPlainBreak(bytes, at)) {
@@ -121,6 +120,15 @@ final class PackedTokens {
     length = next;
     charsLeft -= json.length - 2 - escapes;
     return true;
+  }
+
+  /** Whether it may have a word that analysis cuts for its length. */
+  private static boolean hasLongWord(BytesRef json) {
+    int letters = 0;
+    for (int at = 0; at < json.length && letters < Tokens.MAX_CHARS; at++) {
+      letters = json.bytes[json.offset + at] == ' ' ? 0 : letters + 1;
+    }
+    return letters == Tokens.MAX_CHARS;
   }
 
   /** How many of eight bytes, from the lowest on, lie in a range of ASCII. */
@@ -137,7 +145,7 @@ final class PackedTokens {
       case '<', '\'', '`' -> false;
       case '&' -> bytes[at + 1] == ' ';
       case '\\' -> bytes[at + 1] == '"';
-      case ',' -> !isDigit(bytes[at + 1]);
+      case ',', '.', '/' -> !isDigit(bytes[at + 1]);
       default -> bytes[at] > 0;
     };
   }

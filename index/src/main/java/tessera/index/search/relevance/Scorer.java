@@ -32,7 +32,8 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
     if (sought.count() > 0) {
       addNearness(window, sought, scores);
     }
-    HeadlineMatcher matcher = new HeadlineMatcher(query.text(), query.matchOptions().prefix());
+    HeadlineMatcher matcher =
+        new HeadlineMatcher(query.text(), query.matchOptions().prefix(), view.schema());
     if (matcher.hasWords()) {
       new HeadlineScorer(view, matcher, context).score(window, scores);
     }

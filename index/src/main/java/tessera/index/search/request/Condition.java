@@ -113,7 +113,7 @@ public sealed interface Condition {
     /** Whether a listing that has the words must still be read. */
     @Override
     public boolean readsListings() {
-      return !listsSuffice || !pattern.sequence().isEmpty();
+      return !listsSuffice || pattern.check() != null;
     }
 
     /** The texts of a listing, given those of each of its fields. */

@@ -28,14 +28,15 @@ enum EmptyFilters {
       case "$not" -> of(operand, schema).opposite();
       default ->
           operand.has("words") || operand.has("phrase")
-              ? ofText(
-                  RequestBody.field(name, schema), operand.iterator().next().stringValue(), schema)
+              ? ofText(RequestBody.field(name, schema), operand, schema)
               : ofValues(operand);
     };
   }
 
-  private static EmptyFilters ofText(Field field, String text, Schema schema) {
-    Condition.Text condition = new TextConditions(schema).of(List.of(field), text, false);
+  private static EmptyFilters ofText(Field field, JsonNode operand, Schema schema) {
+    String text = operand.iterator().next().stringValue();
+    Condition.Text condition =
+        new TextConditions(schema).of(List.of(field), text, operand.has("phrase"), Effect.SPARES);
     return condition.pattern().words().isEmpty() ? SELECTS_NONE : HAS_CONDITION;
   }
 

@@ -28,20 +28,22 @@ public record Explain(
                 new Explain(
                     ids,
                     new Query(body.only("scope"), schema, Slice.WHOLE),
-                    eachOf(body, "filter", operators.phrases(), schema),
-                    eachOf(body, "exclude", operators.negated(), schema)));
+                    eachOf(body, "filter", Effect.SHOWS, operators.phrases(), schema),
+                    eachOf(body, "exclude", Effect.HIDES, operators.negated(), schema)));
   }
 
   private static Map<String, Query> eachOf(
-      RequestBody body, String member, List<FilterReader.Entry> typed, Schema schema) {
+      RequestBody body,
+      String member,
+      Effect effect,
+      List<FilterReader.Entry> typed,
+      Schema schema) {
     Map<String, Query> each = new LinkedHashMap<>();
     for (Map.Entry<String, JsonNode> entry :
         body.read(member, JsonNode::properties).orElse(Set.of())) {
-      ObjectNode alone = Json.MAPPER.createObjectNode();
-      alone.putObject("filter").set(entry.getKey(), entry.getValue());
-      each.put(
-          entry.getKey(),
-          new Query(new RequestBody(alone, List.of("filter")), schema, Slice.WHOLE));
+      ObjectNode alone = Json.MAPPER.createObjectNode().set(entry.getKey(), entry.getValue());
+      List<FilterReader.Entry> read = FilterReader.read(alone, schema, effect);
+      each.put(entry.getKey(), Query.of(new Filter(List.of(), read, List.of()), schema));
     }
     for (FilterReader.Entry entry : typed) {
       each.put(entry.name(), Query.of(new Filter(List.of(), List.of(entry), List.of()), schema));

@@ -35,14 +35,23 @@ final class FilterReader {
   private int valueCount;
   private int conditionCount;
 
-  private FilterReader(Schema schema) {
+  /** That of the part which is being read. */
+  private Effect effect;
+
+  private FilterReader(Schema schema, Effect effect) {
+    this.effect = effect;
     this.schema = schema;
     texts = new TextConditions(schema);
   }
 
-  /** The entries in the schema's order, so that their order in the request changes nothing. */
+  /** Those of a filter that shows the listings for which it holds. */
   static List<Entry> read(JsonNode filter, Schema schema) {
-    return new FilterReader(schema).entries(filter, 0);
+    return read(filter, schema, Effect.SHOWS);
+  }
+
+  /** The entries in the schema's order, so that their order in the request changes nothing. */
+  static List<Entry> read(JsonNode filter, Schema schema, Effect effect) {
+    return new FilterReader(schema, effect).entries(filter, 0);
   }
 
   private List<Entry> entries(JsonNode filter, int depth) {
@@ -68,7 +77,12 @@ final class FilterReader {
     return switch (name) {
       case "$and" -> all(filters(name, operand, depth));
       case "$or" -> any(filters(name, operand, depth));
-      case "$not" -> new Condition.Not(nested(name, operand, depth));
+      case "$not" -> {
+        effect = effect.negated();
+        Condition part = nested(name, operand, depth);
+        effect = effect.negated();
+        yield new Condition.Not(part);
+      }
       default ->
           throw INVALID_REQUEST.because(
               "unknown operator " + Json.excerpt(name) + "; there are $and, $or and $not");
@@ -128,7 +142,7 @@ final class FilterReader {
     }
     String operator = given.has("words") ? "words" : "phrase";
     countCondition(1);
-    return texts.read(field, operator, given.path(operator));
+    return texts.read(field, operator, given.path(operator), effect);
   }
 
   private Condition allOf(Field field, JsonNode values) {

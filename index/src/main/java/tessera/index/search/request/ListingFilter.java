@@ -45,7 +45,8 @@ public final class ListingFilter {
   /** Reads what a search's {@code filter} may hold, or throws a {@link tessera.index.Refusal}. */
   public static ListingFilter parse(byte[] json, Schema schema) {
     JsonNode given = Json.read(json);
-    Filter filter = new Filter(List.of(), FilterReader.read(given, schema), List.of());
+    Filter filter =
+        new Filter(List.of(), FilterReader.read(given, schema, Effect.CHANGES), List.of());
     return new ListingFilter(
         Query.of(filter, schema), EmptyFilters.of(given, schema) == EmptyFilters.SELECTS_ALL);
   }

@@ -57,7 +57,8 @@ public final class Query {
                 body.read("scope", entries -> FilterReader.read(entries, schema))
                     .orElse(List.of())),
             body.read("filter", entries -> FilterReader.read(entries, schema)).orElse(List.of()),
-            body.read("exclude", entries -> FilterReader.read(entries, schema)).orElse(List.of()));
+            body.read("exclude", entries -> FilterReader.read(entries, schema, Effect.HIDES))
+                .orElse(List.of()));
     this.part = part;
     also = Also.read(body, schema);
     matchOptions.requireFewEnough(parsed, words.size());

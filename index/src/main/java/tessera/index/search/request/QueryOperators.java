@@ -35,10 +35,14 @@ record QueryOperators(
     Matcher found = OPERATOR.matcher(text);
     for (int i = 0; i < TextConditions.MAX_COUNT && found.find(); i++) {
       String phrase = found.group("phrase");
+      boolean isWanted = phrase != null && found.group("not") == null;
       Condition.Text condition =
-          conditions.of(fields, phrase == null ? found.group("word") : phrase, phrase != null);
+          conditions.of(
+              fields,
+              phrase == null ? found.group("word") : phrase,
+              phrase != null || !schema.matchesAsPreviousRelease(),
+              isWanted ? Effect.SHOWS : Effect.HIDES);
       if (!condition.pattern().words().isEmpty()) {
-        boolean isWanted = phrase != null && found.group("not") == null;
         (isWanted ? phrases : negated).add(new FilterReader.Entry(i, found.group(), condition));
         found.appendReplacement(words, isWanted ? Matcher.quoteReplacement(phrase + " ") : "");
       }

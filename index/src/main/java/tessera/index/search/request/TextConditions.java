@@ -7,6 +7,7 @@ import java.util.Objects;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.text.Analysis;
+import tessera.index.text.Presence;
 import tessera.index.text.TextPattern;
 import tools.jackson.databind.JsonNode;
 
@@ -30,7 +31,7 @@ final class TextConditions {
   }
 
   /** Reads the operand of {@code words} or {@code phrase}. */
-  Condition read(Field field, String operator, JsonNode text) {
+  Condition read(Field field, String operator, JsonNode text, Effect effect) {
     if (!field.searched()) {
       throw RequestBody.badField(
           field.name(), "is not searched, so it has no words; give its whole value");
@@ -38,22 +39,27 @@ final class TextConditions {
     if (!text.isString()) {
       throw RequestBody.badField(field.name(), operator + " must be a string");
     }
-    return of(List.of(field), text.stringValue(), operator.equals("phrase"));
+    return of(List.of(field), text.stringValue(), operator.equals("phrase"), effect);
   }
 
   /** The fields are searched ones, in the schema's order. */
-  Condition.Text of(List<Field> fields, String text, boolean isPhrase) {
+  Condition.Text of(List<Field> fields, String text, boolean isPhrase, Effect effect) {
     if (++count > MAX_COUNT || text.codePointCount(0, text.length()) > MAX_CHARS) {
       throw TOO_LARGE.because(
           "may hold up to %d entries of words or phrase, of up to %d characters each"
               .formatted(MAX_COUNT, MAX_CHARS));
     }
-    TextPattern pattern = TextPattern.of(text, isPhrase, analysisOf(fields, schema));
+    // Whoever asks for a phrase wants no guess, even on a page.
+    boolean guesses = effect == Effect.SPARES || (effect == Effect.SHOWS && !isPhrase);
+    TextPattern pattern = patternOf(text, isPhrase, guesses, analysisOf(fields, schema));
     boolean needsHeadline = fields.stream().allMatch(Field::headline);
     long alike =
         schema.fields().stream().filter(needsHeadline ? Field::headline : Field::searched).count();
     StringBuilder meaning = new StringBuilder().append(schema.analysis().version());
     fields.forEach(field -> meaning.append(',').append(field.ordinal()).append(field.language()));
+    if (!schema.matchesAsPreviousRelease()) {
+      meaning.append(guesses ? '?' : '!');
+    }
     meaning.append(isPhrase ? '"' : ' ').append(text);
     return new Condition.Text(
         fields,
@@ -62,5 +68,18 @@ final class TextConditions {
         alike == fields.size(),
         meaning.toString(),
         LocalDigest.of(meaning.toString()));
+  }
+
+  private TextPattern patternOf(String text, boolean isPhrase, boolean guesses, Analysis analysis) {
+    if (schema.matchesAsPreviousRelease()) {
+      return TextPattern.ofPreviousRelease(text, isPhrase, analysis);
+    }
+    if (isPhrase) {
+      return TextPattern.ofPhrase(
+          text, guesses ? Presence.GUESSED : Presence.CERTAIN, analysis.version());
+    }
+    return guesses
+        ? TextPattern.ofWords(text, analysis)
+        : TextPattern.ofCertainWords(text, analysis);
   }
 }

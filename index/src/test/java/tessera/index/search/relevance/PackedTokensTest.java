@@ -45,6 +45,8 @@ class PackedTokensTest {
           "cabinets",
           "5",
           "000",
+          "1/2",
+          "long".repeat(10),
           " ",
           " ",
           ",",
@@ -67,7 +69,7 @@ class PackedTokensTest {
       read.read(
           new BytesRef(listing(0, title).stored()),
           List.of(SCHEMA.field("title").orElseThrow()),
-          SCHEMA.analysis(),
+          SCHEMA,
           new StoredText());
 
       assertThat(Arrays.copyOfRange(read.longs, 1, read.length))
@@ -91,7 +93,7 @@ class PackedTokensTest {
     LiveSegment live = new LiveSegment(segment, Deletes.allocate(titles.size(), arena), 0);
     TokenCodes codes = new TokenCodes(1 << 12, arena);
     List<PackedTokens> all = titles.stream().map(title -> coded(packed(title), codes)).toList();
-    HeadlineCache cache = new HeadlineCache(8 << 10, arena);
+    HeadlineCache cache = new HeadlineCache(8 << 10, false, arena);
     LongAdder found = new LongAdder();
 
     random
@@ -119,14 +121,14 @@ class PackedTokensTest {
     Set<List<Integer>> distinct = new HashSet<>();
     for (int round = 0; round < 10_000; round++) {
       String query = title() + " " + title();
-      HeadlineMatcher matcher = new HeadlineMatcher(query, round % 2 == 0);
+      HeadlineMatcher matcher = new HeadlineMatcher(query, round % 2 == 0, SCHEMA);
       assertThat(matcher.learn(codes)).isTrue();
       PackedTokens headline = new PackedTokens();
       String title = title() + " " + query.substring(random.nextInt(query.length())) + title();
       headline.read(
           new BytesRef(listing(0, title).stored()),
           List.of(SCHEMA.field("title").orElseThrow()),
-          SCHEMA.analysis(),
+          SCHEMA,
           new StoredText());
 
       List<Integer> ofText = partsOf(score -> matcher.score(headline, score));
@@ -145,7 +147,7 @@ class PackedTokensTest {
     long[] before = longsOf(coded(known, codes));
 
     assertThat(codes.encode(packed("a g"), new PackedTokens())).isFalse();
-    assertThat(new HeadlineMatcher("g", false).learn(codes)).isFalse();
+    assertThat(new HeadlineMatcher("g", false, SCHEMA).learn(codes)).isFalse();
     assertThat(longsOf(coded(known, codes))).isEqualTo(before).doesNotHaveDuplicates();
   }
 

@@ -1,0 +1,22 @@
+package tessera.index.search.request;
+
+/**
+ * What becomes of a listing for which a condition holds. A guess at its words may show it or spare
+ * it, but never hides or changes it. See journal/guesses.md.
+ */
+enum Effect {
+  SHOWS,
+  HIDES,
+  CHANGES,
+  SPARES;
+
+  /** That of a condition under {@code $not}. */
+  Effect negated() {
+    return switch (this) {
+      case SHOWS -> HIDES;
+      case HIDES -> SHOWS;
+      case CHANGES -> SPARES;
+      case SPARES -> CHANGES;
+    };
+  }
+}

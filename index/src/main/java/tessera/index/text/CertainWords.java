@@ -1,0 +1,144 @@
+package tessera.index.text;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import tessera.index.text.TextPattern.Value;
+
+/**
+ * Tells whether some texts have each of some words without a guess. Other spellings and stems
+ * count. Halves that stand apart do not, nor does a part that was cut out of a word. Immutable.
+ */
+public final class CertainWords {
+  /** A range of the words that a text has if it has them as a phrase. */
+  private record AsWritten(int from, int to, PhraseMatcher phrase) {}
+
+  /** A range that it has if it is indexed by a word, which is not just a part of one of its own. */
+  private record Respelt(int from, int to, String word, PhraseMatcher phrase) {}
+
+  private final Analysis analysis;
+  private final int count;
+  private final List<AsWritten> written = new ArrayList<>();
+  private final List<Respelt> respelt = new ArrayList<>();
+
+  public CertainWords(String text, Analysis analysis) {
+    this.analysis = analysis;
+    QueryText query = QueryText.withStopWords(analysis, Analysis.wellFormed(text));
+    count = query.words().size();
+    written.add(new AsWritten(0, count, new PhraseMatcher(analysis.lowered(query.written))));
+    BitSet bound = new BitSet();
+    List<TextPiece> pieces = query.pieces();
+    for (int first = 0, end = 1; end <= pieces.size(); end++) {
+      if (end == pieces.size() || !Codes.areLinked(pieces.get(end - 1), pieces.get(end))) {
+        addCompound(query, first, end);
+        bound.set(query.firstWordOf(first) + 1, query.firstWordOf(end));
+        first = end;
+      }
+    }
+    for (Alternative other : analysis.parseEveryWord(text).alternatives()) {
+      String word = other.words().getFirst();
+      // A phrase knows its halves joined, and better: to the index, "Model-S" joined is a plural.
+      boolean joinsLetters = bound.get(other.to() - 1) && !Ascii.hasDigit(word);
+      if (other.words().size() == 1
+          && !bound.get(other.from())
+          && !bound.get(other.to())
+          && !joinsLetters) {
+        addSpelling(other.from(), other.to(), word);
+      }
+    }
+  }
+
+  /** Takes a range of linked pieces, or one piece. */
+  private void addCompound(QueryText query, int first, int end) {
+    int from = query.firstWordOf(first);
+    int to = query.firstWordOf(end);
+    TextPiece last = query.pieces().get(end - 1);
+    if (last.isUnspaced()) {
+      runsLike(last, query).forEach(run -> written.add(new AsWritten(from, to, run)));
+      return;
+    }
+    StringBuilder text = new StringBuilder();
+    query.pieces().subList(first, end).forEach(each -> text.append(each.text()).append(each.gap()));
+    written.add(new AsWritten(from, to, new PhraseMatcher(text.toString())));
+    if (to - from > 1) {
+      return;
+    }
+    if (last.hasInchMark() || (last.endsWithDigit() && last.gap().startsWith("'"))) {
+      MeasureUnits.namesOf(last.hasInchMark() ? "inch" : "ft")
+          .forEach(unit -> addSpelling(from, to, last.text() + unit));
+    } else {
+      addSpelling(from, to, query.words().get(from).word());
+    }
+  }
+
+  /** A run with the tone marks that it was typed with, which the first two analyses drop. */
+  private List<PhraseMatcher> runsLike(TextPiece run, QueryText query) {
+    return Analysis.piecesByNewestRules(Folding.keepingToneMarks(query.written)).stream()
+        .map(TextPiece::text)
+        .filter(typed -> analysis.fold(typed).equals(run.text()))
+        .distinct()
+        .map(PhraseMatcher::new)
+        .toList();
+  }
+
+  private void addSpelling(int from, int to, String word) {
+    boolean mayBePart = !Language.isStem(word) && !Symbols.hasSymbol(word);
+    respelt.add(new Respelt(from, to, word, new PhraseMatcher(mayBePart ? word : "")));
+  }
+
+  public boolean areIn(List<Value> values) {
+    List<List<String>> foldings =
+        values.stream().map(each -> PhraseMatcher.foldingsOf(each.shownBy(analysis))).toList();
+    BitSet held = new BitSet();
+    for (AsWritten range : written) {
+      for (int i = 0; i < values.size() && held.nextClearBit(range.from) < range.to; i++) {
+        Language language = values.get(i).language();
+        if (range.phrase.in(foldings.get(i), (one, other) -> shareStem(one, other, language))
+            == Presence.CERTAIN) {
+          held.set(range.from, range.to);
+        }
+      }
+    }
+    if (held.cardinality() < count) {
+      Set<String> indexed = wordsOf(values);
+      List<String> all = foldings.stream().flatMap(List::stream).toList();
+      for (Respelt range : respelt) {
+        if (indexed.contains(range.word)
+            && range.phrase.in(all, (_, _) -> false) != Presence.GUESSED) {
+          held.set(range.from, range.to);
+        }
+      }
+    }
+    return held.cardinality() == count;
+  }
+
+  /** Those that they are indexed by, but for the parts of German compounds. */
+  private Set<String> wordsOf(List<Value> values) {
+    Set<String> words = new HashSet<>();
+    for (Value value : values) {
+      analysis.indexWordsDespiteFaults(
+          new BytesRef(value.text()), null, word -> words.add(word.utf8ToString()));
+      words.addAll(stemsOf(value.shownBy(analysis), value.language()));
+    }
+    return words;
+  }
+
+  private boolean shareStem(String one, String other, @Nullable Language language) {
+    return !Collections.disjoint(stemsOf(one, language), stemsOf(other, language));
+  }
+
+  private Set<String> stemsOf(String text, @Nullable Language language) {
+    Set<String> stems = new HashSet<>();
+    if (language != null && analysis.isRevised()) {
+      Stems.ofWholeWords(text, language, stems::add);
+    } else if (language != null) {
+      language.stem(text, (_, stem) -> stems.add(stem));
+    }
+    return stems;
+  }
+}

@@ -1,0 +1,86 @@
+package tessera.index.text;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The stretches of a folded text in which a phrase may lie, each from one space to another. Cutting
+ * only those into tokens spares most of a description.
+ */
+final class PhraseWindows {
+  /** The most letters by which two spellings of one word differ, as child and childrens do. */
+  private static final int LONGEST_ENDING = 4;
+
+  /** What every match starts with, apart from any marks within it. */
+  private final String anchor;
+
+  /** More letters and digits than any match has. */
+  private final int reach;
+
+  PhraseWindows(List<Token> phrase) {
+    String common = phrase.getFirst().text();
+    for (String spelling : Plurals.spellings(phrase.getFirst().singular())) {
+      while (!spelling.startsWith(common)) {
+        common = common.substring(0, common.length() - 1);
+      }
+    }
+    anchor = common.replace(".", "");
+    reach = phrase.stream().mapToInt(token -> token.text().length() + LONGEST_ENDING).sum() + 1;
+  }
+
+  /** In order, and without overlap. */
+  List<String> of(String folded) {
+    List<String> windows = new ArrayList<>(0);
+    for (int at = find(folded, 0); at >= 0; ) {
+      int from = folded.lastIndexOf(' ', at) + 1;
+      int to = at;
+      for (; at >= 0 && at <= to; at = find(folded, at + 1)) {
+        to = Math.max(to, endOfReach(folded, at));
+        while (to < folded.length() && folded.charAt(to) != ' ') {
+          to++;
+        }
+        if (to == folded.length()) {
+          at = to;
+        }
+      }
+      windows.add(folded.substring(from, to));
+    }
+    return windows;
+  }
+
+  private int find(String folded, int from) {
+    int at = folded.indexOf(anchor.charAt(0), from);
+    while (at >= 0 && !isAnchorAt(folded, at)) {
+      at = folded.indexOf(anchor.charAt(0), at + 1);
+    }
+    return at;
+  }
+
+  private boolean isAnchorAt(String folded, int start) {
+    int found = 0;
+    for (int at = start; at < folded.length() && found < anchor.length(); at++) {
+      if (folded.charAt(at) == anchor.charAt(found)) {
+        found++;
+      } else if (!isMark(folded.charAt(at))) {
+        break;
+      }
+    }
+    return found == anchor.length();
+  }
+
+  /** Beyond ASCII it takes no view of what a letter is, and so reaches to the end. */
+  private int endOfReach(String folded, int start) {
+    int at = start;
+    for (int left = reach; left > 0 && at < folded.length(); at++) {
+      if (folded.charAt(at) >= 0x80) {
+        return folded.length();
+      }
+      left -= isMark(folded.charAt(at)) ? 0 : 1;
+    }
+    return at;
+  }
+
+  private static boolean isMark(char c) {
+    return c < 0x80 ? !Ascii.isLetter(c) && !Ascii.isDigit(c) : Character.isWhitespace(c);
+  }
+}

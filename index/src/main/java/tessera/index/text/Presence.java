@@ -1,0 +1,17 @@
+package tessera.index.text;
+
+/** Whether a text has a word or a phrase. In ascending order. */
+public enum Presence {
+  ABSENT,
+  /** Only by a guess, such as that the 4 of "A4" is a word. */
+  GUESSED,
+  CERTAIN;
+
+  Presence and(Presence other) {
+    return compareTo(other) <= 0 ? this : other;
+  }
+
+  Presence or(Presence other) {
+    return compareTo(other) >= 0 ? this : other;
+  }
+}

@@ -1,0 +1,203 @@
+package tessera.verify.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.index.schema.Schema;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A guess may show or spare a listing, but never hides or changes one. */
+class GuessesTest extends ShopFixture {
+  enum Has {
+    YES,
+    GUESS,
+    NO
+  }
+
+  @Override
+  Schema schema() {
+    return Schema.listings()
+        .with(
+            json("'de':{'type':'text','language':'de'},'en':{'type':'text','language':'en'}")
+                .toString());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          title | wallpaper     | Wall art, printed on paper | NO
+          title | wallpaper     | Wall papers                | YES
+          title | wall paper    | Wallpaper                  | YES
+          title | backpack      | Zip at the back. Pack of 2 | NO
+          title | wifi router   | Wi-Fi router               | YES
+          title | usb-c         | USB-A cable, up to 80 °C   | NO
+          title | usb-c         | USBC cable                 | YES
+          title | t-shirt       | Shirt, T-shaped cufflinks  | NO
+          title | model-s       | Model X                    | NO
+          en    | used          | Easy to use                | NO
+          en    | organ         | Desk organizer             | NO
+          de    | sand          | Kostenloser Versand        | NO
+          de    | kopfhoerer    | Kopfhörer                  | YES
+          title | 5 mm          | 2.5 mm, 5 pack             | NO
+          title | 5 mm          | 2,5 mm, 5 pack             | NO
+          title | 5 mm bit      | 5mm bits                   | YES
+          title | size 5        | size 5.5, 5 pairs          | NO
+          title | 2 inch        | 1/2 inch, 2 pack           | NO
+          title | 2 inch        | ½ inch, 2 pack             | NO
+          title | 10 oz         | 1/10 oz coin               | GUESS
+          title | 1/2 inch      | 1-1/2 inch                 | GUESS
+          title | iphone 7      | iPhone 7/8 case            | GUESS
+          title | iphone 6      | iPhone 6s                  | GUESS
+          title | iphone        | iPhone13                   | YES
+          title | 4 paper       | A4 paper                   | GUESS
+          title | t554          | WW90T554DAW                | GUESS
+          title | 9783161484100 | 978-3-16-148410-0          | YES
+          title | s24+ case     | S24 case, S24+ film        | NO
+          title | s24 case      | S24+ case                  | GUESS
+          title | c             | C++ primer                 | GUESS
+          title | 6' cable      | 6" cable                   | NO
+          title | 6" cable      | 6” cable                   | YES
+          title | 27 monitor    | 27" monitor                | YES
+          title | "Apollo 13"   | Apollo 13 poster           | YES
+          title | ソニー           | ソニーWH-1000XM5              | YES
+          title | iPhone 15     | 手帳型カバーiPhone 15用           | YES
+          title | ข้าว           | เสื้อสีขาว กระเป๋าด้านข้าง         | NO
+          title | ข้าว           | ข้าวหอมมะลิ                  | YES
+          title | olive vierge  | Huile d'olive vierge       | YES
+          title | loreal paris  | L’Oréal Paris              | YES
+          title | adore         | J'adore                    | YES
+          title | vitamine d    | Vitamine d'origine         | GUESS
+          title | men shoe      | Men's shoes                | YES
+          title | i 🍕 you       | I 🍺 you 🍕                  | NO
+          """)
+  void aPhraseNeedsTheWordsThemselves(String field, String phrase, String text, Has has) {
+    ObjectNode filter = filter(field, "phrase", phrase);
+    ObjectNode listing = json("'id':'a'").put(field, text);
+    assertWrites(filter, listing, has);
+    assertSearches(filter, has == Has.YES, has == Has.YES);
+    if (!phrase.contains("\"")) {
+      assertThat(isFoundBy('"' + phrase + '"')).isEqualTo(has == Has.YES);
+      assertThat(isFoundBy("-\"" + phrase + '"')).isEqualTo(has != Has.YES);
+    }
+    if (phrase.matches("\\p{L}\\S*")) {
+      assertThat(isFoundBy("-" + phrase)).isEqualTo(has != Has.YES);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          title | for parts     | All original parts         | NO
+          title | for parts     | Parts for bikes            | YES
+          de    | mit Deckel    | Topf ohne Deckel           | NO
+          title | wallpaper     | Wall art, printed on paper | GUESS
+          title | red wallpaper | Wall paper, red            | YES
+          title | fryer, air    | Air fryers                 | YES
+          title | red air fryer | Airfryer, red              | YES
+          title | cable usb-c   | USB-A cable, up to 80 °C   | GUESS
+          title | cable usb-c   | USB C cable                | YES
+          title | model-s       | Model X                    | GUESS
+          title | t554          | WW90T554DAW                | GUESS
+          title | 4             | A4 paper                   | GUESS
+          title | 2,50 m rope   | Rope, 2.5 metres           | YES
+          title | 30x40cm       | 30 cm * 40 cm              | YES
+          title | 55-inch tv    | TV, 55in                   | YES
+          title | 6' cable      | Cable, 6 ft                | YES
+          title | 6' cable      | 6" cable                   | GUESS
+          title | case s24+     | S24 Plus case              | YES
+          title | 東京都           | 東京と京都                      | GUESS
+          title | ケース カメラ       | 防水カメラケース                   | YES
+          en    | used          | Easy to use                | YES
+          de    | sand          | Kostenloser Versand        | GUESS
+          de    | jacke         | Damenlederjacke            | GUESS
+          de    | Handtücher    | Handtuch                   | YES
+          de    | LED-Lampen    | LED-Lampe                  | YES
+          """)
+  void wordsTakeAGuessOnlyToShowOrSpare(String field, String words, String text, Has has) {
+    ObjectNode filter = filter(field, "words", words);
+    assertWrites(filter, json("'id':'a'").put(field, text), has);
+    assertSearches(filter, has != Has.NO, has == Has.YES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "2", "3"})
+  void listingsOfAnEarlierAnalysisNeedNoReindex(int version, @TempDir Path directory) {
+    Schema schema = Schema.listings().changedBy("{\"analysis\":" + version + "}");
+    catalogue.close();
+    catalogue = new Catalogue(directory, schema, schema, Long.MAX_VALUE);
+    assertOfTitle("phrase", "5 mm", "2.5 mm, 5 pack", Has.NO);
+    assertOfTitle("phrase", "2 inch", "1/2 inch, 2 pack", Has.NO);
+    assertOfTitle("phrase", "wallpaper", "Wall art on paper", Has.NO);
+    assertOfTitle("phrase", "ข้าว", "เสื้อสีขาว", Has.NO);
+    assertOfTitle("words", "ข้าว", "เสื้อสีขาว", version < 3 ? Has.GUESS : Has.NO);
+    assertOfTitle("words", "มะลิ ข้าว", "ข้าวหอมมะลิ", Has.YES);
+    assertOfTitle("phrase", "ソニー", "ソニーWH-1000XM5", Has.YES);
+    assertOfTitle("phrase", "olive vierge", "Huile d'olive vierge", Has.YES);
+    assertOfTitle("words", "for parts", "All original parts", Has.NO);
+  }
+
+  private void assertOfTitle(String operator, String wanted, String title, Has has) {
+    assertWrites(filter("title", operator, wanted), json("'id':'a'").put("title", title), has);
+  }
+
+  private void assertSearches(ObjectNode filter, boolean shows, boolean hides) {
+    assertThat(finds("filter", filter)).as("filter").isEqualTo(shows);
+    assertThat(finds("exclude", not(filter))).as("exclude of $not").isEqualTo(shows);
+    assertThat(finds("exclude", filter)).as("exclude").isEqualTo(!hides);
+    assertThat(finds("scope", not(filter))).as("$not").isEqualTo(!hides);
+  }
+
+  /** Leaves the listing in the catalogue. */
+  private void assertWrites(ObjectNode filter, ObjectNode listing, Has has) {
+    ObjectNode put = Json.object().set("put", listing);
+    assertSelects(filter, put, has == Has.YES);
+    assertSelects(not(filter), put, has == Has.NO);
+    assertSelects(not(not(filter)), put, has == Has.YES);
+    catalogue.apply(Stream.of(put));
+  }
+
+  private void assertSelects(ObjectNode filter, ObjectNode put, boolean selects) {
+    ObjectNode byFilter = Json.object().set("delete_where", filter);
+    catalogue.apply(Stream.of(put, byFilter));
+    assertThat(isGone()).as("in one batch: %s", byFilter).isEqualTo(selects);
+    for (ObjectNode line :
+        Stream.of(byFilter, json("'delete':{'id':'a'}").set("if", filter)).toList()) {
+      catalogue.apply(Stream.of(put));
+      catalogue.apply(Stream.of(line));
+      assertThat(isGone()).as("%s", line).isEqualTo(selects);
+    }
+  }
+
+  private boolean isGone() {
+    return Json.parse(new Reader().search(catalogue.snapshot(), json(""), null).json())
+        .path("hits")
+        .isEmpty();
+  }
+
+  private boolean finds(String member, ObjectNode filter) {
+    return !answer(json("'explain':['a']").set(member, filter)).path("hits").isEmpty();
+  }
+
+  private boolean isFoundBy(String q) {
+    return !answer(json("'preset':'shopper'").put("q", q)).path("hits").isEmpty();
+  }
+
+  private static ObjectNode filter(String field, String operator, String text) {
+    return Json.object().set(field, Json.object().put(operator, text));
+  }
+
+  private static ObjectNode not(ObjectNode filter) {
+    return Json.object().set("$not", filter);
+  }
+}
