@@ -73,6 +73,14 @@ class WordsByFieldTest extends ShopFixture {
   }
 
   @Test
+  void aPinnedListingObeysQuotesAndMinusSigns() {
+    String pinned = "'preset':'shopper','pinned':['b'],";
+    assertThat(ids(pinned + "'q':'sofa -oak'")).containsExactly("b", "c");
+    assertThat(ids(pinned + "'q':'sofa -leather'")).containsExactly("c");
+    assertThat(ids(pinned + "'q':'“table lamp”'")).containsExactly("a", "c");
+  }
+
+  @Test
   void aWriteSelectsAsASearchDoes() {
     catalogue.apply(
         Stream.of(

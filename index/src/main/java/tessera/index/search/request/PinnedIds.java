@@ -11,19 +11,21 @@ import tessera.index.schema.Schema;
  * The listings that a search puts first, whatever its words are.
  *
  * @param ids distinct, as UTF-8, and at least one
- * @param filters the search's own, which they must pass
+ * @param filters the search's own, with its quotes and minus signs, which they must pass
  */
 public record PinnedIds(List<byte[]> ids, Query filters) {
   private static final int MAX_IDS = 100;
 
-  static Optional<PinnedIds> read(RequestBody body, Schema schema) {
+  static Optional<PinnedIds> read(RequestBody body, Query query, Schema schema) {
     return body.read("pinned", list -> RequestBody.ids(list, MAX_IDS))
         .filter(ids -> !ids.isEmpty())
         .map(
             ids ->
                 new PinnedIds(
                     ids.stream().distinct().map(id -> id.getBytes(UTF_8)).toList(),
-                    new Query(body.only("scope", "filter", "exclude"), schema, Slice.WHOLE)));
+                    schema.matchesAsPreviousRelease()
+                        ? new Query(body.only("scope", "filter", "exclude"), schema, Slice.WHOLE)
+                        : query.withoutWords()));
   }
 
   void addTo(Fingerprint fingerprint) {

@@ -20,6 +20,7 @@ import tools.jackson.databind.JsonNode;
 public final class Query {
   private static final int MAX_TEXT_CHARS = 10_000;
 
+  private final Schema schema;
   private final String typed;
   private final QueryOperators operators;
   private final String text;
@@ -33,6 +34,7 @@ public final class Query {
   private final Optional<Also> also;
 
   Query(RequestBody body, Schema schema, Slice part) {
+    this.schema = schema;
     String given = body.read("q", Query::readText).orElse("");
     typed = Analysis.wellFormed(given);
     matchOptions = MatchOptions.read(body);
@@ -65,6 +67,7 @@ public final class Query {
   }
 
   private Query(Query other, Filter filter) {
+    schema = other.schema;
     operators = other.operators;
     typed = other.typed;
     text = other.text;
@@ -170,6 +173,11 @@ public final class Query {
   /** The same words in the same scope. */
   public Query unfiltered() {
     return new Query(this, filter.scopeAlone());
+  }
+
+  /** Just its conditions, with those that its quotes and minus signs make. */
+  Query withoutWords() {
+    return of(filter, schema);
   }
 
   /** What must not hold. None of it is an {@code Any} or a {@code Not}. */

@@ -110,7 +110,7 @@ public final class SearchRequest {
             ? BEST_MATCH
             : body.read("sort", keys -> Order.parseAll(keys, query.required(), schema))
                 .orElse(BEST_MATCH);
-    pins = PinnedIds.read(body, schema);
+    pins = PinnedIds.read(body, query, schema);
     distinct = body.read("distinct", name -> distinctField(name, schema));
     offset = body.read("offset", value -> RequestBody.integer(value, 0, MAX_OFFSET)).orElse(0);
     limit = body.read("limit", value -> RequestBody.integer(value, 0, MAX_LIMIT)).orElse(20);
