@@ -41,6 +41,32 @@ class PlacesTest extends ShopFixture {
     assertThat(near("[-90,3]")).containsExactly("east", "west", "here", "over");
   }
 
+  @Test
+  void distancesHaveOneCentre() {
+    put("a", "'place':[0,0]");
+    put("b", "'place':[0,1]");
+    String nearA = "'place':{'near':[0,0]}";
+    String nearB = "'place':{'near':[0,1],'km':500}";
+    String both = "{" + nearA + ",'$and':[{" + nearB + "}]}";
+    String cause =
+        "field \"place\": has two centres; keep in filter the one that distances count from, and move the other to scope";
+    assertRefused("'sort':'place:asc','filter':" + both, "sort: " + cause);
+    assertRefused("'sort':'place:asc','scope':" + both, "sort: " + cause);
+    assertRefused(
+        "'sort':'relevance','boosts':[{'field':'place','from':9,'to':0,'points':1}],'filter':"
+            + both,
+        "boosts: boost 1: " + cause);
+    assertThat(
+            ids("'sort':'place:asc','filter':{" + nearA + "},'exclude':{'$not':{" + nearB + "}}"))
+        .containsExactly("a", "b");
+    assertThat(ids("'filter':" + both)).hasSize(2);
+    assertThat(ids("'sort':'place:asc','scope':{" + nearA + "},'filter':{" + nearB + "}"))
+        .containsExactly("b", "a");
+    assertThat(
+            ids("'sort':'place:asc','filter':{'$and':[{" + nearB + "},{'place':{'near':[0,1]}}]}"))
+        .containsExactly("b", "a");
+  }
+
   /** Only a large segment has an index of its points, and only many matches are read in rings. */
   @Test
   void manyListingsThatMove() {

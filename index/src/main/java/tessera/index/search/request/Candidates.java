@@ -36,9 +36,10 @@ public record Candidates(List<Order> sort, Condition filter, int limit) {
     List<FilterReader.Entry> entries =
         body.read("filter", filter -> FilterReader.read(filter, schema)).orElse(List.of());
     Condition own = new Condition.All(entries.stream().map(FilterReader.Entry::condition).toList());
-    Condition required = new Condition.All(List.of(query.required(), own));
     return new Candidates(
-        body.read("sort", keys -> Order.parseAll(keys, required, schema))
+        body.read(
+                "sort",
+                keys -> Order.parseAll(keys, field -> query.ringOf(field, List.of(own)), schema))
             .orElse(List.of(new Order.BestMatch())),
         own,
         body.read("limit", value -> RequestBody.integer(value, 1, MAX_HITS)).orElse(DEFAULT_LIMIT));

@@ -3,9 +3,9 @@ package tessera.index.search.request;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
@@ -149,16 +149,16 @@ public sealed interface Condition {
       this(field, ring, ring.cover(field));
     }
 
-    /** The ring of the last such condition on a field that a whole condition requires. */
-    static Optional<Ring> within(Condition whole, Field field) {
-      return switch (whole) {
-        case Near near when near.field.equals(field) -> Optional.of(near.ring);
-        case All all ->
-            all.parts().reversed().stream()
-                .flatMap(part -> within(part, field).stream())
-                .findFirst();
-        default -> Optional.empty();
-      };
+    /** The rings on a field that some conditions require between them. */
+    static Stream<Ring> within(List<Condition> required, Field field) {
+      return required.stream()
+          .flatMap(
+              each ->
+                  switch (each) {
+                    case Near near when near.field.equals(field) -> Stream.of(near.ring);
+                    case All all -> within(all.parts(), field);
+                    default -> Stream.empty();
+                  });
     }
 
     @Override

@@ -11,7 +11,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
-import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.schema.Attributes;
@@ -162,17 +161,5 @@ final class ConditionReader {
           };
     }
     return range;
-  }
-
-  /** For a point field, the ring from whose centre distances count. Null for any other field. */
-  static @Nullable Ring ringOf(Field field, Condition required) {
-    return field.type() != FieldType.POINT
-        ? null
-        : Condition.Near.within(required, field)
-            .orElseThrow(
-                () ->
-                    RequestBody.badField(
-                        field.name(),
-                        "needs a centre; add {\"near\": [LATITUDE, LONGITUDE]} for it to filter"));
   }
 }

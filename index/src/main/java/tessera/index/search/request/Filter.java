@@ -49,6 +49,15 @@ final class Filter {
     return scope.stream().map(Entry::condition).toList();
   }
 
+  /** What each of {@code filter}, {@code scope} and {@code exclude} requires by itself. */
+  Stream<List<Condition>> requiredByEach() {
+    return Stream.of(
+            new Filter(List.of(), filter, List.of()),
+            scopeAlone(),
+            new Filter(List.of(), List.of(), exclude))
+        .map(alone -> alone.required);
+  }
+
   boolean hasScope() {
     return !scope.isEmpty();
   }

@@ -3,6 +3,7 @@ package tessera.index.search.request;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
@@ -49,15 +50,16 @@ public sealed interface Order {
   /**
    * Reads {@code sort}, a key or a list of them. All but the last are {@link ByValue}.
    *
-   * @param required what every match passes
+   * @param rings see {@link Query#ringOf}
    */
-  static List<Order> parseAll(JsonNode value, Condition required, Schema schema) {
+  static List<Order> parseAll(
+      JsonNode value, Function<Field, @Nullable Ring> rings, Schema schema) {
     if (!value.isArray()) {
-      return simplified(List.of(parse(value, required, schema)), schema);
+      return simplified(List.of(parse(value, rings, schema)), schema);
     }
     RequestBody.require(
         !value.isEmpty() && value.size() <= MAX_KEYS, "must list 1 to " + MAX_KEYS + " keys");
-    List<Order> keys = value.valueStream().map(key -> parse(key, required, schema)).toList();
+    List<Order> keys = value.valueStream().map(key -> parse(key, rings, schema)).toList();
     Set<Field> fields = new HashSet<>();
     for (int i = 0; i < keys.size(); i++) {
       if (!(keys.get(i) instanceof ByValue by)) {
@@ -69,7 +71,7 @@ public sealed interface Order {
     return simplified(keys, schema);
   }
 
-  private static Order parse(JsonNode value, Condition required, Schema schema) {
+  private static Order parse(JsonNode value, Function<Field, @Nullable Ring> rings, Schema schema) {
     String sort = RequestBody.string(value);
     if (sort.equals("best_match")) {
       return new BestMatch();
@@ -84,7 +86,7 @@ public sealed interface Order {
       throw RequestBody.badField(
           field.name(), "is not a number or a time, so it cannot be sorted by");
     }
-    return new ByValue(field, descending, ConditionReader.ringOf(field, required));
+    return new ByValue(field, descending, rings.apply(field));
   }
 
   /** A last key that only says what ties go by anyway needs no sorting. */

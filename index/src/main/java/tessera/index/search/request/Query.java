@@ -6,9 +6,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tessera.index.segment.IndexView;
 import tessera.index.terms.Term;
@@ -139,7 +142,34 @@ public final class Query {
     return filter.required;
   }
 
-  Condition required() {
+  /**
+   * For a point field, the ring from whose centre distances count. Null for any other field.
+   *
+   * @param further conditions whose centre goes before the filter's, as that does the scope's
+   */
+  @Nullable Ring ringOf(Field field, List<Condition> further) {
+    if (field.type() != FieldType.POINT) {
+      return null;
+    }
+    Stream<List<Condition>> own =
+        schema.matchesAsPreviousRelease() ? Stream.of(filter()) : filter.requiredByEach();
+    for (List<Condition> required : Stream.concat(Stream.of(further), own).toList()) {
+      List<Ring> rings = Condition.Near.within(required, field).toList();
+      if (rings.stream().anyMatch(ring -> ring.centre != rings.getLast().centre)
+          && !schema.matchesAsPreviousRelease()) {
+        throw RequestBody.badField(
+            field.name(),
+            "has two centres; keep in filter the one that distances count from, and move the other to scope");
+      }
+      if (!rings.isEmpty()) {
+        return rings.getLast();
+      }
+    }
+    throw RequestBody.badField(
+        field.name(), "needs a centre; add {\"near\": [LATITUDE, LONGITUDE]} for it to filter");
+  }
+
+  private Condition required() {
     return new Condition.All(filter());
   }
 

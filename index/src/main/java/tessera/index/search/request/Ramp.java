@@ -30,7 +30,7 @@ public record Ramp(Field field, @Nullable Ring around, BigDecimal from, BigDecim
     if (!field.type().isNumeric()) {
       throw RequestBody.badField(field.name(), "is not a number or a time; boost it with a filter");
     }
-    Ring around = ConditionReader.ringOf(field, query.required());
+    Ring around = query.ringOf(field, List.of());
     Function<JsonNode, BigDecimal> end =
         value ->
             amountOf(around == null ? field.sortable(value) : ConditionReader.metres(value), field);

@@ -108,7 +108,9 @@ public final class SearchRequest {
     sort =
         relevance.isPresent()
             ? BEST_MATCH
-            : body.read("sort", keys -> Order.parseAll(keys, query.required(), schema))
+            : body.read(
+                    "sort",
+                    keys -> Order.parseAll(keys, field -> query.ringOf(field, List.of()), schema))
                 .orElse(BEST_MATCH);
     pins = PinnedIds.read(body, query, schema);
     distinct = body.read("distinct", name -> distinctField(name, schema));
