@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import tessera.index.Refusal;
+import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 
@@ -125,6 +126,21 @@ public final class Relevance {
     }
     ramps.forEach(ramp -> ramp.addTo(fingerprint));
     candidates.forEach(list -> list.addTo(fingerprint));
+  }
+
+  /** Adds the types of the fields that decide a listing's score, or whether it gets one. */
+  void addTypesTo(Fingerprint meaning, Query query, Schema schema) {
+    if (!query.words().isEmpty()) {
+      schema.fields().stream().filter(Field::searched).forEach(meaning::addTypeOf);
+    }
+    for (Boost boost : boosts) {
+      boost.holders.filter().forEach(meaning::addTypesIn);
+      boost.holders.exclude().forEach(meaning::addTypesIn);
+    }
+    for (Candidates list : candidates) {
+      meaning.addTypesIn(list.filter());
+      meaning.add(SearchRequest.keyTypesOf(list.sort()));
+    }
   }
 
   private static Optional<Integer> readWindow(RequestBody body) {

@@ -252,11 +252,15 @@ public final class SearchRequest {
     query.addMeaningIn(view, meaning);
     meaning.add(keyTypesOf(sort));
     distinct.ifPresent(meaning::addTypeOf);
+    // This also refuses a cursor from before an upgrade, which changed the tokens that are scored.
+    if (!view.schema().matchesAsPreviousRelease()) {
+      relevance.ifPresent(scoring -> scoring.addTypesTo(meaning, query, view.schema()));
+    }
     return meaning.value();
   }
 
   /** A cursor's keys mean nothing once a re-index has given their fields other types. */
-  private static long keyTypesOf(List<Order> sort) {
+  static long keyTypesOf(List<Order> sort) {
     Fingerprint types = new Fingerprint();
     for (Order key : sort) {
       if (key instanceof Order.ByValue by) {
