@@ -14,12 +14,14 @@ import tessera.index.search.answer.DeferredHits;
 import tessera.index.search.answer.HitWriter;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.fuzzy.Census;
+import tessera.index.search.fuzzy.MatchTiers;
 import tessera.index.search.gather.Gather;
 import tessera.index.search.gather.MalformedMessageException;
 import tessera.index.search.gather.Responder;
 import tessera.index.search.plan.FrequentRanges;
 import tessera.index.search.request.CursorSynonyms;
 import tessera.index.search.request.GetsRequest;
+import tessera.index.search.request.Query;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.search.result.IndexSearch;
@@ -66,10 +68,30 @@ public final class Searcher {
       @Nullable SearchAfter after,
       SearchContext context,
       BytesRefBuilder json) {
+    SearchRequest meant =
+        request
+            .idReading
+            .map(id -> request.meant(hasMatch(view, id.probe().query, context), after))
+            .orElse(request);
     return read(
         view,
         (readers, scratch) ->
-            answer(readers, scratch, request, after, new UniformContext(context), json));
+            answer(readers, scratch, meant, after, new UniformContext(context), json));
+  }
+
+  private boolean hasMatch(IndexView view, Query query, SearchContext context) {
+    return read(
+        view,
+        (readers, scratch) ->
+            MatchTiers.of(
+                        readers,
+                        query,
+                        null,
+                        Census.OF_ONE_INDEX,
+                        scratch.batch,
+                        new UniformContext(context))
+                    .count(0)
+                > 0);
   }
 
   /**

@@ -492,13 +492,30 @@ public final class Oracle {
   }
 
   private Search prepareSearch(Snapshot listings, long began, JsonNode given) {
-    JsonNode request = Search.speltOut(given);
+    JsonNode request = notingId(Search.speltOut(given), listings);
     return new Search(
         request,
         began,
         schemaAt(listings.at),
         selection(listings, began, request),
         other -> selection(listings, began, other).matches());
+  }
+
+  private JsonNode notingId(JsonNode request, Snapshot listings) {
+    Schema schema = schemaAt(listings.at);
+    if (schema.matchesAsPreviousRelease()
+        || new Phrases(schema).read(request).operators().isEmpty()) {
+      return request;
+    }
+    ObjectNode byId = request.deepCopy().asObject().retain("scope");
+    schema
+        .analysis()
+        .parse(request.path("q").stringValue(), false)
+        .ids()
+        .forEach(byId.putObject("filter").putArray("id")::add);
+    return selection(listings, listings.at, byId).matches().isEmpty()
+        ? request
+        : request.deepCopy().asObject().put(Phrases.IS_ID, true);
   }
 
   private Selection selection(long snapshot, long began, JsonNode request) {

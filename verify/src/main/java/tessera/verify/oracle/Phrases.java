@@ -22,6 +22,9 @@ import tools.jackson.databind.JsonNode;
  * q}.
  */
 record Phrases(Schema schema) {
+  /** The member by which the oracle notes that a request's {@code q} is a listing's id. */
+  static final String IS_ID = "q is an id";
+
   private static final int MAX_OPERATORS = 16;
   private static final int MAX_CHARS = 200;
 
@@ -66,13 +69,13 @@ record Phrases(Schema schema) {
     List<Field> fields = schema.fields().stream().filter(Field::searched).toList();
     StringBuilder words = new StringBuilder();
     List<Operator> operators = new ArrayList<>();
-    int left = request.has("preset") ? MAX_OPERATORS : 0;
+    int left = request.has("preset") && !request.has(IS_ID) ? MAX_OPERATORS : 0;
     for (int at = 0; at < q.length(); ) {
       int end =
           left > 0 && (at == 0 || Character.isWhitespace(q.charAt(at - 1)))
               ? endOfOperator(q, at)
               : -1;
-      if (end < 0) {
+      if (end < 0 || isOrdinaryHyphen(q, at)) {
         words.append(q.charAt(at++));
         continue;
       }
@@ -92,6 +95,13 @@ record Phrases(Schema schema) {
       at = end;
     }
     return new Reading(words.toString(), operators);
+  }
+
+  private boolean isOrdinaryHyphen(String q, int at) {
+    return !schema.matchesAsPreviousRelease()
+        && q.charAt(at) == '-'
+        && Character.isLetter(q.codePointAt(at + 1))
+        && q.substring(0, at).strip().matches("(?siU).*([&,]|\\bund|\\boder)");
   }
 
   /** -1 if none starts there. */

@@ -1,6 +1,7 @@
 package tessera.verify.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -64,6 +65,38 @@ class WordsByFieldTest extends ShopFixture {
       assertThat(typed(q)).as(q).containsExactly("c");
     }
     assertThat(typed("-zz ".repeat(16) + "-sofa")).containsExactly("c");
+  }
+
+  @Test
+  void aHyphenThatStandsForTheStartOfACompoundIsText() {
+    put("d", "'title':'Gartentische, -bänke & -stühle'");
+    for (String link : List.of(" &", ",", " und", " ODER ", ", -bänke &")) {
+      assertThat(typed("Gartentische" + link + " -stühle")).as(link).containsExactly("d");
+    }
+    assertThat(typed("Gartentische rund -stühle")).isEmpty();
+    assertThat(typed("Gartentische & -stühle -bänke")).isEmpty();
+    assertThat(typed("Gartentische" + ", -bänke".repeat(16) + " -stühle")).isEmpty();
+  }
+
+  @Test
+  void aWholeQueryThatIsAnIdInTheScopeIsText() {
+    put("-nx3kq", "'title':'Kettle','seller':'me'");
+    put("d", "'title':'Lid for Nx3kQ'");
+    assertThat(typed("-Nx3kQ ")).containsExactlyInAnyOrder("-nx3kq", "d");
+    assertThat(ids("'preset':'shopper','q':'-nx3kq','limit':1")).hasSize(1);
+    assertThat(typed("-nx3kq -leather")).containsExactlyInAnyOrder("-nx3kq", "c");
+    assertThat(ids("'preset':'shopper','q':'-nx3kq','scope':{'$not':{'seller':'me'}}"))
+        .containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void aCursorEndsWhenItsQueryBecomesAnId() {
+    var search = json("'preset':'shopper','q':'-nx3kq','limit':1");
+    byte[] cursor = new Reader().search(catalogue.snapshot(), search, null).next();
+    put("-nx3kq", "");
+    assertThatThrownBy(() -> new Reader().search(catalogue.snapshot(), search, cursor))
+        .rootCause()
+        .hasMessageContaining("q has become or ceased to be a listing's id");
   }
 
   @Test

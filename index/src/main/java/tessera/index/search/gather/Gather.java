@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.SearchContext;
 import tessera.index.search.request.GetsRequest;
+import tessera.index.search.request.IdReading;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
 import tools.jackson.databind.JsonNode;
@@ -49,7 +50,18 @@ public interface Gather<T> {
    */
   static Gather<Optional<SearchAfter>> search(
       JsonNode members, SearchRequest request, @Nullable SearchAfter after, int partitions) {
-    return new SearchGather(Responder.encode(members), request, after, partitions);
+    if (request.idReading.isEmpty()) {
+      return new SearchGather(Responder.encode(members), request, after, partitions);
+    }
+    IdReading id = request.idReading.get();
+    return new ChainedGather<>(
+        search(id.probeMembers(), id.probe(), null, partitions),
+        found ->
+            new SearchGather(
+                Responder.encode(members),
+                request.meant(found.isPresent(), after),
+                after,
+                partitions));
   }
 
   /**

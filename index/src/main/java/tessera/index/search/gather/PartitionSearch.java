@@ -44,10 +44,15 @@ final class PartitionSearch {
   /** The gatherer holds the counts of all partitions at once. */
   private final long maxCountsBytes;
 
-  PartitionSearch(IndexView view, MessageReader in, SearchBuffers buffers, SearchContext context) {
+  PartitionSearch(
+      IndexView view,
+      MessageReader in,
+      boolean isId,
+      SearchBuffers buffers,
+      SearchContext context) {
     this.view = view;
     JsonNode members = Json.read(in.array());
-    request = SearchRequest.parse(members, view.schema());
+    request = SearchRequest.parse(members, view.schema(), isId);
     RecentSearches.of(view).note(request, members);
     groups = FacetGroup.allOf(request);
     int wordCount = request.query.parsed().words().size();

@@ -26,7 +26,8 @@ public final class Responder {
   enum Kind {
     LISTINGS,
     SEARCH,
-    DECISIONS;
+    DECISIONS,
+    SEARCH_FOR_ID;
 
     private static final List<Kind> ALL = List.of(values());
 
@@ -51,7 +52,8 @@ public final class Responder {
     MessageWriter out = new MessageWriter(reply);
     switch (Kind.read(in)) {
       case LISTINGS -> ListingGather.reply(view, buffers.hitWriter, in, out);
-      case SEARCH -> new PartitionSearch(view, in, buffers, context).reply(out);
+      case SEARCH -> new PartitionSearch(view, in, false, buffers, context).reply(out);
+      case SEARCH_FOR_ID -> new PartitionSearch(view, in, true, buffers, context).reply(out);
       case DECISIONS -> DecisionGather.reply(view, buffers.batch, in, context, out);
     }
   }

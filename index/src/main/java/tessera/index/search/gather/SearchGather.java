@@ -193,7 +193,8 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
   }
 
   private byte[] encode(SearchAsk ask) {
-    MessageWriter out = Responder.Kind.SEARCH.start().bytes(members);
+    Responder.Kind kind = request.isId ? Responder.Kind.SEARCH_FOR_ID : Responder.Kind.SEARCH;
+    MessageWriter out = kind.start().bytes(members);
     out.optional(
         after == null ? null : after.synonyms(),
         kept -> out.bytes(new BytesRef(kept.encodeBefore(new byte[0]))));

@@ -37,12 +37,19 @@ public final class Query {
   private final Optional<Also> also;
 
   Query(RequestBody body, Schema schema, Slice part) {
+    this(body, schema, part, false);
+  }
+
+  /**
+   * @param isId whether {@code q} is a listing's id, and so has no operators
+   */
+  Query(RequestBody body, Schema schema, Slice part, boolean isId) {
     this.schema = schema;
     String given = body.read("q", Query::readText).orElse("");
     typed = Analysis.wellFormed(given);
     matchOptions = MatchOptions.read(body);
     operators =
-        matchOptions.shopper() && QueryOperators.mayBeIn(typed)
+        matchOptions.shopper() && !isId && QueryOperators.mayBeIn(typed)
             ? QueryOperators.read(
                 typed, schema.fields().stream().filter(Field::searched).toList(), schema)
             : QueryOperators.none(matchOptions.shopper() ? typed : given);

@@ -23,6 +23,10 @@ record QueryOperators(
           "(?U)(?<!\\S)(?:(?<not>-)?[\"“„](?<phrase>(?!\\s)[^\"“”„]{1,%d})[\"”“]|-(?<word>\\p{L}\\S{0,%d}))(?!\\S)"
               .formatted(TextConditions.MAX_CHARS, TextConditions.MAX_CHARS - 1));
 
+  /** A hyphen after these stands for the start of a compound: "Gartentische &amp; -stühle". */
+  private static final Pattern CONJUNCTION =
+      Pattern.compile("(?Ui)(?:[&,]|\\b(?:und|oder))\\s++\\z");
+
   static QueryOperators none(String text) {
     return new QueryOperators(text, List.of(), List.of());
   }
@@ -33,7 +37,7 @@ record QueryOperators(
     List<FilterReader.Entry> negated = new ArrayList<>();
     StringBuilder words = new StringBuilder();
     Matcher found = OPERATOR.matcher(text);
-    for (int i = 0; i < TextConditions.MAX_COUNT && found.find(); i++) {
+    for (int i = 0; i < TextConditions.MAX_COUNT && findNext(found, text, schema); i++) {
       String phrase = found.group("phrase");
       boolean isWanted = phrase != null && found.group("not") == null;
       Condition.Text condition =
@@ -48,6 +52,21 @@ record QueryOperators(
       }
     }
     return new QueryOperators(found.appendTail(words).toString(), phrases, negated);
+  }
+
+  private static boolean findNext(Matcher operator, String text, Schema schema) {
+    for (int from = 0; operator.find(); from = operator.start()) {
+      if (operator.group("word") == null
+          || schema.matchesAsPreviousRelease()
+          || !CONJUNCTION.matcher(text).region(from, operator.start()).find()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean isEmpty() {
+    return phrases.isEmpty() && negated.isEmpty();
   }
 
   /** False for most texts, and quickly. */
@@ -65,7 +84,7 @@ record QueryOperators(
    * They narrow a scope, so that no listing which they rule out keeps a search from falling back.
    */
   List<FilterReader.Entry> within(List<FilterReader.Entry> scope) {
-    if (phrases.isEmpty() && negated.isEmpty()) {
+    if (isEmpty()) {
       return scope;
     }
     List<FilterReader.Entry> all = new ArrayList<>(scope);

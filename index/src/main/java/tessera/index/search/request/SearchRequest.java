@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
@@ -102,8 +103,16 @@ public final class SearchRequest {
 
   public final long countUpTo;
 
-  private SearchRequest(RequestBody body, Schema schema) {
-    query = new Query(body, schema, Slice.WHOLE);
+  /** If present, its probe must say which way the search is {@link #meant}. */
+  public final Optional<IdReading> idReading;
+
+  /** Whether {@code q} is known to be a listing's id. */
+  public final boolean isId;
+
+  SearchRequest(RequestBody body, Schema schema, boolean isId) {
+    this.isId = isId;
+    query = new Query(body, schema, Slice.WHOLE, isId);
+    idReading = IdReading.of(body, query, schema);
     relevance = Relevance.read(body, query, schema);
     sort =
         relevance.isPresent()
@@ -150,7 +159,25 @@ public final class SearchRequest {
    * @throws Refusal naming the member and the cause
    */
   public static SearchRequest parse(JsonNode body, Schema schema) {
-    return new SearchRequest(Preset.spellOut(new RequestBody(body, MEMBERS)), schema);
+    return parse(body, schema, false);
+  }
+
+  /** The same, given {@link #isId}. */
+  public static SearchRequest parse(JsonNode body, Schema schema, boolean isId) {
+    return new SearchRequest(Preset.spellOut(new RequestBody(body, MEMBERS)), schema, isId);
+  }
+
+  /**
+   * This search or its {@link #idReading}.
+   *
+   * @throws Refusal if the page before was of the other
+   */
+  public SearchRequest meant(boolean asId, @Nullable SearchAfter after) {
+    SearchRequest meant = asId ? idReading.orElseThrow().request() : this;
+    RequestBody.require(
+        after == null || SearchAfter.fingerprintIn(after.encode()) == meant.fingerprint(),
+        "after: q has become or ceased to be a listing's id; start again from the first page");
+    return meant;
   }
 
   /**
@@ -195,7 +222,9 @@ public final class SearchRequest {
    */
   public SearchAfter placeWithSynonyms(byte[] encoded, Synonyms rules) {
     ByteBuffer in = ByteBuffer.wrap(encoded);
-    CursorSynonyms kept = CursorSynonyms.decode(in, query.parsed().words().size());
+    int wordCount =
+        Math.max(query.parsed().words().size(), idReading.map(IdReading::wordCount).orElse(0));
+    CursorSynonyms kept = CursorSynonyms.decode(in, wordCount);
     if (!kept.areAll() && !kept.areOf(rules.fingerprint())) {
       requireOrderIgnoresSynonyms();
     }
