@@ -2,6 +2,7 @@ package tessera.index.text;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /**
@@ -17,7 +18,7 @@ public record WrittenWord(int start, int end, String text, String folded) {
   private static final Pattern WORD =
       Pattern.compile(RUN + "(?:(?<=\\d)[" + IN_NUMBERS + "](?=\\d)" + RUN + ")*+");
 
-  public static List<WrittenWord> allIn(String text) {
+  public static List<WrittenWord> allIn(String text, Function<String, List<String>> tokenizer) {
     return WORD.matcher(text)
         .results()
         .map(
@@ -26,16 +27,16 @@ public record WrittenWord(int start, int end, String text, String folded) {
                     word.start(),
                     word.end(),
                     word.group().toLowerCase(Locale.ROOT),
-                    fold(word.group())))
+                    fold(word.group(), tokenizer)))
         .filter(word -> !word.folded.isEmpty() && word.text.length() <= WordSplitter.MAX_WORD_CHARS)
         .toList();
   }
 
-  private static String fold(String word) {
+  private static String fold(String word, Function<String, List<String>> tokenizer) {
     StringBuilder folded = new StringBuilder();
     for (int start = 0, end = 0; end <= word.length(); end++) {
       if (end == word.length() || IN_NUMBERS.indexOf(word.charAt(end)) >= 0) {
-        PreviousTokens.of(word.substring(start, end)).forEach(folded::append);
+        tokenizer.apply(word.substring(start, end)).forEach(folded::append);
         start = Math.min(end + 1, word.length());
         folded.append(word, end, start);
       }

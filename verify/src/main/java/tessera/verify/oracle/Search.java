@@ -76,7 +76,7 @@ record Search(
     }
     List<Item> items = hits.stream().map(hit -> hit.match().item()).toList();
     if (request.has("suggest")) {
-      new Suggestions(request, schema, selection, items).addTo(answer);
+      new Suggestions(request, schema, selection, items, matcher).addTo(answer);
     }
     Highlights highlights = new Highlights(request, schema, selection, items);
     boolean full = limit > 0 && hits.size() == limit;

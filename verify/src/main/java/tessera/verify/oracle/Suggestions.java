@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.index.schema.Field;
@@ -16,7 +17,12 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What a page's hits make of {@code "suggest"}. */
-record Suggestions(JsonNode request, Schema schema, Selection selection, List<Item> hits) {
+record Suggestions(
+    JsonNode request,
+    Schema schema,
+    Selection selection,
+    List<Item> hits,
+    Function<JsonNode, List<Match>> matcher) {
   private static final int MAX_WORDS = 32;
   private static final int MAX_CHARS = 10_000;
 
@@ -26,7 +32,7 @@ record Suggestions(JsonNode request, Schema schema, Selection selection, List<It
 
   void addTo(ObjectNode answer) {
     String q = request.path("q").asString("").replaceAll("\\p{Cs}", " ");
-    List<WrittenWord> typed = WrittenWord.allIn(q);
+    List<WrittenWord> typed = WrittenWord.allIn(q, schema::tokensOf);
     ArrayNode suggestions = answer.putArray("suggestions");
     if (typed.isEmpty() || typed.size() > MAX_WORDS) {
       return;
@@ -51,7 +57,7 @@ record Suggestions(JsonNode request, Schema schema, Selection selection, List<It
     List<String> all =
         hits.stream()
             .filter(hasThemAll)
-            .flatMap(hit -> ending(last, hit).stream())
+            .flatMap(hit -> ending(last, hit).filter(ending -> finds(start + ending, hit)).stream())
             .filter(ending -> !ending.isEmpty())
             .toList();
     all.stream()
@@ -61,7 +67,16 @@ record Suggestions(JsonNode request, Schema schema, Selection selection, List<It
         .forEach(ending -> suggestions.add(start + ending));
   }
 
-  /** A word that no hit has is asked of none. */
+  private boolean finds(String suggestion, Item hit) {
+    ObjectNode search = request.deepCopy().asObject().retain("preset", "synonyms");
+    search
+        .put("q", suggestion)
+        .put(Wording.KEEPS_LINKS, true)
+        .putObject("scope")
+        .put("id", hit.id());
+    return schema.matchesAsPreviousRelease() || !matcher.apply(search).isEmpty();
+  }
+
   private Predicate<Item> hasAsSuggested(Wanted word) {
     Predicate<Item> hasExactly = hit -> word.isExactlyIn(selection.termsOf(hit));
     if (hits.stream().anyMatch(hasExactly)) {
@@ -81,7 +96,7 @@ record Suggestions(JsonNode request, Schema schema, Selection selection, List<It
 
   private String corrected(String text) {
     StringBuilder corrected = new StringBuilder(text);
-    for (WrittenWord typed : WrittenWord.allIn(text).reversed()) {
+    for (WrittenWord typed : WrittenWord.allIn(text, schema::tokensOf).reversed()) {
       selection
           .wordTyped(typed.folded())
           .filter(word -> hits.stream().noneMatch(hit -> word.isExactlyIn(selection.termsOf(hit))))
@@ -137,7 +152,8 @@ record Suggestions(JsonNode request, Schema schema, Selection selection, List<It
         String text = value.stringValue();
         if (chars + text.length() <= MAX_CHARS) {
           chars += text.length();
-          List<WrittenWord> words = WrittenWord.allIn(schema.analysis().shown(text));
+          List<WrittenWord> words =
+              WrittenWord.allIn(schema.analysis().shown(text), schema::tokensOf);
           for (int i = 0; i < words.size(); i++) {
             all.add(new Occurrence(field, text, words.get(i), words.subList(i + 1, words.size())));
           }

@@ -33,6 +33,9 @@ final class Wording {
   /** So many exact matches rule out typos, from analysis 2 on. */
   static final int PLENTY = 10;
 
+  /** The member by which the oracle asks itself to give up no stop word of another language. */
+  static final String KEEPS_LINKS = "keeps links";
+
   private static final int MAX_WORDS_GUESSED = 64;
 
   /** For each, the phrases of which a headline needs one. */
@@ -112,7 +115,7 @@ final class Wording {
         lacked.forEach(Wanted::allowTypoInShortStart);
       }
     }
-    if (guesses && exact == 0) {
+    if (guesses && exact == 0 && !request.has(KEEPS_LINKS)) {
       if (!alwaysGuesses) {
         addLastResorts();
       }

@@ -55,6 +55,18 @@ class SuggestionsTest extends ShopFixture {
   }
 
   @Test
+  void noSuggestionHasAWordThatItsListingLacks() {
+    put("d", "'title':'Airfryer frame, C grade','seller':'you'");
+    assertThat(suggestions("'q':'harlow ket'")).isEmpty();
+    assertThat(suggestions("'q':'harlow red '")).isEmpty();
+    assertThat(suggestions("'q':'stainles ket','scope':{'seller':'you'}")).isEmpty();
+    assertThat(suggestions("'q':'c++ gra'")).isEmpty();
+    assertThat(suggestions("'q':'🍕 ket'")).isEmpty();
+    assertThat(suggestions("'q':'air fr'")).isEmpty();
+    assertThat(suggestions("'q':'the -oak ketc'")).containsExactly("the -oak ketchup");
+  }
+
+  @Test
   void aNumberIsSuggestedWhole() {
     put("d", "'title':'Drill 5.5mm, chuck 1/2, set 1,299'");
     assertThat(suggestions("'q':'drill 5'")).containsExactly("drill 5.5mm");

@@ -23,9 +23,33 @@ public record Hint(List<String> spellings, String ending) {
   /** A query of more words was pasted, not typed, and gets no help. */
   private static final int MAX_WORDS = 32;
 
+  /**
+   * A query's text with some spellings in place of its words.
+   *
+   * @param start what an ending is to follow
+   */
+  record Correction(String whole, String start) {
+    static Correction of(Query query, List<WrittenWord> words, List<String> spellings) {
+      String typed = query.asTyped();
+      StringBuilder text = new StringBuilder();
+      int copied = 0;
+      int lastStart = 0;
+      for (int i = 0; i < words.size(); i++) {
+        WrittenWord word = words.get(i);
+        lastStart = text.append(typed, copied, word.start()).length();
+        boolean isKept = spellings.get(i).isEmpty() || spellings.get(i).equals(AS_TYPED);
+        text.append(isKept ? typed.substring(word.start(), word.end()) : spellings.get(i));
+        copied = word.end();
+      }
+      String start =
+          query.parsed().unfinished() == null ? text + " " : text.substring(0, lastStart);
+      return new Correction(text + typed.substring(copied), start);
+    }
+  }
+
   /** The words that {@link #spellings} are of. */
   public static List<WrittenWord> wordsOf(Query query) {
-    List<WrittenWord> words = WrittenWord.allIn(query.asTyped());
+    List<WrittenWord> words = query.writtenWords();
     return words.size() > MAX_WORDS ? List.of() : words;
   }
 
@@ -34,28 +58,20 @@ public record Hint(List<String> spellings, String ending) {
    * page.
    */
   public static void write(List<Hint> hints, Query query, int limit, JsonOutput out) {
-    String typed = query.asTyped();
-    List<WrittenWord> words = wordsOf(query);
-    StringBuilder corrected = new StringBuilder();
-    int copied = 0;
-    int lastStart = 0;
+    List<String> spellings = new ArrayList<>();
     List<Hint> agreeing = new ArrayList<>(hints);
+    List<WrittenWord> words = wordsOf(query);
     int finishedCount = words.size() - (query.parsed().unfinished() == null ? 0 : 1);
     for (int i = 0; i < words.size(); i++) {
-      WrittenWord word = words.get(i);
-      lastStart = corrected.append(typed, copied, word.start()).length();
-      String spelling = spellingOf(i, hints);
-      boolean isKept = spelling.isEmpty() || spelling.equals(AS_TYPED);
-      corrected.append(isKept ? typed.substring(word.start(), word.end()) : spelling);
+      spellings.add(spellingOf(i, hints));
       if (i < finishedCount) {
-        keepHolders(agreeing, i, spelling);
+        keepHolders(agreeing, i, spellings.getLast());
       }
-      copied = word.end();
     }
-    String start =
-        query.parsed().unfinished() == null ? corrected + " " : corrected.substring(0, lastStart);
-    if (!typed.contentEquals(corrected.append(typed, copied, typed.length()))) {
-      out.raw(",\"corrected\":").string(corrected.toString());
+
+    Correction corrected = Correction.of(query, words, spellings);
+    if (!corrected.whole().equals(query.asTyped())) {
+      out.raw(",\"corrected\":").string(corrected.whole());
     }
     Map<String, Integer> counts = new LinkedHashMap<>();
     agreeing.stream()
@@ -66,7 +82,7 @@ public record Hint(List<String> spellings, String ending) {
             counts.entrySet().stream()
                 .sorted(Map.Entry.<String, Integer>comparingByValue().reversed())
                 .limit(limit)
-                .map(each -> start + each.getKey())
+                .map(each -> corrected.start() + each.getKey())
                 .toList());
   }
 

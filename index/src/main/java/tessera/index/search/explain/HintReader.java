@@ -1,15 +1,27 @@
 package tessera.index.search.explain;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.SearchContext;
 import tessera.index.listing.StoredText;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.search.collect.Hit;
+import tessera.index.search.fuzzy.Census;
+import tessera.index.search.fuzzy.MatchTiers;
 import tessera.index.search.fuzzy.QueryTerms;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.ListingMatcher;
+import tessera.index.search.plan.Matches;
 import tessera.index.search.request.Query;
+import tessera.index.segment.IndexView;
 import tessera.index.segment.ListingReader;
 import tessera.index.text.Analysis;
 import tessera.index.text.Plurals;
@@ -24,6 +36,12 @@ public final class HintReader {
   /** One value of a searched field. */
   private record Value(Field field, String text) {}
 
+  /** With plenty of matches, no word is given up. */
+  private static final Census OF_PLENTY = (_, _) -> true;
+
+  private final IndexView view;
+  private final Query query;
+  private final DocBatch batch;
   private final Analysis analysis;
   private final QueryTerms sought;
   private final SearchContext context;
@@ -33,7 +51,12 @@ public final class HintReader {
   private final boolean endsWithAWord;
   private final StoredText stored = new StoredText();
 
-  public HintReader(Schema schema, Query query, QueryTerms sought, SearchContext context) {
+  public HintReader(
+      IndexView view, Query query, QueryTerms sought, DocBatch batch, SearchContext context) {
+    Schema schema = view.schema();
+    this.view = view;
+    this.query = query;
+    this.batch = batch;
     this.sought = sought;
     this.context = context;
     analysis = schema.analysis();
@@ -56,7 +79,42 @@ public final class HintReader {
               typed.stream().map(word -> spellingOf(word, values, hit)).toList(),
               endsWithAWord ? endingIn(values) : ""));
     }
+    if (!view.schema().matchesAsPreviousRelease()) {
+      dropEndingsThatMiss(hints, hits);
+    }
     return hints;
+  }
+
+  /** A hit suggests only what would find it with all its words. */
+  private void dropEndingsThatMiss(List<Hint> hints, List<Hit> hits) {
+    Map<String, List<Integer>> bySuggestion =
+        IntStream.range(0, hints.size())
+            .filter(i -> !hints.get(i).ending().isEmpty())
+            .boxed()
+            .collect(
+                groupingBy(
+                    i ->
+                        Hint.Correction.of(query, typed, hints.get(i).spellings()).start()
+                            + hints.get(i).ending()));
+    bySuggestion.forEach(
+        (suggestion, places) -> {
+          context.check();
+          Optional<MatchTiers> matches =
+              query
+                  .forAllOf(suggestion)
+                  .map(all -> MatchTiers.of(view, all, null, OF_PLENTY, batch, context));
+          for (int i : places) {
+            if (matches.isEmpty() || !includes(matches.get(), hits.get(i))) {
+              hints.set(i, new Hint(hints.get(i).spellings(), ""));
+            }
+          }
+        });
+  }
+
+  /** Near matches cost more to plan, and few hits need them. */
+  private boolean includes(MatchTiers matches, Hit hit) {
+    Predicate<Matches> has = part -> ListingMatcher.isIn(part.plan, hit.live(), hit.doc(), batch);
+    return matches.exact().stream().anyMatch(has) || matches.all().stream().anyMatch(has);
   }
 
   private List<Value> valuesOf(BytesRef listing) {
@@ -119,7 +177,7 @@ public final class HintReader {
   }
 
   private List<WrittenWord> wordsOf(Value value) {
-    return WrittenWord.allIn(analysis.shown(value.text));
+    return WrittenWord.allIn(analysis.shown(value.text), view.schema()::tokensOf);
   }
 
   /** A node's typos may include words that no listing is indexed by, so those must not count. */

@@ -17,7 +17,9 @@ import tessera.index.segment.IndexView;
 import tessera.index.terms.Term;
 import tessera.index.text.Analysis;
 import tessera.index.text.ParsedQuery;
+import tessera.index.text.WrittenWord;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Which listings match: all that a search and an export have in common. Immutable. */
 public final class Query {
@@ -120,6 +122,24 @@ public final class Query {
   /** It can be put in an answer, since half a surrogate pair has become a space. */
   public String asTyped() {
     return typed;
+  }
+
+  public List<WrittenWord> writtenWords() {
+    return WrittenWord.allIn(typed, schema::tokensOf);
+  }
+
+  /** One for every word of another text, finished and with no typo. Empty if that is too long. */
+  public Optional<Query> forAllOf(String other) {
+    ObjectNode members =
+        Json.MAPPER
+            .createObjectNode()
+            .put("q", other)
+            .put("synonyms", matchOptions.synonyms())
+            .put("preset", matchOptions.shopper() ? "shopper" : null);
+    RequestBody body = new RequestBody(members, List.of("q", "synonyms", "preset"));
+    return other.length() > MAX_TEXT_CHARS
+        ? Optional.empty()
+        : Optional.of(new Query(body, schema, Slice.WHOLE));
   }
 
   /** Without its operators. */

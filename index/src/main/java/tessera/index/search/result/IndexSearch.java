@@ -118,7 +118,8 @@ public final class IndexSearch implements Fetcher<Hit> {
 
   @Override
   public List<Hint> hints(List<Hit> hits) {
-    return new HintReader(view.schema(), request.query, matches.queryTerms(), context).read(hits);
+    return new HintReader(view, request.query, matches.queryTerms(), buffers.batch, context)
+        .read(hits);
   }
 
   private HitWriter writerOf(List<Hit> hits) {
