@@ -147,7 +147,7 @@ public sealed class Session permits Tessera {
    */
   public Written writeSkippingInvalid(List<Operation> batch) {
     String key = IdempotencyKeys.create(System.currentTimeMillis());
-    return send(key, Write.request(batch, key).skippingInvalid());
+    return send(key, batch, Write.request(batch, key).skippingInvalid());
   }
 
   /**
@@ -214,15 +214,16 @@ public sealed class Session permits Tessera {
   }
 
   private Written send(String key, List<Operation> batch) {
-    return send(key, Write.request(batch, key));
+    return send(key, batch, Write.request(batch, key));
   }
 
-  private Written send(String key, Request batch) {
+  private Written send(String key, List<Operation> batch, Request request) {
     cluster.requireOpen();
     return new Write(
             cluster,
             key,
             batch,
+            request,
             done -> advance(done.seq(), done.token()),
             System::nanoTime,
             System::currentTimeMillis)

@@ -11,16 +11,30 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's writes of unknown outcome, any of which could still land on top of a later one. No new
- * write starts until they are settled, so there are never more than ran at once. Thread-safe.
+ * write starts until they are settled, unless it is a write by filter that is being repeated. That
+ * may need longer than any timeout, and its caller still waits for it. Thread-safe.
  */
 final class UnsettledWrites {
   private static final String NOT_SENT = "not sent, since an earlier write could not be settled";
   private static final int MOST_AGES = 10_000;
 
-  private final Map<String, Write> byKey = new ConcurrentHashMap<>();
+  /** The primary keeps the work on a filter for this long after its client has left. */
+  private static final Duration TIME_TO_REPEAT = Duration.ofSeconds(5);
+
+  /** {@code repeatByAge} is the age of the write until which other threads leave it to this one. */
+  private record Doubt(Write write, Thread caller, Duration repeatByAge, boolean isRepeating) {
+    Duration timeToRepeat() {
+      return caller.equals(Thread.currentThread())
+          ? Duration.ZERO
+          : repeatByAge.minus(write.age().get());
+    }
+  }
+
+  private final Map<String, Doubt> byKey = new ConcurrentHashMap<>();
 
   /** They outlast the settling, since a write's own caller may ask later. */
   private final Map<String, Supplier<Duration>> ages = new LinkedHashMap<>();
@@ -29,7 +43,10 @@ final class UnsettledWrites {
   private final Lock settling = new ReentrantLock();
 
   synchronized void add(String key, Write write) {
-    byKey.put(key, write);
+    Thread caller = Thread.currentThread();
+    boolean mayBeRepeated = write.hasFilter() && !caller.isInterrupted();
+    Duration repeatByAge = mayBeRepeated ? write.age().get().plus(TIME_TO_REPEAT) : Duration.ZERO;
+    byKey.put(key, new Doubt(write, caller, repeatByAge, false));
     ages.putIfAbsent(key, write.age());
     if (ages.size() > MOST_AGES) {
       ages.remove(ages.keySet().iterator().next());
@@ -41,8 +58,17 @@ final class UnsettledWrites {
     return Optional.ofNullable(ages.get(key));
   }
 
-  void remove(String key) {
+  synchronized void remove(String key) {
     byKey.remove(key);
+    notifyAll();
+  }
+
+  synchronized void setRepeating(String key, boolean repeating) {
+    Doubt doubt = byKey.get(key);
+    if (doubt != null && doubt.write.hasFilter()) {
+      byKey.put(key, new Doubt(doubt.write, doubt.caller, doubt.repeatByAge, repeating));
+      notifyAll();
+    }
   }
 
   /**
@@ -58,17 +84,34 @@ final class UnsettledWrites {
     lock(left.get());
     try {
       for (String each : earlier) {
-        Write write = byKey.get(each);
-        if (write != null) {
-          write.settle(left);
-          byKey.remove(each, write);
+        Doubt doubt = awaitRepeat(each, left);
+        if (doubt != null && !doubt.isRepeating) {
+          doubt.write.settle(left);
+          byKey.remove(each, doubt);
         }
       }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new UnavailableException("interrupted", e);
     } catch (TesseraException failure) {
       throw new UnavailableException(NOT_SENT, failure);
     } finally {
       settling.unlock();
     }
+  }
+
+  private synchronized @Nullable Doubt awaitRepeat(String key, Supplier<Duration> left)
+      throws InterruptedException {
+    Doubt doubt = byKey.get(key);
+    while (doubt != null && !doubt.isRepeating) {
+      long nanos = Math.min(doubt.timeToRepeat().toNanos(), left.get().toNanos());
+      if (nanos <= 0) {
+        break;
+      }
+      NANOSECONDS.timedWait(this, nanos);
+      doubt = byKey.get(key);
+    }
+    return doubt;
   }
 
   private void lock(Duration patience) {

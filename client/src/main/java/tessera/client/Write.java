@@ -24,6 +24,7 @@ final class Write {
   private final Cluster cluster;
   private final String key;
   private final Request request;
+  private final boolean hasFilter;
   private final Consumer<Written> onWritten;
   private final Supplier<Duration> age;
   private @Nullable OutcomeUnknownException unknown;
@@ -35,12 +36,13 @@ final class Write {
       Consumer<Written> onWritten,
       LongSupplier nanos,
       LongSupplier wallMillis) {
-    this(cluster, key, request(operations, key), onWritten, nanos, wallMillis);
+    this(cluster, key, operations, request(operations, key), onWritten, nanos, wallMillis);
   }
 
   Write(
       Cluster cluster,
       String key,
+      List<Operation> operations,
       Request request,
       Consumer<Written> onWritten,
       LongSupplier nanos,
@@ -49,6 +51,7 @@ final class Write {
     this.cluster = cluster;
     this.key = key;
     this.request = request;
+    this.hasFilter = operations.stream().anyMatch(Operation::isBulk);
     this.onWritten = onWritten;
   }
 
@@ -60,6 +63,19 @@ final class Write {
     if (unknown == null) {
       cluster.unsettled.settleBefore(key, timeLeft);
     }
+    cluster.unsettled.setRepeating(key, true);
+    try {
+      return tryFor(timeLeft);
+    } finally {
+      cluster.unsettled.setRepeating(key, false);
+    }
+  }
+
+  boolean hasFilter() {
+    return hasFilter;
+  }
+
+  private Written tryFor(Supplier<Duration> timeLeft) {
     Call call =
         Call.write(cluster, request, () -> Collections.min(List.of(timeLeft.get(), keyLeft())));
     try {

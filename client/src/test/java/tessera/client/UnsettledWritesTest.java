@@ -2,6 +2,7 @@ package tessera.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static tessera.client.FakeCluster.problem;
 import static tessera.client.FakeCluster.written;
 
@@ -9,6 +10,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -125,6 +130,57 @@ class UnsettledWritesTest {
     assertThat(tessera.settle("theirs", Instant.now())).isEmpty();
     assertThatThrownBy(() -> tessera.settle("old", Instant.now().minus(Write.KEY_LIFE)))
         .isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  @Test
+  void otherThreadsLetAWriteByFilterBeRepeatedAndThenPassIt() throws Exception {
+    var passed = new CountDownLatch(1);
+    cluster.script =
+        request -> {
+          if (request.target().equals(SETTLE)) {
+            return SETTLED;
+          }
+          if (request.key().equals("filter")) {
+            passed.await();
+          }
+          passed.countDown();
+          return written(9);
+        };
+    var filter = List.of(Operation.deleteWhere(Filter.where("seller", "s1")));
+    // Its clocks stand still, so its time for a repeat cannot run out.
+    var write = new Write(tessera.cluster, "filter", filter, done -> {}, () -> 0, () -> 0);
+    var unknown = catchThrowableOfType(OutcomeUnknownException.class, write::send);
+
+    var other = new FutureTask<>(() -> tessera.write("new", BATCH));
+    var thread = new Thread(other);
+    thread.start();
+    while (thread.getState() == Thread.State.RUNNABLE) {
+      Thread.onSpinWait();
+    }
+    unknown.repeat();
+
+    assertThat(other.get().seq()).isEqualTo(9);
+    assertThat(cluster.seen)
+        .noneMatch(seen -> seen.target().equals(SETTLE) && seen.key().equals("filter"));
+  }
+
+  @Test
+  void aWriteByFilterThatIsNotRepeatedIsSettled() throws Exception {
+    tessera.cluster.unsettled.remove("old");
+    cluster.script = request -> problem(504, "outcome_unknown");
+    var nanos = new AtomicLong();
+    var filter = List.of(Operation.deleteWhere(Filter.where("seller", "s1")));
+    var write = new Write(tessera.cluster, "filter", filter, done -> {}, nanos::get, () -> 0);
+    assertThatThrownBy(write::send).isInstanceOf(OutcomeUnknownException.class);
+    settleWith(SETTLED);
+
+    nanos.set(Duration.ofSeconds(5).toNanos());
+    CompletableFuture.runAsync(() -> tessera.write("new", BATCH), task -> new Thread(task).start())
+        .get();
+
+    assertThat(cluster.seen)
+        .map(seen -> seen.target() + " " + seen.key())
+        .containsSubsequence(SETTLE + " filter", "/v1/writes new");
   }
 
   @Test
