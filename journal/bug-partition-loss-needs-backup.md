@@ -6,7 +6,7 @@
 
 **Cause.** Nothing could bring groups to one state but the same rounds, and no log is rolled back.
 
-**Fix.** In [a new cluster with partitions](new-partitioned-cluster.md), a group skips the rounds that it cannot get, if the operator names that loss.
+**Fix.** In [a new cluster with partitions](new-partitioned-cluster.md), a group skips the rounds that it cannot get, if the operator names that loss. A partition can also give up one piece, and then goes on in that way.
 
 **Tests.** `NewPartitionedClusterTest`, with four weakenings.
 

@@ -11,6 +11,10 @@
 - No round is logged and nothing is vouched for until all have it. So a successor, or a second founding, starts from whatever it finds.
 - A group may skip rounds only if the record says that the operator has named it. The command and the primary judge that by the same `Alignment`.
 
+A partition gives up a damaged piece by the plain `recover` of one partition, and asks no other group. What is left has no primary's epochs and the seq 0, so nothing is served until a new cluster has aligned it.
+A first try let seq jump by the partition's epoch. That can pass what the primary's next forced epoch would jump to, which would then reuse seqs.
+The primary's group may not do so: its next round would be the latest, and every partition would seem to have lost writes. It is emptied, and takes its state from them.
+
 ## Options
 
 Only the last was built.

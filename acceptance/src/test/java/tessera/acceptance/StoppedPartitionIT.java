@@ -60,7 +60,11 @@ class StoppedPartitionIT {
       sites.init(Release.THIS, "--partitions=2", "--cluster-id", clusterId);
       start(sites, 6);
       sites.awaitMeeting(builder, 1, 2, 3, 4, 5, 6);
-      assertThat(sites.primary(1)).isIn(1, 2);
+      Eventually.first("the other builder", () -> buildersAmong(sites, 3, 4));
+      Eventually.holds(
+          () ->
+              assertThat(sites.view(1).toString())
+                  .contains("cannot take over: the record of partition 1 of 2 is lost"));
 
       assertThat(sites.recover(1, builder)).contains("record is lost", "--new-cluster");
       String all =

@@ -39,7 +39,9 @@ public final class CommonSeq implements ReadPoint {
   @Override
   public Optional<String> obstacle() {
     List<Integer> now = silent;
-    if (now.isEmpty() || !ofGroup.isServing() || ofCluster.isServing()) {
+    // The primary's group may have no leader for just that reason.
+    boolean mayBeTheCause = ofGroup.isServing() || self.group().ordersWrites();
+    if (now.isEmpty() || !mayBeTheCause || ofCluster.isServing()) {
       return Optional.empty();
     }
     return Optional.of(

@@ -161,6 +161,10 @@ final class BuilderLink implements Builders.Builder {
 
   /** If the builder has a round that this log lacks, this primary is deposed or has lost writes. */
   Optional<String> contradiction() {
+    RoundsEnd logged = report.logged();
+    if (logged != null && logged.isSalvaged()) {
+      return Optional.of(group + " has given up a piece, so run `tessera recover --new-cluster`");
+    }
     return hasOtherRound
         ? Optional.of(group + " has writes that the primary lacks")
         : Optional.empty();

@@ -194,7 +194,7 @@ public final class ForcedRecovery {
 
   /** The forced epoch asks them again, once the old leader can commit no more. */
   private void ifOtherGroupsAgree(List<Member> witnesses, Runnable action) {
-    if (!self.group().isPartitioned()) {
+    if (!self.group().isPartitioned() || roleState.get() instanceof Repairing) {
       action.run();
       return;
     }
@@ -311,22 +311,26 @@ public final class ForcedRecovery {
     if (lost.isEmpty()) {
       return Optional.of("this node is still checking its files");
     }
-    if (self.group().isPartitioned()) {
+    if (self.group().isPartitioned()
+        && (self.group().ordersWrites() || lost.contains(Repairer.CHECKPOINT))) {
       return Optional.of(
-          "no node that runs has a sound copy of %s, and with partitions no piece can be given up. Bring back a node that has one, or restore a backup"
+          "no node that runs has a sound copy of %s. Bring back a node that has one; or start this group's damaged nodes on empty directories, and run `tessera recover --new-cluster`"
               .formatted(lost.stream().map(Blob::name).toList()));
     }
     if (lost.stream().map(Blob::name).allMatch(mayGiveUp::contains)) {
       return Optional.empty();
     }
     return Optional.of(
-        "no node that runs has a sound copy of %s. %s; or, to go on without it and keep the rest, add %s"
+        "no node that runs has a sound copy of %s. %s; or, to go on without it and keep the rest, add %s%s"
             .formatted(
                 lost.stream().map(ForcedRecovery::describe).collect(Collectors.joining(", ")),
                 Repairer.OWN_FILES.containsAll(lost)
                     ? "No backup or other node has that file. Put this node's own back and restart it"
                     : "Put a backup's file of that name in this node's directory",
-                option(Stream.concat(mayGiveUp.stream(), lost.stream().map(Blob::name)))));
+                option(Stream.concat(mayGiveUp.stream(), lost.stream().map(Blob::name))),
+                self.group().isPartitioned()
+                    ? " and afterwards run `tessera recover --new-cluster`"
+                    : ""));
   }
 
   private static String describe(Map.Entry<Member, NodeReport> node) {

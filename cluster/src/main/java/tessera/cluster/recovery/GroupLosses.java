@@ -42,13 +42,23 @@ record GroupLosses(List<FoundingGroup> groups, Set<String> mayGiveUp) {
     for (FoundingGroup group : groups) {
       NodeReport best = group.best().getValue();
       RoundHistory rounds = best.rounds();
+      boolean isSound = rounds != null && best.trouble() == null;
+      if (!isSound && group.id().holdsListings() && givenUp().contains(group.id())) {
+        // Its piece is given up in the new cluster, as it must be when no member can be fenced.
+        continue;
+      }
       if (rounds == null || best.trouble() != null) {
         return Optional.of(
-            "%s has the best log of %s, and %s. Mend that first, or stop it to go on without that log"
+            "%s has the best log of %s, and %s. Mend that first, or stop it to go on without that log%s"
                 .formatted(
                     group.best().getKey().name(),
                     group.id(),
-                    Objects.requireNonNullElse(best.trouble(), "is damaged")));
+                    Objects.requireNonNullElse(best.trouble(), "is damaged"),
+                    group.id().holdsListings()
+                        ? "; or add --give-up "
+                            + nameOf(group.id())
+                            + ", and then run a plain `tessera recover` there"
+                        : ""));
       }
       histories.put(group.id(), rounds);
     }

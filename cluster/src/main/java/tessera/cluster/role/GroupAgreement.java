@@ -70,7 +70,12 @@ public final class GroupAgreement {
    * @param heard the nodes of this group among whose logs this node's is the best
    */
   public void seek(Epoch claimed, Collection<Member> heard, Consumer<Optional<Refusal>> done) {
-    ask(claimed, !new PartitionQuorum(self.roster(), heard).meetsEveryCommitSet(), done);
+    if (self.store().rounds().committed().end().isSalvaged()) {
+      // No primary works with it, and no read finds its seq, until a new cluster has aligned it.
+      self.loop().execute(() -> done.accept(Optional.empty()));
+    } else {
+      ask(claimed, !new PartitionQuorum(self.roster(), heard).meetsEveryCommitSet(), done);
+    }
   }
 
   /**

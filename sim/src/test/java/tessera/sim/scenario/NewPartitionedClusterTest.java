@@ -10,6 +10,7 @@ import static tessera.sim.cluster.Cluster.sentTo;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Message;
 import tessera.index.Refusal.Code;
@@ -18,6 +19,7 @@ import tessera.sim.cluster.Machine;
 import tessera.sim.cluster.SimulatedGroup;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.store.id.Token;
+import tessera.store.read.StorageReport;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** All groups go on together under a new id, with each write that some named disk has. */
@@ -179,6 +181,56 @@ class NewPartitionedClusterTest extends PartitionScenario {
   }
 
   @Test
+  void aSegmentThatIsMissingEverywhereCostsOnlyItsOwnListings() {
+    start();
+    Token saved = save(put(B, 1));
+    LostSegment lost = loseASegment();
+
+    assertThatThrownBy(() -> recoverWithout(builder))
+        .hasMessageContainingAll("--give-up " + lost.name, "--new-cluster");
+    cluster.await(builder.call(service -> service.forceRecovery(Set.of(lost.name))));
+    cluster.runFor(A_WHILE);
+    assertThat(cluster.machines()).as("the nodes that serve").noneMatch(Machine::isServing);
+    found(p, WRITES_OF_A);
+
+    assertGoesOnWith(lost.listingsLeft);
+    assertEveryNode(saved, Optional.of(Code.WRITE_LOST));
+  }
+
+  @Test
+  void soItDoesIfTheRecordsAreLostToo() {
+    start();
+    LostSegment lost = loseASegment();
+    loseTheRecordsAndADiskOfEachGroup();
+
+    assertThatThrownBy(() -> found(p)).hasMessageContaining("--give-up " + WRITES_OF_A);
+    assertThatThrownBy(() -> found(p, WRITES_OF_A)).hasMessageContaining("is founded");
+    cluster.await(groupOf(A).leader().call(service -> service.forceRecovery(Set.of(lost.name))));
+
+    assertGoesOnWith(lost.listingsLeft);
+  }
+
+  @Test
+  void whatIsLeftGoesOnWhenWholeGroupsAreEmpty() {
+    start();
+    changeTheSchema();
+    save(put(A, 1), put(B, 1));
+    cluster.awaitHealthy();
+    cluster.checkOnlySeqs();
+    Stream.of(cluster.primaryGroup(), groupOf(A))
+        .forEach(group -> group.machines().forEach(Machine::wipe));
+    cluster.machines().forEach(Machine::start);
+    cluster.runFor(A_WHILE);
+
+    found(builder, "last-keys", WRITES_OF_A);
+
+    recover();
+    save(put(A, 0), sell(B));
+    assertStocks(0, 0);
+    assertAllHaveTheNewSchema();
+  }
+
+  @Test
   void aSuccessorFinishesTheAlignment() {
     start();
     Token saved = save(put(A, 1), put(B, 1));
@@ -191,6 +243,46 @@ class NewPartitionedClusterTest extends PartitionScenario {
 
     assertStocks(1, 1);
     assertEveryNode(saved, Optional.empty());
+  }
+
+  private record LostSegment(String name, long listingsLeft) {}
+
+  private LostSegment loseASegment() {
+    while (segmentFiles().isEmpty()) {
+      writeFor(ofSeconds(1));
+    }
+    cluster.runFor(A_WHILE);
+    saveBatch();
+    cluster.awaitHealthy();
+    StorageReport.Segment lost = segmentFiles().getFirst();
+    long left = listings() - lost.listings();
+    cluster.checkOnlySeqs();
+    for (Machine machine : groupOf(A).machines()) {
+      machine.kill();
+      machine.disk().delete(lost.name());
+      machine.start();
+    }
+    cluster.runFor(A_WHILE);
+    return new LostSegment(lost.name(), left);
+  }
+
+  private List<StorageReport.Segment> segmentFiles() {
+    return builder.store().storage().segments().stream()
+        .filter(segment -> builder.disk().list().contains(segment.name()))
+        .toList();
+  }
+
+  private long listings() {
+    return Stream.of(A, B).mapToLong(id -> groupOf(id).leader().store().stats().listings()).sum();
+  }
+
+  private void assertGoesOnWith(long listings) {
+    cluster.awaitHealthy();
+    assertThat(listings()).as("the listings").isEqualTo(listings);
+    Token later = save(put(A, 1), put(B, 1));
+    cluster.machines().forEach(Machine::cutPower);
+    recover();
+    assertEveryNode(later, Optional.empty());
   }
 
   private void loseTheRecordsAndADiskOfEachGroup() {

@@ -41,9 +41,12 @@ public final class Salvage implements Replay.Parts {
     while (log.last().position().isAfter(left.position())) {
       left = Replay.apply(left, log.read(left.position().next()), this);
     }
+    var start = new LogId(epoch, LogPosition.START.next());
+    // A partition has no seqs of its own, so it is before them all until a new cluster aligns it.
     var term =
-        new EpochHistory.Term(
-            new LogId(epoch, LogPosition.START.next()), left.seq(), SeqJump.BY_EPOCH);
+        left.round() > 0
+            ? new EpochHistory.Term(start, 0, SeqJump.NONE)
+            : new EpochHistory.Term(start, left.seq(), SeqJump.BY_EPOCH);
     return new Manifest(
         new LogState(
             new LogId(epoch, left.position()),

@@ -54,6 +54,7 @@ public record RoundHistory(List<RoundTerm> terms, List<Round> recent, RoundsEnd 
 
   /** The last seq up to which the two have the same writes. */
   public long lastSeqSharedWith(RoundHistory other) {
+
     int same = 0;
     while (same < Math.min(terms.size(), other.terms.size())
         && terms.get(same).equals(other.terms.get(same))) {

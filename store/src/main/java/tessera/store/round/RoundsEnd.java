@@ -15,6 +15,11 @@ public record RoundsEnd(long round, @Nullable Epoch epoch, long seq, @Nullable A
     return new RoundsEnd(last.number(), last.epoch(), last.lastSeq(), null);
   }
 
+  /** Whether the log has given up a piece. Its rounds are then no primary's any more. */
+  public boolean isSalvaged() {
+    return round > 0 && Epoch.NONE.equals(epoch);
+  }
+
   boolean mayBeOf(Epoch primary) {
     return epoch == null || epoch.equals(primary);
   }
