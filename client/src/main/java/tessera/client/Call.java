@@ -295,7 +295,8 @@ final class Call {
     }
     var refusal = new RefusedException(node.address, reply);
     mayHaveTakenEffect |= refusal.leavesOutcomeOpen();
-    if (cluster.takesAsFinal(node, refusal)) {
+    // A full disk may be waiting for the very deletes that wait for this key.
+    if (cluster.takesAsFinal(node, refusal) || (request.settles() && refusal.isForFullDisk())) {
       sample(done);
       throw refusal;
     }

@@ -67,6 +67,10 @@ public final class RefusedException extends TesseraException {
     return code().isEmpty() || detail().endsWith("speaks only https://");
   }
 
+  boolean isForFullDisk() {
+    return detail().equals("the primary's disk is full");
+  }
+
   /** Of the statuses from 500, only a node's own 503 says that a write was not applied. */
   boolean leavesOutcomeOpen() {
     return status >= 500 && (status != 503 || code().isEmpty());

@@ -109,6 +109,10 @@ record Request(String method, String target, Map<String, String> headers, byte[]
     return new Request("POST", SETTLE, Map.of(KEY, idempotencyKey), new byte[0]);
   }
 
+  boolean settles() {
+    return target.equals(SETTLE);
+  }
+
   /** Half of a surrogate pair has no UTF-8, and would become a "?". So it is escaped. */
   private static byte[] utf8(String json) {
     return HALF_PAIR

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -21,6 +22,9 @@ final class Write {
   /** For a last try to reach the primary while its key is still known. */
   private static final Duration KEY_MARGIN = Duration.ofSeconds(15);
 
+  /** A primary starts a try at most 4 s after some node has seen it to be within its deadline. */
+  private static final Duration LATEST_START = Duration.ofSeconds(5);
+
   private final Cluster cluster;
   private final String key;
   private final Request request;
@@ -28,6 +32,10 @@ final class Write {
   private final Consumer<Written> onWritten;
   private final Supplier<Duration> age;
   private @Nullable OutcomeUnknownException unknown;
+
+  /** The age after which no try can start. Null once later writes have relied on that. */
+  private final AtomicReference<@Nullable Duration> lapsesAtAge =
+      new AtomicReference<>(Duration.ZERO);
 
   Write(
       Cluster cluster,
@@ -76,8 +84,13 @@ final class Write {
   }
 
   private Written tryFor(Supplier<Duration> timeLeft) {
+    Duration lapse = age.get().plus(cluster.timeouts.write()).plus(LATEST_START);
+    boolean wasPassed = lapsesAtAge.updateAndGet(last -> last == null ? null : lapse) == null;
     Call call =
-        Call.write(cluster, request, () -> Collections.min(List.of(timeLeft.get(), keyLeft())));
+        Call.write(
+            cluster,
+            wasPassed ? Request.settle(key) : request,
+            () -> Collections.min(List.of(timeLeft.get(), keyLeft())));
     try {
       Written written = Written.of(call.run().json());
       cluster.unsettled.remove(key);
@@ -101,15 +114,34 @@ final class Write {
   /**
    * Makes sure that no try is applied from now on. Every try's deadline is within the key's life.
    */
-  void settle(Supplier<Duration> left) {
+  void settle(Supplier<Duration> left) throws InterruptedException {
     if (keyLeft().isNegative()) {
       return;
     }
     try {
       settle(cluster, key, left).ifPresent(onWritten);
-    } catch (RefusedException notUpgraded) {
+    } catch (RefusedException refusal) {
+      if (refusal.isForFullDisk()) {
+        awaitLapse(left, refusal);
+        return;
+      }
       // 0.3.0 cannot settle, but it remembers its refusal of an empty batch under the key.
       finalAnswer(Call.write(cluster, Request.write(new byte[0], key), left)).ifPresent(onWritten);
+    }
+  }
+
+  /** Writes take effect in the order in which they start, so this one then cannot land on top. */
+  private void awaitLapse(Supplier<Duration> left, RefusedException otherwise)
+      throws InterruptedException {
+    for (Duration lapse = lapsesAtAge.get(); lapse != null; lapse = lapsesAtAge.get()) {
+      Duration wait = lapse.minus(age.get());
+      if (wait.isNegative()) {
+        lapsesAtAge.compareAndSet(lapse, null);
+      } else if (wait.compareTo(left.get()) > 0) {
+        throw otherwise;
+      } else {
+        Thread.sleep(wait.toMillis() + 1);
+      }
     }
   }
 

@@ -184,6 +184,26 @@ class UnsettledWritesTest {
   }
 
   @Test
+  void aFullDiskHoldsWritesOnlyUntilNoTryCanStartAndTheOldOneIsNotSentAgain() {
+    tessera.cluster.unsettled.remove("old");
+    cluster.script = request -> problem(504, "outcome_unknown");
+    var nanos = new AtomicLong();
+    var write = new Write(tessera.cluster, "put", BATCH, done -> {}, nanos::get, () -> 0);
+    var unknown = catchThrowableOfType(OutcomeUnknownException.class, write::send);
+    settleWith(
+        new Answer(
+            504, "{\"code\":\"outcome_unknown\",\"detail\":\"the primary's disk is full\"}"));
+    assertThatThrownBy(() -> tessera.write("new", BATCH)).isInstanceOf(UnavailableException.class);
+    assertThat(cluster.seen).noneMatch(seen -> seen.key().equals("new"));
+
+    nanos.set(Duration.ofSeconds(10).toNanos());
+    assertThat(tessera.write("new", BATCH).seq()).isEqualTo(9);
+
+    settleWith(SETTLED);
+    assertThatThrownBy(unknown::repeat).isInstanceOf(RefusedException.class);
+  }
+
+  @Test
   void duringAnUpgradeAnEmptyBatchTakesItsKey() {
     cluster.script =
         request -> {
