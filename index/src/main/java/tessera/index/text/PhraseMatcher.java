@@ -17,6 +17,9 @@ public final class PhraseMatcher {
   private static final Pattern QUOTED =
       Pattern.compile("(?<!\\S)([\"'])(?=\\w)([^\"']*\\d)\\1(?!\\S)");
 
+  /** Without a limit, a text of emoji would take time quadratic in its length. */
+  private static final int MAX_EXTRAS_IN_A_ROW = 8;
+
   /** The phrase with its umlauts folded, or spelt out. */
   private record Spelling(List<Token> tokens, PhraseWindows windows) {}
 
@@ -71,7 +74,7 @@ public final class PhraseMatcher {
       List<Token> phrase, List<Token> text, int start, BiPredicate<String, String> inflects) {
     Presence found = text.get(start).seam().startOfWord;
     int at = start;
-    for (int next = 0; next < phrase.size(); ) {
+    for (int next = 0, extras = 0; next < phrase.size(); ) {
       if (at == text.size() || found == ABSENT) {
         return ABSENT;
       }
@@ -82,10 +85,11 @@ public final class PhraseMatcher {
       boolean isLast = next > 0 && next == phrase.size() - 1;
       if (asked > 0 || (isLast && inflects.test(wanted.text(), own.text()))) {
         found = next == 0 ? found : found.and(agreement(wanted.seam(), own.seam()));
+        extras = 0;
         next += Math.max(1, asked);
         at += Math.max(1, owned);
       } else {
-        found = next == 0 ? ABSENT : found.and(despite(own));
+        found = next == 0 || ++extras > MAX_EXTRAS_IN_A_ROW ? ABSENT : found.and(despite(own));
         at++;
       }
     }

@@ -1,5 +1,6 @@
 package tessera.index.text;
 
+import com.ibm.icu.lang.UCharacter;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,6 +11,9 @@ import java.util.List;
 final class PhraseWindows {
   /** The most letters by which two spellings of one word differ, as child and childrens do. */
   private static final int LONGEST_ENDING = 4;
+
+  /** The matches of one stretch start within so many chars, which bounds its tokens' memory. */
+  private static final int MAX_STARTS = 4_096;
 
   /** What every match starts with, apart from any marks within it. */
   private final String anchor;
@@ -28,24 +32,23 @@ final class PhraseWindows {
     reach = phrase.stream().mapToInt(token -> token.text().length() + LONGEST_ENDING).sum() + 1;
   }
 
-  /** In order, and without overlap. */
   List<String> of(String folded) {
     List<String> windows = new ArrayList<>(0);
-    for (int at = find(folded, 0); at >= 0; ) {
+    for (int at = find(folded, 0), limit = 0; at >= 0; ) {
       int from = folded.lastIndexOf(' ', at) + 1;
       int to = at;
-      for (; at >= 0 && at <= to; at = find(folded, at + 1)) {
-        to = Math.max(to, endOfReach(folded, at));
-        while (to < folded.length() && folded.charAt(to) != ' ') {
-          to++;
-        }
-        if (to == folded.length()) {
-          at = to;
-        }
+      limit = at < limit ? limit : endOfWord(folded, at + MAX_STARTS);
+      for (; at >= 0 && at <= Math.min(to, limit); at = find(folded, at + 1)) {
+        to = endOfWord(folded, Math.max(to, endOfReach(folded, at)));
       }
       windows.add(folded.substring(from, to));
     }
     return windows;
+  }
+
+  private static int endOfWord(String folded, int at) {
+    int space = folded.indexOf(' ', at);
+    return space < 0 ? folded.length() : space;
   }
 
   private int find(String folded, int from) {
@@ -68,14 +71,10 @@ final class PhraseWindows {
     return found == anchor.length();
   }
 
-  /** Beyond ASCII it takes no view of what a letter is, and so reaches to the end. */
   private int endOfReach(String folded, int start) {
     int at = start;
     for (int left = reach; left > 0 && at < folded.length(); at++) {
-      if (folded.charAt(at) >= 0x80) {
-        return folded.length();
-      }
-      left -= isMark(folded.charAt(at)) ? 0 : 1;
+      left -= UCharacter.isLetterOrDigit(folded.charAt(at)) ? 1 : 0;
     }
     return at;
   }
