@@ -32,6 +32,16 @@ class WordsByFieldTest extends ShopFixture {
   }
 
   @Test
+  void norDoesAnEmptyValue() {
+    assertThat(asksNothing("'$not':{'seller':''}")).isTrue();
+    assertThat(asksNothing("'$not':{'id':['',' ']}")).isTrue();
+    assertThat(asksNothing("'$not':{'tags':{'all':['']}}")).isTrue();
+    assertThat(asksNothing("'$not':{'seller':['','me']}")).isFalse();
+    assertThat(asksNothing("'$not':{'seller':''},'id':{'exists':true}")).isFalse();
+    assertThat(asksNothing("'seller':''")).isFalse();
+  }
+
+  @Test
   void wordsAreThoseOfTheOneFieldInAnySpelling() {
     assertThat(ids("'filter':{'title':{'words':'leather'}}")).containsExactly("b");
     assertThat(ids("'exclude':{'brand':{'words':'leather'}}")).containsExactly("b", "c");

@@ -9,6 +9,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * What the empty parts of a valid filter leave of it. An empty filter or range asks nothing, nor
  * does a circle with no radius. An empty list of values, or a text with no word, is met by nothing.
+ * A blank value counts as that too, since it is most often a variable that was not set.
  */
 enum EmptyFilters {
   // In this order, "and" is the least of its parts and "or" the greatest.
@@ -49,6 +50,9 @@ enum EmptyFilters {
       return values.isEmpty()
           ? SELECTS_NONE
           : all(values.valueStream().map(EmptyFilters::ofValues));
+    }
+    if (given.isString() && given.stringValue().isBlank()) {
+      return SELECTS_NONE;
     }
     if (given.has("near")) {
       return given.has("km") ? HAS_CONDITION : SELECTS_ALL;
