@@ -3,7 +3,6 @@ package tessera.cli.feed;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -19,16 +18,9 @@ public interface ExistingListings {
   /** Passes on those that exist, each as an {@linkplain MetadataMembers#line export's line}. */
   void find(Collection<String> ids, boolean withVersions, Consumer<String> found);
 
-  /** Whether it is known to have no listing. */
+  /** Whether it is known to have no listing, and no versions of absent ones. */
   default boolean isEmpty() {
     return false;
-  }
-
-  /** Those of some ids that have a listing. */
-  default Set<String> present(Collection<String> ids) {
-    Set<String> present = new HashSet<>();
-    find(ids, false, line -> present.add(JsonValues.read(line).path(FieldMapping.ID).asString()));
-    return present;
   }
 
   /** Passes on the listings that the rows name, one at a time, since they may be large. */
@@ -49,10 +41,8 @@ public interface ExistingListings {
     return new ExistingListings() {
       @Override
       public boolean isEmpty() {
-        return tessera
-            .search(Query.all().fresh().limit(1).fields(FieldMapping.ID))
-            .hits()
-            .isEmpty();
+        return tessera.search(Query.all().fresh().limit(1).fields(FieldMapping.ID)).hits().isEmpty()
+            && !tessera.config().path("has_versions").asBoolean(false);
       }
 
       @Override

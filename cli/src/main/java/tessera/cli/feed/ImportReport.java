@@ -1,6 +1,7 @@
 package tessera.cli.feed;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -8,12 +9,16 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
+import tessera.client.Operation;
 import tessera.client.RefusedException;
 import tessera.client.Written;
 import tessera.index.Json;
+import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
 
 /** What became of each of an import's rows. */
 public final class ImportReport {
@@ -25,6 +30,9 @@ public final class ImportReport {
   private static final String BELOW_FLOOR =
       "its version is below the cluster's version floor, so its listing may have been deleted since:"
           + " to put it all the same, import the row with --no-versions";
+  private static final String TIED =
+      " did not apply, as the listing has another value with the same version: to replace"
+          + " that, import the row with --no-versions";
   private static final String CHANGED =
       "its listing has changed since it was read, so it is left as it is";
   private static final String MAY_BE_DELETED =
@@ -33,12 +41,24 @@ public final class ImportReport {
   private static final ThreadLocal<Map.Entry<List<String>, Set<String>>> LAST_LIST =
       ThreadLocal.withInitial(() -> Map.entry(List.of(), Set.of()));
 
+  /** What a row does. */
+  enum Kind {
+    PUT,
+    /** A put with versions, of a listing that may have its own, so that only a part may apply. */
+    MERGE,
+    PATCH,
+    DELETE
+  }
+
   private record Sent(long line, CompletableFuture<?> settling) {}
 
-  private record Stale(long line, String id) {}
+  private record Doubt(long line, Operation operation, boolean isStale) {}
 
-  /** Rows whose listings are only imported if they turn out to be there. */
-  private final Queue<Stale> doubtful = new ConcurrentLinkedQueue<>();
+  /** Rows that are only imported if their listings turn out to be there, and to agree. */
+  private final Queue<Doubt> doubtful = new ConcurrentLinkedQueue<>();
+
+  /** The lines of the rows that are yet to be compared with their listings: each id's last. */
+  private final Map<String, Long> toCompare = new ConcurrentHashMap<>();
 
   private final Progress progress;
   private final Queue<Sent> unsettled = new ArrayDeque<>();
@@ -105,7 +125,7 @@ public final class ImportReport {
     dropSettled();
     long firstOpen = unsettled.isEmpty() ? nextLine : unsettled.element().line;
     return doubtful.stream()
-        .mapToLong(Stale::line)
+        .mapToLong(Doubt::line)
         .reduce(Math.min(firstOpen, firstUnwritten.get()), Math::min);
   }
 
@@ -131,7 +151,8 @@ public final class ImportReport {
   }
 
   synchronized void sent(
-      long line, String id, boolean isPatch, boolean isDelete, CompletableFuture<Written> outcome) {
+      long line, Operation operation, Kind kind, CompletableFuture<Written> outcome) {
+    toCompare.compute(operation.id(), (_, _) -> kind == Kind.MERGE ? line : null);
     hasSent = true;
     // The next row may share this line, so the line itself is read again.
     nextLine = line;
@@ -139,9 +160,10 @@ public final class ImportReport {
         outcome.whenComplete(
             (written, failure) -> {
               if (failure == null) {
-                settle(line, id, isPatch, isDelete, written);
+                settle(line, operation, kind, written);
               } else if (failure instanceof RefusedException refusal && refusal.isAboutContent()) {
-                reject(line, causeOf(refusal, isPatch));
+                toCompare.remove(operation.id(), line);
+                reject(line, causeOf(refusal, kind == Kind.PATCH));
               } else {
                 firstUnwritten.accumulate(line);
               }
@@ -168,22 +190,50 @@ public final class ImportReport {
     open.forEach(sent -> sent.settling.handle((_, _) -> true).join());
   }
 
-  /** Rejects the rows, of those written so far, that were too old to create their listings. */
-  void lookUpStale(ExistingListings existing) {
+  /** Finds out what became of the rows, of those written so far, that may have been too old. */
+  void lookUpStale(ExistingListings existing, Schema schema) {
     // After a failed write the import ends with that failure, and goes on before these rows.
     while (!doubtful.isEmpty() && firstUnwritten.get() == Long.MAX_VALUE) {
-      List<Stale> rows = doubtful.stream().limit(IDS_PER_LOOK_UP).toList();
-      Set<String> present = existing.present(rows.stream().map(Stale::id).distinct().toList());
-      for (Stale row : rows) {
-        if (present.contains(row.id)) {
-          imported.incrementAndGet();
-          stale.incrementAndGet();
+      List<Doubt> rows = doubtful.stream().limit(IDS_PER_LOOK_UP).toList();
+      Map<String, UnappliedFields> present = compare(rows, existing, schema);
+      for (Doubt row : rows) {
+        String id = row.operation.id();
+        UnappliedFields unapplied =
+            toCompare.remove(id, row.line)
+                ? present.getOrDefault(id, UnappliedFields.NONE)
+                : UnappliedFields.NONE;
+        if (row.isStale && !present.containsKey(id)) {
+          reject(row.line, "the listing " + Json.excerpt(id) + ABSENT);
+        } else if (!unapplied.tied().isEmpty()) {
+          reject(row.line, "its " + Json.excerpt(String.join(", ", unapplied.tied())) + TIED);
         } else {
-          reject(row.line, "the listing " + Json.excerpt(row.id) + ABSENT);
+          imported.incrementAndGet();
+          stale.addAndGet(row.isStale || unapplied.hasOlder() ? 1 : 0);
         }
         doubtful.remove();
       }
     }
+  }
+
+  /** For each of the rows' ids that has a listing, what that lacks of the last of them. */
+  private static Map<String, UnappliedFields> compare(
+      List<Doubt> rows, ExistingListings existing, Schema schema) {
+    Map<String, Doubt> lastById = new HashMap<>();
+    for (Doubt row : rows) {
+      lastById.merge(row.operation.id(), row, (one, other) -> one.line > other.line ? one : other);
+    }
+    Map<String, UnappliedFields> present = new HashMap<>();
+    existing.find(
+        lastById.keySet(),
+        /* withVersions= */ true,
+        line -> {
+          JsonNode listing = JsonValues.read(line);
+          Doubt row = lastById.get(JsonValues.text(listing.path(FieldMapping.ID)));
+          if (row != null) {
+            present.put(row.operation.id(), UnappliedFields.of(row.operation, listing, schema));
+          }
+        });
+    return present;
   }
 
   void repeat(long line, long earlierLine, String id) {
@@ -194,14 +244,15 @@ public final class ImportReport {
     }
   }
 
-  private void settle(long line, String id, boolean isPatch, boolean isDelete, Written batch) {
-    if (isPatch && lists(batch.missing(), id)) {
+  private void settle(long line, Operation operation, Kind kind, Written batch) {
+    String id = operation.id();
+    if (kind == Kind.PATCH && lists(batch.missing(), id)) {
       reject(line, "no listing has the id " + Json.excerpt(id) + ", and a patch creates none");
       return;
     }
     boolean isStale = lists(batch.stale(), id);
-    if (isStale && !isDelete) {
-      doubtful.add(new Stale(line, id));
+    if (kind == Kind.MERGE || (isStale && kind != Kind.DELETE)) {
+      doubtful.add(new Doubt(line, operation, isStale));
     } else {
       imported.incrementAndGet();
       stale.addAndGet(isStale ? 1 : 0);

@@ -31,7 +31,7 @@ public final class Importer implements AutoCloseable {
       @Nullable RowDraft given,
       @Nullable RowDraft draft,
       @Nullable Operation operation,
-      boolean isDelete,
+      ImportReport.Kind kind,
       String fault) {}
 
   private final FileFormat format;
@@ -43,6 +43,7 @@ public final class Importer implements AutoCloseable {
   private final InputFile source;
   private final RowWidths widths = new RowWidths();
   private final RepeatedIds repeats;
+  private boolean startsEmpty;
 
   public Importer(
       Path file,
@@ -91,7 +92,8 @@ public final class Importer implements AutoCloseable {
           "--from-line %d is past the last row, which starts on line %d"
               .formatted(fromLine, survey.lastLine()));
     }
-    if (mode.isGuarded() && !existing.isEmpty()) {
+    startsEmpty = !mode.patch && existing.isEmpty();
+    if (mode.isGuarded() && !startsEmpty) {
       var check = new LossCheck(schema, names, mode, existing, repeats, fromLine);
       while (!check.isDone()) {
         try (TextInput text = open()) {
@@ -132,12 +134,12 @@ public final class Importer implements AutoCloseable {
                     report.noteRejected(row.line);
                   }
                 }
-                report.lookUpStale(existing);
+                report.lookUpStale(existing, schema);
                 progress.update(report.imported(), ", " + percentRead(text) + "% read");
               });
     }
     report.awaitOutcomes();
-    report.lookUpStale(existing);
+    report.lookUpStale(existing, schema);
     source.requireUnchanged();
     return mode.noVersions ? 0 : floor;
   }
@@ -275,13 +277,28 @@ public final class Importer implements AutoCloseable {
       RowDraft read = RowDraft.of(row, schema, names);
       RowDraft draft = mode.patch ? read : read.withoutNulls();
       given = mode.isGuarded() ? draft.copy() : draft;
-      boolean isDelete = draft.members().has(MetadataMembers.DELETED);
-      Operation operation = mode.noVersions && isDelete ? null : converter.operation(draft);
+      ImportReport.Kind kind = kindOf(draft);
+      Operation operation =
+          mode.noVersions && kind == ImportReport.Kind.DELETE ? null : converter.operation(draft);
       return new Verdict(
-          row.line(), given, draft, row.line() < fromLine ? null : operation, isDelete, "");
+          row.line(), given, draft, row.line() < fromLine ? null : operation, kind, "");
     } catch (BadRow fault) {
-      return new Verdict(row.line(), given, null, null, false, String.valueOf(fault.getMessage()));
+      return new Verdict(
+          row.line(), given, null, null, ImportReport.Kind.PUT, String.valueOf(fault.getMessage()));
     }
+  }
+
+  private ImportReport.Kind kindOf(RowDraft row) {
+    if (row.members().has(MetadataMembers.DELETED)) {
+      return ImportReport.Kind.DELETE;
+    } else if (mode.patch) {
+      return ImportReport.Kind.PATCH;
+    }
+    boolean mayMeetVersions =
+        !mode.noVersions
+            && row.members().has(MetadataMembers.VERSIONS)
+            && (!startsEmpty || !repeats.isComplete() || repeats.numberOf(row.id()) >= 0);
+    return mayMeetVersions ? ImportReport.Kind.MERGE : ImportReport.Kind.PUT;
   }
 
   /** Writes the row, or returns its fault. */
@@ -307,7 +324,7 @@ public final class Importer implements AutoCloseable {
                 ? writer.apply(row.operation)
                 : writer.apply(attributes.complete(draft));
         attributes.sent(draft, outcome);
-        report.sent(row.line, draft.id(), mode.patch, row.isDelete, outcome);
+        report.sent(row.line, row.operation, row.kind, outcome);
       }
       return row.fault;
     } catch (BadRow fault) {

@@ -79,7 +79,7 @@ public final class MetadataMembers {
         || name.equals(MISFITS);
   }
 
-  private static String escapeNames(String json) {
+  static String escapeNames(String json) {
     if (!json.contains('"' + PREFIX)) {
       return json;
     }
