@@ -1,6 +1,7 @@
 package tessera.cli.feed;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static javax.xml.XMLConstants.W3C_XML_SCHEMA_INSTANCE_NS_URI;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,6 +34,7 @@ import tools.jackson.databind.node.StringNode;
 final class XmlRows implements Rows {
   private static final Set<String> ROWS = Set.of("item", "entry");
 
+  private static final Set<String> TRUE = Set.of("true", "1");
   private static final Set<String> UNITS = Set.of("unit", "units", "uom");
   private static final Pattern CURRENCY_SIGN = Pattern.compile("[A-Z]{0,3}\\p{Sc}");
 
@@ -81,9 +83,13 @@ final class XmlRows implements Rows {
     factory.setProperty("jdk.xml.maxElementDepth", Json.MAX_DEPTH);
     boolean hasRows = false;
     try {
-      for (XMLStreamReader xml = factory.createXMLStreamReader(text); xml.hasNext(); ) {
+      for (XMLStreamReader xml = factory.createXMLStreamReader(ExternalDtd.hiddenIn(text));
+          xml.hasNext(); ) {
         text.startRow();
-        if (xml.next() == XMLStreamConstants.START_ELEMENT && ROWS.contains(xml.getLocalName())) {
+        if (xml.next() == XMLStreamConstants.DTD) {
+          ExternalDtd.requireHidden(xml.getText());
+        } else if (xml.isStartElement()
+            && ROWS.contains(xml.getLocalName().toLowerCase(Locale.ROOT))) {
           hasRows = true;
           rowChars = 0;
           int line = xml.getLocation().getLineNumber();
@@ -124,11 +130,15 @@ final class XmlRows implements Rows {
     }
   }
 
-  /** Its text, or if it has none, its attributes and the elements in it. */
+  /** Its text, or if it has none, its attributes and the elements in it, or a null for nil. */
   private JsonNode element(XMLStreamReader xml, int depth) throws XMLStreamException, IOException {
     var children = new Children();
     ObjectNode members = children.members;
+    String nil = xml.getAttributeValue(W3C_XML_SCHEMA_INSTANCE_NS_URI, "nil");
     for (int i = 0; i < xml.getAttributeCount(); i++) {
+      if (W3C_XML_SCHEMA_INSTANCE_NS_URI.equals(xml.getAttributeNamespace(i))) {
+        continue; // These speak of the element, and are no part of its value.
+      }
       children.add(
           "@" + xml.getAttributeNamespace(i),
           xml.getAttributeLocalName(i),
@@ -149,6 +159,9 @@ final class XmlRows implements Rows {
     if (hasElements && !own.isEmpty()) {
       throw new XMLStreamException(
           "<" + xml.getLocalName() + "> mixes text and markup: put it in CDATA", xml.getLocation());
+    }
+    if (own.isEmpty() && !hasElements && nil != null && TRUE.contains(nil.strip())) {
+      return members.nullNode();
     }
     return own.isEmpty() ? members : StringNode.valueOf(qualified(own, members, xml, depth));
   }
