@@ -25,6 +25,11 @@ public final class Dialect {
     KEEP
   }
 
+  enum PointOrder {
+    LATLON,
+    LONLAT
+  }
+
   enum DateStyle {
     DMY,
     MDY,
@@ -94,6 +99,13 @@ public final class Dialect {
       paramLabel = "[FIELD=]dmy|mdy|seconds|millis",
       description = "How to read 01/02/2026, or a count from 1970. Default: as each column proves.")
   List<String> dateStyles = new ArrayList<>();
+
+  @Option(
+      names = "--points",
+      paramLabel = "[FIELD=]latlon|lonlat",
+      description =
+          "The order in a point. Default: latlon, unless its column has one that cannot be.")
+  List<String> pointOrders = new ArrayList<>();
 
   @Option(
       names = "--time-zone",

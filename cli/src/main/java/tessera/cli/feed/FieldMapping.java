@@ -2,6 +2,7 @@ package tessera.cli.feed;
 
 import java.io.IOException;
 import java.text.Normalizer;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.cli.feed.Dialect.DateStyle;
 import tessera.cli.feed.Dialect.DecimalMark;
+import tessera.cli.feed.Dialect.PointOrder;
 import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
@@ -37,8 +39,7 @@ final class FieldMapping {
       Set.of("$oid", "$date", "$numberInt", "$numberLong", "$numberDouble", "$numberDecimal");
   private static final Set<FieldType> AMOUNTS =
       Set.of(FieldType.DECIMAL, FieldType.INTEGER, FieldType.NUMBER);
-  private static final Pattern JSON_NUMBER =
-      Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][+-]?\\d+)?");
+  static final Pattern JSON_NUMBER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][+-]?\\d+)?");
   private static final int MAX_REMEMBERED = 1000;
 
   private final Schema schema;
@@ -50,6 +51,7 @@ final class FieldMapping {
   private final Map<String, MixedUnitsCheck.Column> denominations = new ConcurrentHashMap<>();
   private final Map<String, DecimalMark> decimalMarks;
   private final Map<String, DateStyle> dateStyles;
+  private final Map<String, PointOrder> pointOrders;
   private final boolean trustsCodes;
   private final Map<String, String> remembered = new ConcurrentHashMap<>();
 
@@ -78,7 +80,11 @@ final class FieldMapping {
     }
     patterns.forEach(
         (field, pattern) -> separators.put(field, new ListSplitter(pattern, dialect.backslashes)));
-    decimalMarks = choices("--decimal", dialect.decimalMarks, DecimalMark.class, AMOUNTS);
+    Set<FieldType> withMarks = EnumSet.of(FieldType.POINT);
+    withMarks.addAll(AMOUNTS);
+    decimalMarks = choices("--decimal", dialect.decimalMarks, DecimalMark.class, withMarks);
+    pointOrders =
+        choices("--points", dialect.pointOrders, PointOrder.class, Set.of(FieldType.POINT));
     dateStyles = choices("--dates", dialect.dateStyles, DateStyle.class, Set.of(FieldType.TIME));
     trustsCodes = dialect.trustsCodes;
   }
@@ -118,6 +124,10 @@ final class FieldMapping {
 
   Optional<DateStyle> dateStyleOf(Field field) {
     return Optional.ofNullable(dateStyles.get(field.name()));
+  }
+
+  Optional<PointOrder> pointOrderOf(Field field) {
+    return Optional.ofNullable(pointOrders.get(field.name()));
   }
 
   /** Whether a field holds codes, and the user has not vouched for them. */
@@ -329,6 +339,14 @@ final class FieldMapping {
       return value;
     }
     JsonNode inner = plain(value.iterator().next(), field);
+    String text = JsonValues.text(inner);
+    if (value.has("$date")
+        && ParsedDate.isCount(text)
+        && !isNull(text)
+        && schema.field(field).filter(own -> own.type() == FieldType.TIME).isPresent()) {
+      return JsonNodeFactory.instance.stringNode(
+          Instant.ofEpochMilli(Long.parseLong(text)).toString());
+    }
     // Such a number is in quotes, but is not written as the file's other numbers in text are.
     boolean isNumber =
         inner.isString()

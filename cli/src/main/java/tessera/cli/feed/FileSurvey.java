@@ -60,7 +60,7 @@ final class FileSurvey {
     this.wrappers = new WrapperDetector(schema, names);
     this.mixedUnits = new MixedUnitsCheck(names);
     schema.fields().stream()
-        .filter(field -> field.type().isOrdered())
+        .filter(field -> field.type().isNumeric())
         .forEach(field -> evidence.put(field, new FormatEvidence()));
   }
 

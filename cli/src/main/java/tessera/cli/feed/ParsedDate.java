@@ -34,6 +34,13 @@ record ParsedDate(Map<DateStyle, LocalDate> readings, LocalTime time, @Nullable 
       Pattern.compile(
           "(?i)(?<date>.*?\\d)(?:(?:T|,? +)(?<time>\\d\\d?:\\d\\d(?::\\d\\d(?:[.,]\\d{1,9})?)?)"
               + " ?(?<half>[AP]M)? ?(?<zone>UTC|GMT|Z)?(?<offset>[+-]\\d\\d(?::?\\d\\d)?)?)?");
+  private static final Pattern COUNT = Pattern.compile("-?\\d{1,15}");
+
+  /** Such as {@code 20260131}, perhaps with a time. */
+  private static final Pattern WITHOUT_GAPS =
+      Pattern.compile(
+          "(19|20)\\d\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])(([01]\\d|2[0-3])([0-5]\\d){0,2})?");
+
   private static final Pattern GAPS = Pattern.compile("[-/., ]+");
   private static final List<DateTimeFormatter> EITHER_ORDER =
       Stream.of("uuuu M d", "[EEE ]d MMM uuuu", "d MMMM uuuu", "[EEE ]MMM d uuuu", "MMMM d uuuu")
@@ -46,6 +53,22 @@ record ParsedDate(Map<DateStyle, LocalDate> readings, LocalTime time, @Nullable 
   /** Whether a node takes it as it is. */
   static boolean isRfc3339(String text) {
     return Times.epochMicros(text).isPresent();
+  }
+
+  static boolean isCount(String text) {
+    return COUNT.matcher(text).matches();
+  }
+
+  /** The unit in which a count from 1970 is a time from 1973 to 2286, unless it spells a date. */
+  static Optional<DateStyle> likelyUnitOf(String count) {
+    if (count.startsWith("-") || WITHOUT_GAPS.matcher(count).matches()) {
+      return Optional.empty();
+    }
+    return switch (count.length()) {
+      case 9, 10 -> Optional.of(DateStyle.SECONDS);
+      case 12, 13 -> Optional.of(DateStyle.MILLIS);
+      default -> Optional.empty();
+    };
   }
 
   static Optional<ParsedDate> parse(String text) {

@@ -26,7 +26,7 @@ record ParsedNumber(String currency, Map<DecimalMark, String> readings) {
   private static final Pattern USUAL = Pattern.compile("(0|[1-9]\\d*)(\\.(\\d\\d?|\\d{4,}))?");
 
   /** The dash of {@code 19,-}. */
-  private static final Pattern NO_CENTS = Pattern.compile("(?<=\\d[.,])[-–—]{1,2}");
+  private static final Pattern NO_CENTS = Pattern.compile("(?<=\\d[.,])[-–—]{1,2}+(?!\\d)");
 
   private static final Pattern PARTS =
       Pattern.compile(

@@ -17,7 +17,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.cli.feed.Dialect.DateStyle;
@@ -31,19 +30,14 @@ import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.BooleanNode;
-import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.node.StringNode;
 
 /** Makes listings of rows, by giving their values the schema's types. Any thread may use it. */
 final class RowConverter {
-  private static final Pattern POINT =
-      Pattern.compile(
-          "\\[? *(-?(?:0|[1-9]\\d*)(?:\\.\\d+)?) *, *(-?(?:0|[1-9]\\d*)(?:\\.\\d+)?) *]?");
   private static final Pattern DIGITS = Pattern.compile("-?\\d+");
   private static final Pattern LONG_FRACTION = Pattern.compile("-?(?=.{17,24}$)\\d+\\.\\d+");
   private static final MathContext SURE_DIGITS = new MathContext(15);
-  private static final Pattern COUNT = Pattern.compile("-?\\d{1,15}");
 
   private final Schema schema;
   private final Map<String, Conventions> conventions;
@@ -92,9 +86,11 @@ final class RowConverter {
       try {
         if (field.type() == FieldType.ATTRIBUTES && value instanceof ObjectNode attributes) {
           numbersToText(attributes);
-        } else if (value.isString() || value.isPojo()) {
+        } else if (value.isString()
+            || value.isPojo()
+            || (value.isArray() && field.type() == FieldType.POINT)) {
           row.set(field.name(), typed(field, value));
-        } else if (value instanceof ArrayNode list && field.type() != FieldType.POINT) {
+        } else if (value instanceof ArrayNode list) {
           numbersToText(list);
         }
       } catch (BadRow fault) {
@@ -193,7 +189,7 @@ final class RowConverter {
     return refusal.replaceFirst("^line \\d+: ", "");
   }
 
-  /** The value is a string, or a number from JSON. */
+  /** The value is a string, a number from JSON, or a point's list. */
   private JsonNode typed(Field field, JsonNode value) {
     String text = JsonValues.text(value);
     return switch (field.type()) {
@@ -210,19 +206,8 @@ final class RowConverter {
       case TIME -> StringNode.valueOf(time(text, field));
       case BOOLEAN -> BooleanNode.valueOf(flag(text));
       case ATTRIBUTES -> value;
-      case POINT -> point(text);
+      case POINT -> ParsedPoint.parse(value).meaning(of(field), field.name());
     };
-  }
-
-  private static JsonNode point(String text) {
-    Matcher pair = POINT.matcher(text.strip());
-    if (!pair.matches()) {
-      throw BadRow.value(text, "is not a latitude and a longitude, such as 52.52,13.40");
-    }
-    return JsonNodeFactory.instance
-        .arrayNode()
-        .add(JsonValues.number(pair.group(1)))
-        .add(JsonValues.number(pair.group(2)));
   }
 
   private static boolean flag(String text) {
@@ -273,15 +258,12 @@ final class RowConverter {
     if (ParsedDate.isRfc3339(text)) {
       return text;
     }
-    if (COUNT.matcher(text).matches()) {
-      long count = Long.parseLong(text);
-      return switch (written.dates().orElse(DateStyle.DMY)) {
-        case SECONDS -> Instant.ofEpochSecond(count).toString();
-        case MILLIS -> Instant.ofEpochMilli(count).toString();
-        case DMY, MDY ->
-            throw BadRow.value(
-                text, "is not a date: if it counts from 1970, give --dates seconds or millis");
-      };
+    if (ParsedDate.isCount(text)) {
+      return written
+          .dates()
+          .filter(Set.of(DateStyle.SECONDS, DateStyle.MILLIS)::contains)
+          .map(unit -> counted(text, unit))
+          .orElseThrow(() -> withoutUnit(text, field));
     }
     ParsedDate moment =
         ParsedDate.parse(text)
@@ -293,6 +275,29 @@ final class RowConverter {
     LocalDateTime local = date.atTime(moment.time());
     ZoneOffset offset = moment.offset() != null ? moment.offset() : offsetAt(local, text);
     return ISO_OFFSET_DATE_TIME.format(local.atOffset(offset));
+  }
+
+  private static String counted(String text, DateStyle unit) {
+    long count = Long.parseLong(text);
+    return (unit == DateStyle.SECONDS ? Instant.ofEpochSecond(count) : Instant.ofEpochMilli(count))
+        .toString();
+  }
+
+  /** The option would apply to the whole column, so it is advised only if it suits all of that. */
+  private BadRow withoutUnit(String count, Field field) {
+    return BadRow.value(
+        count,
+        of(field)
+            .likelyUnit()
+            .map(
+                unit ->
+                    "is not a date: if it means %s, give --dates %s=%s"
+                        .formatted(
+                            counted(count, unit),
+                            field.name(),
+                            unit.name().toLowerCase(Locale.ROOT)))
+            .orElse(
+                "is not a date, and its column does not seem to count from 1970 in one unit: write it like 2026-01-31"));
   }
 
   private ZoneOffset offsetAt(LocalDateTime local, String text) {

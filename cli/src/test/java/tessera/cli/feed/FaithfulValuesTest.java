@@ -120,6 +120,7 @@ class FaithfulValuesTest {
           xml § <tags>x</tags><tags>4.00638E+12</tags> § § --trust-codes
           xml § <specs><k>N/A</k></specs> § § --null
           csv § id;price;weight¶a;19,99;1.250 § § --decimal weight=point
+          csv § id;weight¶a;1,-2 § § is not a number
           csv § id;price;weight¶a;1,250;0.5 § § --decimal price=point
           csv § id,price,weight¶a,"1,250","0,5" § § --decimal price=point
           csv § id,made,sold¶a,31/01/2026,01/02/2026 § --time-zone UTC § --dates sold=dmy
