@@ -46,6 +46,6 @@ All of this needs timestamps that are not the time of sending.
 
 - A key's records in two partitions that were both unread at the move, or are replayed, go by their timestamps. Kafka keeps nothing else that orders them.
 - So do those of a topic that was replaced while no task kept its checkpoint, since Kafka deletes the offsets with the topic.
-- If compaction removes a record whose timestamp raised later ones, and the sink then goes back to before it, a later record of that key with an older timestamp is stale. 0.4.0 did not have this one.
+- If compaction or retention removes a record, and the sink then goes back to before it or its offsets are reset, a later record of that key with an older timestamp is stale. 0.4.0 did not have this one.
 
 A `--clone` has no ancestor, so after a reset of the offsets it counts as a cluster that never went back.

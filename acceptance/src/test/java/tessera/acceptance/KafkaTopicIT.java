@@ -1,6 +1,7 @@
 package tessera.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import static tessera.acceptance.Sink.DEAD_LETTERS;
 import static tessera.acceptance.Sink.FIRST_PARTITION;
@@ -153,6 +154,25 @@ class KafkaTopicIT {
     sink.set("accept.gaps.until", "2200-01-01T00:00:00Z");
     sink.send(0, 10, "last");
     sink.awaitRightIndex();
+  }
+
+  /** A known issue, so the check is expected to fail. See journal/kafka-checkpoints.md. */
+  @Test
+  void expectedToFail_aTimestampThatGoesBackLosesNothingAfterTheOffsetsWereReset()
+      throws Exception {
+    long nowMillis = System.currentTimeMillis();
+    sink.send(0, 1, "first", _ -> nowMillis);
+    sink.start();
+    sink.awaitRightIndex();
+
+    expireBefore(1);
+    sink.followManual("Starting over");
+    sink.send(0, 2, "last", _ -> nowMillis - 3_600_000);
+    Sink.await(() -> assertThat(sink.indexedTitles()).containsKey("a1"));
+
+    Map<String, String> found = sink.indexedTitles();
+    assertThatThrownBy(() -> assertThat(found).isEqualTo(sink.titles))
+        .isInstanceOf(AssertionError.class);
   }
 
   private void expireBefore(long offset) throws Exception {
