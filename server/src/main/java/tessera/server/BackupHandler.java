@@ -14,6 +14,7 @@ import tessera.server.http.Response;
 import tessera.store.checkpoint.Backup;
 import tessera.store.config.AncestorCluster;
 import tessera.store.part.Blob;
+import tessera.store.round.RoundTerm;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -94,6 +95,10 @@ final class BackupHandler {
                     .addObject()
                     .put("first_seq", seqs.firstSeq())
                     .put("last_seq", seqs.lastSeq()));
+    ArrayNode epochs = json.putArray("epochs");
+    for (RoundTerm term : contents.history().epochsBySeq()) {
+      epochs.addObject().put("epoch", term.epoch().value()).put("first_seq", term.firstSeq());
+    }
     ArrayNode files = json.putArray("files");
     for (Blob blob : contents.image().blobs()) {
       files

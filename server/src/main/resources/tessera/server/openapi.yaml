@@ -1536,6 +1536,15 @@ components:
             properties:
               cluster_id: {type: string}
               last_seq: {$ref: "#/components/schemas/Seq"}
+        epochs:
+          type: array
+          description: A seq belongs to the last of these that begins no later.
+          items:
+            type: object
+            required: [epoch, first_seq]
+            properties:
+              epoch: {type: integer, format: int64}
+              first_seq: {$ref: "#/components/schemas/Seq"}
         given_up:
           type: array
           description: The seqs whose writes a recovery has given up, wholly or in part.

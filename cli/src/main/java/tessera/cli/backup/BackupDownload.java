@@ -14,6 +14,7 @@ import java.util.Set;
 import tessera.client.Reply;
 import tessera.store.checkpoint.GroupImages;
 import tessera.store.id.GroupId;
+import tessera.store.id.Token;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -34,6 +35,7 @@ public final class BackupDownload implements AutoCloseable {
   private final Node node;
   private final long bytesPerSecond;
   private long fetchedBytes;
+  private JsonNode epochs = BackupRepository.JSON.missingNode();
   private JsonNode givenUp = BackupRepository.JSON.missingNode();
 
   public BackupDownload(Path directory, Node node, long bytesPerSecond) throws IOException {
@@ -60,6 +62,7 @@ public final class BackupDownload implements AutoCloseable {
     }
     ObjectNode started = (ObjectNode) node.post("/v1/backup", "").json();
     givenUp = started.path("given_up");
+    epochs = started.path("epochs");
     BackupDescription backup;
     List<BackupStorage.Fetched> fetched = new ArrayList<>();
     try (var remote = new RemoteBackup(node, started, RENEWAL, bytesPerSecond)) {
@@ -96,6 +99,7 @@ public final class BackupDownload implements AutoCloseable {
   /** Whether the backup that was just taken comes after all the writes of another. */
   public boolean supersedes(BackupDescription taken, BackupDescription other) {
     return taken.sharesHistoryWith(other)
+        && !wasIssuedAgain(Token.parse(other.token()))
         && givenUp
             .valueStream()
             .noneMatch(
@@ -107,6 +111,16 @@ public final class BackupDownload implements AutoCloseable {
   @Override
   public void close() throws IOException {
     files.close();
+  }
+
+  /** Old disks can lose a write unseen. Its seq then belongs to another epoch than its token's. */
+  private boolean wasIssuedAgain(Token token) {
+    return epochs
+        .valueStream()
+        .filter(term -> term.path("first_seq").longValue() <= token.seq())
+        .reduce((_, later) -> later)
+        .filter(term -> term.path("epoch").longValue() != token.epoch().value())
+        .isPresent();
   }
 
   private static BackupDescription describe(ObjectNode started) {

@@ -40,6 +40,7 @@ class BackupDownloadTest {
   private long clusterId = 7;
   private List<BackupDescription.Inherited> ancestors = List.of();
   private String givenUp = "[]";
+  private String epochs = "[]";
   private long bytesPerSecond = Long.MAX_VALUE;
 
   @Test
@@ -96,6 +97,18 @@ class BackupDownloadTest {
     }
 
     BackupDescription last = take(4, 13, 3002, "desk", 1);
+
+    assertThat(repository().backups()).containsExactly(lastCopy, last);
+    assertAllSound();
+  }
+
+  @Test
+  void soIsOneWhoseSeqWasIssuedAgain() throws IOException {
+    take(1, 10, 5, "kettle", ALL);
+    BackupDescription lastCopy = take(2, 20, 6, "lamp", ALL);
+    epochs = "[{\"epoch\":1,\"first_seq\":1},{\"epoch\":3,\"first_seq\":6}]";
+
+    BackupDescription last = take(3, 13, 7, "desk", 1);
 
     assertThat(repository().backups()).containsExactly(lastCopy, last);
     assertAllSound();
@@ -369,6 +382,7 @@ class BackupDownloadTest {
             .put("position", position);
     started.set("ancestors", BackupRepository.JSON.valueToTree(ancestors));
     started.set("given_up", BackupRepository.JSON.readTree(givenUp));
+    started.set("epochs", BackupRepository.JSON.readTree(epochs));
     if (givesDigests) {
       started.put("digests", true);
     }

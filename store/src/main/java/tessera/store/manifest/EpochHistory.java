@@ -52,6 +52,14 @@ public record EpochHistory(
     return Stream.concat(givenUpByEpochs(), givenUpByRounds()).toList();
   }
 
+  /** Each epoch with its first seq. A seq belongs to the last of them that begins no later. */
+  public List<RoundTerm> epochsBySeq() {
+    return Stream.concat(
+            terms.stream().map(term -> new RoundTerm(term.start.epoch(), term.firstSeq())),
+            roundTerms.stream())
+        .toList();
+  }
+
   /** Whether a jump passed over this seq, which is not after the newest. */
   public boolean hasPassedOver(long seq) {
     return epochOf(seq).isEmpty()
