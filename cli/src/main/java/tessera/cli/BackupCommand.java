@@ -1,5 +1,7 @@
 package tessera.cli;
 
+import java.util.Optional;
+import tessera.cli.backup.PartitionCheck;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.HashMap;
@@ -123,6 +125,7 @@ final class BackupCommand {
           contents.readable().stream().map(entry -> entry.backup().clusterId()).distinct().count()
               > 1;
       Map<BackupDescription.File, Boolean> sound = new HashMap<>();
+      boolean areAllSound = contents.damaged().isEmpty();
       for (BackupRepository.Entry entry : contents.readable()) {
         BackupDescription backup = entry.backup();
         for (BackupDescription.File file : backup.files()) {
@@ -135,13 +138,16 @@ final class BackupCommand {
                 .filter(file -> !sound.getOrDefault(file, false))
                 .map(BackupDescription.File::nameInRepository)
                 .toList();
+        Optional<String> objection =
+            damaged.isEmpty() ? PartitionCheck.objection(repository, backup) : Optional.of("missing or damaged " + damaged);
+        areAllSound &= objection.isEmpty();
         out.println(
             (shared ? "cluster " + backup.clusterId() + ", " : "")
                 + describe(backup)
-                + (damaged.isEmpty() ? ": sound" : ": missing or damaged " + damaged));
+                + ": " + objection.orElse("sound"));
       }
       contents.damaged().forEach(name -> out.println(name + ": damaged, or describes no backup"));
-      if (sound.containsValue(false) || !contents.damaged().isEmpty()) {
+      if (!areAllSound) {
         throw new CommandFailure("not every backup in " + repository + " can be restored");
       }
       return 0;

@@ -1,5 +1,7 @@
 package tessera.cli;
 
+import java.util.Optional;
+import tessera.cli.backup.PartitionCheck;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -63,6 +65,10 @@ final class RestoreOptions {
   /** Fills an empty directory for a group's first node, and gives that group's first record. */
   ClusterRecord restore(BackupRestore.Plan plan, String nodeName, Path data, PrintWriter out)
       throws IOException, InterruptedException {
+    Optional<String> objection = PartitionCheck.objection(from, backup());
+    if (objection.isPresent()) {
+      throw new CommandFailure("the backup " + objection.get() + "; give another --snapshot");
+    }
     FileDisk.createDurably(data.toAbsolutePath());
     if (!entriesOf(data).isEmpty()) {
       throw new CommandFailure(data + " is not empty; a backup is restored only into a new node");

@@ -489,7 +489,7 @@ public final class Node implements Network.Listener, AutoCloseable {
         roleState.parent().map(Member::name).orElse(null),
         trouble,
         self.reads(),
-        readiness.health(roleState.hardship().orElse(null)),
+        readiness.health(roleState.hardship().or(this::misplacement).orElse(null)),
         end.beforeOpening(),
         store.isUnderQuota() ? true : null,
         store.unloggedAncestor().orElse(null),
@@ -500,6 +500,12 @@ public final class Node implements Network.Listener, AutoCloseable {
         roleState instanceof Repairing || store.isLogSetAside()
             ? new Message.UnusableLog(store.reach(), store.isLogSetAside())
             : null);
+  }
+
+  private Optional<String> misplacement() {
+    return Optional.of(store.misplacedListings())
+        .filter(count -> count > 0)
+        .map(count -> "holds " + count + " listings of other partitions, which its log names");
   }
 
   /** Why a takeover cannot count on this node, if it cannot. */

@@ -775,6 +775,11 @@ public final class Store implements AutoCloseable {
     return maintenance.isLoading();
   }
 
+  /** How many listings of other partitions it is known to hold. */
+  public long misplacedListings() {
+    return maintenance.misplacedListings();
+  }
+
   public StoreStats stats() {
     Manifest newest = manifestLog().committed();
     return new StoreStats(

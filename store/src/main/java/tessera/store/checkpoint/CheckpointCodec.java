@@ -1,5 +1,7 @@
 package tessera.store.checkpoint;
 
+import org.apache.lucene.store.InputStreamDataInput;
+import java.io.InputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
@@ -99,6 +101,9 @@ public final class CheckpointCodec {
     ANY_NODE
   }
 
+  /** A file's fields up to its {@code GROUP}. */
+  private record Head(LogId id, long seq, long turnoverBytes, long servedMillis, Edit.Reclaim reclaimed, Manifest.Settings settings, long deletesKeptFromMillis, int has, Optional<Edit.Group> group) {}
+
   private CheckpointCodec() {}
 
   /** Fills a new file, without syncing it. */
@@ -188,6 +193,11 @@ public final class CheckpointCodec {
     }
   }
 
+  /** Reads only the start of a file, and so cannot tell whether that is damaged. */
+  public static Optional<Edit.Group> groupIn(InputStream file) throws IOException {
+    return readHead(new InputStreamDataInput(file)).group;
+  }
+
   private static HeaderFormat footer(int logFormat) {
     return new HeaderFormat(0x50435354, logFormat, 1); // "TSCP"
   }
@@ -204,20 +214,9 @@ public final class CheckpointCodec {
 
   private static Manifest read(DataInput in, Locator locator, LostParts lostParts)
       throws IOException {
-    LogId id = readId(in);
-    long seq = in.readVLong();
-    long turnoverBytes = in.readVLong();
-    long servedMillis = in.readVLong();
-    Edit.Reclaim reclaimed = (Edit.Reclaim) EditCodec.read(in);
-    Manifest.Settings settings =
-        Manifest.Settings.of(((Edit.Configure) EditCodec.read(in)).config(), null, id.position());
-    long deletesKeptFromMillis =
-        settings.config().formats().log() > Formats.SECOND_LOG ? in.readVLong() : 0;
-    int has = in.readVInt();
-    Optional<Edit.Group> group =
-        (has & HAS_GROUP) == 0 ? Optional.empty() : Optional.of((Edit.Group) EditCodec.read(in));
-    List<AncestorCluster> ancestors =
-        (has & HAS_ANCESTORS) == 0 ? List.of() : HistoryCodec.readAncestors(in);
+    Head head = readHead(in);
+    int has = head.has;
+    List<AncestorCluster> ancestors = (has & HAS_ANCESTORS) == 0 ? List.of() : HistoryCodec.readAncestors(in);
     List<EpochHistory.Term> terms = readTerms(in);
     CheckpointRounds rounds =
         (has & HAS_ROUNDS) == 0 ? CheckpointRounds.NONE : CheckpointRounds.read(in);
@@ -228,7 +227,7 @@ public final class CheckpointCodec {
       Part part = Part.read(in);
       Optional<Extent> place = readPlace(in, part, locator, lostParts);
       if (place.isPresent()) {
-        segments.add(readSegment(in, part, place.get(), settings.schema()));
+        segments.add(readSegment(in, part, place.get(), head.settings.schema()));
       } else {
         skipChanges(in);
       }
@@ -241,22 +240,31 @@ public final class CheckpointCodec {
     }
     return new Manifest(
         new LogState(
-            id,
-            seq,
-            turnoverBytes,
-            servedMillis,
-            reclaimed,
-            history,
-            group,
+head.id, head.seq, head.turnoverBytes, head.servedMillis, head.reclaimed, history, head.group,
             keyRuns,
             rounds.last(),
             rounds.untrimmed()),
-        settings,
+        head.settings,
         new IndexState(
             ofKind(PartId.Kind.SEGMENT, segments),
             ofKind(PartId.Kind.VERSIONS, segments),
-            deletesKeptFromMillis,
-            prepared));
+head.deletesKeptFromMillis, prepared));
+  }
+
+  private static Head readHead(DataInput in) throws IOException {
+    LogId id = readId(in);
+    long seq = in.readVLong();
+    long turnoverBytes = in.readVLong();
+    long servedMillis = in.readVLong();
+    Edit.Reclaim reclaimed = (Edit.Reclaim) EditCodec.read(in);
+    Manifest.Settings settings =
+        Manifest.Settings.of(((Edit.Configure) EditCodec.read(in)).config(), null, id.position());
+    long deletesKeptFromMillis =
+        settings.config().formats().log() > Formats.SECOND_LOG ? in.readVLong() : 0;
+    int has = in.readVInt();
+    Optional<Edit.Group> group =
+        (has & HAS_GROUP) == 0 ? Optional.empty() : Optional.of((Edit.Group) EditCodec.read(in));
+    return new Head(id, seq, turnoverBytes, servedMillis, reclaimed, settings, deletesKeptFromMillis, has, group);
   }
 
   private static Prepared readPrepared(DataInput in, Locator locator) throws IOException {

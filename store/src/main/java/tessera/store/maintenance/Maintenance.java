@@ -57,6 +57,7 @@ public final class Maintenance implements ExpectedData {
   private final Scrubber scrubber;
   private final SegmentResidency residency;
   private final DiskMonitor diskMonitor;
+  private final MisplacedListings misplaced;
   private long ticks;
   private boolean stopped;
 
@@ -78,6 +79,7 @@ public final class Maintenance implements ExpectedData {
         new Scrubber(context, () -> durablePieces().stream().map(RepairUnit::extent).toList());
     this.residency = new SegmentResidency(context, manifestLog, kept);
     this.diskMonitor = new DiskMonitor(context, manifestLog);
+    this.misplaced = new MisplacedListings(context);
   }
 
   public ManifestLog manifestLog() {
@@ -98,6 +100,11 @@ public final class Maintenance implements ExpectedData {
   /** Whether the segments that it started with are still being loaded. Any thread. */
   public boolean isLoading() {
     return !residency.hasCaughtUp();
+  }
+
+  /** How many listings of other partitions it has found. */
+  public long misplacedListings() {
+    return misplaced.count();
   }
 
   /** The manifest log has committed further records. */
@@ -186,6 +193,7 @@ public final class Maintenance implements ExpectedData {
     }
     context.jobs().after(TICK, () -> tick(leads));
     residency.review();
+    misplaced.review(manifestLog.committed(), kept.group());
     double crowding =
         context.directory().crowdingBeside(Set.copyOf(manifestLog.committed().files()).size());
     context.directory().setHurried(context.space().isWanted() || crowding > CROWDED);

@@ -9,12 +9,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.MathUtil;
 import tessera.index.io.CorruptDataException;
-import tessera.index.listing.Partitioner;
-import tessera.index.segment.LiveSegment;
-import tessera.index.segment.SegmentAccess;
 import tessera.store.checkpoint.CheckpointCodec;
 import tessera.store.checkpoint.GroupImages;
 import tessera.store.checkpoint.Image;
@@ -32,6 +28,7 @@ import tessera.store.part.Blob;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.round.RoundTerm;
+import tessera.store.segment.ForeignIds;
 import tessera.store.segment.StoredSegment;
 
 /**
@@ -177,14 +174,8 @@ public final class Repartition {
   }
 
   private List<StoredSegment> ownShares(List<StoredSegment> family, Source source) {
-    boolean areAllOwn = oldPartitions % group.partitions() == 0;
     return family.stream()
-        .map(
-            each ->
-                areAllOwn
-                    ? each
-                    : each.delete(
-                        SegmentAccess.of(List.of(each.live()), read -> ofOthers(read.getFirst()))))
+        .map(each -> group.partitions() == oldPartitions ? each : withoutOthers(each, source))
         .filter(each -> each.live().liveCount() > 0)
         .map(
             each ->
@@ -193,17 +184,23 @@ public final class Repartition {
         .toList();
   }
 
-  /** The live positions whose ids belong to other partitions. */
-  private int[] ofOthers(LiveSegment live) {
-    IntStream.Builder positions = IntStream.builder();
-    BytesRefBuilder id = new BytesRefBuilder();
-    for (int doc = 0; doc < live.segment().size(); doc++) {
-      live.segment().id(doc, id);
-      if (live.isLive(doc)
-          && Partitioner.partitionOf(id.get(), group.partitions()) != group.partition()) {
-        positions.add(doc);
-      }
+  /**
+   * A listing that 0.4.0 misplaced may be the only copy of a write, or may have been deleted since.
+   * Dividing anew would drop it, or bring it back, or put one id in a partition twice. A misplaced
+   * version has never judged a write, and is dropped.
+   */
+  private StoredSegment withoutOthers(StoredSegment segment, Source source) {
+    int[] misplaced =
+        oldPartitions == 1
+            ? new int[0]
+            : ForeignIds.positionsIn(segment, new GroupId(source.partition, oldPartitions));
+    if (misplaced.length > 0 && segment.id().kind() == PartId.Kind.SEGMENT) {
+      throw new IllegalArgumentException(
+          "the backup's partition %d holds listings of others. Restore it with %d partitions, mend them as docs/partitions.md says, and take another backup"
+              .formatted(source.partition, oldPartitions));
     }
-    return positions.build().toArray();
+    StoredSegment placed = segment.delete(misplaced);
+    boolean areAllOwn = oldPartitions % group.partitions() == 0;
+    return areAllOwn ? placed : placed.delete(ForeignIds.positionsIn(placed, group));
   }
 }
