@@ -85,7 +85,7 @@ class ZonesTest extends Scenario {
   void aZoneThatIsOnlyBusyIsNeverCalledFar() {
     startInZones(6, 3);
     for (int second = 0; second < 120; second++) {
-      runWithTheZoneBusy(zoneOf(s1), 10, 190);
+      runWithTheZoneBusy(zoneOfAStandby(), 10, 190);
       assertThat(announcedFarZones()).isEmpty();
     }
   }
@@ -93,7 +93,7 @@ class ZonesTest extends Scenario {
   @Test
   void aFarZoneIsFoundThoughItIsBusy() {
     startInZones(6, 3);
-    String zone = zoneOf(s1);
+    String zone = zoneOfAStandby();
     for (int second = 0; second < 25; second++) {
       runWithTheZoneBusy(zone, 70, 60);
     }
@@ -211,7 +211,7 @@ class ZonesTest extends Scenario {
   @Test
   void ofThreeZonesAStandbysIsLostWithNoWriteDelayed() {
     startInZones(13, 3);
-    String zone = zoneOf(zoneOf(s1).equals(zoneOf(p)) ? s2 : s1);
+    String zone = zoneOfAStandby();
     assertThat(cluster.standbys()).extracting(ZonesTest::zoneOf).doesNotHaveDuplicates();
 
     cluster.running().stream().filter(each -> zoneOf(each).equals(zone)).forEach(Machine::cutPower);
@@ -288,12 +288,17 @@ class ZonesTest extends Scenario {
     startInZones(nodes, 3);
     far =
         cluster.machines().stream()
-            .filter(each -> zoneOf(each).equals(zoneOf(s1)))
+            .filter(each -> zoneOf(each).equals(zoneOfAStandby()))
             .map(Machine::name)
             .toList();
     assertThat(isFar(p)).isFalse();
     separate();
     writeFor(ofSeconds(25));
+  }
+
+  /** One that is not the primary's, which has one of the three standbys too. */
+  private String zoneOfAStandby() {
+    return zoneOf(zoneOf(s1).equals(zoneOf(p)) ? s2 : s1);
   }
 
   private static String zoneOf(Machine machine) {
