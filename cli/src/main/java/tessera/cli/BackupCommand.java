@@ -1,12 +1,11 @@
 package tessera.cli;
 
-import java.util.Optional;
-import tessera.cli.backup.PartitionCheck;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -17,6 +16,7 @@ import picocli.CommandLine.Spec;
 import tessera.cli.backup.BackupDescription;
 import tessera.cli.backup.BackupDownload;
 import tessera.cli.backup.BackupRepository;
+import tessera.cli.backup.PartitionCheck;
 import tessera.client.NodeClient;
 
 @Command(
@@ -139,12 +139,15 @@ final class BackupCommand {
                 .map(BackupDescription.File::nameInRepository)
                 .toList();
         Optional<String> objection =
-            damaged.isEmpty() ? PartitionCheck.objection(repository, backup) : Optional.of("missing or damaged " + damaged);
+            damaged.isEmpty()
+                ? PartitionCheck.objection(repository, backup)
+                : Optional.of("missing or damaged " + damaged);
         areAllSound &= objection.isEmpty();
         out.println(
             (shared ? "cluster " + backup.clusterId() + ", " : "")
                 + describe(backup)
-                + ": " + objection.orElse("sound"));
+                + ": "
+                + objection.orElse("sound"));
       }
       contents.damaged().forEach(name -> out.println(name + ": damaged, or describes no backup"));
       if (!areAllSound) {

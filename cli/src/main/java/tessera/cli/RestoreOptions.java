@@ -1,12 +1,11 @@
 package tessera.cli;
 
-import java.util.Optional;
-import tessera.cli.backup.PartitionCheck;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tessera.cli.backup.BackupDescription;
 import tessera.cli.backup.BackupRepository;
+import tessera.cli.backup.PartitionCheck;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.recovery.BackupRestore;
 import tessera.store.env.FileDisk;

@@ -83,6 +83,11 @@ public final class BackupDownload implements AutoCloseable {
     for (BackupStorage.Fetched file : fetched) {
       file.finish();
     }
+    Optional<String> objection = PartitionCheck.objection(repository, backup);
+    if (objection.isPresent()) {
+      throw new IOException(
+          "the node's backup " + objection.get() + "; take another in two minutes");
+    }
     files.publish(nameFor(backup), backup);
     return backup;
   }

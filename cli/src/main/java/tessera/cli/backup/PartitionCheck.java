@@ -12,8 +12,8 @@ import tessera.store.checkpoint.GroupImages;
 import tessera.store.id.GroupId;
 
 /**
- * Whether a backup has each partition's own image. A node of 0.4.0 may give one partition's in place
- * of another's. The roster that an image holds says whose it is.
+ * Whether a backup has each partition's own image. A node of 0.4.0 may give one partition's in
+ * place of another's. The roster that an image holds says whose it is.
  */
 public final class PartitionCheck {
   private PartitionCheck() {}
@@ -26,7 +26,8 @@ public final class PartitionCheck {
       Optional<GroupId> owner = ownerOf(imageOf(partition, backup.files()), repository);
       if (owner.isPresent() && owner.get().partition() != partition) {
         return Optional.of(
-            "lacks partition %d, and has the files of %s in its place".formatted(partition, owner.get()));
+            "lacks partition %d, and has the files of %s in its place"
+                .formatted(partition, owner.get()));
       }
     }
     return Optional.empty();
@@ -39,11 +40,11 @@ public final class PartitionCheck {
         .getLast();
   }
 
-  private static Optional<GroupId> ownerOf(BackupDescription.File image, BackupRepository repository)
-      throws IOException {
+  private static Optional<GroupId> ownerOf(
+      BackupDescription.File image, BackupRepository repository) throws IOException {
     try (InputStream in = repository.storage().open(image.nameInRepository())) {
       return CheckpointCodec.groupIn(new BufferedInputStream(in))
-          .flatMap(logged -> RosterCodec.decode(logged.roster()).members().stream().findFirst())
+          .flatMap(logged -> RosterCodec.decode(logged.group()).members().stream().findFirst())
           .map(Member::group);
     } catch (IOException | RuntimeException unreadable) {
       if (repository.isSound(image)) {

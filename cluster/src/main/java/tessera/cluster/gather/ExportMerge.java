@@ -9,7 +9,6 @@ import java.util.Queue;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tessera.index.search.request.Slice;
 
 /**
  * Merges the partitions' {@link ExportShare}s of one snapshot into the order of one index. A place
@@ -29,17 +28,14 @@ public final class ExportMerge<P extends Comparable<P>> {
   private boolean needsShares = true;
 
   /**
-   * @param first what every partition is asked first
+   * @param first what every partition is asked first, even for a slice: 0.4.0 may have misplaced
+   *     some of that
    * @param placeOf reads the places of their entries
    */
-  public ExportMerge(
-      int partitions, Slice part, ExportShare.Wanted first, Function<byte[], P> placeOf) {
+  public ExportMerge(int partitions, ExportShare.Wanted first, Function<byte[], P> placeOf) {
     this.first = first;
     this.placeOf = placeOf;
     this.lanes = Stream.generate(() -> new Lane(first.after())).limit(partitions).toList();
-    for (int partition = 0; partition < partitions; partition++) {
-      lanes.get(partition).hasEnded = !part.meets(partition, partitions);
-    }
   }
 
   /** The next entry. Null at the end, and whenever {@link #asks} must be answered first. */

@@ -46,9 +46,7 @@ final class GatheredLines implements ExportText {
   public AnswerBuffer nextSlice(PinnedRead read, Runnable coverMemory) {
     if (merge == null) {
       var first = new ExportShare.Wanted(AskedExport.requestFor(export), decide(read), after);
-      merge =
-          new ExportMerge<>(
-              read.partitionCount(), export.request().query.part(), first, export::placeOf);
+      merge = new ExportMerge<>(read.partitionCount(), first, export::placeOf);
     }
     if (isSent) {
       slice.clear();

@@ -80,7 +80,6 @@ public final class CatalogueReader {
                 decided ->
                     new ExportMerge<>(
                         partitions.count(),
-                        parsed.query.part(),
                         new ExportShare.Wanted(
                             Json.bytes(request),
                             decided.write(new BytesRefBuilder()),

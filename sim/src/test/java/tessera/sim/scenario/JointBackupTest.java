@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.BackupService.Started;
+import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.HoldBackup;
 import tessera.cluster.env.Message.Voted;
 import tessera.cluster.recovery.BackupRestore;
@@ -107,6 +108,48 @@ class JointBackupTest extends PartitionScenario {
       listings += listingsIn(data);
     }
     assertThat(listings).isEqualTo(3);
+  }
+
+  @Test
+  void misplacedListingsAreRestoredAsTheyAreOrNotAtAll(@TempDir Path directory) throws Exception {
+    start();
+    misplaceB();
+    save(put(B, 2));
+    Started backup = begin();
+
+    Path same = Files.createDirectory(directory.resolve("of-2"));
+    restore(backup, new GroupId(0, 2), same);
+    assertThat(listingsIn(same)).isEqualTo(builder.store().stats().listings());
+    for (int partitions : List.of(1, 3, 4)) {
+      Path data = Files.createDirectory(directory.resolve("of-" + partitions));
+      assertThatThrownBy(() -> restore(backup, new GroupId(0, partitions), data))
+          .rootCause()
+          .hasMessageContaining("partition 0 holds listings of others");
+    }
+  }
+
+  @Test
+  void misplacedListingsAreReportedUntilTheyAreMended(@TempDir Path data) throws Exception {
+    start();
+    misplaceB();
+    save(put(B, 2));
+    cluster.partition(0).machines().forEach(Machine::restart);
+    cluster.runFor(A_WHILE);
+    assertThat(misplacements()).hasSize(3).allMatch(each -> each.startsWith("holds 1 listing"));
+
+    save("{'delete_where':{'id':['%s']},'forget':true}".formatted(B), put(B, 3));
+    cluster.runFor(A_WHILE);
+    assertThat(misplacements()).isEmpty();
+    assertThat(stock(B)).contains(3L);
+    restore(begin(), GroupId.SOLE, data);
+    assertThat(listingsIn(data)).isEqualTo(2);
+  }
+
+  private List<String> misplacements() {
+    return cluster.await(p.call(Service::cluster)).nodes().stream()
+        .map(node -> String.valueOf(node.trouble()))
+        .filter(trouble -> trouble.contains("other partitions"))
+        .toList();
   }
 
   private void restore(Started backup, GroupId group, Path data) throws Exception {

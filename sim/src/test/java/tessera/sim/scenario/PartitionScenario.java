@@ -14,6 +14,9 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.Message.Deliver;
+import tessera.cluster.env.Message.Propose;
+import tessera.cluster.env.Network.Envelope;
+import tessera.index.listing.BatchShare;
 import tessera.index.listing.Partitioner;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
@@ -23,6 +26,7 @@ import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
+import tessera.store.round.Proposal;
 import tessera.store.round.Round;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
@@ -75,6 +79,31 @@ abstract class PartitionScenario extends Scenario {
       machines.get(i).rollBack(disks.get(i));
       machines.get(i).start();
     }
+  }
+
+  /**
+   * Has the first partition store {@link #B}, as 0.4.0 could. A share that claims to be the only
+   * one passes the builder's checks.
+   */
+  void misplaceB() {
+    Predicate<Packet> real = carrying(Propose.class).and(packet -> packet.envelope().to() != null);
+    List<Packet> proposals = watch(real);
+    var lost = drop(real);
+    var outcome = write(put(A, 1));
+    cluster.await("the builder is asked", () -> !proposals.isEmpty());
+
+    Envelope sent = proposals.getFirst().envelope();
+    Proposal right = ((Propose) sent.message()).proposal();
+    byte[] line = (put(B, 1).replace('\'', '"') + "\n").getBytes(UTF_8);
+    var share = new BatchShare(0, 1, line, new int[] {1});
+    var entry = new Proposal.Entry(right.entries().getFirst().batchId(), share, false);
+    var wrong = new Propose(new Proposal(right.attempt(), right.round(), true, List.of(entry)));
+    cluster
+        .network()
+        .from(p.name())
+        .send(builder.name(), new Envelope(sent.clusterId(), sent.from(), sent.epoch(), wrong));
+    assertThat(cluster.await(outcome)).isInstanceOf(Saved.class);
+    lost.lift();
   }
 
   SimulatedGroup groupOf(String id) {

@@ -20,13 +20,17 @@ import tessera.cluster.env.Message.SendAhead;
 import tessera.cluster.env.Message.Voted;
 import tessera.cluster.env.Network.Envelope;
 import tessera.sim.cluster.Machine;
+import tessera.sim.probe.CatalogueReader;
+import tessera.sim.probe.Reader;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.SimulatedNetwork.Rule;
 import tessera.store.config.Formats;
 import tessera.store.id.Token;
+import tessera.store.read.Snapshot;
 import tessera.store.round.LinesAhead;
 import tessera.store.round.Proposal;
 import tessera.store.write.WriteOutcome;
+import tessera.verify.oracle.Json;
 
 /** Messages that reach another node than the one that they were meant for. */
 class SwappedAddressesTest extends PartitionScenario {
@@ -156,6 +160,17 @@ class SwappedAddressesTest extends PartitionScenario {
     assertThat(cluster.await(backup).contents().listings())
         .as("the backup's listings")
         .isEqualTo(4);
+  }
+
+  @Test
+  void thePartsOfAnExportHaveMisplacedListings() {
+    start();
+    misplaceB();
+    try (Snapshot snapshot = cluster.read(p, after(save(put(A, 1))))) {
+      var reader = new CatalogueReader(new Reader(), p.service(), snapshot, false);
+      var part = p.call(_ -> reader.export(Json.parse("{\"part\": [1, 2]}"), null).take(10));
+      assertThat(cluster.await(part).toString()).contains('"' + B + '"');
+    }
   }
 
   private Machine otherBuilder() {

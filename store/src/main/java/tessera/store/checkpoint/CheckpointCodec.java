@@ -1,8 +1,7 @@
 package tessera.store.checkpoint;
 
-import org.apache.lucene.store.InputStreamDataInput;
-import java.io.InputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -16,6 +15,7 @@ import java.util.function.Supplier;
 import org.apache.lucene.store.ByteBuffersDataInput;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.store.InputStreamDataInput;
 import org.apache.lucene.store.OutputStreamDataOutput;
 import tessera.index.LengthPrefixed;
 import tessera.index.io.BackgroundWork;
@@ -102,7 +102,16 @@ public final class CheckpointCodec {
   }
 
   /** A file's fields up to its {@code GROUP}. */
-  private record Head(LogId id, long seq, long turnoverBytes, long servedMillis, Edit.Reclaim reclaimed, Manifest.Settings settings, long deletesKeptFromMillis, int has, Optional<Edit.Group> group) {}
+  private record Head(
+      LogId id,
+      long seq,
+      long turnoverBytes,
+      long servedMillis,
+      Edit.Reclaim reclaimed,
+      Manifest.Settings settings,
+      long deletesKeptFromMillis,
+      int has,
+      Optional<Edit.Group> group) {}
 
   private CheckpointCodec() {}
 
@@ -216,7 +225,8 @@ public final class CheckpointCodec {
       throws IOException {
     Head head = readHead(in);
     int has = head.has;
-    List<AncestorCluster> ancestors = (has & HAS_ANCESTORS) == 0 ? List.of() : HistoryCodec.readAncestors(in);
+    List<AncestorCluster> ancestors =
+        (has & HAS_ANCESTORS) == 0 ? List.of() : HistoryCodec.readAncestors(in);
     List<EpochHistory.Term> terms = readTerms(in);
     CheckpointRounds rounds =
         (has & HAS_ROUNDS) == 0 ? CheckpointRounds.NONE : CheckpointRounds.read(in);
@@ -240,7 +250,13 @@ public final class CheckpointCodec {
     }
     return new Manifest(
         new LogState(
-head.id, head.seq, head.turnoverBytes, head.servedMillis, head.reclaimed, history, head.group,
+            head.id,
+            head.seq,
+            head.turnoverBytes,
+            head.servedMillis,
+            head.reclaimed,
+            history,
+            head.group,
             keyRuns,
             rounds.last(),
             rounds.untrimmed()),
@@ -248,7 +264,8 @@ head.id, head.seq, head.turnoverBytes, head.servedMillis, head.reclaimed, histor
         new IndexState(
             ofKind(PartId.Kind.SEGMENT, segments),
             ofKind(PartId.Kind.VERSIONS, segments),
-head.deletesKeptFromMillis, prepared));
+            head.deletesKeptFromMillis,
+            prepared));
   }
 
   private static Head readHead(DataInput in) throws IOException {
@@ -264,7 +281,16 @@ head.deletesKeptFromMillis, prepared));
     int has = in.readVInt();
     Optional<Edit.Group> group =
         (has & HAS_GROUP) == 0 ? Optional.empty() : Optional.of((Edit.Group) EditCodec.read(in));
-    return new Head(id, seq, turnoverBytes, servedMillis, reclaimed, settings, deletesKeptFromMillis, has, group);
+    return new Head(
+        id,
+        seq,
+        turnoverBytes,
+        servedMillis,
+        reclaimed,
+        settings,
+        deletesKeptFromMillis,
+        has,
+        group);
   }
 
   private static Prepared readPrepared(DataInput in, Locator locator) throws IOException {

@@ -92,6 +92,10 @@ public final class SnapshotRegistry implements Snapshots {
     this.nanos = nanos;
   }
 
+  public GroupId group() {
+    return group.get();
+  }
+
   /** Makes a manifest the newest snapshot, and revokes those before its reclaim point. */
   public void publish(Manifest manifest) {
     if (!manifest.isReadable()) {

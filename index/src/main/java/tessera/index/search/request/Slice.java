@@ -1,7 +1,6 @@
 package tessera.index.search.request;
 
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.MathUtil;
 import tessera.index.listing.Partitioner;
 import tools.jackson.databind.JsonNode;
 
@@ -25,10 +24,5 @@ public record Slice(int index, int count) {
 
   public boolean contains(BytesRef id) {
     return Partitioner.partitionOf(id, count) == index;
-  }
-
-  /** Whether a partition can hold any of it. Both are remainders of one hash. */
-  public boolean meets(int partition, int partitions) {
-    return (index - partition) % MathUtil.gcd(count, partitions) == 0;
   }
 }
