@@ -2,12 +2,13 @@ package tessera.cluster.zookeeper;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.lucene.util.IOUtils;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ExitCode;
 import org.apache.zookeeper.server.Request;
@@ -43,7 +44,7 @@ final class DurableData extends FileTxnSnapLog {
   DurableData(File data) throws IOException {
     super(data, data);
     directory = getSnapDir().toPath();
-    IOUtils.fsync(data.toPath(), true);
+    sync(data.toPath());
     writeNewestLogsAgain();
   }
 
@@ -92,11 +93,16 @@ final class DurableData extends FileTxnSnapLog {
     orExit(
         () -> {
           super.commit();
-          if (rolled.getAndSet(false)) {
-            syncDirectory();
-          }
           return true;
         });
+    if (rolled.getAndSet(false)) {
+      try {
+        syncDirectory();
+      } catch (IOException interrupted) {
+        rolled.set(true);
+        throw interrupted;
+      }
+    }
   }
 
   @Override
@@ -116,7 +122,19 @@ final class DurableData extends FileTxnSnapLog {
   }
 
   void syncDirectory() throws IOException {
-    IOUtils.fsync(directory, true);
+    orExit(
+        () -> {
+          sync(directory);
+          return true;
+        });
+  }
+
+  private static void sync(Path directory) throws IOException {
+    try {
+      FileDisk.sync(directory);
+    } catch (UncheckedIOException failure) {
+      throw Objects.requireNonNull(failure.getCause());
+    }
   }
 
   private <T> T orExit(Access<T> access) throws IOException {

@@ -81,7 +81,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  private static void sync(Path directory) {
+  /** Makes the names in a directory durable, without holding it. */
+  public static void sync(Path directory) {
     FileCalls.run(
         directory,
         () -> {
