@@ -6,7 +6,7 @@
 
 **Cause.** `GroupAgreement` was content with one answer from each partition, however stale.
 
-**Fix.** The asker reads each partition's roster from the coordinators, and needs a member of every commit set with its listed disk (`PartitionQuorum`). If its own group may have lost a round it needs more: the builder's unbroken run, or every member. The refusal names the silent nodes and `--new-cluster`. See [Evidence between groups](evidence-between-groups.md).
+**Fix.** The asker reads each partition's roster from the coordinators, and needs a member of every commit set with its listed disk (`PartitionQuorum`). If its own group may have lost a round it needs more: the builder's unbroken run with the rest of a commit set, or every member. The refusal names the silent nodes and `--new-cluster`. See [Evidence between groups](evidence-between-groups.md).
 
 **Tests.** `GroupRecoveryTest.aStaleNodeDoesNotSpeakForItsPartition` and `norDoBothStandbysForARoundThatOnlyTheirBuilderHas`, each with a weakening.
 

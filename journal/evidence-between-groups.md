@@ -7,7 +7,7 @@ Testers showed six ways to lose writes or stop a cluster by that. This replaces 
 
 1. A round is its number, its primary's epoch and its seq.
 2. The primary's group hears a member of every commit set of each partition, with its listed disk, under the roster in the coordinators' record. A member that answers with another disk has nothing more to tell.
-3. If its own nodes do not meet its own commit sets, a round may really be lost. It then hears all that could yet be committed: the builder's unbroken run, or every member.
+3. If its own nodes do not meet its own commit sets, a round may really be lost. It then hears all that could yet be committed: the builder's unbroken run with the rest of a commit set, or every member. It reads the record again afterwards.
 4. A takeover that rests on restarted nodes keeps rule 2, before it opens its epoch.
 5. A promise is synced, and passes to a partition's next candidate. A primary delivers only under its lease.
 6. A primary that meets a round which it lacks stops vouching and writing.
@@ -24,6 +24,12 @@ These were reasoned through, and only the rules above were built.
 | A new builder truncates such a round | It cannot know that it is uncommitted, and adopts it again from the next standby. Rule 3 refuses in its place. |
 | Keep the promise in the coordinators | Every builder's takeover would read a second record, and a lost record would lose it. |
 | Every takeover asks the partitions | A dead partition would then stop the primary's failover, and an unbroken member already has every round. |
+
+## The model
+
+`experiments/recovery.pml` has one partition of three, restarts, takeovers, and a delivery that may be late by any time. Spin checks that no round is committed which the primary's group has gone on without.
+It refuted the first form of rule 3 twice. A builder that promises alone passes nothing to standbys that take over without it. And one that takes over during the poll has promised nothing.
+With both mended it finds no error, and one under each of its six weakenings. It has no old disks, lost record, re-index or change of standbys: only the simulator covers those.
 
 ## What is left
 

@@ -20,9 +20,13 @@ public record PartitionQuorum(Roster roster, Collection<Member> answered) {
         holders().filter(set -> set.stream().noneMatch(this::hasDiskOf)).flatMap(List::stream));
   }
 
-  /** The same of any record that may yet be committed. A leader that has run on has them all. */
+  /**
+   * The same of any record that may yet be committed. A leader that has run on has them all. With
+   * the rest of a commit set, it also passes a promise to any successor.
+   */
   public List<String> mayHaveLoggedMore() {
-    return roster.members().stream().limit(1).anyMatch(answered::contains)
+    return roster.primary().filter(answered::contains).isPresent()
+            && holders().anyMatch(set -> set.stream().allMatch(this::hasDiskOf))
         ? List.of()
         : silent(roster.witnesses().stream());
   }

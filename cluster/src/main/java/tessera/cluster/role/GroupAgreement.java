@@ -1,4 +1,5 @@
 package tessera.cluster.role;
+import tessera.cluster.group.Roster;
 
 import java.time.Duration;
 import java.util.Collection;
@@ -189,9 +190,31 @@ public final class GroupAgreement {
               self.now(),
               () -> {
                 open.remove(id);
-                done.accept(poll.objection());
+                Optional<Refusal> objection = poll.objection();
+                if (objection.isEmpty() && mayLackRounds && group.ordersWrites()) {
+                  requireSameEpochs(rosters.get(), done);
+                } else {
+                  done.accept(objection);
+                }
               });
         });
+  }
+
+  /** A builder that has taken over during the poll may have neither answered nor promised. */
+  private void requireSameEpochs(Map<GroupId, Roster> before, Consumer<Optional<Refusal>> done) {
+    coordination.readRosters(
+        List.copyOf(before.keySet()),
+        after ->
+            done.accept(
+                after.map(GroupAgreement::epochsOf).equals(Optional.of(epochsOf(before)))
+                    ? Optional.empty()
+                    : Optional.of(
+                        Code.UNAVAILABLE.because(
+                            "the coordinators did not answer, or a partition's takeover has begun; try again"))));
+  }
+
+  private static List<Epoch> epochsOf(Map<GroupId, Roster> rosters) {
+    return rosters.values().stream().map(Roster::epoch).toList();
   }
 
   private void await(AgreementPoll poll, long since, Runnable done) {

@@ -123,6 +123,31 @@ class GroupRecoveryTest extends PartitionScenario {
   }
 
   @Test
+  void aBuildersPromiseAloneWouldNotReachItsSuccessor() {
+    start();
+    drop(sentTo(groupOf(A).standbys().toArray(Machine[]::new)).and(carrying(AskAgreement.class)));
+    holdARoundThatWillBeGivenUp();
+
+    assertThatThrownBy(() -> recoverWithout(s1)).hasMessageContaining("do not answer");
+  }
+
+  @Test
+  void norWouldPromisesThatComeAfterATakeover() {
+    start();
+    Machine unasked = groupOf(A).standbys().getFirst();
+    drop(sentTo(unasked).and(carrying(AskAgreement.class)));
+    holdARoundThatWillBeGivenUp();
+    var questions = hold(carrying(AskAgreement.class));
+    CompletableFuture<String> recovery = s1.call(Service::forceRecovery);
+    awaitSent("the question", carrying(AskAgreement.class));
+    urge(unasked);
+    cluster.await("it leads", () -> groupOf(A).roster().primary().filter(unasked::is).isPresent());
+    questions.lift();
+
+    assertThatThrownBy(() -> cluster.await(recovery)).hasMessageContaining("takeover has begun");
+  }
+
+  @Test
   void aPartitionPromisesNothingToAnother() {
     start();
     Machine other = groupOf(B).leader();
