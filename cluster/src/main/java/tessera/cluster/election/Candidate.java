@@ -72,7 +72,7 @@ public final class Candidate implements RoleState {
   private record Adopting(Versioned record, Member holder, LogId end, Subscription subscription)
       implements Stage {}
 
-  /** Waits for the partitions' word on the best log. */
+  /** Waits for the other groups' word on the best log. */
   private record Consulting() implements Stage {}
 
   private record Over() implements Stage {}
@@ -94,7 +94,7 @@ public final class Candidate implements RoleState {
   private long movedAt;
   private boolean askAll;
 
-  /** Why the partitions have not agreed, when they were last asked. */
+  /** Why the other groups have not agreed, when they were last asked. */
   private @Nullable String objection;
 
   /** Claims an epoch after this record's. */
@@ -433,7 +433,7 @@ public final class Candidate implements RoleState {
   }
 
   /**
-   * Restarted nodes may all have old disks, which only the partitions can tell. They are asked
+   * Restarted nodes may all have old disks, which only the other groups can tell. They are asked
    * before the epoch is opened, since that would outrank the log of a node that returns with more.
    */
   private void lead(Versioned record) {
@@ -458,9 +458,16 @@ public final class Candidate implements RoleState {
         .seekForTakeover(
             refusal -> {
               if (stage instanceof Consulting) {
-                refusal.ifPresentOrElse(this::askEveryoneAgain, () -> open(record));
+                refusal
+                    .filter(this::binds)
+                    .ifPresentOrElse(this::askEveryoneAgain, () -> open(record));
               }
             });
+  }
+
+  /** A partition may pass a primary that has only been silent, since that checks every builder. */
+  private boolean binds(Refusal refusal) {
+    return self.group().ordersWrites() || objection != null || !refusal.code().retryable();
   }
 
   /** It keeps its claim, so that a long wait uses up no epochs. */

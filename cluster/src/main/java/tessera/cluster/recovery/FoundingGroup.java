@@ -18,6 +18,7 @@ import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
+import tessera.store.round.RoundHistory;
 
 /**
  * What the nodes of one group have answered to a {@link NewClusterRecovery}.
@@ -62,6 +63,24 @@ record FoundingGroup(
   List<String> better() {
     LogId end = end();
     return namesOf(nodeReports, nodeReport -> endOf(nodeReport).compareTo(end) > 0);
+  }
+
+  /**
+   * The nodes that have more of the rounds than the best log, which old disks have outranked theirs
+   * with.
+   */
+  List<String> outranked() {
+    NodeReport best = best().getValue();
+    RoundHistory ofBest = best.rounds();
+    return namesOf(
+        nodeReports,
+        each -> {
+          RoundHistory rounds = each.rounds();
+          return ofBest != null
+              && rounds != null
+              && endOf(best).epoch().isAfter(endOf(each).epoch())
+              && RoundHistory.BY_LAST_ROUND.compare(rounds, ofBest) > 0;
+        });
   }
 
   Epoch newestEpoch() {

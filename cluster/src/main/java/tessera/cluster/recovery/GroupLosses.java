@@ -64,6 +64,17 @@ record GroupLosses(List<FoundingGroup> groups, Set<String> mayGiveUp) {
     }
     var alignment = new Alignment(histories);
     List<GroupId> lossy = alignment.withLosses();
+    for (FoundingGroup group : groups) {
+      List<String> outranked = lossy.contains(group.id()) ? group.outranked() : List.of();
+      if (!mayGiveUp.containsAll(outranked)) {
+        return Optional.of(
+            "%s went on from old disks, without writes that %s has. To keep them, start that group's other nodes on empty directories, and repeat this; or, to go on without them, add %s"
+                .formatted(
+                    group.id(),
+                    String.join(" and ", outranked),
+                    ForcedRecovery.option(Stream.concat(mayGiveUp.stream(), outranked.stream()))));
+      }
+    }
     if (givenUp().containsAll(lossy)) {
       return Optional.empty();
     }

@@ -1,5 +1,4 @@
 package tessera.cluster.role;
-import tessera.cluster.group.Roster;
 
 import java.time.Duration;
 import java.util.Collection;
@@ -21,6 +20,7 @@ import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.PartitionQuorum;
+import tessera.cluster.group.Roster;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.index.io.CorruptDataException;
@@ -87,12 +87,11 @@ public final class GroupAgreement {
   }
 
   /**
-   * Whether such a takeover must ask. A partition's need not, since the primary checks every
-   * builder. Nor need a primary's that was just restored, or is yet to align the groups of a new
-   * cluster.
+   * Whether such a takeover must ask. It need not if the group was just restored, or is yet to be
+   * aligned with a new cluster.
    */
   public boolean isNeededForTakeover(ClusterRecord record) {
-    return !self.group().holdsListings()
+    return self.group().isPartitioned()
         && record.roster().members().stream().noneMatch(listed -> listed.peer().isEmpty())
         && ownRounds().filter(own -> record.awaitsAlignment(own.lastEpoch())).isEmpty();
   }

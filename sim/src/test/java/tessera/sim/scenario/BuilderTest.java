@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
+import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Deliver;
@@ -256,6 +257,9 @@ class BuilderTest extends PartitionScenario {
   @Test
   void aPartitionThatHasLostAPrepareStopsAndSaysSo() {
     start();
+    // An objection would keep it from taking over.
+    drop(carrying(Message.AskAgreement.class));
+
     cluster.leaveFaultModel();
     List<Machine> group = cluster.partition(0).machines();
     var oldDisks = group.stream().map(Machine::backup).toList().iterator();

@@ -231,6 +231,45 @@ class NewPartitionedClusterTest extends PartitionScenario {
   }
 
   @Test
+  void aPartitionOnOldDisksWaitsForANodeWithItsWrites() {
+    start();
+    List<Backup> images = imagesOf(groupOf(A));
+    save(put(A, 5), put(B, 5));
+    List<Backup> own = imagesOf(groupOf(A));
+    goBackTo(groupOf(A), images);
+    assertThat(groupOf(A).roster().primary()).as("a builder on old disks").isEmpty();
+
+    giveOneBack(own, cluster.machine(groupOf(A).roster().candidate()));
+
+    recover();
+    assertStocks(5, 5);
+  }
+
+  @Test
+  void aLogThatOldDisksHaveOutrankedIsNotErased() {
+    start();
+    List<Backup> images = imagesOf(groupOf(A));
+    save(put(A, 5), put(B, 5));
+    save(put(B, 5));
+    List<Backup> own = imagesOf(groupOf(A));
+    var unasked = drop(carrying(Message.AskAgreement.class));
+    goBackTo(groupOf(A), images);
+    unasked.lift();
+    Machine back = giveOneBack(own, groupOf(A).leader());
+    cluster.runFor(A_WHILE);
+
+    assertThatThrownBy(() -> found(p, WRITES_OF_A))
+        .hasMessageContaining("writes that " + back.name() + " has");
+    groupOf(A).machines().stream().filter(each -> !each.equals(back)).forEach(Machine::wipe);
+    groupOf(A).machines().forEach(Machine::start);
+    cluster.runFor(A_WHILE);
+    found(p);
+
+    recover();
+    assertStocks(5, 5);
+  }
+
+  @Test
   void aSuccessorFinishesTheAlignment() {
     start();
     Token saved = save(put(A, 1), put(B, 1));
@@ -299,6 +338,13 @@ class NewPartitionedClusterTest extends PartitionScenario {
     cluster.runFor(ofSeconds(1));
     cluster.checkOnlySeqs();
     return group.machines().stream().map(Machine::backup).toList();
+  }
+
+  private Machine giveOneBack(List<Backup> disks, Machine otherThan) {
+    List<Machine> group = groupOf(A).machines();
+    int chosen = (group.indexOf(otherThan) + 1) % group.size();
+    restartOn(List.of(group.get(chosen)), List.of(disks.get(chosen)));
+    return group.get(chosen);
   }
 
   private void goBackTo(SimulatedGroup group, List<Backup> images) {

@@ -20,11 +20,9 @@ import tessera.store.id.GroupId;
 public record Alignment(Map<GroupId, RoundHistory> histories) {
   /** The group whose rounds all the others take. Of equals it is the first. */
   public GroupId furthest() {
-    Comparator<RoundHistory> byLastRound =
-        Comparator.comparing(RoundHistory::lastEpoch)
-            .thenComparingLong(history -> history.end().round())
-            .thenComparingLong(history -> history.end().seq());
-    return Collections.max(histories.keySet(), Comparator.comparing(this::of, byLastRound));
+
+    return Collections.max(
+        histories.keySet(), Comparator.comparing(this::of, RoundHistory.BY_LAST_ROUND));
   }
 
   /** The rounds that a group is still to publish before it is aligned. */

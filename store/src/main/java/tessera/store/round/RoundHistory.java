@@ -1,5 +1,6 @@
 package tessera.store.round;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import tessera.store.id.Epoch;
@@ -11,6 +12,11 @@ import tessera.store.id.Epoch;
  * @param recent the last rounds, as far back as they are at hand
  */
 public record RoundHistory(List<RoundTerm> terms, List<Round> recent, RoundsEnd end) {
+  public static final Comparator<RoundHistory> BY_LAST_ROUND =
+      Comparator.comparing(RoundHistory::lastEpoch)
+          .thenComparingLong(history -> history.end().round())
+          .thenComparingLong(history -> history.end().seq());
+
   public Epoch lastEpoch() {
     return terms.isEmpty() ? Epoch.NONE : terms.getLast().epoch();
   }
