@@ -18,3 +18,5 @@
 
 **Cost, and what is left.** Versions cannot fence records that share one. A task that stands still past its session can still write the first of two tied records after its heir has written the second, or finish a tied put after a later delete.
 A record that may tie, and is delivered again, overwrites what was written without a version meanwhile.
+
+**What failed.** The model that tested the fix found `repeated-put-loses-tie`: after a delete, a put and the same put again in one poll, the repeat counted as the last record but not as a tie, and the listing stayed absent. The test now has that repeat.

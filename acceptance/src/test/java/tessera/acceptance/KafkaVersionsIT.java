@@ -124,6 +124,7 @@ class KafkaVersionsIT {
             record("changed" + suffix, 5, "new"),
             record("deleted" + suffix, 5, null),
             record("replaced" + suffix, 5, "new"),
+            record("replaced" + suffix, 5, "new"),
             record("late" + suffix, 5, "new")));
     sink.titles.putAll(Map.of("changed" + suffix, "new", "replaced" + suffix, "new"));
     sink.titles.remove("deleted" + suffix);

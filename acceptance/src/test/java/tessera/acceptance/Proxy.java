@@ -1,9 +1,11 @@
 package tessera.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -120,6 +122,19 @@ final class Proxy implements AutoCloseable {
     assertThat(
             new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start().waitFor())
         .isZero();
+    if (name.equals("STOP")) {
+      // On a busy machine, its other threads work on until one has been scheduled to take the
+      // signal.
+      Await.until("the proxy to stand still", Testbed.PATIENCE, this::standsStill);
+    }
+  }
+
+  private boolean standsStill() {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/" + process.pid() + "/task"))) {
+      return threads.allMatch(each -> contentOf(each.resolve("stat").toFile()).contains(") T "));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   String url(String target) {

@@ -17,6 +17,14 @@ record Change(SinkRecord record, Operation unversioned, long version, boolean wi
     return winsTies ? unversioned.versionOrEqual(version) : unversioned.version(version);
   }
 
+  /** The one of the two that decides what the listing is. */
+  Change followedBy(Change later) {
+    if (version == later.version) {
+      return later.winningTiesAt(version);
+    }
+    return version > later.version ? this : later;
+  }
+
   Change winningTiesAt(long other) {
     return new Change(record, unversioned, other, true);
   }

@@ -151,7 +151,7 @@ final class Delivery {
     Map<String, Change> winners =
         batch.stream()
             .filter(change -> stale.contains(change.id()))
-            .collect(toMap(Change::id, it -> it, (a, b) -> a.version() > b.version() ? a : b));
+            .collect(toMap(Change::id, it -> it, Change::followedBy));
     List<Change> tied =
         index.tiedWithDeletes(
             winners.values().stream().filter(it -> it.winsTies() && !it.isDelete()).toList());
