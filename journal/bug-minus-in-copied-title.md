@@ -10,6 +10,6 @@
 
 **Test.** Three tests of `WordsByFieldTest`, with one partition and three.
 
-**Cost.** Such a `q` takes one more round between partitions, with a new kind of ask. `sofa -leather, -velvet` now asks for velvet.
+**Cost.** Such a `q` takes one more round between partitions, with a new kind of ask.
 
-**What failed.** No rule on the text can tell `-leather` from an id. The census, by which partitions agree on other things, comes too late: the gatherer has read the words for scores and cursors by then.
+**What failed.** At first `sofa -leather, -velvet` asked for velvet, as a model found when it tested the fix. A list of minus signs now stays one. No rule on the text can tell `-leather` from an id. The census, by which partitions agree on other things, comes too late: the gatherer has read the words for scores and cursors by then.

@@ -12,4 +12,4 @@
 
 **Cost.** See [guesses](guesses.md).
 
-**What failed.** "1 1/2 inch" still has the phrase `1/2 inch`. Forbidding that would break the rule that a span copied from one space to another is found.
+**What failed.** At first `1/2 inch` still deleted "1 1/2 inch", since a span copied from one space to another must be found. A model that tested the fix objected. Such a match is now shown, but hides and changes nothing.

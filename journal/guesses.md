@@ -26,9 +26,9 @@ The planner was not given a third value. Each condition on words is read knowing
 
 | a listing for which it holds is | `words` takes a guess | a phrase takes a doubtful seam |
 | --- | --- | --- |
-| shown | yes | no |
+| shown | yes | only the space of "1 1/2" |
 | hidden, changed or deleted | no | no |
-| spared by a write | yes | yes |
+| spared by a write | yes | yes, and a part of a German compound, which the first version forgot |
 
 `CertainWords` tells a part from a spelling without a second copy of the index's rules. A word that the listing is indexed by is a part if its letters are found only inside another word.
 If they are not found at all, as `2.5` is not in "2.50", it is a spelling.
@@ -46,6 +46,8 @@ Each was also put to four nearby texts, beside the tests' `NaivePhrases`. Of 462
 Some 70 distinct phrases among those were read. They were rules that the naive matcher lacks, such as irregular plurals, joined halves and unit marks.
 
 ## What it costs
+
+On the 320 labelled queries of WANDS, the shopper's preset has an nDCG@10 of 0.748, against 0.747 before. With a schema designed for that data it is 0.751 both times. No page is empty.
 
 Checking a text that has the phrase took 12 µs on average over those texts. Only the stretches around a possible start are cut into tokens.
 A minus sign, a phrase of one word, and `words` in `exclude` or a write now read stored text, where the lists used to suffice. Verdicts are cached as before.

@@ -108,8 +108,7 @@ public final class CertainWords {
       Set<String> indexed = wordsOf(values);
       List<String> all = foldings.stream().flatMap(List::stream).toList();
       for (Respelt range : respelt) {
-        if (indexed.contains(range.word)
-            && range.phrase.in(all, (_, _) -> false) != Presence.GUESSED) {
+        if (indexed.contains(range.word) && !range.phrase.in(all, (_, _) -> false).isInDoubt()) {
           held.set(range.from, range.to);
         }
       }

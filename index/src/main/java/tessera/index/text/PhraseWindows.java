@@ -35,7 +35,7 @@ final class PhraseWindows {
   List<String> of(String folded) {
     List<String> windows = new ArrayList<>(0);
     for (int at = find(folded, 0), limit = 0; at >= 0; ) {
-      int from = folded.lastIndexOf(' ', at) + 1;
+      int from = startOfContext(folded, at);
       int to = at;
       limit = at < limit ? limit : endOfWord(folded, at + MAX_STARTS);
       for (; at >= 0 && at <= Math.min(to, limit); at = find(folded, at + 1)) {
@@ -44,6 +44,17 @@ final class PhraseWindows {
       windows.add(folded.substring(from, to));
     }
     return windows;
+  }
+
+  /** A fraction is read with the number before it, unless that is one too. */
+  private static int startOfContext(String folded, int at) {
+    int word = folded.lastIndexOf(' ', at) + 1;
+    int end = word;
+    while (end > 0 && Character.isWhitespace(folded.charAt(end - 1))) {
+      end--;
+    }
+    int before = folded.lastIndexOf(' ', end - 1) + 1;
+    return Ascii.isDigitAt(folded, end - 1) && folded.indexOf('/', before, end) < 0 ? before : word;
   }
 
   private static int endOfWord(String folded, int at) {

@@ -49,6 +49,21 @@ public record TextPattern(
         inAny(value -> phrase.in(value.shownBy(analysis)).compareTo(least) >= 0));
   }
 
+  /** A phrase by any guess, which may also put it within German compounds. */
+  public static TextPattern ofGuessedPhrase(String text, Analysis analysis) {
+    TextPattern phrase = ofPhrase(text, Presence.GUESSED, analysis.version());
+    String shown = new Value(text, null).shownBy(analysis);
+    String letters = String.join("", Tokens.of(shown));
+    Predicate<Value> hasAsPart =
+        value ->
+            value.language() == Language.GERMAN
+                && String.join("", Tokens.of(value.shownBy(analysis))).contains(letters);
+    return new TextPattern(
+        analysis,
+        spellingsOf(analysis.parse(shown, false)),
+        inAny(hasAsPart).or(phrase::passesCheck));
+  }
+
   /** Words or a phrase as 0.4.0 matches them. */
   public static TextPattern ofPreviousRelease(String text, boolean isPhrase, Analysis analysis) {
     List<String> sequence = isPhrase ? previousTokens(new Value(text, null), analysis) : List.of();

@@ -20,6 +20,9 @@ public final class Tokens {
 
   private static final Pattern UNIT_MARK = Pattern.compile("(\"|''?)| (\"|''?)(?=\\s)");
 
+  private static final Pattern WHOLE = Pattern.compile("(?:[^/]*x)?\\d+");
+  private static final Pattern FRACTION = Pattern.compile("\\d++/");
+
   private final List<Token> tokens = new ArrayList<>();
   private Seam seam = Seam.SPACE;
 
@@ -138,8 +141,13 @@ public final class Tokens {
   }
 
   private static Seam seamOf(String gap, TextPiece piece, @Nullable TextPiece next) {
-    if (next == null || gap.isBlank()) {
+    if (next == null) {
       return Seam.SPACE;
+    }
+    if (gap.isBlank()) {
+      boolean isWhole =
+          piece.endsWithDigit() && piece.gap().isBlank() && WHOLE.matcher(piece.text()).matches();
+      return isWhole && FRACTION.matcher(next.text()).lookingAt() ? Seam.MIXED_NUMBER : Seam.SPACE;
     }
     if (!piece.isLinked()) {
       return Seam.PUNCTUATION;

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
+import tessera.index.text.Presence;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.StringNode;
 
@@ -92,13 +93,16 @@ record Filters(Schema schema, boolean isOfWrite, boolean isNegated) {
                   : !values(item, name).isEmpty());
     }
     if (wanted.has("words") || wanted.has("phrase")) {
-      boolean mayGuess = isOfWrite ? isNegated : !isNegated && wanted.has("words");
+      Presence least =
+          isOfWrite != isNegated
+              ? Presence.CERTAIN
+              : isOfWrite ? Presence.GUESSED : Presence.LIKELY;
       return new Phrases(schema)
           .in(
               List.of(field),
               wanted.values().iterator().next().stringValue(),
               wanted.has("phrase"),
-              mayGuess);
+              least);
     }
     if (wanted.has("near")) {
       return item -> {

@@ -43,9 +43,13 @@ record Phrases(Schema schema) {
   record Reading(String words, List<Operator> operators) {}
 
   /** What lies side by side in a text is the product's to say. PhrasePropertiesTest checks that. */
-  Predicate<Item> in(List<Field> fields, String text, boolean isPhrase, boolean mayGuess) {
+  Predicate<Item> in(List<Field> fields, String text, boolean isPhrase, Presence least) {
     if (schema.matchesAsPreviousRelease()) {
       TextPattern pattern = TextPattern.ofPreviousRelease(text, isPhrase, analysisOf(fields));
+      return item -> pattern.isIn(values(item, fields));
+    }
+    if (isPhrase && least == Presence.GUESSED) {
+      TextPattern pattern = TextPattern.ofGuessedPhrase(text, analysisOf(fields));
       return item -> pattern.isIn(values(item, fields));
     }
     if (isPhrase) {
@@ -55,12 +59,13 @@ record Phrases(Schema schema) {
           hasWords(item, fields, query)
               && values(item, fields).stream()
                   .map(value -> phrase.in(shown(value.text())))
-                  .anyMatch(
-                      found -> mayGuess ? found != Presence.ABSENT : found == Presence.CERTAIN);
+                  .anyMatch(found -> found.compareTo(least) >= 0);
     }
     ParsedQuery query = analysisOf(fields).parseEveryWord(text);
     CertainWords words = new CertainWords(text, analysisOf(fields));
-    return item -> hasWords(item, fields, query) && (mayGuess || words.areIn(values(item, fields)));
+    return item ->
+        hasWords(item, fields, query)
+            && (least != Presence.CERTAIN || words.areIn(values(item, fields)));
   }
 
   Reading read(JsonNode request) {
@@ -70,12 +75,15 @@ record Phrases(Schema schema) {
     StringBuilder words = new StringBuilder();
     List<Operator> operators = new ArrayList<>();
     int left = request.has("preset") && !request.has(IS_ID) ? MAX_OPERATORS : 0;
-    for (int at = 0; at < q.length(); ) {
+    for (int at = 0, lastMinusEnd = 0; at < q.length(); ) {
       int end =
           left > 0 && (at == 0 || Character.isWhitespace(q.charAt(at - 1)))
               ? endOfOperator(q, at)
               : -1;
-      if (end < 0 || isOrdinaryHyphen(q, at)) {
+      if (end < 0
+          || (isOrdinaryHyphen(q, at)
+              && !(lastMinusEnd > 0
+                  && q.substring(lastMinusEnd, at).strip().matches("(?i)|&|,|und|oder")))) {
         words.append(q.charAt(at++));
         continue;
       }
@@ -89,7 +97,13 @@ record Phrases(Schema schema) {
       } else {
         operators.add(
             new Operator(
-                typed, in(fields, text, isPhrase || !schema.matchesAsPreviousRelease(), false)));
+                typed,
+                in(
+                    fields,
+                    text,
+                    isPhrase || !schema.matchesAsPreviousRelease(),
+                    typed.startsWith("-") ? Presence.CERTAIN : Presence.LIKELY)));
+        lastMinusEnd = operators.getLast().isNegated() ? end : 0;
         words.append(operators.getLast().isNegated() ? "" : text + " ");
       }
       at = end;

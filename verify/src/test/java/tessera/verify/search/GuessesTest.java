@@ -15,6 +15,8 @@ import tools.jackson.databind.node.ObjectNode;
 class GuessesTest extends ShopFixture {
   enum Has {
     YES,
+    /** A guess that a search for a phrase takes. */
+    LIKELY,
     GUESS,
     NO
   }
@@ -44,7 +46,12 @@ class GuessesTest extends ShopFixture {
           title | model-s       | Model X                    | NO
           en    | used          | Easy to use                | NO
           en    | organ         | Desk organizer             | NO
-          de    | sand          | Kostenloser Versand        | NO
+          de    | sand          | Kostenloser Versand        | GUESS
+          de    | jacke rot     | Damenlederjacke, rot       | GUESS
+          title | 1/2 inch      | Pipe 1 1/2 inch            | LIKELY
+          title | 1/2 inch      | 1½ inch                    | LIKELY
+          title | size 10       | Size 10½                   | LIKELY
+          title | 1 1/2 inch    | 1½ inch                    | YES
           de    | kopfhoerer    | Kopfhörer                  | YES
           title | 5 mm          | 2.5 mm, 5 pack             | NO
           title | 5 mm          | 2,5 mm, 5 pack             | NO
@@ -82,9 +89,10 @@ class GuessesTest extends ShopFixture {
     ObjectNode filter = filter(field, "phrase", phrase);
     ObjectNode listing = json("'id':'a'").put(field, text);
     assertWrites(filter, listing, has);
-    assertSearches(filter, has == Has.YES, has == Has.YES);
+    boolean shows = has == Has.YES || has == Has.LIKELY;
+    assertSearches(filter, shows, has == Has.YES);
     if (!phrase.contains("\"")) {
-      assertThat(isFoundBy('"' + phrase + '"')).isEqualTo(has == Has.YES);
+      assertThat(isFoundBy('"' + phrase + '"')).isEqualTo(shows);
       assertThat(isFoundBy("-\"" + phrase + '"')).isEqualTo(has != Has.YES);
     }
     if (phrase.matches("\\p{L}\\S*")) {

@@ -19,6 +19,15 @@ final class NaivePhrases {
     return Collections.indexOfSubList(wordsOf(text), wordsOf(phrase)) >= 0;
   }
 
+  /** Whether it has them in a row, whatever the words are. */
+  static boolean hasLettersOf(String text, String phrase) {
+    return lettersOf(text).contains(lettersOf(phrase));
+  }
+
+  private static String lettersOf(String text) {
+    return String.join("", wordsOf(text)).replaceAll("\\p{S}", "");
+  }
+
   private static List<String> wordsOf(String text) {
     String plain =
         Normalizer.normalize(text, Normalizer.Form.NFKD)

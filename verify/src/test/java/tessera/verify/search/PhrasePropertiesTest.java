@@ -24,7 +24,7 @@ class PhrasePropertiesTest extends ShopFixture {
       split(
           """
           wallpaper wall use used Organ organs organizer box Boxes for the sand Versand USB-C usb C
-          C++ T-shirt shirt 5 2 1 4 2.5 2,5 5.5 1/2 ½ 5cm mm inch A4 d'olive olive L’Oréal oreal
+          C++ T-shirt shirt 5 2 1 4 2.5 2,5 5.5 (1/2) (½) 5cm mm inch A4 d'olive olive L’Oréal oreal
           kid's kids café cafe ソニー ソニーWH WH カバー ข้าว ขาว ข้าง 🍕\
           """);
 
@@ -39,6 +39,7 @@ class PhrasePropertiesTest extends ShopFixture {
 
   private final List<String> texts = new ArrayList<>();
   private Random random;
+  private int writes;
 
   @Override
   Schema schema() {
@@ -92,12 +93,49 @@ class PhrasePropertiesTest extends ShopFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aWriteSelectsNoListingOnTheWrongSide(long seed) {
+    fill(seed, () -> any(WORDS) + any(GAPS));
+    // To words, an elided article is optional, and two scripts are two words.
+    List<String> asked = WORDS.stream().filter(word -> !word.matches(".['’].*|.+WH")).toList();
+    for (int round = 0; round < 15; round++) {
+      String one = any(asked);
+      String other = any(asked);
+      ObjectNode words = Json.object().set("title", Json.object().put("words", one + ", " + other));
+      List<Integer> holders =
+          where(text -> NaivePhrases.has(text, one) && NaivePhrases.has(text, other));
+      assertThat(patchedBy(words)).as("%s", words).isEqualTo(holders);
+      assertThat(patchedBy(Json.object().set("$not", words)))
+          .as("not %s", words)
+          .isNotEmpty()
+          .noneMatch(holders::contains);
+      assertThat(patchedBy(Json.object().set("$not", phrase(one))))
+          .as("not %s", one)
+          .isSubsetOf(where(text -> !NaivePhrases.has(text, one)))
+          .containsAll(where(text -> !NaivePhrases.hasLettersOf(text, one)));
+    }
+  }
+
+  private List<Integer> patchedBy(ObjectNode filter) {
+    ObjectNode mark = Json.object().put("stock", ++writes);
+    catalogue.apply(Stream.of(Json.object().set("patch_where", filter).set("set", mark)));
+    return found(Json.object().set("filter", mark));
+  }
+
   private void fill(long seed, Supplier<String> piece) {
     random = new Random(seed);
     List<ObjectNode> puts = new ArrayList<>();
     for (int id = 0; id < LISTINGS; id++) {
       texts.add(String.join("", Stream.generate(piece).limit(1 + random.nextInt(40)).toList()));
-      puts.add(Json.object().set("put", Json.object().put("id", id).put("text", texts.getLast())));
+      puts.add(
+          Json.object()
+              .set(
+                  "put",
+                  Json.object()
+                      .put("id", id)
+                      .put("text", texts.getLast())
+                      .put("title", texts.getLast())));
     }
     catalogue.apply(puts.stream());
   }

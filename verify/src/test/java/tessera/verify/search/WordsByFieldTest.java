@@ -83,6 +83,9 @@ class WordsByFieldTest extends ShopFixture {
     for (String link : List.of(" &", ",", " und", " ODER ", ", -bänke &")) {
       assertThat(typed("Gartentische" + link + " -stühle")).as(link).containsExactly("d");
     }
+    for (String link : List.of(",", " &", " und")) {
+      assertThat(typed("lamp -oak" + link + " -sofa")).as(link).containsExactly("b");
+    }
     assertThat(typed("Gartentische rund -stühle")).isEmpty();
     assertThat(typed("Gartentische & -stühle -bänke")).isEmpty();
     assertThat(typed("Gartentische" + ", -bänke".repeat(16) + " -stühle")).isEmpty();

@@ -27,6 +27,10 @@ record QueryOperators(
   private static final Pattern CONJUNCTION =
       Pattern.compile("(?Ui)(?:[&,]|\\b(?:und|oder))\\s++\\z");
 
+  /** Unless they only join two minus signs: "sofa -leather, -velvet". */
+  private static final Pattern LIST_GOES_ON =
+      Pattern.compile("(?Ui)\\s++(?:(?:[&,]|und|oder)\\s++)?");
+
   static QueryOperators none(String text) {
     return new QueryOperators(text, List.of(), List.of());
   }
@@ -37,7 +41,9 @@ record QueryOperators(
     List<FilterReader.Entry> negated = new ArrayList<>();
     StringBuilder words = new StringBuilder();
     Matcher found = OPERATOR.matcher(text);
-    for (int i = 0; i < TextConditions.MAX_COUNT && findNext(found, text, schema); i++) {
+    for (int i = 0, lastMinusEnd = -1;
+        i < TextConditions.MAX_COUNT && findNext(found, text, lastMinusEnd, schema);
+        i++) {
       String phrase = found.group("phrase");
       boolean isWanted = phrase != null && found.group("not") == null;
       Condition.Text condition =
@@ -48,16 +54,19 @@ record QueryOperators(
               isWanted ? Effect.SHOWS : Effect.HIDES);
       if (!condition.pattern().words().isEmpty()) {
         (isWanted ? phrases : negated).add(new FilterReader.Entry(i, found.group(), condition));
+        lastMinusEnd = isWanted ? -1 : found.end();
         found.appendReplacement(words, isWanted ? Matcher.quoteReplacement(phrase + " ") : "");
       }
     }
     return new QueryOperators(found.appendTail(words).toString(), phrases, negated);
   }
 
-  private static boolean findNext(Matcher operator, String text, Schema schema) {
+  private static boolean findNext(Matcher operator, String text, int lastMinusEnd, Schema schema) {
     for (int from = 0; operator.find(); from = operator.start()) {
       if (operator.group("word") == null
           || schema.matchesAsPreviousRelease()
+          || (lastMinusEnd >= 0
+              && LIST_GOES_ON.matcher(text).region(lastMinusEnd, operator.start()).matches())
           || !CONJUNCTION.matcher(text).region(from, operator.start()).find()) {
         return true;
       }

@@ -49,16 +49,14 @@ final class TextConditions {
           "may hold up to %d entries of words or phrase, of up to %d characters each"
               .formatted(MAX_COUNT, MAX_CHARS));
     }
-    // Whoever asks for a phrase wants no guess, even on a page.
-    boolean guesses = effect == Effect.SPARES || (effect == Effect.SHOWS && !isPhrase);
-    TextPattern pattern = patternOf(text, isPhrase, guesses, analysisOf(fields, schema));
+    TextPattern pattern = patternOf(text, isPhrase, effect, analysisOf(fields, schema));
     boolean needsHeadline = fields.stream().allMatch(Field::headline);
     long alike =
         schema.fields().stream().filter(needsHeadline ? Field::headline : Field::searched).count();
     StringBuilder meaning = new StringBuilder().append(schema.analysis().version());
     fields.forEach(field -> meaning.append(',').append(field.ordinal()).append(field.language()));
     if (!schema.matchesAsPreviousRelease()) {
-      meaning.append(guesses ? '?' : '!');
+      meaning.append(effect);
     }
     meaning.append(isPhrase ? '"' : ' ').append(text);
     return new Condition.Text(
@@ -70,16 +68,23 @@ final class TextConditions {
         LocalDigest.of(meaning.toString()));
   }
 
-  private TextPattern patternOf(String text, boolean isPhrase, boolean guesses, Analysis analysis) {
+  private TextPattern patternOf(String text, boolean isPhrase, Effect effect, Analysis analysis) {
     if (schema.matchesAsPreviousRelease()) {
       return TextPattern.ofPreviousRelease(text, isPhrase, analysis);
     }
-    if (isPhrase) {
-      return TextPattern.ofPhrase(
-          text, guesses ? Presence.GUESSED : Presence.CERTAIN, analysis.version());
-    }
-    return guesses
-        ? TextPattern.ofWords(text, analysis)
-        : TextPattern.ofCertainWords(text, analysis);
+    return switch (effect) {
+      case SHOWS ->
+          isPhrase
+              ? TextPattern.ofPhrase(text, Presence.LIKELY, analysis.version())
+              : TextPattern.ofWords(text, analysis);
+      case SPARES ->
+          isPhrase
+              ? TextPattern.ofGuessedPhrase(text, analysis)
+              : TextPattern.ofWords(text, analysis);
+      case HIDES, CHANGES ->
+          isPhrase
+              ? TextPattern.ofPhrase(text, Presence.CERTAIN, analysis.version())
+              : TextPattern.ofCertainWords(text, analysis);
+    };
   }
 }
