@@ -11,7 +11,7 @@ Nobody else has checked that model's own changes, in the first table.
 | `OneHistory.checkFormat` | It excused every `ANCESTORS` record, since `Founding` refuses old nodes. No test tried that refusal, and its counterpart for plain recoveries had been deleted. | The record is excused only if no running node of its cluster has an earlier release. `LEAD` is no longer excused. A new scenario fails with this invariant under `NEW_CLUSTER_WITH_AN_EARLIER_RELEASE`. |
 | `FORCED_WITHOUT_THE_SLOW` | Its symptom took any "given up", which several refusals contain. The run ended in a safe refusal, since `Probation` now sees the better log while it waits out the lease. | It takes out both guards and must lose the write, as before. `FORCED_AHEAD_OF_THE_SLOW` takes out the first alone, and must get that one refusal. |
 | `BELIEVE_A_LEAP` | Its symptom took either of the scenario's two assertions. | It must end with the record marked as lost, which is the harm that a believed leap now does. |
-| `READS_A_CLOSING_SNAPSHOT` | Nobody had edited it, but its scenario no longer caught it: the one such miss in a run of all weakenings. The scenario looks for a gap in steps of 50 ms, and the gap's length seems to depend on the seed. | A second scenario delays the reader's reports by 120 ms, and catches it. The first stays. Later the second missed it too: leases end on a timer of 250 ms, so a gap of 120 ms can fall between two steps. A third delays the reports by 400 ms. That moved the gap past the last step, so all three now go on to 2,600 ms instead of 1,800. |
+| `READS_A_CLOSING_SNAPSHOT` | Nobody had edited it, but its scenario no longer caught it: the one such miss in a run of all weakenings. The scenario looks for a gap in steps of 50 ms, and the gap's length seems to depend on the seed. | A second scenario delays the reader's reports by 120 ms, and catches it. The first stays. Later the second missed it too: leases end on a timer of 250 ms, so a gap of 120 ms can fall between two steps. A third delays the reports by 400 ms. That moved the gap past the last step, so all three now go on to 2,600 ms instead of 1,800. The third then missed it with two seeds of three. A fourth does not search: it holds the reader's log, and reads once the others have reclaimed. |
 | `ForcedRecovery` | After a new cluster, the checks of health and of tokens passed over any node with the old id, even a named one that never joined. | Every named node must join. 300 seeds passed, with 21 new clusters. |
 | `LeaseIT`, the paused primary | It also took a refusal for want of a member, which says nothing of the accept queue. | The group cannot change, and the refusal must be that the primary has to answer. |
 | `LeaseIT`, the clock's step | The script waited 8 s without a coordinator and wrote for 14 s. The port did not wait, and wrote for 3 s. | It has the script's times. |

@@ -101,6 +101,25 @@ class PinsTest extends Scenario {
     readPagesAsTheirLeasesEnd(leaf);
   }
 
+  /** The scenarios above search for this moment in steps of time, and may miss it. */
+  @Test
+  void andOneThatIsReportedOnlyAfterTheReclaim() {
+    start(6, FOR_EVER, 0);
+    Machine leaf = leaf();
+    Token cursor = cluster.save("paged").token();
+    cluster.save("later");
+    cluster.runFor(LEASE);
+    var news = hold(logTo(leaf));
+    cluster.await("the reclaim", () -> s2.store().stats().oldestSnapshot() > cursor.seq());
+    assertThat(leaf.store().stats().oldestSnapshot()).isLessThanOrEqualTo(cursor.seq());
+
+    assertThat(refusalOf(leaf, at(cursor)))
+        .as("a page whose next one the other nodes could not give")
+        .contains(Code.TOO_STALE);
+    news.lift();
+    assertThat(refusalOf(leaf, at(cursor))).contains(Code.SNAPSHOT_EXPIRED);
+  }
+
   private void readPagesAsTheirLeasesEnd(Machine leaf) {
     Set<Optional<Code>> outcomes = new HashSet<>();
     for (int lateMillis = -100; lateMillis < 2600; lateMillis += 50) {
