@@ -11,6 +11,7 @@ import static tessera.sim.cluster.Cluster.sentTo;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Caller;
@@ -105,14 +106,14 @@ class ElectionQuorumTest extends GroupOfThreeScenario {
     saveOnlyOn(s1);
     cutFromCoordinator(p);
     long diskId = s1.store().diskId();
+    var hasStartedOver = new AtomicBoolean();
     // The primary is there to be asked, so the log can go, but nobody has the file.
     drop(carrying(Chunk.class).and(packet -> packet.payloadBytes() > 0));
     cluster
         .network()
         .observe(
             packet -> {
-              if (s1.isUp()
-                  && s1.store().diskId() == diskId
+              if (!hasStartedOver.get()
                   && packet.message() instanceof Chunk chunk
                   && chunk.bytes().length > 0) {
                 Envelope sent = packet.envelope();
@@ -128,6 +129,7 @@ class ElectionQuorumTest extends GroupOfThreeScenario {
     s1.flipByte(file, 300);
     s1.service().reportDamage(new CorruptDataException(file, "wrong checksum"));
     cluster.await(s1 + " starts over", () -> s1.store().diskId() != diskId);
+    hasStartedOver.set(true);
     p.cutPower();
     cluster.heal();
 
