@@ -34,3 +34,6 @@ With both mended it finds no error, and one under each of its six weakenings. It
 ## What is left
 
 A partition's node on an old disk passes for one that has restarted. If such nodes speak for a partition beside a primary's group with old disks, the takeover goes on. Rule 6 stops it when the true disks return.
+
+A partition's takeover on restarted nodes passes a primary that is silent. If all those nodes have old disks, one that returns later still drops what it does not know to be committed. This is from reading, and has no test.
+Waiting for the primary would close that. But the primary waits for every partition, so one that is missing would then leave all the others without builders, and `status` would have to tell them apart.

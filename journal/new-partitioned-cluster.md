@@ -29,6 +29,6 @@ Only the last was built.
 
 ## What it costs
 
-Where a partition has lost writes, the batches since are torn, as they are when one partition gives up a segment. The old cluster's tokens work only up to the last whole seq. Later seqs get the epoch 0, so a repeat's token is `write_lost` too.
+Where a partition has lost writes, the batches since are torn, as they are when one partition gives up a segment. The old cluster's tokens work only up to the last whole seq. Later seqs get the epoch 0, so a repeat gets `write_lost` too.
 
 A partition passes on only the rounds among its last 64 records. One that trails it by more, when the primary's group has lost them too, must be given up.

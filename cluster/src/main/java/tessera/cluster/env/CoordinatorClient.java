@@ -440,7 +440,9 @@ public final class CoordinatorClient {
     ClusterRecord record = read.record();
     if (record.clusterId() != self.store().clusterId()) {
       meet(record);
-      if (!record.ancestors().contains(self.store().clusterId()) && complaints.isDue()) {
+      // A read that began before this node moved gives the record of the cluster that it has left.
+      boolean isLeft = self.store().unloggedAncestor().equals(Optional.of(record.clusterId()));
+      if (!isLeft && !record.ancestors().contains(self.store().clusterId()) && complaints.isDue()) {
         LOG.error(
             "The data directory belongs to cluster {}, but the coordinators serve cluster {}",
             self.store().clusterId(),

@@ -29,7 +29,7 @@ final class Answers {
         if (saved.matched() != null) {
           saved.matched().forEach(body.putArray("matched")::add);
         }
-        yield Answer.of(200, Json.bytes(body.put("token", encode(saved.token()))));
+        yield Answer.of(200, Json.bytes(body.put("token", saved.token().encode())));
       }
     };
   }
@@ -50,12 +50,7 @@ final class Answers {
   }
 
   static ObjectNode opening(Token snapshot) {
-    return Json.object().put("snapshot", snapshot.seq()).put("token", encode(snapshot));
-  }
-
-  /** The checker knows one cluster, so it takes one that was founded with no loss for the first. */
-  static String encode(Token token) {
-    return new Token(/* clusterId= */ 1, token.epoch(), token.seq()).encode();
+    return Json.object().put("snapshot", snapshot.seq()).put("token", snapshot.encode());
   }
 
   static ObjectNode problem(Refusal refusal) {

@@ -144,7 +144,7 @@ final class Market {
   }
 
   private static ReadConsistency after(Token token, ObjectNode request) {
-    request.put("token", Answers.encode(token));
+    request.put("token", token.encode());
     return new ReadConsistency(List.of(token), OptionalLong.empty(), false, READ_PATIENCE);
   }
 

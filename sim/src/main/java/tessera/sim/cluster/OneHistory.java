@@ -218,7 +218,7 @@ final class OneHistory implements Invariant {
 
   private void checkFormat(Machine machine, LogRecord record) {
     int inUse = machine.store().config().map(config -> config.formats().log()).orElse(Formats.LOG);
-    if (record.edit().logFormat() > inUse && !(record.edit() instanceof Edit.Align)) {
+    if (record.edit().logFormat() > inUse) {
       throw cluster.stuck("%s is of a later log format than %d".formatted(record.id(), inUse));
     }
   }

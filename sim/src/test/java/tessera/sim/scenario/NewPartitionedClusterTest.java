@@ -9,15 +9,18 @@ import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.Message;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.cluster.SimulatedGroup;
 import tessera.sim.world.SimulatedDisk.Backup;
+import tessera.store.config.Formats;
 import tessera.store.id.Token;
 import tessera.store.read.StorageReport;
 import tessera.store.write.WriteOutcome.Saved;
@@ -113,9 +116,8 @@ class NewPartitionedClusterTest extends PartitionScenario {
     recover();
     assertEveryNode(kept, Optional.empty());
     assertEveryNode(torn, Optional.of(Code.WRITE_LOST));
-    assertEveryNode(
-        ((Saved) cluster.await(writeUnder("key", put(A, 5), put(B, 5)))).token(),
-        Optional.of(Code.WRITE_LOST));
+    assertThat(refusalOf(cluster.await(writeUnder("key", put(A, 5), put(B, 5)))))
+        .isEqualTo(Code.WRITE_LOST);
     assertEveryNode(save(sell(A), sell(B)), Optional.empty());
   }
 
@@ -146,6 +148,12 @@ class NewPartitionedClusterTest extends PartitionScenario {
 
     assertThatThrownBy(() -> found(p)).hasMessageEndingWith("--give-up last-keys");
     found(p, "last-keys");
+    var inherited =
+        new ReadConsistency(List.of(saved), OptionalLong.of(saved.seq()), false, A_MOMENT);
+    cluster.await("it serves", p::isServing);
+    assertThat(refusalOf(p, inherited))
+        .as("a snapshot that it has skipped")
+        .contains(Code.TOO_STALE);
 
     recover();
     assertStocks(5, 5);
@@ -267,6 +275,23 @@ class NewPartitionedClusterTest extends PartitionScenario {
 
     recover();
     assertStocks(5, 5);
+  }
+
+  @Test
+  void everyNodeMustBeUpgradedAndTheFormatsThenRiseAtOnce() {
+    startOnThePreviousFormats(Layout.of(3).withPartitions(2));
+    Machine last = groupOf(B).leader();
+    last.install(Formats.Range.PREVIOUS_RELEASE);
+    loseTheRecordsAndADiskOfEachGroup();
+
+    assertThatThrownBy(() -> found(p)).hasMessageStartingWith("upgrade " + last.name());
+    last.install(Formats.Range.THIS_RELEASE);
+    last.restart();
+    cluster.runFor(ofSeconds(3));
+    found(p);
+
+    assertThat(cluster.primary().store().config().orElseThrow().formats())
+        .isEqualTo(Formats.Range.THIS_RELEASE.newest());
   }
 
   @Test

@@ -64,7 +64,7 @@ class SalvageTest extends GroupOfThreeScenario {
   @InBothGroups
   void aRepeatOfAnEarlierBatchGetsNoTokenThatVouchesForIt() {
     load();
-    Token first = saveUnderOneKey();
+    Token first = ((WriteOutcome.Saved) writeUnderOneKey()).token();
     cluster.awaitHealthy();
     String lost = files.getLast().name();
     cluster.machines().forEach(Machine::kill);
@@ -73,16 +73,16 @@ class SalvageTest extends GroupOfThreeScenario {
     force(s1, Set.of(lost));
     cluster.awaitHealthy();
 
-    Token repeated = saveUnderOneKey();
+    WriteOutcome repeated = writeUnderOneKey();
 
-    assertThat(repeated.seq()).isEqualTo(first.seq());
-    assertThat(refusalOf(p, after(Token.parse(repeated.encode())))).contains(Code.WRITE_LOST);
+    assertThat(refusalOf(repeated)).isEqualTo(Code.WRITE_LOST);
+    assertThat(((WriteOutcome.Refused) repeated).remembered()).isNull();
+    assertThat(((WriteOutcome.Refused) repeated).detail()).contains("seq " + first.seq() + ",");
   }
 
-  private Token saveUnderOneKey() {
+  private WriteOutcome writeUnderOneKey() {
     byte[] batch = "{\"put\":{\"id\":\"keyed\"}}".getBytes(UTF_8);
-    WriteOutcome outcome = cluster.await(cluster.primary().call(node -> node.write(batch, "key")));
-    return ((WriteOutcome.Saved) outcome).token();
+    return cluster.await(cluster.primary().call(node -> node.write(batch, "key")));
   }
 
   @InBothGroups

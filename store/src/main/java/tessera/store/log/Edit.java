@@ -182,7 +182,7 @@ public sealed interface Edit {
 
   /**
    * Begins a new cluster in each of its groups, if it has several. It keeps the listings as they
-   * are, and drops any {@link Prepare}. Every node of that cluster reads it, whatever the formats.
+   * are, and drops any {@link Prepare}. Its configuration has formats that allow it.
    */
   record Align(SharedState state) implements Edit {
     public static final int LOG_FORMAT = 5;

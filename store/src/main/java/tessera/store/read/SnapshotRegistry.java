@@ -472,7 +472,14 @@ public final class SnapshotRegistry implements Snapshots {
       return WRITE_LOST.because("snapshot " + seq + " was given up by a forced recovery");
     }
     requireUnreclaimed(seq);
-    if (latest == null || oldest == null || seq < oldest.getKey() || seq <= evictedSeq) {
+    // One group may have skipped snapshots that the others have brought to a new cluster.
+    boolean mayBeSkipped =
+        group.get().isPartitioned() && ancestors().stream().anyMatch(each -> seq <= each.lastSeq());
+    if (latest == null
+        || oldest == null
+        || seq < oldest.getKey()
+        || seq <= evictedSeq
+        || mayBeSkipped) {
       return TOO_STALE.because("this node does not have snapshot " + seq + "; another may");
     }
     return INVALID_REQUEST.because("at: " + seq + " names no snapshot; use one that a read gave");

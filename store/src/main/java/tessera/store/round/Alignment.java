@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import tessera.store.config.AncestorCluster;
+import tessera.store.config.Formats;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 
@@ -67,7 +68,12 @@ public record Alignment(Map<GroupId, RoundHistory> histories) {
       terms.add(new RoundTerm(best.terms().getLast().epoch(), firstSeq));
     }
     return new SharedState(
-        best.round(), firstSeq, best.servedMillis(), List.copyOf(terms), ancestors, best.config());
+        best.round(),
+        firstSeq,
+        best.servedMillis(),
+        List.copyOf(terms),
+        ancestors,
+        best.config().raisedTo(Formats.Range.THIS_RELEASE.newest()));
   }
 
   /** A primary's group that is merely behind has lost keys, but no batch is torn for that. */

@@ -7,9 +7,12 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import tessera.index.Refusal;
 import tessera.store.context.StoreContext;
+import tessera.store.id.Epoch;
 import tessera.store.id.LogPosition;
+import tessera.store.id.Token;
 import tessera.store.keys.Receipt;
 import tessera.store.manifest.LogTail;
+import tessera.store.manifest.Manifest;
 
 /** Holds answers back until all that was staged when they were decided is committed. */
 final class CommitWaiters {
@@ -61,12 +64,20 @@ final class CommitWaiters {
       return new WriteOutcome.Refused(
           refusal.code(), refusal.detail(), waiter.isRemembered ? Boolean.TRUE : null);
     }
+    return outcomeOfApplied(receipt, tail.committed(), clusterId);
+  }
+
+  static WriteOutcome outcomeOfApplied(Receipt receipt, Manifest committed, long clusterId) {
+    Token token = committed.token(clusterId, receipt.seq());
+    if (token.epoch().equals(Epoch.NONE)) {
+      // It is not "remembered", which would say that nothing of it was applied.
+      return new WriteOutcome.Refused(
+          Refusal.Code.WRITE_LOST,
+          "this write was applied at seq %d, and a recovery may since have given up any part of it. Read its listings, and send what they lack under a new key"
+              .formatted(receipt.seq()));
+    }
     return new WriteOutcome.Saved(
-        tail.committed().token(clusterId, receipt.seq()),
-        receipt.missing(),
-        receipt.stale(),
-        receipt.matched(),
-        receipt.rejected());
+        token, receipt.missing(), receipt.stale(), receipt.matched(), receipt.rejected());
   }
 
   private void send(Waiter waiter, WriteOutcome outcome) {

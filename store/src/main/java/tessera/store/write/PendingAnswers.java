@@ -20,7 +20,6 @@ import tessera.store.id.LogPosition;
 import tessera.store.keys.IdempotencyKey;
 import tessera.store.keys.Receipt;
 import tessera.store.manifest.LogTail;
-import tessera.store.manifest.Manifest;
 
 /**
  * Gives each request its one outcome, and holds back those that rest on uncommitted records.
@@ -199,15 +198,9 @@ final class PendingAnswers {
       context.jobs().later(() -> waiter.done.accept(REUSED));
       return;
     }
-    Manifest committed = tail.committed();
-    WriteOutcome saved =
-        new WriteOutcome.Saved(
-            committed.token(clusterId, waiter.receipt.seq()),
-            waiter.receipt.missing(),
-            waiter.receipt.stale(),
-            waiter.receipt.matched(),
-            waiter.receipt.rejected());
-    context.jobs().later(() -> waiter.done.accept(saved));
+    WriteOutcome outcome =
+        CommitWaiters.outcomeOfApplied(waiter.receipt, tail.committed(), clusterId);
+    context.jobs().later(() -> waiter.done.accept(outcome));
   }
 
   private void send(Consumer<WriteOutcome> done, Refusal.Code code, String detail) {
