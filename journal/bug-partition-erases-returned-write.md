@@ -12,4 +12,6 @@
 
 **Cost.** Such a takeover takes 1 to 2 s longer.
 
+**What it broke.** The wait used up the time that other nodes give a new leader. An empty node that was copying then deposed it, again and again. Partition seeds 1228 and 3430 showed that. The candidate now counts its silence from the answer.
+
 **Wrong guess.** A partition seemed not to need to ask, since the primary checks every builder. That keeps answers right, but comes too late for the better log.

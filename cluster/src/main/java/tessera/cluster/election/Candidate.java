@@ -458,6 +458,9 @@ public final class Candidate implements RoleState {
         .seekForTakeover(
             refusal -> {
               if (stage instanceof Consulting) {
+                // The wait must not use up the time that the others give a new leader to find a
+                // standby.
+                context.freshness().restartSilence();
                 refusal
                     .filter(this::binds)
                     .ifPresentOrElse(this::askEveryoneAgain, () -> open(record));
