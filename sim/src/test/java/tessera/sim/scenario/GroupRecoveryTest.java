@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
+import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.AskAgreement;
 import tessera.cluster.env.Message.Deliver;
 import tessera.cluster.env.Network.Envelope;
@@ -148,6 +149,24 @@ class GroupRecoveryTest extends PartitionScenario {
   }
 
   @Test
+  void aBuilderThatHasAskedThePrimaryIsLeftTimeToGiveItsStandbyACopy() {
+    start(Layout.of(2).withPartitions(2));
+    writeFor(ofSeconds(2));
+    cluster.runFor(A_WHILE);
+    Machine emptied = groupOf(A).standbys().getFirst();
+    groupOf(A).machines().forEach(Machine::kill);
+    emptied.wipe();
+    groupOf(A).machines().forEach(each -> each.setJobTime(Duration.ofMillis(100)));
+    var claims = watch(sentBy(emptied).and(carrying(Message.Fence.class)));
+
+    groupOf(A).machines().forEach(Machine::start);
+    cluster.runFor(A_WHILE);
+
+    assertThat(claims).as("the empty node's claims").isEmpty();
+    recover();
+  }
+
+  @Test
   void aPartitionPromisesNothingToAnother() {
     start();
     Machine other = groupOf(B).leader();
@@ -199,7 +218,10 @@ class GroupRecoveryTest extends PartitionScenario {
     leaveOnly(left);
     cluster.heal();
 
+    left.loop().stall(Lane.MERGE);
     recoverWithout(left);
+    awaitSent("the switch", roundsTo(left));
+    cluster.runFor(A_MOMENT);
 
     assertGoesOn();
     assertThat(left.store().config()).isEqualTo(p.store().config());
