@@ -39,6 +39,9 @@ It now names that write when it subscribes, and a parent declines if an epoch in
 
 **What the simulator found.** In one seed the coordinators' record went back past such a leap. The nodes took their own directories for another cluster's, and never joined. A leap that no operator has forced is now familiar.
 
+Two partitioned seeds in 3,520 found a livelock of my making. A node weighing its turn left out any log that had opened a leaping epoch, as it would a failed salvage. So the empty node of a pair thought its own log the best, and deposed the other
+each time that it began to lead. I had seen that filter, and wrongly guessed that the leader's headway would hold the other back. Only a salvaged log is left out now.
+
 ## What is left
 
 If every disk of a commit set is an older copy, and the primary's lacks nothing that another knows, it looks just like a plain restart. The lost seqs are then issued again. Tokens still get `write_lost`.

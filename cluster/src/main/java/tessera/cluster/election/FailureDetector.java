@@ -264,7 +264,8 @@ public final class FailureDetector {
             entry ->
                 (entry.getValue().trouble() != null
                         || self.roster()
-                            .isOfUnfinishedRecovery(entry.getValue().log().last().epoch()))
+                            .isOfUnfinishedRecovery(
+                                context.coordination().worthOf(entry.getValue()).epoch()))
                     && !entry.getKey().equals(self.member()));
     return sound;
   }

@@ -2,15 +2,19 @@ package tessera.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentBy;
 import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.Chunk;
+import tessera.cluster.env.Message.Fence;
+import tessera.cluster.env.Message.Follow;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedDisk.Backup;
+import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.id.LogId;
 import tessera.store.id.Token;
 
@@ -62,6 +66,25 @@ class LastCopyTest extends LastCopyScenario {
     s1.rollBack(old);
 
     assertSeqIsNotIssuedAgain(lost);
+  }
+
+  @Test
+  void theEmptyNodeDoesNotDeposeALeaderInDoubtThatHasYetToHearIt() {
+    startWithoutTheFirstRecords(2);
+    cluster.save(W);
+    cutPower();
+    p.wipe();
+    imposeOnListing(Fate.REFUSED, s1);
+    drop(carrying(Follow.class));
+    List<Packet> fences = watch(sentBy(p).and(carrying(Fence.class)));
+    boot(p, s1);
+    cluster.await(
+        "the epoch is opened",
+        () -> roster().wasClaimedInDoubt() && s1.store().last().epoch().equals(roster().epoch()));
+    cluster.runFor(A_WHILE);
+
+    assertThat(fences).as("the empty node's fences").isEmpty();
+    assertRecoversWith(W);
   }
 
   @Test
