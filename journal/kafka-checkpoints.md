@@ -34,7 +34,7 @@ When the layout changes, later records are also raised above all that was commit
 
 A version depends on earlier records, so a replay after compaction can give a lower one, and a backfill would skip the listing. For stale lines, `Delivery` therefore reads the stored version, and knows the same record by its last six digits.
 
-The new versions are above 0.4.0's, so an old task that took a partition over during an upgrade would lose every write. The task's class was renamed so that an old worker cannot start one.
+The new versions are above 0.4.0's, so all the writes of an old task that takes a partition over are stale. See [what guards against that](bug-upgrade-falls-back.md).
 
 ## Cost
 
@@ -42,10 +42,9 @@ Each poll takes two more requests to the brokers and one `fresh` read, and so do
 
 ## What is left
 
-All of this needs timestamps that are not the time of sending.
-
-- A key's records in two partitions that were both unread at the move, or are replayed, go by their timestamps. Kafka keeps nothing else that orders them.
-- So do those of a topic that was replaced while no task kept its checkpoint, since Kafka deletes the offsets with the topic.
-- If compaction or retention removes a record, and the sink then goes back to before it or its offsets are reset, a later record of that key with an older timestamp is stale. 0.4.0 did not have this one.
-
-A `--clone` has no ancestor, so after a reset of the offsets it counts as a cluster that never went back.
+- A key's records in two partitions that were both unread at the move, or are replayed, go by the partitions' clocks. So one record that is stamped up to five minutes ahead can outrank moved keys for that long (`one-fast-clock-drops-moved-keys`).
+  Raising a record only above its own key's would mend that, but the keys do not fit in a checkpoint, and a record's version would then depend on which task had read it. Not built.
+- A topic that was replaced while no task kept its checkpoint goes by its timestamps, since Kafka deletes the offsets with the topic.
+- If compaction removes a record that the index has, and the sink goes back to before it after a restore or a kill, a later record of that key with an older timestamp is stale. 0.4.0 did not have this one. It is known only from reading.
+- Kafka drops the offsets of a group that has been stopped for `offsets.retention.minutes`. The sink then looks like a new one on a loaded index, which is ordinary use, so records that expired meanwhile go unnoticed (`expired-offsets-hide-gap`). A topic of its own would tell them apart.
+- A `--clone` has no ancestor, so after a reset of the offsets it counts as a cluster that never went back.

@@ -17,11 +17,18 @@ final class Kafka implements AutoCloseable {
   private static final Path BUILT = Release.THIS.home().resolve("kafka/target");
 
   private final Path directory;
+  private final String workerSettings;
   private final List<Integer> ports = FreePorts.inARow(3);
   private final List<Process> processes = new ArrayList<>();
   private Process worker;
 
   Kafka(Path directory) throws IOException, InterruptedException {
+    this(directory, "", "");
+  }
+
+  Kafka(Path directory, String brokerSettings, String workerSettings)
+      throws IOException, InterruptedException {
+    this.workerSettings = workerSettings;
     this.directory = Files.createDirectories(directory);
     Files.writeString(
         directory.resolve("broker.properties"),
@@ -38,10 +45,9 @@ final class Kafka implements AutoCloseable {
         transaction.state.log.min.isr=1
         transaction.state.log.num.partitions=1
         group.initial.rebalance.delay.ms=0
-        auto.create.topics.enable=false
-        log.cleaner.backoff.ms=500
+        %3$s
         """
-            .formatted(ports.get(0), ports.get(1)));
+            .formatted(ports.get(0), ports.get(1), brokerSettings));
     String id = "--cluster-id=" + Uuid.randomUuid();
     assertThat(java("kafka.tools.StorageTool", "format", id, "-c", "broker.properties").waitFor())
         .isZero();
@@ -91,9 +97,9 @@ final class Kafka implements AutoCloseable {
         offset.flush.interval.ms=500
         scheduled.rebalance.max.delay.ms=0
         consumer.session.timeout.ms=10000
-        consumer.metadata.max.age.ms=1000
+        %s
         """
-            .formatted(ports.get(0), connect(), directory.resolve("plugins")));
+            .formatted(ports.get(0), connect(), directory.resolve("plugins"), workerSettings));
     worker = java("org.apache.kafka.connect.cli.ConnectDistributed", "worker.properties");
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,6 +84,8 @@ class KafkaRecoveryIT {
 
     restore();
     sink.awaitFailure("delete.retention.ms");
+    // That brings no tombstone back.
+    sink.setForTopic(Sink.TOPIC, "delete.retention.ms", "" + Long.MAX_VALUE / 2);
     sink.followManual("Starting over");
     sink.awaitFailure("from offset 100, where compaction");
 
@@ -128,6 +131,26 @@ class KafkaRecoveryIT {
     cluster.awaitMeeting(1, 2);
     cluster.recover(0, 1, "--new-cluster", "--nodes=n1,n2");
     sink.send(200, 210, "in the new cluster");
+    sink.awaitRightIndex();
+  }
+
+  @Test
+  void anUpgradeBesideARestoredClusterNeedsNoRecordThatWasRead() throws Exception {
+    cluster.init(Release.THIS);
+    startNodes();
+    cluster.save(1, "kept");
+    tessera(0, "backup", "take", "--to", cluster.http(1), "--dir", directory.resolve("backups"));
+    restore();
+    sink.createTopic(1, Map.of());
+    sink.send(0, 5, null);
+    sink.expireBefore(5);
+    var old = Map.of(FIRST_PARTITION, new OffsetAndMetadata(5));
+    sink.admin.alterConsumerGroupOffsets("connect-tessera", old).all().get();
+
+    sink.start();
+    Sink.await(() -> assertThat(sink.committed().get(FIRST_PARTITION).metadata()).isNotEmpty());
+    sink.titles.put("kept", "");
+    sink.send(0, 5, "new");
     sink.awaitRightIndex();
   }
 

@@ -11,13 +11,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,6 +77,11 @@ class KafkaTopicIT {
     sink.kafka.startWorker();
     sink.awaitRightIndex();
 
+    sink.stop();
+    sink.moveFirstPartitionTo(0);
+    sink.ask("PUT", "resume", "");
+    sink.awaitRightIndex();
+
     sink.followManual("Starting over");
     sink.awaitRightIndex();
   }
@@ -120,11 +121,7 @@ class KafkaTopicIT {
     sink.awaitFailure("max.request.size");
     assertThat(sink.committed().get(FIRST_PARTITION).offset()).isEqualTo(1);
 
-    var larger =
-        new AlterConfigOp(
-            new ConfigEntry("max.message.bytes", "4000000"), AlterConfigOp.OpType.SET);
-    var topic = new ConfigResource(ConfigResource.Type.TOPIC, DEAD_LETTERS.topic());
-    sink.admin.incrementalAlterConfigs(Map.of(topic, List.of(larger))).all().get();
+    sink.setForTopic(DEAD_LETTERS.topic(), "max.message.bytes", "4000000");
     sink.set("producer.override.max.request.size", "4000000");
     sink.awaitRightIndex();
     assertThat(sink.read(DEAD_LETTERS)).map(ConsumerRecord::key).contains("a0");
@@ -138,7 +135,7 @@ class KafkaTopicIT {
     sink.awaitRightIndex();
 
     // The later records' versions were raised to follow that of the first.
-    expireBefore(1);
+    sink.expireBefore(1);
     try (Tessera client = sink.connect()) {
       client.patch("a5", Map.of("title", "to be filled again"));
     }
@@ -148,7 +145,7 @@ class KafkaTopicIT {
 
     sink.kafka.killWorker();
     sink.send(List.of(new ProducerRecord<>(TOPIC, "expires", "{}")));
-    expireBefore(11);
+    sink.expireBefore(11);
     sink.kafka.startWorker();
     sink.awaitFailure("retention has removed records");
     sink.set("accept.gaps.until", "2200-01-01T00:00:00Z");
@@ -156,29 +153,47 @@ class KafkaTopicIT {
     sink.awaitRightIndex();
   }
 
-  /** A known issue, so the check is expected to fail. See journal/kafka-checkpoints.md. */
   @Test
-  void expectedToFail_aTimestampThatGoesBackLosesNothingAfterTheOffsetsWereReset()
-      throws Exception {
+  void nothingIsLostWhenTheCheckpointIsOverwritten() throws Exception {
     long nowMillis = System.currentTimeMillis();
     sink.send(0, 1, "first", _ -> nowMillis);
     sink.start();
     sink.awaitRightIndex();
 
-    expireBefore(1);
+    sink.stop();
+    sink.send(0, 1, "stale for an old worker");
+    sink.moveFirstPartitionTo(2);
+    sink.ask("PUT", "resume", "");
+    sink.awaitRightIndex();
+
+    sink.stop();
+    Sink.await(
+        () ->
+            assertThat(sink.committed("connect-tessera-checkpoints").get(FIRST_PARTITION).offset())
+                .isEqualTo(2));
+    sink.expireBefore(2);
+    sink.send(0, 1, "with an older timestamp", _ -> nowMillis - 3_600_000);
     sink.followManual("Starting over");
+    sink.awaitRightIndex();
+  }
+
+  /** A known issue, so the check is expected to fail. See journal/kafka-checkpoints.md. */
+  @Test
+  void expectedToFail_aTopicOfOlderTimestampsReplacesOneWhileTheWorkerIsDown() throws Exception {
+    long nowMillis = System.currentTimeMillis();
+    sink.send(0, 1, "first", _ -> nowMillis);
+    sink.start();
+    sink.awaitRightIndex();
+
+    sink.kafka.killWorker();
+    sink.replaceTopic(1);
+    Sink.await(() -> assertThat(sink.committed()).isEmpty());
     sink.send(0, 2, "last", _ -> nowMillis - 3_600_000);
+    sink.kafka.startWorker();
     Sink.await(() -> assertThat(sink.indexedTitles()).containsKey("a1"));
 
     Map<String, String> found = sink.indexedTitles();
     assertThatThrownBy(() -> assertThat(found).isEqualTo(sink.titles))
         .isInstanceOf(AssertionError.class);
-  }
-
-  private void expireBefore(long offset) throws Exception {
-    sink.admin
-        .deleteRecords(Map.of(FIRST_PARTITION, RecordsToDelete.beforeOffset(offset)))
-        .all()
-        .get();
   }
 }

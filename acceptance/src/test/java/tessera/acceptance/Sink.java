@@ -19,8 +19,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -28,6 +31,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import tessera.client.ExportStream;
@@ -57,7 +61,11 @@ final class Sink implements AutoCloseable {
   Sink(Path directory, List<String> nodes) throws IOException, InterruptedException {
     this.directory = directory;
     this.nodes = nodes;
-    kafka = new Kafka(directory.resolve("kafka"));
+    kafka =
+        new Kafka(
+            directory.resolve("kafka"),
+            "auto.create.topics.enable=false\nlog.cleaner.backoff.ms=500",
+            "consumer.metadata.max.age.ms=1000");
     admin = Admin.create(kafka.client());
   }
 
@@ -70,6 +78,17 @@ final class Sink implements AutoCloseable {
     awaitTasks("RUNNING");
     ask("PUT", "stop", "");
     await(() -> assertThat(tasks().findValuesAsString("state")).doesNotContain("RUNNING"));
+  }
+
+  /** Commits an offset with no metadata, as an operator does, and as 0.4.0's sink did. */
+  void moveFirstPartitionTo(long offset) throws Exception {
+    ask(
+        "PATCH",
+        "offsets",
+        """
+        {"offsets": [{"partition": {"kafka_topic": "%s", "kafka_partition": 0},
+                      "offset": {"kafka_offset": %d}}]}"""
+            .formatted(TOPIC, offset));
   }
 
   void followManual(String heading) throws Exception {
@@ -94,6 +113,16 @@ final class Sink implements AutoCloseable {
     admin.deleteTopics(Set.of(TOPIC)).all().get();
     lastOffsets.clear();
     createTopic(partitions, Map.of());
+  }
+
+  void setForTopic(String topic, String setting, String value) throws Exception {
+    var change = new AlterConfigOp(new ConfigEntry(setting, value), AlterConfigOp.OpType.SET);
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
+  }
+
+  void expireBefore(long offset) throws Exception {
+    admin.deleteRecords(Map.of(FIRST_PARTITION, RecordsToDelete.beforeOffset(offset))).all().get();
   }
 
   void growTopic(int partitions) throws Exception {
@@ -173,7 +202,11 @@ final class Sink implements AutoCloseable {
   }
 
   Map<TopicPartition, OffsetAndMetadata> committed() throws Exception {
-    return admin.listConsumerGroupOffsets("connect-tessera").partitionsToOffsetAndMetadata().get();
+    return committed("connect-tessera");
+  }
+
+  Map<TopicPartition, OffsetAndMetadata> committed(String group) throws Exception {
+    return admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get();
   }
 
   void awaitTasks(String state) throws Exception {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -20,6 +21,7 @@ import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
@@ -120,9 +122,25 @@ final class Brokers implements AutoCloseable {
     return found;
   }
 
+  boolean hasCommitted(TopicPartition partition) {
+    return consumer.committed(Set.of(partition), TIMEOUT).get(partition) != null;
+  }
+
   void commit(TopicPartition partition, Checkpoint checkpoint) {
-    consumer.commitSync(
-        Map.of(partition, checkpoint.committedAt(checkpoint.position().offset())), TIMEOUT);
+    consumer.commitSync(asOffsets(Map.of(partition, checkpoint)), TIMEOUT);
+  }
+
+  /** Keeps them in a second group, where neither an operator nor 0.4.0's sink overwrites them. */
+  void saveCopies(Map<TopicPartition, Checkpoint> checkpoints) {
+    if (!checkpoints.isEmpty()) {
+      await(admin.alterConsumerGroupOffsets(groupOfCopies(), asOffsets(checkpoints)).all());
+    }
+  }
+
+  Optional<Checkpoint> copy(TopicPartition partition) {
+    return Checkpoint.in(
+        await(admin.listConsumerGroupOffsets(groupOfCopies()).partitionsToOffsetAndMetadata())
+            .get(partition));
   }
 
   /** Connect pauses and stops a task by waking its consumer, and must get that signal itself. */
@@ -133,6 +151,17 @@ final class Brokers implements AutoCloseable {
   @Override
   public void close() {
     admin.close(Duration.ZERO);
+  }
+
+  private String groupOfCopies() {
+    return consumer.groupMetadata().groupId() + "-checkpoints";
+  }
+
+  private static Map<TopicPartition, OffsetAndMetadata> asOffsets(
+      Map<TopicPartition, Checkpoint> checkpoints) {
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    checkpoints.forEach((each, it) -> offsets.put(each, it.committedAt(it.position().offset())));
+    return offsets;
   }
 
   private ListOffsetsResultInfo find(TopicPartition partition, OffsetSpec spec) {

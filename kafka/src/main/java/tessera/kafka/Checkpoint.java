@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,16 @@ import tools.jackson.databind.json.JsonMapper;
  * changes the offset.
  *
  * @param endOffset where the partition was last seen to end under this layout
+ * @param deleteRetentionMillis the setting that failed a task, since raising it brings nothing back
  * @param positions oldest first. The last is the present one, and the others are to go back to.
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-record Checkpoint(Layout layout, long endOffset, Move move, List<Position> positions) {
+record Checkpoint(
+    Layout layout,
+    long endOffset,
+    Move move,
+    long deleteRetentionMillis,
+    List<Position> positions) {
   private static final String PREFIX = "tessera-1 ";
   private static final JsonMapper JSON = new JsonMapper();
 
@@ -32,12 +39,20 @@ record Checkpoint(Layout layout, long endOffset, Move move, List<Position> posit
 
   /** Keys move when this changes. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  record Layout(String topicId, int partitions) {}
+  record Layout(String topicId, int partitions) {
+    /** How many partitions of the current topic there were. */
+    int partitionsIn(Layout current) {
+      return topicId.equals(current.topicId) ? partitions : 0;
+    }
+  }
 
-  /** From this offset on, records are newer than all that was written under the last layout. */
+  /**
+   * From this offset on, records are newer than the version, which was given while the topic had so
+   * many partitions.
+   */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  record Move(long offset, long version) {
-    static final Move NONE = new Move(0, -1);
+  record Move(long offset, long version, int partitions) {
+    static final Move NONE = new Move(0, -1, Integer.MAX_VALUE);
 
     long floorAt(long recordOffset) {
       return recordOffset >= offset ? version : NONE.version;
@@ -54,6 +69,10 @@ record Checkpoint(Layout layout, long endOffset, Move move, List<Position> posit
   record Position(
       long offset, long version, long caughtUpAtMillis, long reachedAtMillis, String token) {}
 
+  Checkpoint(Layout layout, long endOffset, Move move, List<Position> positions) {
+    this(layout, endOffset, move, Long.MAX_VALUE, positions);
+  }
+
   static Optional<Checkpoint> in(@Nullable OffsetAndMetadata committed) {
     return Optional.ofNullable(committed)
         .map(OffsetAndMetadata::metadata)
@@ -69,19 +88,42 @@ record Checkpoint(Layout layout, long endOffset, Move move, List<Position> posit
     return positions.get(positions.size() - 1);
   }
 
-  /** The greatest version that is known here to have been given before this layout. */
-  long versionBefore(Layout current) {
-    return layout.equals(current) ? move.version : Math.max(move.version, position().version);
+  /** The greatest version known here from when the topic had no more than so many partitions. */
+  OptionalLong versionWith(int partitions, Layout current) {
+    if (layout.partitionsIn(current) <= partitions) {
+      return OptionalLong.of(greatestVersion());
+    }
+    return move.partitions <= partitions ? OptionalLong.of(move.version) : OptionalLong.empty();
   }
 
   Checkpoint movedTo(Layout grown, long versionBefore) {
     long end = Math.max(endOffset, position().offset);
-    return new Checkpoint(grown, end, new Move(end, versionBefore), positions);
+    return new Checkpoint(
+        grown,
+        end,
+        new Move(end, versionBefore, layout.partitions),
+        deleteRetentionMillis,
+        positions);
+  }
+
+  /** After an operator's rewind. Records that were still unread stay newer than all the others. */
+  Checkpoint resetTo(Position first) {
+    var unread =
+        new Move(Math.max(move.offset, position().offset), greatestVersion(), Move.NONE.partitions);
+    return new Checkpoint(layout, endOffset, unread, deleteRetentionMillis, List.of(first));
+  }
+
+  Checkpoint withDeleteRetention(long millis) {
+    return new Checkpoint(layout, endOffset, move, millis, positions);
   }
 
   Checkpoint rewoundTo(Position earlier) {
     return new Checkpoint(
-        layout, endOffset, move, List.copyOf(positions.subList(0, positions.indexOf(earlier) + 1)));
+        layout,
+        endOffset,
+        move,
+        deleteRetentionMillis,
+        List.copyOf(positions.subList(0, positions.indexOf(earlier) + 1)));
   }
 
   Checkpoint advancedTo(Position next, long end) {
@@ -93,7 +135,11 @@ record Checkpoint(Layout layout, long endOffset, Move move, List<Position> posit
     if (kept.size() > MAX_POSITIONS) {
       kept.remove(leastNeeded(kept, next.reachedAtMillis));
     }
-    return new Checkpoint(layout, end, move, List.copyOf(kept));
+    return new Checkpoint(layout, end, move, deleteRetentionMillis, List.copyOf(kept));
+  }
+
+  private long greatestVersion() {
+    return Math.max(move.version, position().version);
   }
 
   /** Spaces them in proportion to their age, so a rewind goes little further than it must. */

@@ -3,6 +3,7 @@ package tessera.kafka;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,8 @@ import tessera.kafka.PartitionProgress.Step;
 
 /** Keeps the index in step with a task's Kafka partitions. */
 final class Feed {
+  private static final Duration COPY_EVERY = Duration.ofSeconds(10);
+
   private final SinkTaskContext context;
   private final SinkConfig config;
   private final Brokers brokers;
@@ -37,6 +40,8 @@ final class Feed {
 
   /** Nothing is written to a cluster before it has shown that it is the one that was fed. */
   private boolean clusterIsProven;
+
+  private long copyDueNanos = System.nanoTime();
 
   Feed(SinkTaskContext context, SinkConfig config, Brokers brokers, Index index) {
     this.context = context;
@@ -57,6 +62,13 @@ final class Feed {
     misplaced.removeAll(revoked);
   }
 
+  void saveCopies() {
+    Map<TopicPartition, Checkpoint> checkpoints = new HashMap<>();
+    partitions.forEach((each, progress) -> checkpoints.put(each, progress.checkpoint()));
+    brokers.saveCopies(checkpoints);
+    copyDueNanos = System.nanoTime() + COPY_EVERY.toNanos();
+  }
+
   boolean hasNewPartitions() {
     return !opened.isEmpty();
   }
@@ -75,6 +87,9 @@ final class Feed {
       if (!clusterIsProven) {
         rewindAll(honoured());
         clusterIsProven = true;
+      }
+      if (System.nanoTime() - copyDueNanos >= 0) {
+        saveCopies();
       }
       write(plan(records, polledAtMillis), ends, nowMillis);
     } catch (TesseraException failure) {
@@ -112,6 +127,7 @@ final class Feed {
               opened.remove(each);
               misplaced.add(each);
               clusterIsProven = false;
+              copyDueNanos = System.nanoTime();
             });
   }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.WakeupException;
@@ -106,6 +107,11 @@ public final class ListingSinkTask extends SinkTask {
 
   @Override
   public void close(Collection<TopicPartition> partitions) {
+    try {
+      requireNonNull(feed).saveCopies();
+    } catch (KafkaException failure) {
+      LOG.warn("The copies of the checkpoints stay a little behind: {}", failure.toString());
+    }
     requireNonNull(feed).close(partitions);
   }
 

@@ -66,12 +66,7 @@ final class PartitionProgress {
     Map<TopicPartition, Checkpoint> committed = brokers.checkpoints(partition.topic(), layout);
     Checkpoint own = committed.get(partition);
     if (own == null) {
-      var move = new Move(0, versionBefore(layout, committed));
-      Position first =
-          offset == 0 && !move.equals(Move.NONE)
-              ? startOfAdded(committed.values())
-              : startAt(offset, index);
-      own = new Checkpoint(layout, offset, move, List.of(first));
+      own = firstCheckpoint(offset, layout, committed.values(), index);
       brokers.commit(partition, own);
     }
     checkpoint = own;
@@ -86,10 +81,11 @@ final class PartitionProgress {
     if (layout.equals(checkpoint.layout())) {
       return false;
     }
-    long before =
-        Math.max(
-            checkpoint.versionBefore(layout),
-            versionBefore(layout, brokers.checkpoints(partition.topic(), layout)));
+    int former = checkpoint.layout().partitionsIn(layout);
+    List<Checkpoint> known =
+        new ArrayList<>(brokers.checkpoints(partition.topic(), layout).values());
+    known.add(checkpoint);
+    long before = versionWith(former, layout, known).orElseThrow();
     boolean replaced = !layout.topicId().equals(checkpoint.layout().topicId());
     Checkpoint next = checkpoint.movedTo(layout, before);
     if (replaced) {
@@ -97,7 +93,7 @@ final class PartitionProgress {
       long nowMillis = System.currentTimeMillis();
       long start = brokers.startOffset(partition);
       var first = new Position(start, before, nowMillis, nowMillis, checkpoint.position().token());
-      next = new Checkpoint(layout, start, new Move(start, before), List.of(first));
+      next = new Checkpoint(layout, start, new Move(start, before, 0), List.of(first));
     }
     // The next owner must give the same versions.
     brokers.commit(partition, next);
@@ -152,11 +148,36 @@ final class PartitionProgress {
     }
     if (step.offset >= goal.offset) {
       caughtUpAtMillis = goal.seenAtMillis;
+      checkpoint = checkpoint.withDeleteRetention(Long.MAX_VALUE);
       goal = null;
     }
     checkpoint =
         checkpoint.advancedTo(
             new Position(step.offset, step.version, caughtUpAtMillis, nowMillis, token), end);
+  }
+
+  private Checkpoint firstCheckpoint(
+      long offset, Layout layout, Collection<Checkpoint> others, Index index) {
+    Checkpoint copy =
+        brokers
+            .copy(partition)
+            .filter(it -> it.layout().topicId().equals(layout.topicId()))
+            .orElse(null);
+    if (copy != null) {
+      if (offset > copy.position().offset()
+          && brokers.hasCommitted(partition)
+          && !config.acceptsGapsAt(Instant.now())) {
+        LOG.warn("{} was moved ahead, and goes back to {}", partition, copy.position().offset());
+        return copy;
+      }
+      return copy.resetTo(startAt(offset, index));
+    }
+    OptionalLong before = versionWith(partition.partition(), layout, others);
+    if (offset == 0 && before.isPresent()) {
+      var move = new Move(0, before.getAsLong(), partition.partition());
+      return new Checkpoint(layout, 0, move, List.of(startOfAdded(others)));
+    }
+    return new Checkpoint(layout, offset, Move.NONE, List.of(startAt(offset, index)));
   }
 
   /**
@@ -187,7 +208,10 @@ final class PartitionProgress {
       return new Position(
           offset, clock.last(), nowMillis + FIRST_READ.toMillis(), nowMillis, token);
     }
-    if (offset > 0 && offset <= brokers.startOffset(partition)) {
+    boolean wasReadToItsEnd =
+        brokers.hasCommitted(partition)
+            && brokers.endOffsets(List.of(partition)).containsValue(offset);
+    if (offset > 0 && offset <= brokers.startOffset(partition) && !wasReadToItsEnd) {
       requireNothingMissedAt(0);
     }
     return new Position(offset, clock.last(), readUpToMillis, nowMillis, token);
@@ -221,7 +245,16 @@ final class PartitionProgress {
     }
     OptionalLong keptMillis = brokers.deleteRetentionMillis(partition.topic());
     long behindMillis = System.currentTimeMillis() - checkpoint.position().caughtUpAtMillis();
-    if (keptMillis.isPresent() && behindMillis > keptMillis.getAsLong()) {
+    long leastMillis =
+        Math.min(keptMillis.orElse(Long.MAX_VALUE), checkpoint.deleteRetentionMillis());
+    if (behindMillis > leastMillis) {
+      // A rewind is not committed with it, since a newer backup may yet be restored.
+      Checkpoint committed =
+          brokers
+              .checkpoints(partition.topic(), checkpoint.layout())
+              .getOrDefault(partition, checkpoint);
+      brokers.commit(partition, committed.withDeleteRetention(leastMillis));
+      checkpoint = checkpoint.withDeleteRetention(leastMillis);
       throw gap(offset, "compaction may have removed tombstones older than delete.retention.ms");
     }
   }
@@ -232,10 +265,10 @@ final class PartitionProgress {
             .formatted(partition, offset, cause, START_OVER, SinkConfig.ACCEPT_GAPS_UNTIL));
   }
 
-  private static long versionBefore(Layout layout, Map<TopicPartition, Checkpoint> checkpoints) {
-    return checkpoints.values().stream()
-        .mapToLong(each -> each.versionBefore(layout))
-        .max()
-        .orElse(Move.NONE.version());
+  private static OptionalLong versionWith(
+      int partitions, Layout layout, Collection<Checkpoint> checkpoints) {
+    return checkpoints.stream()
+        .flatMapToLong(each -> each.versionWith(partitions, layout).stream())
+        .max();
   }
 }

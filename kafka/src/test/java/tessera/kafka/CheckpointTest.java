@@ -31,10 +31,20 @@ class CheckpointTest {
   void theCommittedFormIsStable() {
     var checkpoint =
         new Checkpoint(
-            new Layout("id", 2), 3, new Move(4, 5), List.of(new Position(6, 7, 8, 9, "t")));
+            new Layout("id", 2), 3, new Move(4, 5, 1), 10, List.of(new Position(6, 7, 8, 9, "t")));
     assertThat(checkpoint.committedAt(6).metadata())
-        .isEqualTo("tessera-1 [[\"id\",2],3,[4,5],[[6,7,8,9,\"t\"]]]");
+        .isEqualTo("tessera-1 [[\"id\",2],3,[4,5,1],10,[[6,7,8,9,\"t\"]]]");
     assertThat(Checkpoint.in(new OffsetAndMetadata(6))).isEmpty();
+  }
+
+  @Test
+  void onlyAPartitionThatWasAddedSinceIsRaisedAboveAVersion() {
+    var grown = new Layout("id", 3);
+    Checkpoint moved =
+        new Checkpoint(new Layout("id", 2), 0, Move.NONE, List.of(at(0))).movedTo(grown, 7);
+    assertThat(moved.versionWith(2, grown)).hasValue(7);
+    assertThat(moved.versionWith(1, grown)).isEmpty();
+    assertThat(moved.versionWith(0, new Layout("new", 3))).hasValue(at(0).version());
   }
 
   private static Position at(long minute) {
