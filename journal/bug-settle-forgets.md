@@ -6,8 +6,10 @@
 
 **Cause.** The client took a key of unknown age to be young.
 
-**Fix.** It answers empty only if the key is known to be under ten minutes old when the answer has come: by the time in a client's key, by this client's own doubt about the write, or by the new `settle(key, firstTry)`. Otherwise it throws `OutcomeUnknownException`.
+**Fix.** It answers empty only if the key is known to be under ten minutes old when the answer has come: by the time in a client's key, or by the new `settle(key, firstTry)`. Otherwise it throws `OutcomeUnknownException`.
 
 **Test.** `UnsettledWritesTest.aCallersKeyOfUnknownAgeIsNotCalledUnapplied`.
 
-**Cost.** A program that settles its own key in another process must now give the time. Refusing all callers' keys would have been simpler, but would also have broken those that settle right after the exception.
+**Cost.** A program that settles its own keys must now give the time.
+
+**What failed.** To spare those programs, the first fix dated a caller's key from this client's first doubt about it. A model that read the fix saw that this is only a lower bound: another process may have sent the key nine minutes before.

@@ -2,7 +2,6 @@ package tessera.client;
 
 import static java.util.stream.Collectors.joining;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,8 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -156,26 +153,14 @@ public sealed class Session permits Tessera {
    *
    * @throws OutcomeUnknownException if the cluster has no write under the key, which is older than
    *     that or of unknown age. It may have been applied and forgotten, but no try will be now. The
-   *     age is known if a client made the key, or if this one was left in doubt about its write.
+   *     age is known only if a client made the key.
    */
   public Optional<Written> settle(String idempotencyKey) {
-    Stream<Supplier<Duration>> ages =
-        Stream.concat(
-            IdempotencyKeys.madeAt(idempotencyKey).map(Session::since).stream(),
-            cluster.unsettled.ageOf(idempotencyKey).stream());
-    return settleAged(idempotencyKey, ages.toList());
+    return settle(idempotencyKey, IdempotencyKeys.madeAt(idempotencyKey).orElse(Instant.EPOCH));
   }
 
-  /** The same for a key of the caller's, which was first sent no earlier than this. */
+  /** The same for a key of the caller's, which no process sent earlier than this. */
   public Optional<Written> settle(String idempotencyKey, Instant firstTry) {
-    return settleAged(idempotencyKey, List.of(since(firstTry)));
-  }
-
-  private static Supplier<Duration> since(Instant start) {
-    return () -> Duration.between(start, Instant.now());
-  }
-
-  private Optional<Written> settleAged(String idempotencyKey, List<Supplier<Duration>> ages) {
     IdempotencyKeys.requireSendable(idempotencyKey);
     placeMark();
     Optional<Written> written;
@@ -187,9 +172,7 @@ public sealed class Session permits Tessera {
           "the key is not settled, so its write may or may not be applied", failure);
     }
     cluster.unsettled.remove(idempotencyKey);
-    boolean isKept =
-        !ages.isEmpty() && ages.stream().allMatch(age -> age.get().compareTo(Write.KEY_LIFE) < 0);
-    if (written.isEmpty() && !isKept) {
+    if (written.isEmpty() && !firstTry.isAfter(Instant.now().minus(Write.KEY_LIFE))) {
       throw OutcomeUnknownException.forgotten(idempotencyKey);
     }
     written.ifPresent(done -> advance(done.seq(), done.token()));

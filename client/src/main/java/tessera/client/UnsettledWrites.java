@@ -3,10 +3,8 @@ package tessera.client;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -20,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class UnsettledWrites {
   private static final String NOT_SENT = "not sent, since an earlier write could not be settled";
-  private static final int MOST_AGES = 10_000;
 
   /** The primary keeps the work on a filter for this long after its client has left. */
   private static final Duration TIME_TO_REPEAT = Duration.ofSeconds(5);
@@ -36,9 +33,6 @@ final class UnsettledWrites {
 
   private final Map<String, Doubt> byKey = new ConcurrentHashMap<>();
 
-  /** They outlast the settling, since a write's own caller may ask later. */
-  private final Map<String, Supplier<Duration>> ages = new LinkedHashMap<>();
-
   /** Spares the cluster from every thread's asking about every key. */
   private final Lock settling = new ReentrantLock();
 
@@ -47,15 +41,6 @@ final class UnsettledWrites {
     boolean mayBeRepeated = write.hasFilter() && !caller.isInterrupted();
     Duration repeatByAge = mayBeRepeated ? write.age().get().plus(TIME_TO_REPEAT) : Duration.ZERO;
     byKey.put(key, new Doubt(write, caller, repeatByAge, false));
-    ages.putIfAbsent(key, write.age());
-    if (ages.size() > MOST_AGES) {
-      ages.remove(ages.keySet().iterator().next());
-    }
-  }
-
-  /** Empty unless a write with this key has lately been in doubt. */
-  synchronized Optional<Supplier<Duration>> ageOf(String key) {
-    return Optional.ofNullable(ages.get(key));
   }
 
   synchronized void remove(String key) {

@@ -161,7 +161,7 @@ final class Write {
     }
   }
 
-  /** The time since its first try. It holds nothing of the batch. */
+  /** The time since its first try. */
   Supplier<Duration> age() {
     return age;
   }

@@ -92,7 +92,7 @@ class UnsettledWritesTest {
   @Test
   void theCallerMaySettleIt() {
     settleWith(SETTLED);
-    assertThat(tessera.settle("old")).isEmpty();
+    assertThat(tessera.settle("old", Instant.now())).isEmpty();
     tessera.write("new", BATCH);
     assertSent(SETTLE + " old", "/v1/writes new");
 
@@ -121,7 +121,8 @@ class UnsettledWritesTest {
     settleWith(SETTLED);
     tessera.write("applied", BATCH);
     assertThatThrownBy(() -> tessera.settle("applied")).isInstanceOf(OutcomeUnknownException.class);
-    assertThat(tessera.settle("old")).isEmpty();
+    // Another process may have sent it long before this one did.
+    assertThatThrownBy(() -> tessera.settle("old")).isInstanceOf(OutcomeUnknownException.class);
   }
 
   @Test
