@@ -21,6 +21,7 @@ import tessera.bench.cluster.Address;
 import tessera.bench.cluster.Await;
 import tessera.bench.cluster.LocalProcess;
 import tessera.client.NodeClient;
+import tessera.store.config.Formats;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -114,7 +115,8 @@ final class MixedCluster implements AutoCloseable {
 
   private int standbysWanted() {
     int groups = 1 + withRole("builder").size();
-    return groups * Math.min(3, nodes.size() / groups - 1);
+    int log = ask(nodes.getFirst(), "/v1/cluster").at("/formats/log").asInt(0);
+    return groups * Math.min(log < Formats.FOURTH_LOG ? 2 : 3, nodes.size() / groups - 1);
   }
 
   List<String> withRole(String role) {
