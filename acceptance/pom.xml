@@ -102,6 +102,8 @@
           <argLine>${test.jvm}</argLine>
           <!-- One cluster for every six cores. -->
           <forkCount>0.17C</forkCount>
+          <!-- The same in every checkout, and the longest tests do not come last. -->
+          <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <tessera.home>${project.basedir}/..</tessera.home>
             <tessera.version>${project.version}</tessera.version>

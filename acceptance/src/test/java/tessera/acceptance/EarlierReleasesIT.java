@@ -21,7 +21,7 @@ import tessera.verify.history.SentBatch;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What each earlier release has stored is of use to this one. */
-class UpgradeIT extends Upgrade {
+class EarlierReleasesIT extends Upgrade {
   @ParameterizedTest
   @CsvSource({
     Release.FIRST + ",market",
