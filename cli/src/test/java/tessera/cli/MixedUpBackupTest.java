@@ -72,7 +72,7 @@ class MixedUpBackupTest {
       if (file.name().startsWith("p1-")) {
         var twin =
             new BackupDescription.File(
-                file.name().replace("p1-", "p0-"), file.bytes(), file.crc32c());
+                file.name().replace("p1-", "p0-"), file.bytes(), file.crc32c(), "");
         Files.copy(
             shelf.resolve(file.nameInRepository()),
             shelf.resolve(twin.nameInRepository()),

@@ -5,7 +5,10 @@ import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import tessera.store.checkpoint.GroupImages;
 import tessera.store.checkpoint.Image;
@@ -24,6 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param epoch with {@code position}, the last record of the log that it has
  * @param ancestors the clusters that its own descends from
  * @param generation counts from 0 the clusters that have been backed up into its directory
+ * @param serial counts from 1 the backups of a repository that keeps files in folders, or is 0
  */
 public record BackupDescription(
     int format,
@@ -35,35 +39,53 @@ public record BackupDescription(
     long position,
     List<File> files,
     @JsonInclude(Include.NON_EMPTY) List<Inherited> ancestors,
-    @JsonInclude(Include.NON_DEFAULT) int generation) {
-  /**
-   * That of a cluster with one partition and no ancestors, which has neither of the last two
-   * members.
-   */
+    @JsonInclude(Include.NON_DEFAULT) int generation,
+    @JsonInclude(Include.NON_DEFAULT) long serial) {
+  /** A backup has the lowest format that can describe it. This one lacks the last three members. */
   static final int FIRST_FORMAT = 1;
 
-  static final int FORMAT = 2;
+  /** Adds partitions, ancestors and generations. */
+  static final int SECOND_FORMAT = 2;
+
+  /** Adds folders and the serial. */
+  static final int FORMAT = 3;
+
+  /** What the name of every folder begins with. */
+  static final String FOLDERS = "files/";
+
+  private static final String FOLDER = FOLDERS + "[0-9]+-[0-9a-f]{16}/";
 
   /** An ancestor, and the last seq that it passed on. */
   public record Inherited(
       @JsonProperty("cluster_id") @JsonFormat(shape = Shape.STRING) long clusterId,
       @JsonProperty("last_seq") long lastSeq) {}
 
-  /** One of its files. The name is a {@link GroupImages.Name}. */
-  public record File(String name, long bytes, long crc32c) {
+  /**
+   * One of its files.
+   *
+   * @param name a {@link GroupImages.Name}
+   * @param folder where it lies in the repository. It is empty, or ends in a slash.
+   */
+  public record File(
+      String name, long bytes, long crc32c, @JsonInclude(Include.NON_EMPTY) String folder) {
     public File {
-      if (!isName(name)) {
-        throw new IllegalArgumentException(name + " is not the name of a node's file");
+      if (!isName(name) || !(folder.isEmpty() || folder.matches(FOLDER))) {
+        throw new IllegalArgumentException(folder + name + " is not the name of a node's file");
       }
     }
 
     /** Related clusters may use one name, so the checksum is part of it. */
     public String nameInRepository() {
-      return "%s.%08x".formatted(name, crc32c);
+      return "%s%s.%08x".formatted(folder, name, crc32c);
     }
 
-    static boolean isNameInRepository(String name) {
+    static boolean isNameInRepository(String path) {
+      String name = path.replaceFirst("^" + FOLDER, "");
       return name.matches(".*\\.[0-9a-f]{8}") && isName(name.substring(0, name.lastIndexOf('.')));
+    }
+
+    private File in(String other) {
+      return new File(name, bytes, crc32c, other);
     }
 
     private static boolean isName(String name) {
@@ -72,7 +94,7 @@ public record BackupDescription(
   }
 
   public BackupDescription {
-    if (format != FIRST_FORMAT && format != FORMAT) {
+    if (format < FIRST_FORMAT || format > FORMAT) {
       throw new IllegalArgumentException("its format, " + format + ", is unknown");
     }
   }
@@ -84,13 +106,45 @@ public record BackupDescription(
   static BackupDescription of(ObjectNode json) {
     json.putIfAbsent("ancestors", json.arrayNode());
     json.putIfAbsent("generation", json.numberNode(0));
+    json.putIfAbsent("serial", json.numberNode(0));
+    json.path("files").forEach(file -> file.asObject().putIfAbsent("folder", json.stringNode("")));
     return BackupRepository.JSON.treeToValue(json, BackupDescription.class);
   }
 
   /** The same, as a backup of this generation. */
   BackupDescription in(int next) {
     return new BackupDescription(
-        format, taken, snapshot, token, listings, epoch, position, files, ancestors, next);
+        format, taken, snapshot, token, listings, epoch, position, files, ancestors, next, serial);
+  }
+
+  /**
+   * The same, with no name for which a delete may be under way. It shares files with the newest
+   * backup, and has the others in a new folder. A run deletes only after its description has raised
+   * the serial, so nothing has been deleted there, and an interrupted run's files can be used.
+   *
+   * @param earlier the repository's backups, oldest first
+   */
+  BackupDescription inFolderAfter(List<BackupDescription> earlier) {
+    long next = earlier.stream().mapToLong(BackupDescription::serial).max().orElse(0) + 1;
+    String folder = FOLDERS + next + "-" + HexFormat.of().toHexDigits(clusterId()) + "/";
+    Map<File, File> shared = new HashMap<>();
+    if (!earlier.isEmpty()) {
+      earlier.getLast().files.forEach(file -> shared.put(file.in(""), file));
+    }
+    List<File> placed =
+        files.stream().map(file -> shared.getOrDefault(file, file.in(folder))).toList();
+    return new BackupDescription(
+        FORMAT,
+        taken,
+        snapshot,
+        token,
+        listings,
+        epoch,
+        position,
+        placed,
+        ancestors,
+        generation,
+        next);
   }
 
   /** The ids of its cluster's ancestors, and that cluster's own. */

@@ -53,7 +53,8 @@ public final class BackupDownload implements AutoCloseable {
 
   /** Checks what files it can before and after the node holds them, since that costs it disk. */
   public BackupDescription take() throws IOException {
-    Optional<BackupDescription> last = repository.backups().reversed().stream().findFirst();
+    List<BackupDescription> earlier = repository.backups();
+    Optional<BackupDescription> last = earlier.reversed().stream().findFirst();
     Set<BackupDescription.File> sound = new HashSet<>();
     for (BackupDescription.File file : last.map(BackupDescription::files).orElse(List.of())) {
       if (files.has(file, () -> {})) {
@@ -69,6 +70,9 @@ public final class BackupDownload implements AutoCloseable {
       backup = describe(started);
       if (last.isPresent()) {
         backup = backup.in(generationAfter(last.get(), backup));
+      }
+      if (repository.storage().mayDeleteLate()) {
+        backup = backup.inFolderAfter(earlier);
       }
       for (BackupDescription.File file : backup.files()) {
         if (!sound.contains(file) && !files.has(file, remote::noteProgress)) {
@@ -134,7 +138,7 @@ public final class BackupDownload implements AutoCloseable {
         "format",
         started.path("ancestors").isEmpty() && firstFile.partition() == GroupId.NO_PARTITION
             ? BackupDescription.FIRST_FORMAT
-            : BackupDescription.FORMAT);
+            : BackupDescription.SECOND_FORMAT);
     started.put("taken", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
     return BackupDescription.of(started);
   }
@@ -185,22 +189,26 @@ public final class BackupDownload implements AutoCloseable {
     }
   }
 
-  /** A backup replaces only one that differs from it in nothing but the time. */
+  /**
+   * A backup replaces only one that has the same files, and only the last of its snapshot, since a
+   * delete of any other may be under way.
+   */
   private String nameFor(BackupDescription backup) throws IOException {
-    for (BackupRepository.Entry entry : repository.contents().readable()) {
-      if (entry.backup().files().equals(backup.files())) {
-        return entry.name();
-      }
-    }
-    int last =
-        repository.descriptionFiles().stream()
+    Optional<DescriptionFile> last =
+        repository.descriptionFiles().reversed().stream()
             .filter(
                 file ->
                     file.generation() == backup.generation()
                         && file.snapshot() == backup.snapshot())
-            .mapToInt(DescriptionFile::number)
-            .max()
-            .orElse(0);
-    return new DescriptionFile(backup.generation(), backup.snapshot(), last + 1).name();
+            .findFirst();
+    if (last.isPresent()
+        && last.get()
+            .read(repository.storage())
+            .filter(other -> other.files().equals(backup.files()))
+            .isPresent()) {
+      return last.get().name();
+    }
+    int number = last.map(DescriptionFile::number).orElse(0) + 1;
+    return new DescriptionFile(backup.generation(), backup.snapshot(), number).name();
   }
 }

@@ -43,7 +43,7 @@ final class BackupPruner {
           .forEach(
               entry -> entry.backup().files().forEach(file -> used.add(file.nameInRepository())));
       files.delete(
-          repository.storage().list().stream()
+          repository.names().stream()
               .filter(name -> isOurs(name) && !used.contains(name))
               .toList());
     }

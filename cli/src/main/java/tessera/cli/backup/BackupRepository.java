@@ -12,9 +12,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ import tools.jackson.databind.json.JsonMapper;
  * backup-gG-SNAPSHOT...  the same, of the cluster that came G after the first
  * NAME.CRC32C            a file of one backup or of several
  * NAME.CRC32C.part       the start of one, which the next backup goes on with
+ * files/SERIAL-CLUSTER/  in an object store, the files that one backup added
  * </pre>
  */
 public record BackupRepository(BackupStorage storage) {
@@ -85,6 +88,13 @@ public record BackupRepository(BackupStorage storage) {
   /** Those that can be read, oldest first. */
   public List<BackupDescription> backups() throws IOException {
     return contents().readable().stream().map(Entry::backup).toList();
+  }
+
+  /** All that it may have written, among other names. */
+  Set<String> names() throws IOException {
+    Set<String> names = new LinkedHashSet<>(storage.list());
+    names.addAll(storage.listFolders());
+    return names;
   }
 
   List<DescriptionFile> descriptionFiles() throws IOException {

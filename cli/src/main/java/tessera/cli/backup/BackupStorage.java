@@ -10,7 +10,14 @@ import java.util.List;
  * nothing against a file is a {@link java.nio.file.FileSystemException}.
  */
 public sealed interface BackupStorage permits DirectoryStorage, S3Storage {
+  /** The names at its top. */
   List<String> list() throws IOException;
+
+  /** The paths under {@link BackupDescription#FOLDERS}. */
+  List<String> listFolders() throws IOException;
+
+  /** Whether a writer's delete may take effect once another has the lock. */
+  boolean mayDeleteLate();
 
   /** Throws {@link java.nio.file.NoSuchFileException} if there is none. */
   InputStream open(String name) throws IOException;

@@ -20,6 +20,23 @@ record DirectoryStorage(Path directory) implements BackupStorage {
     }
   }
 
+  /** It has some only if it was copied from an object store. */
+  @Override
+  public List<String> listFolders() throws IOException {
+    Path folders = directory.resolve(BackupDescription.FOLDERS);
+    if (!Files.isReadable(folders)) {
+      return List.of();
+    }
+    try (Stream<Path> entries = Files.walk(folders, 2)) {
+      return entries.map(entry -> directory.relativize(entry).toString()).toList();
+    }
+  }
+
+  @Override
+  public boolean mayDeleteLate() {
+    return false;
+  }
+
   @Override
   public InputStream open(String name) throws IOException {
     return Files.newInputStream(directory.resolve(name));
@@ -89,8 +106,10 @@ record DirectoryStorage(Path directory) implements BackupStorage {
     }
 
     @Override
-    public void delete(List<String> names) {
-      names.forEach(files::delete);
+    public void delete(List<String> names) throws IOException {
+      for (String name : names) {
+        Files.deleteIfExists(storage.directory.resolve(name));
+      }
       files.syncDirectory();
     }
 

@@ -3,36 +3,36 @@ package tessera.cli.backup;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.net.HttpURLConnection;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
-import software.amazon.awssdk.services.s3.model.PutObjectRequest;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
- * A lease on a prefix: an object that its holder keeps rewriting by conditional puts. Without it,
- * one backup would prune the files that another has yet to describe. Thread-safe.
+ * A lease on a prefix: an object that its holder keeps rewriting. Without it, one backup would
+ * prune the files that another has yet to describe. It is taken, renewed and freed only by
+ * conditional puts of bytes that never recur, so a late or repeated request changes nothing. Time
+ * decides only when another may take it. Thread-safe.
  */
 final class S3Lock implements Closeable {
   private static final String NAME = "tessera.lock";
+  private static final String HOLDER = "tessera-holder";
+  private static final String NOBODY = "nobody";
   private static final Duration LEASE = Duration.ofSeconds(30);
   private static final Duration RENEWAL = Duration.ofSeconds(3);
 
-  /** How long a change may take, so that it ends within the lease that was confirmed before it. */
-  static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(15);
-
   private final S3Storage storage;
+  private final String id = UUID.randomUUID().toString();
   private final CountDownLatch closed = new CountDownLatch(1);
   private @Nullable String tag;
-  private long renewedNanos;
+  private volatile boolean isLost;
 
   private S3Lock(S3Storage storage, @Nullable String tag) {
     this.storage = storage;
@@ -43,9 +43,11 @@ final class S3Lock implements Closeable {
   static S3Lock acquire(S3Storage storage) throws IOException {
     Optional<HeadObjectResponse> first = storage.head(NAME);
     Optional<HeadObjectResponse> held = first;
-    while (held.isPresent() && age(held.get()).compareTo(LEASE) <= 0) {
+    while (held.isPresent()
+        && !isHeldBy(NOBODY, held.get())
+        && age(held.get()).compareTo(LEASE) <= 0) {
       if (!held.get().eTag().equals(first.orElseThrow().eTag())) {
-        throw new IOException(storage + " is in use by another backup");
+        throw inUse(storage);
       }
       try {
         Thread.sleep(RENEWAL);
@@ -55,8 +57,8 @@ final class S3Lock implements Closeable {
       held = storage.head(NAME);
     }
     var lock = new S3Lock(storage, held.map(HeadObjectResponse::eTag).orElse(null));
-    lock.renew();
-    if (lock.put(null).isPresent()) {
+    lock.confirm();
+    if (lock.put(lock.id, null).isPresent()) {
       throw new IOException(
           storage + " ignores If-None-Match, so two backups could spoil each other");
     }
@@ -64,26 +66,39 @@ final class S3Lock implements Closeable {
     return lock;
   }
 
-  /** Returns only while it is held for well over {@link #CHANGE_TIMEOUT} more. */
+  /** Renews it, which proves that nobody else has held it since it was acquired. */
   synchronized void confirm() throws IOException {
-    while (System.nanoTime() - renewedNanos > LEASE.minus(CHANGE_TIMEOUT).toNanos() / 2) {
-      renew();
+    requireNotLost();
+    Optional<String> renewed = put(id, tag);
+    if (renewed.isEmpty()) {
+      // An earlier put may have been applied, and its answer lost.
+      renewed = storage.head(NAME).filter(lock -> isHeldBy(id, lock)).map(HeadObjectResponse::eTag);
+    }
+    isLost = renewed.isEmpty();
+    tag = renewed.orElseThrow(() -> inUse(storage));
+  }
+
+  /** Ends work that is known to be in vain. It asks nothing, so it proves nothing. */
+  void requireNotLost() throws IOException {
+    if (isLost) {
+      throw inUse(storage);
     }
   }
 
   @Override
   public synchronized void close() throws IOException {
     closed.countDown();
-    confirm();
-    storage.call(
-        NAME,
-        s3 ->
-            s3.deleteObject(
-                delete ->
-                    delete
-                        .bucket(storage.bucket)
-                        .key(storage.prefix + NAME)
-                        .overrideConfiguration(call -> call.apiCallTimeout(CHANGE_TIMEOUT))));
+    if (!isLost) {
+      var _ = put(NOBODY, tag);
+    }
+  }
+
+  private static IOException inUse(S3Storage storage) {
+    return new IOException(storage + " is in use by another backup");
+  }
+
+  private static boolean isHeldBy(String holder, HeadObjectResponse lock) {
+    return S3Storage.metadata(lock, HOLDER).equals(Optional.of(holder));
   }
 
   private static Duration age(HeadObjectResponse lock) {
@@ -105,40 +120,15 @@ final class S3Lock implements Closeable {
   private synchronized void tryToRenew() {
     try {
       if (closed.getCount() > 0) {
-        renew();
+        confirm();
       }
     } catch (IOException failure) {
       // If it lasts, the next change meets it too.
     }
   }
 
-  private synchronized void renew() throws IOException {
-    long askedNanos = System.nanoTime();
-    tag = put(tag).orElseThrow(() -> new IOException(storage + " is in use by another backup"));
-    renewedNanos = askedNanos;
-  }
-
-  /** Gives the new tag, or nothing if the object's is not this one. Null stands for no object. */
-  private Optional<String> put(@Nullable String expectedTag) throws IOException {
-    PutObjectRequest request =
-        PutObjectRequest.builder()
-            .bucket(storage.bucket)
-            .key(storage.prefix + NAME)
-            .ifMatch(expectedTag)
-            .ifNoneMatch(expectedTag == null ? "*" : null)
-            .build();
-    return storage.call(
-        NAME,
-        s3 -> {
-          try {
-            return Optional.of(
-                s3.putObject(request, RequestBody.fromString(UUID.randomUUID().toString())).eTag());
-          } catch (S3Exception refusal) {
-            if (refusal.statusCode() != HttpURLConnection.HTTP_PRECON_FAILED) {
-              throw refusal;
-            }
-            return Optional.empty();
-          }
-        });
+  private Optional<String> put(String holder, @Nullable String expectedTag) throws IOException {
+    byte[] unique = UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8);
+    return storage.replace(NAME, expectedTag, unique, Map.of(HOLDER, holder));
   }
 }

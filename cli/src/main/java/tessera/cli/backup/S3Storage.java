@@ -3,11 +3,14 @@ package tessera.cli.backup;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.net.URL;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,12 +20,17 @@ import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
-/** The objects just under one prefix of a bucket. AWS's usual settings say where, and as whom. */
+/** The objects under one prefix of a bucket. AWS's usual settings say where, and as whom. */
 final class S3Storage implements BackupStorage {
   private static final Pattern URL =
       Pattern.compile("s3://([\\w.-]+)((?:/(?!\\.\\.?(?:/|$))[^/]+)*)/?");
@@ -33,9 +41,16 @@ final class S3Storage implements BackupStorage {
   final String prefix;
 
   private final String url;
+  private final Consumer<S3ClientBuilder> settings;
   private @Nullable S3Client client;
 
   S3Storage(String text) {
+    this(text, _ -> {});
+  }
+
+  /** These settings override the environment's. */
+  S3Storage(String text, Consumer<S3ClientBuilder> settings) {
+    this.settings = settings;
     Matcher parts = URL.matcher(text);
     if (!parts.matches()) {
       throw new IllegalArgumentException(text + " is not s3://BUCKET or s3://BUCKET/PREFIX");
@@ -47,15 +62,17 @@ final class S3Storage implements BackupStorage {
 
   @Override
   public List<String> list() throws IOException {
-    return call(
-        "",
-        s3 ->
-            s3
-                .listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix).delimiter("/"))
-                .contents()
-                .stream()
-                .map(object -> object.key().substring(prefix.length()))
-                .toList());
+    return namesUnder("", "/");
+  }
+
+  @Override
+  public List<String> listFolders() throws IOException {
+    return namesUnder(BackupDescription.FOLDERS, null);
+  }
+
+  @Override
+  public boolean mayDeleteLate() {
+    return true;
   }
 
   @Override
@@ -86,6 +103,48 @@ final class S3Storage implements BackupStorage {
         });
   }
 
+  static Optional<String> metadata(HeadObjectResponse object, String name) {
+    return object.sdkHttpResponse().firstMatchingHeader("x-amz-meta-" + name);
+  }
+
+  /** Every put has a checksum, without which a bucket with Object Lock refuses it. */
+  PutObjectRequest.Builder put(String name, byte[] bytes, Map<String, String> metadata) {
+    return PutObjectRequest.builder()
+        .bucket(bucket)
+        .key(prefix + name)
+        .metadata(metadata)
+        .contentMD5(Md5Utils.md5AsBase64(bytes));
+  }
+
+  /** Gives the new tag, or nothing if the object's is not this one. Null stands for no object. */
+  Optional<String> replace(
+      String name, @Nullable String expectedTag, byte[] bytes, Map<String, String> metadata)
+      throws IOException {
+    PutObjectRequest request =
+        put(name, bytes, metadata)
+            .ifMatch(expectedTag)
+            .ifNoneMatch(expectedTag == null ? "*" : null)
+            .build();
+    return callIfUnchanged(name, s3 -> s3.putObject(request, RequestBody.fromBytes(bytes)).eTag());
+  }
+
+  /** Makes a conditional request, and gives nothing if its object has changed or gone. */
+  <T> Optional<T> callIfUnchanged(String name, Function<S3Client, T> request) throws IOException {
+    return call(
+        name,
+        s3 -> {
+          try {
+            return Optional.of(request.apply(s3));
+          } catch (S3Exception refusal) {
+            if (refusal instanceof NoSuchKeyException
+                || refusal.statusCode() == HttpURLConnection.HTTP_PRECON_FAILED) {
+              return Optional.empty();
+            }
+            throw refusal;
+          }
+        });
+  }
+
   /** Makes a request about one object. Any thread may. */
   <T> T call(String name, Function<S3Client, T> request) throws IOException {
     try {
@@ -99,6 +158,19 @@ final class S3Storage implements BackupStorage {
     var failure = new FileSystemException(url + "/" + name);
     failure.initCause(cause);
     return failure;
+  }
+
+  private List<String> namesUnder(String folder, @Nullable String delimiter) throws IOException {
+    return call(
+        folder,
+        s3 ->
+            s3
+                .listObjectsV2Paginator(
+                    list -> list.bucket(bucket).prefix(prefix + folder).delimiter(delimiter))
+                .contents()
+                .stream()
+                .map(object -> object.key().substring(prefix.length()))
+                .toList());
   }
 
   private synchronized S3Client client() {
@@ -118,8 +190,17 @@ final class S3Storage implements BackupStorage {
                       .anyMatch(System.getenv()::containsKey))
               .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
               .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+              .overrideConfiguration(
+                  all -> all.retryStrategy(retry -> retry.retryOnException(S3Storage::isConflict)))
+              .applyMutation(settings)
               .build();
     }
     return client;
+  }
+
+  /** S3 asks for a conditional put to be repeated if it met another request for its object. */
+  private static boolean isConflict(Throwable failure) {
+    return failure instanceof S3Exception refusal
+        && refusal.statusCode() == HttpURLConnection.HTTP_CONFLICT;
   }
 }

@@ -2,6 +2,7 @@ package tessera.cli.backup;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,11 +18,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.zip.CRC32C;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
-import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 import software.amazon.awssdk.utils.Md5Utils;
 import tessera.store.file.Checksums;
@@ -57,12 +57,12 @@ record S3Writer(S3Storage storage, S3Lock lock) implements BackupStorage.Writer 
     Map<String, String> metadata = Map.of(DIGEST, digestOf(parts.expectedDigests));
     if (file.bytes() <= MIN_PART_BYTES) {
       byte[] whole = parts.next();
-      lock.confirm();
+      lock.requireNotLost();
       storage.call(
           name,
           s3 ->
               s3.putObject(
-                  put(name, whole).metadata(metadata).build(), RequestBody.fromBytes(whole)));
+                  storage.put(name, whole, metadata).build(), RequestBody.fromBytes(whole)));
     } else {
       upload(name, parts, metadata);
     }
@@ -72,7 +72,7 @@ record S3Writer(S3Storage storage, S3Lock lock) implements BackupStorage.Writer 
   @Override
   public void publish(String name, BackupDescription backup) throws IOException {
     abortUnfinishedUploads();
-    Set<String> present = Set.copyOf(storage.list());
+    Set<String> present = new BackupRepository(storage).names();
     for (BackupDescription.File file : backup.files()) {
       if (!present.contains(file.nameInRepository())) {
         throw new IOException(
@@ -80,28 +80,27 @@ record S3Writer(S3Storage storage, S3Lock lock) implements BackupStorage.Writer 
       }
     }
     byte[] json = DescriptionFile.encode(backup);
+    String replacedTag = storage.head(name).map(HeadObjectResponse::eTag).orElse(null);
     lock.confirm();
-    storage.call(
-        name,
-        s3 ->
-            s3.putObject(
-                put(name, json).overrideConfiguration(S3Writer::withinLease).build(),
-                RequestBody.fromBytes(json)));
+    if (storage.replace(name, replacedTag, json, Map.of()).isEmpty() && !holds(name, json)) {
+      throw new IOException("another backup has written " + storage + "/" + name + "; try again");
+    }
+    // Whoever took the lock before the description was there may have pruned its files.
+    lock.confirm();
   }
 
+  /** The names were chosen under the lock, and are never used again, so a delete may be late. */
   @Override
   public void delete(List<String> names) throws IOException {
-    for (String name : names) {
+    if (!names.isEmpty()) {
       lock.confirm();
+    }
+    for (String name : names) {
+      lock.requireNotLost();
       storage.call(
           name,
           s3 ->
-              s3.deleteObject(
-                  delete ->
-                      delete
-                          .bucket(storage.bucket)
-                          .key(storage.prefix + name)
-                          .overrideConfiguration(S3Writer::withinLease)));
+              s3.deleteObject(delete -> delete.bucket(storage.bucket).key(storage.prefix + name)));
     }
   }
 
@@ -110,22 +109,17 @@ record S3Writer(S3Storage storage, S3Lock lock) implements BackupStorage.Writer 
     lock.close();
   }
 
-  private static void withinLease(AwsRequestOverrideConfiguration.Builder call) {
-    call.apiCallTimeout(S3Lock.CHANGE_TIMEOUT);
+  private boolean holds(String name, byte[] bytes) throws IOException {
+    try (InputStream in = storage.open(name)) {
+      return Arrays.equals(in.readAllBytes(), bytes);
+    }
   }
 
   private Optional<String> storedDigest(BackupDescription.File file) throws IOException {
     return storage
         .head(file.nameInRepository())
         .filter(object -> object.contentLength() == file.bytes())
-        .flatMap(object -> object.sdkHttpResponse().firstMatchingHeader("x-amz-meta-" + DIGEST));
-  }
-
-  private PutObjectRequest.Builder put(String name, byte[] bytes) {
-    return PutObjectRequest.builder()
-        .bucket(storage.bucket)
-        .key(storage.prefix + name)
-        .contentMD5(Md5Utils.md5AsBase64(bytes));
+        .flatMap(object -> S3Storage.metadata(object, DIGEST));
   }
 
   private void upload(String name, Parts parts, Map<String, String> metadata) throws IOException {
@@ -154,7 +148,7 @@ record S3Writer(S3Storage storage, S3Lock lock) implements BackupStorage.Writer 
       throw new IOException(
           "cannot upload " + name, Objects.requireNonNullElse(failure.getCause(), failure));
     }
-    lock.confirm();
+    lock.requireNotLost();
     storage.call(
         name,
         s3 ->

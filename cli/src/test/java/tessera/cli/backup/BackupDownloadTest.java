@@ -1,20 +1,14 @@
 package tessera.cli.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -24,10 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.Reply;
-import tessera.store.file.Checksums;
-import tessera.store.id.Epoch;
-import tessera.store.id.Token;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Taking a backup destroys nothing that it was not told to, and what it leaves can be restored. */
@@ -35,13 +25,7 @@ class BackupDownloadTest {
   private static final int ALL = Integer.MAX_VALUE;
 
   @TempDir Path directory;
-  private boolean givesDigests = true;
-  private boolean hasRot;
-  private long clusterId = 7;
-  private List<BackupDescription.Inherited> ancestors = List.of();
-  private String givenUp = "[]";
-  private String epochs = "[]";
-  private long bytesPerSecond = Long.MAX_VALUE;
+  private final FakeNode source = new FakeNode();
 
   @Test
   void aBackupOfTheSameSnapshotReplacesNoneThatDiffers() throws IOException {
@@ -90,7 +74,7 @@ class BackupDownloadTest {
   void aBackupOfWritesThatARecoveryGaveUpIsKept(boolean underANewId) throws IOException {
     take(1, 10, 5, "kettle", ALL);
     BackupDescription lastCopy = take(2, 20, 6, "lamp", ALL);
-    givenUp = "[{\"first_seq\":6,\"last_seq\":2999}]";
+    source.givenUp = "[{\"first_seq\":6,\"last_seq\":2999}]";
     take(3, 11, 3000, "sofa", ALL);
     if (underANewId) {
       becomeRestoreOf(3000, 8);
@@ -106,7 +90,7 @@ class BackupDownloadTest {
   void soIsOneWhoseSeqWasIssuedAgain() throws IOException {
     take(1, 10, 5, "kettle", ALL);
     BackupDescription lastCopy = take(2, 20, 6, "lamp", ALL);
-    epochs = "[{\"epoch\":1,\"first_seq\":1},{\"epoch\":3,\"first_seq\":6}]";
+    source.epochs = "[{\"epoch\":1,\"first_seq\":1},{\"epoch\":3,\"first_seq\":6}]";
 
     BackupDescription last = take(3, 13, 7, "desk", 1);
 
@@ -139,12 +123,12 @@ class BackupDownloadTest {
     assertThatIOException()
         .isThrownBy(() -> take(9, 21, 16, "lamp", 1))
         .withMessageContaining("has passed to cluster 9");
-    clusterId = 7;
-    ancestors = List.of();
+    source.clusterId = 7;
+    source.ancestors = List.of();
     assertThatIOException()
         .isThrownBy(() -> take(1, 99, 70, "kettle", 1))
         .withMessageContaining("has passed to cluster 9");
-    clusterId = 10;
+    source.clusterId = 10;
     assertThatIOException()
         .isThrownBy(() -> take(5, 99, 70, "desk", 1))
         .withMessageContaining("another cluster");
@@ -152,8 +136,8 @@ class BackupDownloadTest {
   }
 
   private void becomeRestoreOf(long seq, long newId) {
-    clusterId = newId;
-    ancestors = List.of(new BackupDescription.Inherited(7, seq));
+    source.clusterId = newId;
+    source.ancestors = List.of(new BackupDescription.Inherited(7, seq));
   }
 
   @Test
@@ -227,7 +211,7 @@ class BackupDownloadTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aFileOfAnotherHistoryIsNotTakenForItsNamesake(boolean digests) throws IOException {
-    givesDigests = digests;
+    source.givesDigests = digests;
     BackupDescription first = take(1, 10, 5, "first", ALL);
 
     assertThatIOException()
@@ -239,9 +223,9 @@ class BackupDownloadTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aFileThatHasRottedOnTheNodeIsNotCalledOfAnotherHistory(boolean digests) throws IOException {
-    givesDigests = digests;
+    source.givesDigests = digests;
     BackupDescription first = take(1, 10, 5, "kettle", ALL);
-    hasRot = true;
+    source.hasRot = true;
 
     assertThatIOException()
         .isThrownBy(() -> take(1, 11, 6, "kettle", ALL))
@@ -251,10 +235,10 @@ class BackupDownloadTest {
 
   @Test
   void whatANodeSendsOnlyToBeComparedKeepsToTheRate() throws IOException {
-    givesDigests = false;
+    source.givesDigests = false;
     String listing = "x".repeat(30_000);
     take(1, 10, 5, listing, ALL);
-    bytesPerSecond = 20_000;
+    source.bytesPerSecond = 20_000;
     long startNanos = System.nanoTime();
     take(1, 10, 5, listing, ALL);
 
@@ -269,7 +253,7 @@ class BackupDownloadTest {
     Files.move(directory.resolve(name), directory.resolve(name + BackupDownload.PARTIAL));
     take(1, 11, 6, "other", ALL);
 
-    assertThat(directory.resolve(name)).hasBinaryContent(endingInItsChecksum("other"));
+    assertThat(directory.resolve(name)).hasBinaryContent(FakeNode.endingInItsChecksum("other"));
   }
 
   /** Its sync may have failed, after which only writing it again brings it to the disk. */
@@ -368,65 +352,6 @@ class BackupDownloadTest {
 
   private BackupDescription take(long epoch, long position, long seq, String listing, int keep)
       throws IOException {
-    var files = new LinkedHashMap<String, byte[]>();
-    files.put("segment-" + epoch + "-1", endingInItsChecksum(listing));
-    files.put("image-" + epoch + "-" + position, ("at " + position).getBytes(UTF_8));
-    ObjectNode started =
-        BackupRepository.JSON
-            .createObjectNode()
-            .put("id", "1")
-            .put("snapshot", seq)
-            .put("token", new Token(clusterId, new Epoch(epoch), seq).encode())
-            .put("listings", 1)
-            .put("epoch", epoch)
-            .put("position", position);
-    started.set("ancestors", BackupRepository.JSON.valueToTree(ancestors));
-    started.set("given_up", BackupRepository.JSON.readTree(givenUp));
-    started.set("epochs", BackupRepository.JSON.readTree(epochs));
-    if (givesDigests) {
-      started.put("digests", true);
-    }
-    files.forEach(
-        (name, bytes) ->
-            started
-                .withArray("files")
-                .addObject()
-                .put("name", name)
-                .put("bytes", bytes.length)
-                .put("crc32c", Integer.toUnsignedLong(Checksums.of(bytes, bytes.length))));
-    if (hasRot) {
-      files.firstEntry().getValue()[0] ^= 1;
-    }
-    BackupDownload.Node node =
-        (path, json) ->
-            new Reply(
-                200,
-                path.endsWith("/read")
-                    ? read(files, BackupRepository.JSON.readTree(json))
-                    : BackupRepository.JSON.writeValueAsBytes(started));
-    try (var download = new BackupDownload(directory, node, bytesPerSecond)) {
-      BackupDescription taken = download.take();
-      download.keepNewest(taken, keep);
-      return taken;
-    }
-  }
-
-  private byte[] read(Map<String, byte[]> files, JsonNode range) {
-    byte[] whole = files.get(range.get("file").stringValue());
-    int from = range.get("offset").intValue();
-    int to = Math.min(whole.length, from + range.get("length").intValue());
-    byte[] bytes = Arrays.copyOfRange(whole, from, to);
-    assertThat(givesDigests || !range.has("digest")).isTrue();
-    return range.has("digest") ? Checksums.sha256(bytes) : bytes;
-  }
-
-  /** As a segment's pieces do, which gives all such files of one length the same CRC32C. */
-  private static byte[] endingInItsChecksum(String text) {
-    byte[] bytes = text.getBytes(UTF_8);
-    return ByteBuffer.allocate(bytes.length + Integer.BYTES)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .put(bytes)
-        .putInt(Checksums.of(bytes, bytes.length))
-        .array();
+    return source.take(repository(), epoch, position, seq, listing, keep);
   }
 }

@@ -1,0 +1,223 @@
+package tessera.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.cli.backup.FakeS3.Answer;
+import tessera.cli.backup.FakeS3.Request;
+
+/** Backups in an object store whose requests are late, repeated, slow or left unanswered. */
+@Timeout(300)
+class S3BackupTest {
+  private static final int ALL = Integer.MAX_VALUE;
+
+  @AutoClose private final FakeS3 store = new FakeS3();
+  private final S3Storage storage = store.storage();
+  private final BackupRepository repository = new BackupRepository(storage);
+  private final FakeNode node = new FakeNode();
+  private final List<Request> late = new CopyOnWriteArrayList<>();
+
+  S3BackupTest() throws IOException {}
+
+  @Test
+  void noRepeatOfOneHoldersRequestsFreesTheNextOnesLock() throws IOException {
+    store.network =
+        request -> {
+          late.add(request);
+          return store.apply(request);
+        };
+    S3Lock.acquire(storage).close();
+    store.network = store::apply;
+
+    try (S3Lock next = S3Lock.acquire(storage)) {
+      assertThat(late)
+          .filteredOn(request -> !request.is("HEAD", ""))
+          .extracting(request -> store.apply(request).status())
+          .containsOnly(412);
+      next.confirm();
+    }
+  }
+
+  @Test
+  void aHolderWhoseLockWasTakenDeletesNothing() throws IOException {
+    BackupDescription next;
+    try (BackupStorage.Writer stale = storage.lock()) {
+      store.objects.remove("tessera.lock");
+      next = node.take(repository, 1, 10, 5, "kettle", 1);
+
+      assertThatIOException()
+          .isThrownBy(() -> stale.delete(List.of("backup-5.json")))
+          .withMessageContaining("in use by another backup");
+    }
+    assertHoldsSoundly(repository, next);
+  }
+
+  @Test
+  void aLateDeleteRemovesNoFileOfARestoredClustersBackup() throws IOException {
+    node.take(repository, 1, 10, 5, "kettle", 1);
+    delayOnce(request -> request.is("DELETE", "segment-"));
+    assertThatIOException().isThrownBy(() -> node.take(repository, 2, 20, 6, "lamp", 1));
+    BackupDescription passedBy = repository.find(null);
+    node.clusterId = 8;
+    node.ancestors = List.of(new BackupDescription.Inherited(7, 5));
+
+    BackupDescription restored = node.take(repository, 1, 11, 6, "kettle", 1);
+    deliverLate();
+
+    assertHoldsSoundly(repository, passedBy, restored);
+  }
+
+  @Test
+  void aLateDeleteRemovesNoDescriptionThatIsTakenAgain() throws IOException {
+    node.take(repository, 1, 12, 5, "kettle", 1);
+    delayOnce(request -> request.is("DELETE", "backup-"));
+    assertThatIOException().isThrownBy(() -> node.take(repository, 1, 11, 5, "kettle", 1));
+
+    BackupDescription again = node.take(repository, 1, 12, 5, "kettle", 1);
+    deliverLate();
+
+    assertHoldsSoundly(repository, again);
+  }
+
+  @Test
+  void aLateDescriptionReplacesNoOther() throws IOException {
+    delayOnce(request -> request.is("PUT", "backup-"));
+    assertThatIOException().isThrownBy(() -> node.take(repository, 1, 10, 5, "kettle", 1));
+
+    BackupDescription next = node.take(repository, 1, 11, 5, "kettle", 1);
+    deliverLate();
+
+    assertHoldsSoundly(repository, next);
+  }
+
+  @Test
+  void theFilesOfAnInterruptedRunAndOfTheNewestBackupAreNotCopiedAgain() throws IOException {
+    delayOnce(request -> request.is("PUT", "image-"));
+    assertThatIOException().isThrownBy(() -> node.take(repository, 1, 10, 5, "kettle", 1));
+    delayOnce(request -> request.is("PUT", "segment-"));
+
+    BackupDescription first = node.take(repository, 1, 11, 6, "kettle", ALL);
+    node.take(repository, 1, 12, 7, "kettle", ALL);
+    BackupDescription repeated = node.take(repository, 1, 12, 7, "kettle", ALL);
+
+    assertHoldsSoundly(repository, first, repeated);
+  }
+
+  @Test
+  void aCopyInADirectoryIsSoundAndIsPrunedLikeTheOriginal(@TempDir Path directory)
+      throws IOException {
+    BackupDescription first = node.take(repository, 1, 10, 5, "kettle", 1);
+    for (var object : store.objects.entrySet()) {
+      Path path = directory.resolve(object.getKey());
+      Files.createDirectories(path.getParent());
+      Files.write(path, object.getValue().body());
+    }
+
+    for (BackupRepository each : List.of(repository, new BackupRepository(directory))) {
+      assertHoldsSoundly(each, first);
+      assertHoldsSoundly(each, node.take(each, 2, 20, 6, "lamp", 1));
+      assertThat(each.names()).noneMatch(name -> name.contains("segment-1-"));
+    }
+    assertThat(directory.resolve(first.files().getFirst().nameInRepository())).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tessera.lock, If-None-Match", "tessera.lock, If-Match", "backup-, Content-MD5"})
+  void aPutWhoseAnswerIsLostCounts(String name, String header) throws IOException {
+    AtomicBoolean hasHappened =
+        once(
+            request -> request.is("PUT", name) && request.headers().containsKey(header),
+            request -> {
+              store.apply(request);
+              return Answer.error(500, "InternalError");
+            });
+
+    assertHoldsSoundly(repository, node.take(repository, 1, 10, 5, "kettle", 1));
+    assertThat(hasHappened).isTrue();
+  }
+
+  @Test
+  void aPutThatMetAnotherRequestIsRepeated() throws IOException {
+    once(request -> request.is("PUT", ""), _ -> Answer.error(409, "ConditionalRequestConflict"));
+
+    assertHoldsSoundly(repository, node.take(repository, 1, 10, 5, "kettle", 1));
+  }
+
+  @Test
+  void everyPutHasTheChecksumThatObjectLockRequires() throws IOException {
+    once(
+        request -> request.is("PUT", "") && !request.headers().containsKey("Content-MD5"),
+        _ -> Answer.error(400, "InvalidRequest"));
+
+    assertHoldsSoundly(repository, node.take(repository, 1, 10, 5, "kettle", 1));
+  }
+
+  @Test
+  @Timeout(90)
+  void slowPutsConfirmTheLock() throws IOException {
+    try (S3Lock lock = S3Lock.acquire(storage)) {
+      Answer before = store.objects.get("tessera.lock");
+      store.network =
+          request ->
+              CompletableFuture.supplyAsync(
+                      () -> store.apply(request),
+                      CompletableFuture.delayedExecutor(8, TimeUnit.SECONDS, Runnable::run))
+                  .join();
+      lock.confirm();
+      store.network = store::apply;
+
+      assertThat(store.objects.get("tessera.lock")).isNotSameAs(before);
+    }
+  }
+
+  /** Its sender fails, as if killed, and the request is still on its way. */
+  private void delayOnce(Predicate<Request> which) {
+    once(
+        which,
+        request -> {
+          late.add(request);
+          return Answer.error(403, "AccessDenied");
+        });
+  }
+
+  private void deliverLate() {
+    assertThat(late).hasSize(1);
+    store.apply(late.getFirst());
+  }
+
+  private AtomicBoolean once(Predicate<Request> which, Function<Request, Answer> instead) {
+    var hasHappened = new AtomicBoolean();
+    store.network =
+        request ->
+            which.test(request) && !hasHappened.getAndSet(true)
+                ? instead.apply(request)
+                : store.apply(request);
+    return hasHappened;
+  }
+
+  private static void assertHoldsSoundly(BackupRepository where, BackupDescription... backups)
+      throws IOException {
+    assertThat(where.backups()).containsExactly(backups);
+    for (BackupDescription backup : backups) {
+      for (BackupDescription.File file : backup.files()) {
+        assertThat(where.isSound(file)).as(file.name()).isTrue();
+      }
+    }
+  }
+}
