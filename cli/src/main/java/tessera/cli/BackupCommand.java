@@ -2,10 +2,7 @@ package tessera.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -13,10 +10,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tessera.cli.backup.BackupCheck;
 import tessera.cli.backup.BackupDescription;
 import tessera.cli.backup.BackupDownload;
 import tessera.cli.backup.BackupRepository;
-import tessera.cli.backup.PartitionCheck;
 import tessera.client.NodeClient;
 
 @Command(
@@ -97,6 +94,7 @@ final class BackupCommand {
                     "note: %s is damaged or describes no backup, so unused files are kept until it is moved away.%n",
                     name);
           }
+          download.requireOthersSound(backup);
         }
       }
       return 0;
@@ -117,40 +115,26 @@ final class BackupCommand {
     @Override
     public Integer call() throws IOException {
       PrintWriter out = spec.commandLine().getOut();
-      BackupRepository.Contents contents = repository.contents();
-      if (contents.damaged().isEmpty() && contents.readable().isEmpty()) {
+      BackupCheck.Report report = BackupCheck.of(repository, List.of());
+      if (report.damaged().isEmpty() && report.verdicts().isEmpty()) {
         throw new CommandFailure(repository + " holds no backup");
       }
       boolean shared =
-          contents.readable().stream().map(entry -> entry.backup().clusterId()).distinct().count()
+          report.verdicts().stream()
+                  .map(each -> each.entry().backup().clusterId())
+                  .distinct()
+                  .count()
               > 1;
-      Map<BackupDescription.File, Boolean> sound = new HashMap<>();
-      boolean areAllSound = contents.damaged().isEmpty();
-      for (BackupRepository.Entry entry : contents.readable()) {
-        BackupDescription backup = entry.backup();
-        for (BackupDescription.File file : backup.files()) {
-          if (!sound.containsKey(file)) {
-            sound.put(file, repository.isSound(file));
-          }
-        }
-        List<String> damaged =
-            backup.files().stream()
-                .filter(file -> !sound.getOrDefault(file, false))
-                .map(BackupDescription.File::nameInRepository)
-                .toList();
-        Optional<String> objection =
-            damaged.isEmpty()
-                ? PartitionCheck.objection(repository, backup)
-                : Optional.of("missing or damaged " + damaged);
-        areAllSound &= objection.isEmpty();
+      for (BackupCheck.Verdict verdict : report.verdicts()) {
+        BackupDescription backup = verdict.entry().backup();
         out.println(
             (shared ? "cluster " + backup.clusterId() + ", " : "")
                 + describe(backup)
                 + ": "
-                + objection.orElse("sound"));
+                + verdict.objection().orElse("sound"));
       }
-      contents.damaged().forEach(name -> out.println(name + ": damaged, or describes no backup"));
-      if (!areAllSound) {
+      report.damaged().forEach(name -> out.println(name + ": damaged, or describes no backup"));
+      if (!report.damaged().isEmpty() || !report.unsound().isEmpty()) {
         throw new CommandFailure("not every backup in " + repository + " can be restored");
       }
       return 0;

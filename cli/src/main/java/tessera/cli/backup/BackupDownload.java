@@ -34,6 +34,7 @@ public final class BackupDownload implements AutoCloseable {
   private final BackupStorage.Writer files;
   private final Node node;
   private final long bytesPerSecond;
+  private final Set<BackupDescription.File> sound = new HashSet<>();
   private long fetchedBytes;
   private JsonNode epochs = BackupRepository.JSON.missingNode();
   private JsonNode givenUp = BackupRepository.JSON.missingNode();
@@ -55,7 +56,6 @@ public final class BackupDownload implements AutoCloseable {
   public BackupDescription take() throws IOException {
     List<BackupDescription> earlier = repository.backups();
     Optional<BackupDescription> last = earlier.reversed().stream().findFirst();
-    Set<BackupDescription.File> sound = new HashSet<>();
     for (BackupDescription.File file : last.map(BackupDescription::files).orElse(List.of())) {
       if (files.has(file, () -> {})) {
         sound.add(file);
@@ -87,6 +87,7 @@ public final class BackupDownload implements AutoCloseable {
     for (BackupStorage.Fetched file : fetched) {
       file.finish();
     }
+    sound.addAll(backup.files());
     Optional<String> objection = PartitionCheck.objection(repository, backup);
     if (objection.isPresent()) {
       throw new IOException(
@@ -103,6 +104,19 @@ public final class BackupDownload implements AutoCloseable {
   /** Removes all but this backup and the newest others, and every file that those do not use. */
   public void keepNewest(BackupDescription taken, int count) throws IOException {
     BackupPruner.keep(repository, files, taken, count, other -> supersedes(taken, other));
+  }
+
+  /** Fails if any of the other backups that are kept cannot be restored. */
+  public void requireOthersSound(BackupDescription taken) throws IOException {
+    List<String> objections =
+        BackupCheck.of(repository, sound).unsound().stream()
+            .map(verdict -> verdict.entry().name() + ": " + verdict.objection().orElseThrow())
+            .toList();
+    if (!objections.isEmpty()) {
+      throw new IOException(
+          "the backup of snapshot %d is sound, but others in %s cannot be restored; put back their files, or delete their descriptions: %s"
+              .formatted(taken.snapshot(), repository, String.join("; ", objections)));
+    }
   }
 
   /** Whether the backup that was just taken comes after all the writes of another. */

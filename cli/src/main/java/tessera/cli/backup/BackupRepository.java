@@ -45,6 +45,8 @@ public record BackupRepository(BackupStorage storage) {
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
           .build();
 
+  private static final int MAX_LISTINGS = 10;
+
   /** A backup, and the name of its description. */
   public record Entry(String name, BackupDescription backup) {}
 
@@ -70,7 +72,20 @@ public record BackupRepository(BackupStorage storage) {
     return storage.toString();
   }
 
+  /** Lists again if a backup removes or replaces a description meanwhile. */
   public Contents contents() throws IOException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return readContents();
+      } catch (NoSuchFileException gone) {
+        if (tries == MAX_LISTINGS) {
+          throw gone;
+        }
+      }
+    }
+  }
+
+  private Contents readContents() throws IOException {
     List<Entry> readable = new ArrayList<>();
     List<String> damaged = new ArrayList<>();
     for (DescriptionFile file : descriptionFiles()) {

@@ -3,6 +3,7 @@ package tessera.cli.backup;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -38,15 +39,17 @@ final class S3Input extends InputStream {
     for (int tries = 1; ; tries++) {
       if (rest == null) {
         rest =
-            storage.call(
-                name,
-                s3 ->
-                    s3.getObject(
-                        get ->
-                            get.bucket(storage.bucket)
-                                .key(storage.prefix + name)
-                                .ifMatch(object.eTag())
-                                .range("bytes=" + offset + "-")));
+            storage
+                .callIfUnchanged(
+                    name,
+                    s3 ->
+                        s3.getObject(
+                            get ->
+                                get.bucket(storage.bucket)
+                                    .key(storage.prefix + name)
+                                    .ifMatch(object.eTag())
+                                    .range("bytes=" + offset + "-")))
+                .orElseThrow(() -> new NoSuchFileException(storage + "/" + name));
       }
       try {
         int count = rest.read(into, at, length);

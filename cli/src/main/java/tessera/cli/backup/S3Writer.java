@@ -28,7 +28,7 @@ import tessera.store.file.Checksums;
 
 /**
  * Streams a node's files into objects. An object appears only once its bytes have passed their
- * checksums, and it carries their digest, so a later backup need not read it.
+ * checksums, and it carries their digest, by which a later backup tells it from a namesake.
  */
 record S3Writer(S3Storage storage, S3Lock lock) implements BackupStorage.Writer {
   /** The SHA-256 of {@link RemoteBackup#digests}, in hex. */
@@ -41,7 +41,8 @@ record S3Writer(S3Storage storage, S3Lock lock) implements BackupStorage.Writer 
   @Override
   public boolean has(BackupDescription.File file, Runnable onProgress) throws IOException {
     onProgress.run();
-    return storedDigest(file).isPresent();
+    return storedDigest(file).isPresent()
+        && new BackupRepository(storage).isSound(file, onProgress);
   }
 
   @Override

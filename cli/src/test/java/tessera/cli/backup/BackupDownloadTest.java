@@ -150,6 +150,20 @@ class BackupDownloadTest {
   }
 
   @Test
+  void aKeptBackupThatCannotBeMendedFailsTheRunOnceItHasTakenItsOwn() throws IOException {
+    BackupDescription first = take(1, 10, 5, "kettle", ALL);
+    Files.writeString(directory.resolve(first.files().getFirst().nameInRepository()), "rot");
+
+    assertThatIOException()
+        .isThrownBy(() -> take(2, 20, 6, "lamp", 2))
+        .withMessageContaining("backup-5.json: missing or damaged");
+    assertThat(repository().find(null).snapshot()).isEqualTo(6);
+
+    take(2, 21, 7, "lamp", 2);
+    assertAllSound();
+  }
+
+  @Test
   void otherFilesAreLeftAlone() throws IOException {
     List<String> others =
         List.of("secrets-1.20270106", "catalogue-de.20270106.part", "backup-20270106.json");

@@ -69,6 +69,7 @@ final class FakeNode {
     try (var download = new BackupDownload(repository, node, bytesPerSecond)) {
       BackupDescription taken = download.take();
       download.keepNewest(taken, keep);
+      download.requireOthersSound(taken);
       return taken;
     }
   }

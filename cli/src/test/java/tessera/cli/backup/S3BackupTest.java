@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -117,6 +118,39 @@ class S3BackupTest {
     BackupDescription repeated = node.take(repository, 1, 12, 7, "kettle", ALL);
 
     assertHoldsSoundly(repository, first, repeated);
+  }
+
+  @Test
+  void aDamagedObjectIsMendedForEveryBackupThatHasIt() throws IOException {
+    BackupDescription first = node.take(repository, 1, 10, 5, "kettle", ALL);
+    store.objects.get(first.files().getFirst().nameInRepository()).body()[0] ^= 1;
+
+    assertHoldsSoundly(repository, first, node.take(repository, 1, 11, 6, "kettle", ALL));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HEAD, backup-", "GET, backup-", "HEAD, segment-", "GET, segment-"})
+  void aBackupThatIsPrunedWhileItIsCheckedIsNotCalledDamaged(String method, String name)
+      throws IOException {
+    node.take(repository, 1, 10, 5, "kettle", 1);
+    Map<String, Answer> before = Map.copyOf(store.objects);
+    BackupDescription next = node.take(repository, 2, 20, 6, "lamp", 1);
+    Map<String, Answer> after = Map.copyOf(store.objects);
+    store.objects.clear();
+    store.objects.putAll(before);
+    once(
+        request -> request.is(method, name),
+        request -> {
+          store.objects.clear();
+          store.objects.putAll(after);
+          return store.apply(request);
+        });
+
+    BackupCheck.Report report = BackupCheck.of(repository, List.of());
+
+    assertThat(report.verdicts()).extracting(each -> each.entry().backup()).containsExactly(next);
+    assertThat(report.unsound()).isEmpty();
+    assertThat(report.damaged()).isEmpty();
   }
 
   @Test
