@@ -33,7 +33,7 @@ record DescriptionFile(int generation, long snapshot, int number) {
 
   static Optional<DescriptionFile> named(String name) {
     Matcher match = NAME.matcher(name);
-    if (!match.matches()) {
+    if (!match.matches() || name.equals(EarlierReleaseGuard.NAME)) {
       return Optional.empty();
     }
     int generation = match.group(1) == null ? 0 : Integer.parseInt(match.group(1));

@@ -95,12 +95,13 @@ record DirectoryStorage(Path directory) implements BackupStorage {
     }
 
     @Override
-    public void publish(String name, BackupDescription backup) {
-      files.syncDirectory();
-      try (Disk.File to = files.create(name + BackupDownload.PARTIAL)) {
-        to.write(0, MemorySegment.ofArray(DescriptionFile.encode(backup)));
-        to.sync();
+    public void publish(String name, BackupDescription backup) throws IOException {
+      if (!Files.exists(storage.directory.resolve(EarlierReleaseGuard.NAME))
+          && (EarlierReleaseGuard.isNeededBy(name) || needsGuard())) {
+        write(EarlierReleaseGuard.NAME, EarlierReleaseGuard.contents());
       }
+      files.syncDirectory();
+      write(name + BackupDownload.PARTIAL, DescriptionFile.encode(backup));
       files.rename(name + BackupDownload.PARTIAL, name);
       files.syncDirectory();
     }
@@ -111,6 +112,20 @@ record DirectoryStorage(Path directory) implements BackupStorage {
         Files.deleteIfExists(storage.directory.resolve(name));
       }
       files.syncDirectory();
+      if (!needsGuard()) {
+        files.delete(EarlierReleaseGuard.NAME);
+      }
+    }
+
+    private boolean needsGuard() throws IOException {
+      return storage.list().stream().anyMatch(EarlierReleaseGuard::isNeededBy);
+    }
+
+    private void write(String name, byte[] bytes) {
+      try (Disk.File to = files.create(name)) {
+        to.write(0, MemorySegment.ofArray(bytes));
+        to.sync();
+      }
     }
 
     @Override

@@ -163,6 +163,25 @@ class BackupDownloadTest {
     assertAllSound();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDescriptionThatEarlierReleasesOverlookIsGuarded(boolean isOfARestore) throws IOException {
+    Path guard = directory.resolve(EarlierReleaseGuard.NAME);
+    take(1, 10, 5, "kettle", ALL);
+    assertThat(guard).doesNotExist();
+    if (isOfARestore) {
+      becomeRestoreOf(5, 8);
+    }
+
+    BackupDescription overlooked = take(1, 11, 5, "kettle", 1);
+
+    assertThat(guard).exists();
+    assertThat(repository().contents().damaged()).isEmpty();
+    assertThat(repository().find(null)).isEqualTo(overlooked);
+    take(1, 12, 6, "kettle", 1);
+    assertThat(Files.exists(guard)).isEqualTo(isOfARestore);
+  }
+
   @Test
   void otherFilesAreLeftAlone() throws IOException {
     List<String> others =
