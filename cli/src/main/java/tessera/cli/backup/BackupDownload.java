@@ -73,6 +73,9 @@ public final class BackupDownload implements AutoCloseable {
       }
       if (repository.storage().mayDeleteLate()) {
         backup = backup.inFolderAfter(earlier);
+      } else {
+        // What interrupted runs have left may take the room that this one needs.
+        BackupPruner.removeUnused(repository, files, backup.files());
       }
       for (BackupDescription.File file : backup.files()) {
         if (!sound.contains(file) && !files.has(file, remote::noteProgress)) {

@@ -14,8 +14,6 @@ final class BackupPruner {
   /**
    * Keeps this backup and the newest others of its history, so many in all. It keeps all of any
    * other history, since they may be the last copy of writes that a restore or a recovery gave up.
-   * While a description is damaged, no file but a description goes, since nobody can tell which
-   * ones it needs.
    */
   static void keep(
       BackupRepository repository,
@@ -36,17 +34,30 @@ final class BackupPruner {
             .toList();
     // Descriptions first, so that a crash leaves none without its files.
     files.delete(unwanted.stream().map(BackupRepository.Entry::name).toList());
-    if (contents.damaged().isEmpty()) {
-      Set<String> used = new HashSet<>();
-      newestFirst.stream()
-          .filter(entry -> !unwanted.contains(entry))
-          .forEach(
-              entry -> entry.backup().files().forEach(file -> used.add(file.nameInRepository())));
-      files.delete(
-          repository.names().stream()
-              .filter(name -> isOurs(name) && !used.contains(name))
-              .toList());
+    removeUnused(repository, files, List.of());
+  }
+
+  /**
+   * Removes the files, whole or partial, that are neither awaited nor any backup's. While a
+   * description is damaged none goes, since nobody can tell which ones it needs.
+   */
+  static void removeUnused(
+      BackupRepository repository, BackupStorage.Writer files, List<BackupDescription.File> awaited)
+      throws IOException {
+    BackupRepository.Contents contents = repository.contents();
+    if (!contents.damaged().isEmpty()) {
+      return;
     }
+    Set<String> used = new HashSet<>();
+    for (BackupRepository.Entry entry : contents.readable()) {
+      entry.backup().files().forEach(file -> used.add(file.nameInRepository()));
+    }
+    for (BackupDescription.File file : awaited) {
+      used.add(file.nameInRepository());
+      used.add(file.nameInRepository() + BackupDownload.PARTIAL);
+    }
+    files.delete(
+        repository.names().stream().filter(name -> isOurs(name) && !used.contains(name)).toList());
   }
 
   private static boolean isOurs(String name) {

@@ -183,6 +183,25 @@ class BackupDownloadTest {
   }
 
   @Test
+  void whatInterruptedRunsLeftIsRemovedEvenByARunThatFails() throws IOException {
+    take(1, 10, 5, "kettle", 1);
+    List<String> left = List.of("segment-2-1.00000001", "segment-2-2.00000001.part");
+    for (String name : left) {
+      Files.writeString(directory.resolve(name), "since merged");
+    }
+    source.hasRot = true;
+
+    assertThatIOException()
+        .isThrownBy(() -> take(3, 30, 7, "sofa", 1))
+        .withMessageContaining("arrived damaged");
+
+    assertThat(directory.toFile().list())
+        .doesNotContainAnyElementsOf(left)
+        .contains("backup-5.json");
+    assertAllSound();
+  }
+
+  @Test
   void otherFilesAreLeftAlone() throws IOException {
     List<String> others =
         List.of("secrets-1.20270106", "catalogue-de.20270106.part", "backup-20270106.json");
