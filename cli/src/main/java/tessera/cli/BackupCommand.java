@@ -1,7 +1,9 @@
 package tessera.cli;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import tessera.cli.backup.BackupDescription;
 import tessera.cli.backup.BackupDownload;
 import tessera.cli.backup.BackupRepository;
 import tessera.client.NodeClient;
+import tessera.client.Reply;
 
 @Command(
     name = "backup",
@@ -22,6 +25,26 @@ import tessera.client.NodeClient;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {BackupCommand.Take.class, BackupCommand.Verify.class})
 final class BackupCommand {
+  private static final int TOO_MANY_REQUESTS = 429;
+  private static final int MAX_REPEATS = 40;
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  /** Outlasts a key's rate, which counts the requests of a second. */
+  static TargetNode.Request repeatedIfShed(TargetNode.Request request) {
+    return client -> {
+      Reply reply = request.send(client);
+      for (int i = 0; i < MAX_REPEATS && reply.status() == TOO_MANY_REQUESTS; i++) {
+        try {
+          Thread.sleep(PAUSE);
+        } catch (InterruptedException signal) {
+          throw new InterruptedIOException();
+        }
+        reply = request.send(client);
+      }
+      return reply;
+    };
+  }
+
   static String describe(BackupDescription backup) {
     return "snapshot %d of %s, %,d listings in %s"
         .formatted(
@@ -67,7 +90,8 @@ final class BackupCommand {
       }
       try (NodeClient client = target.connect()) {
         BackupDownload.Node node =
-            (path, json) -> target.require(client, _ -> client.send("POST", path, json));
+            (path, json) ->
+                target.require(client, repeatedIfShed(_ -> client.send("POST", path, json)));
         long bytesPerSecond = maxRate == null ? Long.MAX_VALUE : maxRate.bytes();
         try (var download = new BackupDownload(repository, node, bytesPerSecond)) {
           BackupDescription backup = download.take();

@@ -29,6 +29,7 @@ final class RemoteBackup implements AutoCloseable {
   private final RateLimiter pace;
   private final int readBytes;
   private final AtomicInteger idlePeriods = new AtomicInteger();
+  private volatile boolean isClosed;
   private long receivedBytes;
 
   /** How a file in the repository relates to the node's of the same name, length and CRC32C. */
@@ -55,15 +56,15 @@ final class RemoteBackup implements AutoCloseable {
    * long.
    */
   private void renew(String file, Duration period) {
-    try {
-      while (true) {
+    while (!isClosed) {
+      try {
         Thread.sleep(period);
         if (idlePeriods.incrementAndGet() <= MOST_IDLE_RENEWALS) {
           post("/v1/backup/read", Map.of("id", id, "file", file, "length", 1));
         }
+      } catch (InterruptedException | IOException | RuntimeException failure) {
+        // If the node has let go, the next read says so.
       }
-    } catch (InterruptedException | IOException | RuntimeException over) {
-      // If the node has let go, the next read says so.
     }
   }
 
@@ -165,6 +166,7 @@ final class RemoteBackup implements AutoCloseable {
   /** An interrupted backup must be ended too, or it takes one of the node's few places. */
   @Override
   public void close() throws IOException {
+    isClosed = true;
     renewing.interrupt();
     boolean interrupted = Thread.interrupted();
     try {

@@ -390,6 +390,24 @@ class BackupDownloadTest {
     }
   }
 
+  @Test
+  @Timeout(60)
+  void aRenewalThatFailsIsNotTheLast() throws Exception {
+    var renewals = new Semaphore(0);
+    BackupDownload.Node node =
+        (path, _) -> {
+          if (path.endsWith("/read")) {
+            renewals.release();
+            throw new IOException("no answer");
+          }
+          return new Reply(200, new byte[0]);
+        };
+    ObjectNode started = BackupRepository.JSON.createObjectNode().put("id", "1");
+    try (var _ = new RemoteBackup(node, started, Duration.ofMillis(1), Long.MAX_VALUE)) {
+      assertThat(renewals.tryAcquire(2, 50, TimeUnit.SECONDS)).isTrue();
+    }
+  }
+
   private void assertAllSound() throws IOException {
     for (BackupDescription backup : repository().backups()) {
       for (BackupDescription.File file : backup.files()) {
