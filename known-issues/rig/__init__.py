@@ -5,5 +5,5 @@
 from .case import ARGUMENTS, CONTROL, PORT, CannotTell, say, until
 from .cluster import Cluster, main
 from .listings import ids_in, lines, puts
-from .programs import FLAGS, JAVA, TESSERA, Client, earlier, finish, must, start, tessera
+from .programs import FLAGS, JAVA, TESSERA, earlier, finish, must, start, tessera
 from .requests import call

@@ -46,21 +46,3 @@ def must(*args, **more):
     if code != 0:
         raise CannotTell("%s: %s" % (" ".join(map(str, args[:2])), out))
     return out
-
-
-class Client:
-    """The Java client, in a process of its own."""
-
-    def __init__(self, cluster, names, write_timeout_ms=60000):
-        jars = pathlib.Path(TESSERA).resolve().parent.parent / "lib" / "*"
-        self.process = subprocess.Popen([*JDK, *JAVA.split(), "-cp", jars, HERE / "Client.java",
-                                         ",".join(map(cluster.to, names)), str(write_timeout_ms)],
-                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-        STARTED.append(self.process)
-        if self.process.stdout.readline().strip() != "connected":
-            raise CannotTell("the Java client did not connect")
-
-    def ask(self, *words):
-        self.process.stdin.write(" ".join(map(str, words)) + "\n")
-        self.process.stdin.flush()
-        return self.process.stdout.readline().strip()
