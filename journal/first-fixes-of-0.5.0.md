@@ -14,7 +14,7 @@ Each fix had passed its own tests. Together they failed five tests of the simula
 
 | test | state |
 | --- | --- |
-| The checker takes the first unexplained seq for the rise of the formats, and `ReleasedDataIT` compares no seqs after that rise. | **Still so.** [A patch](stricter-rise.patch) ties both to evidence, but its part for the upgrade tests has never run. |
+| The checker takes the first unexplained seq for the rise of the formats, and `ReleasedDataIT` compares no seqs after that rise. | Both are now tied to evidence. The loose checker also supposed a rise where there had been none, and so failed three tests of earlier releases. Not reviewed again. |
 | The oracle calls the product's phrase matchers. | Still so. Independent properties cover phrases, minus signs, `words` and `$not`. |
 | `OneHistory` excused every `ALIGN`, simulated tokens had one cluster id, and the Kafka tests left two defaults out. | Mended by their authors, and not reviewed again. |
 

@@ -193,9 +193,27 @@ class ReleasedDataIT {
     assertThat(response.statusCode())
         .as("%s: %s", what, response.body())
         .isEqualTo(frozen.required("status").asInt());
-    // A minute after the start, the rise of the formats takes a seq.
-    boolean haveMoved = seqsDiffer || (!frozen.has("key") && haveFormatsRisen(node));
-    assertHas(lines(response.body()), lines(frozen.required("answer").asString()), what, haveMoved);
+    JsonNode actual = lines(response.body());
+    JsonNode expected = lines(frozen.required("answer").asString());
+    // A minute after the start, the rise of the formats takes one seq.
+    if (!seqsDiffer
+        && !frozen.has("key")
+        && !seqsIn(actual).equals(seqsIn(expected))
+        && haveFormatsRisen(node)) {
+      for (String name : SEQS) {
+        expected
+            .findParents(name)
+            .forEach(
+                each ->
+                    each.asObject()
+                        .set(name, Json.parse(Long.toString(each.get(name).asLong() + 1))));
+      }
+    }
+    assertHas(actual, expected, what, seqsDiffer);
+  }
+
+  private static List<JsonNode> seqsIn(JsonNode answer) {
+    return SEQS.stream().flatMap(name -> answer.findValues(name).stream()).distinct().toList();
   }
 
   private boolean haveFormatsRisen(String node) throws Exception {

@@ -7,10 +7,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.bench.cluster.Await;
 import tessera.bench.cluster.ClusterLimits;
 import tessera.bench.soak.Audit;
 import tessera.bench.workload.Market;
@@ -73,7 +75,6 @@ abstract class Upgrade {
     shop = new Shop(cluster.nodes.stream().map(cluster::address).toList(), Shop.Lines.of(workload));
     // Nodes come and go from here on, so their pins may go unheard.
     shop.driver.history().add(new History.Fault(0, Long.MAX_VALUE));
-    shop.driver.history().add(new History.EarlierFormats(/* risenBySeq= */ 0));
     if (commit.equals(Release.FIRST)) {
       shop.driver.history().noteFirstRelease();
     }
@@ -136,10 +137,18 @@ abstract class Upgrade {
   }
 
   void assertPromisesKept() throws InterruptedException {
-    shop.readEveryNode();
-    for (String node : cluster.nodes) {
-      assertThat(shop.driver.search(node, byColour()).json().path("hits")).isNotEmpty();
-    }
+    // The formats may rise meanwhile, and the reads must be of the end state.
+    long rise;
+    do {
+      rise = seqOfRise();
+      if (rise != Long.MAX_VALUE) {
+        Await.until("the newest formats", UNTIL_THE_FORMATS_RISE, () -> formats().equals(newest()));
+      }
+      shop.readEveryNode();
+      for (String node : cluster.nodes) {
+        assertThat(shop.driver.search(node, byColour()).json().path("hits")).isNotEmpty();
+      }
+    } while (rise != seqOfRise());
     Set<Long> earlier = previousHoldsEarlyPatches ? Set.of() : cluster.epochsLedBy(previous);
     History history = shop.driver.history();
     history.writes().stream()
@@ -147,10 +156,21 @@ abstract class Upgrade {
         .map(write -> Token.parse(write.answer().token()))
         .filter(token -> earlier.contains(token.epoch().value()))
         .forEach(token -> history.add(new History.ByEarlierRelease(token.seq())));
+    history.add(new History.EarlierFormats(rise));
     Verdict verdict = Audit.check(shop.driver, LIMITS, false);
     assertThat(verdict.violations()).isEmpty();
     assertThat(verdict.coverage().endStateCompared()).isTrue();
     System.out.println(verdict.coverage() + "; refusals " + shop.driver.refusals());
+  }
+
+  /** As the primary logged it, or else the greatest long. */
+  private long seqOfRise() {
+    Pattern rise = Pattern.compile("RaiseFormats, at seq (\\d+)");
+    return cluster.nodes.stream()
+        .flatMap(node -> rise.matcher(cluster.log(node)).results())
+        .mapToLong(line -> Long.parseLong(line.group(1)))
+        .max()
+        .orElse(Long.MAX_VALUE);
   }
 
   static ObjectNode byColour() {

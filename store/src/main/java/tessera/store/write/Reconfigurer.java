@@ -237,9 +237,10 @@ final class Reconfigurer {
     }
     if (refusal == null) {
       LOG.info(
-          "Record {} changes the configuration: {}",
+          "Record {} changes the configuration: {}, at seq {}",
           tail.staged().id(),
-          next.change().getClass().getSimpleName());
+          next.change().getClass().getSimpleName(),
+          seq);
     }
     logged.add(receipt, !remembered.isEmpty(), next.done());
   }

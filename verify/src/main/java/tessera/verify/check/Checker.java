@@ -77,7 +77,9 @@ public final class Checker {
     Set<Long> taken = new HashSet<>(history.configSeqs());
     long first = gaplessSeq(taken) + 1;
     taken.add(first);
-    return gaplessSeq(taken) >= formats.risenBySeq() ? first : Long.MAX_VALUE;
+    return first <= formats.risenBySeq() && gaplessSeq(taken) >= formats.risenBySeq()
+        ? first
+        : Long.MAX_VALUE;
   }
 
   private long gaplessSeq(Set<Long> configSeqs) {

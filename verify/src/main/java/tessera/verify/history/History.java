@@ -43,9 +43,8 @@ public final class History {
   /**
    * The cluster began with the formats of an earlier release, and so matched as 0.4.0 does.
    *
-   * @param risenBySeq a seq by which they had risen, or the greatest long if they never did. No
-   *     answer names the seq that the rise took, so it is the only one up to there that nothing
-   *     else has. With 0, for a history that knows the outcome of each batch, it is the first such.
+   * @param risenBySeq a seq by which they were seen to have risen, or the greatest long. The rise
+   *     took the only seq up to there that nothing else has.
    */
   public record EarlierFormats(long risenBySeq) {}
 

@@ -209,6 +209,20 @@ class CheckerTest {
   }
 
   @TestFactory
+  List<DynamicTest> riseOfTheFormats() {
+    return List.of(
+        allowed("it takes a seq", s -> rise(s, 3, 4)),
+        breaks(Promise.ONE_ORDER, "it takes two", s -> rise(s, 4, 5)),
+        breaks(Promise.ONE_ORDER, "a gap after it", s -> rise(s, 2, 4)),
+        breaks(Promise.ONE_ORDER, "a gap without it", s -> rise(s, Long.MAX_VALUE, 4)));
+  }
+
+  private void rise(Script s, long bySeq, int seqOfBatch) {
+    s.history.add(new History.EarlierFormats(bySeq));
+    s.write(deleteA, acked(seqOfBatch, "[]"));
+  }
+
+  @TestFactory
   List<DynamicTest> order() {
     return List.of(
         breaks(Promise.ONE_ORDER, "a gap", s -> s.write(deleteA, acked(4, "[]"))),
