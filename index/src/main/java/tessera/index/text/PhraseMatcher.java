@@ -85,6 +85,7 @@ public final class PhraseMatcher {
       boolean isLast = next > 0 && next == phrase.size() - 1;
       if (asked > 0 || (isLast && inflects.test(wanted.text(), own.text()))) {
         found = next == 0 ? found : found.and(agreement(wanted.seam(), own.seam()));
+        found = found.and(asOneWord(text, at, owned)).and(asOneWord(phrase, next, asked));
         extras = 0;
         next += Math.max(1, asked);
         at += Math.max(1, owned);
@@ -146,7 +147,18 @@ public final class PhraseMatcher {
     }
     return left.isLetters()
         && right.isLetters()
-        && (right.seam().isOneMark()
-            || (right.seam() == Seam.SPACE && Compounds.areParts(left.text(), right.singular())));
+        && (right.seam().isOneMark() || right.seam() == Seam.SPACE);
+  }
+
+  /** Across a space only a common compound is surely one word: "car pet" need be no carpet. */
+  private static Presence asOneWord(List<Token> tokens, int from, int count) {
+    for (int at = from + 1; at < from + count; at++) {
+      Token right = tokens.get(at);
+      if (right.seam() == Seam.SPACE
+          && !Compounds.areParts(tokens.get(at - 1).text(), right.singular())) {
+        return GUESSED;
+      }
+    }
+    return CERTAIN;
   }
 }

@@ -1,5 +1,6 @@
 package tessera.index.text;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,9 +18,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param words for each, its spellings, of which each is some words that are needed together
  * @param check null if the words suffice
+ * @param guessedAt the query, if its words may also be joined or split
  */
 public record TextPattern(
-    Analysis analysis, List<List<List<String>>> words, @Nullable Predicate<List<Value>> check) {
+    Analysis analysis,
+    List<List<List<String>>> words,
+    @Nullable Predicate<List<Value>> check,
+    @Nullable ParsedQuery guessedAt) {
+  public TextPattern(
+      Analysis analysis, List<List<List<String>>> words, @Nullable Predicate<List<Value>> check) {
+    this(analysis, words, check, null);
+  }
+
   /** One value of a field. */
   public record Value(String text, @Nullable Language language) {
     String shownBy(Analysis analysis) {
@@ -27,12 +37,18 @@ public record TextPattern(
     }
   }
 
-  /** Every word of a text, by any spelling, stem or guess. */
+  /** Every word of a text, by any spelling, stem or part that the index has. */
   public static TextPattern ofWords(String text, Analysis analysis) {
     return new TextPattern(analysis, spellingsOf(analysis.parseEveryWord(text)), null);
   }
 
-  /** The same without the guesses. */
+  /** The same, and also with any two joined or any one split. */
+  public static TextPattern ofGuessedWords(String text, Analysis analysis) {
+    ParsedQuery query = analysis.parseEveryWord(text);
+    return new TextPattern(analysis, spellingsOf(query), null, query);
+  }
+
+  /** Every word, without a guess. */
   public static TextPattern ofCertainWords(String text, Analysis analysis) {
     return new TextPattern(
         analysis, ofWords(text, analysis).words, new CertainWords(text, analysis)::areIn);
@@ -58,10 +74,9 @@ public record TextPattern(
         value ->
             value.language() == Language.GERMAN
                 && String.join("", Tokens.of(value.shownBy(analysis))).contains(letters);
+    ParsedQuery query = analysis.parse(shown, false);
     return new TextPattern(
-        analysis,
-        spellingsOf(analysis.parse(shown, false)),
-        inAny(hasAsPart).or(phrase::passesCheck));
+        analysis, spellingsOf(query), inAny(hasAsPart).or(phrase::passesCheck), query);
   }
 
   /** Words or a phrase as 0.4.0 matches them. */
@@ -77,6 +92,16 @@ public record TextPattern(
                     Collections.indexOfSubList(previousTokens(value, analysis), sequence) >= 0));
   }
 
+  /** The {@link #words} with any joins and splits, which are too many for a batch to keep. */
+  public List<List<List<String>>> allSpellings() {
+    if (guessedAt == null) {
+      return words;
+    }
+    List<Alternative> all = new ArrayList<>(guessedAt.alternatives());
+    all.addAll(WordGuesses.joinedOrSplit(guessedAt, analysis, WordGuesses.Sieve.NONE));
+    return spellingsOf(guessedAt, all);
+  }
+
   /** One with no word is in no text. */
   public boolean isIn(List<Value> values) {
     return passesCheck(values) && hasWords(values);
@@ -88,10 +113,14 @@ public record TextPattern(
   }
 
   private static List<List<List<String>>> spellingsOf(ParsedQuery query) {
+    return spellingsOf(query, query.alternatives());
+  }
+
+  private static List<List<List<String>>> spellingsOf(ParsedQuery query, List<Alternative> others) {
     Map<String, Set<List<String>>> spellings = new LinkedHashMap<>();
     List<String> forms = query.forms();
     forms.forEach(form -> spellings.put(form, new LinkedHashSet<>(List.of(List.of(form)))));
-    for (Alternative other : query.alternatives()) {
+    for (Alternative other : others) {
       for (String form : forms.subList(other.from(), other.to())) {
         Objects.requireNonNull(spellings.get(form)).add(other.words());
       }
@@ -109,13 +138,14 @@ public record TextPattern(
 
   private boolean hasWords(List<Value> values) {
     Set<BytesRef> lacked = new HashSet<>();
-    words.forEach(
+    List<List<List<String>>> all = allSpellings();
+    all.forEach(
         word -> word.forEach(parts -> parts.forEach(part -> lacked.add(new BytesRef(part)))));
     for (Value value : values) {
       analysis.indexWordsDespiteFaults(new BytesRef(value.text), value.language, lacked::remove);
     }
     Predicate<List<String>> isHeld =
         parts -> parts.stream().map(BytesRef::new).noneMatch(lacked::contains);
-    return !words.isEmpty() && words.stream().allMatch(word -> word.stream().anyMatch(isHeld));
+    return !all.isEmpty() && all.stream().allMatch(word -> word.stream().anyMatch(isHeld));
   }
 }

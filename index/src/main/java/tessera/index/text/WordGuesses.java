@@ -87,6 +87,13 @@ public final class WordGuesses {
           var _ = joinsAndSplits(query.typed(), listener);
           var _ = withOtherEndings(query, listener);
         });
+    List<Alternative> all = joinedOrSplit(query, analysis, sieve);
+    all.addAll(withOtherEndings(query, sieve));
+    return all.isEmpty() ? all : sifted(all, sieve);
+  }
+
+  /** Those that are the query's own words, with a space more or less. */
+  static List<Alternative> joinedOrSplit(ParsedQuery query, Analysis analysis, Sieve sieve) {
     // What is no word may still have the stem of one.
     List<Alternative> all =
         joinsAndSplits(query.typed(), analysis.languages().isEmpty() ? sieve : Sieve.NONE);
@@ -94,8 +101,7 @@ public final class WordGuesses {
     if (!analysis.languages().isEmpty()) {
       addStems(all, analysis.languages(), sieve);
     }
-    all.addAll(withOtherEndings(query, sieve));
-    return all.isEmpty() ? all : sifted(all, sieve);
+    return all;
   }
 
   private static List<Alternative> withOtherEndings(ParsedQuery query, Sieve sieve) {

@@ -48,8 +48,11 @@ record Phrases(Schema schema) {
       TextPattern pattern = TextPattern.ofPreviousRelease(text, isPhrase, analysisOf(fields));
       return item -> pattern.isIn(values(item, fields));
     }
-    if (isPhrase && least == Presence.GUESSED) {
-      TextPattern pattern = TextPattern.ofGuessedPhrase(text, analysisOf(fields));
+    if (least == Presence.GUESSED) {
+      TextPattern pattern =
+          isPhrase
+              ? TextPattern.ofGuessedPhrase(text, analysisOf(fields))
+              : TextPattern.ofGuessedWords(text, analysisOf(fields));
       return item -> pattern.isIn(values(item, fields));
     }
     if (isPhrase) {

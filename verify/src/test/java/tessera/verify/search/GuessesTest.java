@@ -38,6 +38,12 @@ class GuessesTest extends ShopFixture {
           title | wallpaper     | Wall art, printed on paper | NO
           title | wallpaper     | Wall papers                | YES
           title | wall paper    | Wallpaper                  | YES
+          title | barstool      | Bar stool                  | GUESS
+          title | barstool red  | Bar stools, red            | GUESS
+          title | red bar stool | Red barstools              | GUESS
+          title | slip on shoe  | Slipon shoes               | GUESS
+          title | barstool      | Stool for the bar          | NO
+          title | red bar stool | Barstool, red              | NO
           title | backpack      | Zip at the back. Pack of 2 | NO
           title | wifi router   | Wi-Fi router               | YES
           title | usb-c         | USB-A cable, up to 80 °C   | NO
@@ -136,6 +142,28 @@ class GuessesTest extends ShopFixture {
     ObjectNode filter = filter(field, "words", words);
     assertWrites(filter, json("'id':'a'").put(field, text), has);
     assertSearches(filter, has != Has.NO, has == Has.YES);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          title | barstool      | Bar stool         | GUESS
+          title | barstools     | Stool for the bar | GUESS
+          title | red bar stool | Barstools, red    | GUESS
+          title | slip on       | Slipon shoes      | GUESS
+          title | ps5controller | Controller, PS5   | GUESS
+          title | 革財布           | 革の財布              | GUESS
+          en    | popup         | Pop up tent       | GUESS
+          de    | Gartenstühle  | Garten Stuhl      | GUESS
+          title | barstool      | Bar table         | NO
+          title | red bar stool | Barstool, blue    | NO
+          """)
+  void aJoinedOrSplitWordOnlySpares(String field, String words, String text, Has has) {
+    ObjectNode filter = filter(field, "words", words);
+    assertWrites(filter, json("'id':'a'").put(field, text), has);
+    assertSearches(filter, false, false);
   }
 
   @ParameterizedTest

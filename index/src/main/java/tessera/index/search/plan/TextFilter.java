@@ -28,7 +28,7 @@ final class TextFilter implements DocFilter {
   TextFilter(Condition.Text condition, ConditionFilters segment) {
     this.condition = condition;
     this.segment = segment;
-    for (List<List<String>> spellings : condition.pattern().words()) {
+    for (List<List<String>> spellings : condition.pattern().allSpellings()) {
       if (!addWord(spellings)) {
         break;
       }

@@ -80,7 +80,7 @@ final class TextConditions {
       case SPARES ->
           isPhrase
               ? TextPattern.ofGuessedPhrase(text, analysis)
-              : TextPattern.ofWords(text, analysis);
+              : TextPattern.ofGuessedWords(text, analysis);
       case HIDES, CHANGES ->
           isPhrase
               ? TextPattern.ofPhrase(text, Presence.CERTAIN, analysis.version())
