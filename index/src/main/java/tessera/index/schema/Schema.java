@@ -45,7 +45,6 @@ public final class Schema {
   private final String json;
   private final long fingerprint;
   private final byte[][] jsonLabels;
-  private final boolean matchesAsPreviousRelease;
 
   Schema(List<Field> fields, Field rank, int analysisVersion) {
     this(fields, rank, analysisVersion, false);
@@ -53,13 +52,13 @@ public final class Schema {
 
   private Schema(
       List<Field> fields, Field rank, int analysisVersion, boolean matchesAsPreviousRelease) {
-    this.matchesAsPreviousRelease = matchesAsPreviousRelease;
     this.fields = List.copyOf(fields);
     this.rank = rank;
     analysis =
         new Analysis(
             analysisVersion,
-            fields.stream().map(Field::language).filter(Objects::nonNull).distinct().toList());
+            fields.stream().map(Field::language).filter(Objects::nonNull).distinct().toList(),
+            matchesAsPreviousRelease);
     fields.forEach(field -> byName.put(field.name(), field));
     json = SchemaFile.write(fields, rank, analysisVersion);
     // A schema's names have no character that JSON escapes.
@@ -157,18 +156,18 @@ public final class Schema {
   }
 
   public boolean matchesAsPreviousRelease() {
-    return matchesAsPreviousRelease;
+    return analysis.matchesAsPreviousRelease();
   }
 
   /** The words of a text that has no HTML, in order, by which it is scored. */
   public List<String> tokensOf(String shown) {
-    return matchesAsPreviousRelease ? PreviousTokens.of(shown) : Tokens.of(shown);
+    return matchesAsPreviousRelease() ? PreviousTokens.of(shown) : Tokens.of(shown);
   }
 
   /** Whether a request that was read for the other need not be read again for this one. */
   public boolean readsRequestsAs(Schema other) {
     return fingerprint == other.fingerprint
-        && matchesAsPreviousRelease == other.matchesAsPreviousRelease;
+        && matchesAsPreviousRelease() == other.matchesAsPreviousRelease();
   }
 
   @Override

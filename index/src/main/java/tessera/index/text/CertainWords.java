@@ -40,6 +40,10 @@ public final class CertainWords {
         first = end;
       }
     }
+    Set<String> ofParts = new HashSet<>();
+    for (Language language : analysis.languages()) {
+      pieces.forEach(piece -> ofParts.addAll(Stems.ofOtherNumber(piece, language)));
+    }
     for (Alternative other : analysis.parseEveryWord(text).alternatives()) {
       String word = other.words().getFirst();
       // A phrase knows its halves joined, and better: to the index, "Model-S" joined is a plural.
@@ -47,7 +51,8 @@ public final class CertainWords {
       if (other.words().size() == 1
           && !bound.get(other.from())
           && !bound.get(other.to())
-          && !joinsLetters) {
+          && !joinsLetters
+          && !ofParts.contains(word)) {
         addSpelling(other.from(), other.to(), word);
       }
     }

@@ -24,6 +24,9 @@ final class GermanCompounds {
           "uhr", "hut", "rad", "tür", "tuer", "bad", "tee", "set", "box", "eis", "gas", "öl",
           "oel");
 
+  private static final Set<String> FOLDED_SHORT_WORDS =
+      Set.copyOf(SHORT_WORDS.stream().map(Folding::fold).toList());
+
   /** Before these, and the commonest starts with a vowel, any {@link #END} will do. */
   private static final Pattern START =
       Pattern.compile(
@@ -142,7 +145,12 @@ final class GermanCompounds {
             .lookingAt();
   }
 
-  private static boolean isLongEnough(String part) {
+  /** Takes a word without its umlauts. */
+  static boolean mayBePart(String folded) {
+    return folded.length() >= MIN_PART_LETTERS || FOLDED_SHORT_WORDS.contains(folded);
+  }
+
+  static boolean isLongEnough(String part) {
     return part.length() >= MIN_PART_LETTERS || SHORT_WORDS.contains(part);
   }
 }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param starts if the last word is unfinished, what it may be the start of: first of all, as typed
  * @param alternatives other spellings, which count as the words themselves do
  * @param completions like those, but the one word of each is the start of any word
- * @param fallbacks the {@link WordGuesses} that cannot be made from the words alone
+ * @param fallbacks the {@link WordGuesses} that cannot be made from the words alone, with any
+ *     plural
  * @param links the places of other languages' stop words. If no listing has every word, one has
  *     each of these if it has the {@linkplain #firstTellingPlace first other word} in any way.
  * @param wholeWords a listing is a better match if its headline has all these too: each code that
@@ -31,6 +32,23 @@ public record ParsedQuery(
     List<Integer> links,
     List<Alternative> wholeWords,
     List<String> ids) {
+
+  /** A part of a split word as a finished query. */
+  public static ParsedQuery ofPart(QueryWord part, Analysis analysis) {
+    return new ParsedQuery(
+        List.of(part),
+        List.of(new TypedWord(part, 0, true, false)),
+        List.of(),
+        List.of(),
+        Stems.ofWord(part.typed(), analysis.languages()).stream()
+            .map(stem -> new Alternative(0, 1, List.of(stem)))
+            .toList(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of());
+  }
 
   /**
    * The same, unless it is an id that holds no word, such as "-----". That gets a word which no

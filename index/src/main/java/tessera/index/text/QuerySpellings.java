@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -94,7 +95,11 @@ final class QuerySpellings {
   private void addStems(Language language) {
     for (int i = 0; i < pieces.size(); i++) {
       int index = i;
-      Stems.of(pieces.get(i), language, stem -> add(index, index + 1, List.of(stem)));
+      Consumer<String> stems = stem -> add(index, index + 1, List.of(stem));
+      Stems.of(pieces.get(i), language, stems);
+      if (!query.analysis.matchesAsPreviousRelease()) {
+        Stems.ofOtherNumber(pieces.get(i), language).forEach(stems);
+      }
     }
     if (!query.analysis.isRevised()) {
       addStemsAsWritten(language);

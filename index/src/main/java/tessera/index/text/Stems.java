@@ -50,6 +50,12 @@ final class Stems {
                   word -> consonants(word).replace('i', 'ı'),
                   word -> consonants(word).replace('o', 'ö').replace('u', 'ü')));
 
+  /** An s after these is no plural: "Preis", "Klaus". */
+  private static final Pattern ONE_SYLLABLE = Pattern.compile("[^aeiouy]*[ae][iu]");
+
+  /** "Traies" would fold to "tray", but its stem is the start of "Training". */
+  private static final Pattern NO_WORD = Pattern.compile("[aeiou]ies?$");
+
   private Stems() {}
 
   /** Those under which a listing's text is found. */
@@ -103,6 +109,37 @@ final class Stems {
       addSpellings(piece.text(), language, spellings);
       language.stem(String.join(" ", spellings), (_, stem) -> stems.accept(stem));
     }
+  }
+
+  /**
+   * Those that only its English plural or singular has. The German stemmer keeps the s of
+   * "Kameras", and the part of a compound is stored by nothing but its stem.
+   */
+  static Set<String> ofOtherNumber(TextPiece piece, Language language) {
+    String singular = Plurals.fold(piece.typed());
+    if (language != Language.GERMAN
+        || !hasStems(piece)
+        || !GermanCompounds.isLongEnough(singular)
+        || ONE_SYLLABLE.matcher(singular).matches()) {
+      return Set.of();
+    }
+    Set<String> stems = new LinkedHashSet<>();
+    List<String> spellings =
+        Plurals.spellings(singular).stream().filter(NO_WORD.asPredicate().negate()).toList();
+    language.stem(String.join(" ", spellings), (_, stem) -> stems.add(stem));
+    of(piece, language, stems::remove);
+    return stems;
+  }
+
+  /** All that a folded word would have if it were typed by itself. */
+  static List<String> ofWord(String typed, List<Language> languages) {
+    TextPiece piece = new TextPiece(TextPiece.Kind.WORD, 0, typed, "");
+    Set<String> stems = new LinkedHashSet<>();
+    for (Language language : languages) {
+      of(piece, language, stems::add);
+      stems.addAll(ofOtherNumber(piece, language));
+    }
+    return List.copyOf(stems);
   }
 
   /** The languages are written in Latin or Cyrillic letters. */

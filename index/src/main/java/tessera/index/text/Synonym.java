@@ -9,4 +9,9 @@ package tessera.index.text;
  * @param beside a character that the listing must have too, or nothing. It is what is left of a run
  *     of an unspaced script, if that is too little for a pair.
  */
-public record Synonym(int from, int to, String text, String beside) {}
+public record Synonym(int from, int to, String text, String beside) {
+  /** Its phrase, as the synonym of a query of one word. */
+  public Synonym alone() {
+    return new Synonym(0, 1, text, "");
+  }
+}

@@ -93,17 +93,19 @@ public final class Synonyms {
     if (query.words().isEmpty() || table().isEmpty()) {
       return;
     }
-    forEachAsWritten(query, found, completed);
+    addAsWritten(query.typed(), query.unfinished() != null, found, completed);
+    forEachRespelt(query, found, completed, context);
+  }
+
+  private void forEachRespelt(
+      ParsedQuery query,
+      Consumer<Synonym> found,
+      Consumer<Synonym> completed,
+      SearchContext context) {
     if (table().needsLattice(query)) {
       Consumer<Synonym> ofStarts = analysis.isExtended() ? completed : _ -> {};
       table().reader().ofSpellings(new SpellingLattice(query), found, ofStarts, context);
     }
-  }
-
-  /** The same, for just the phrases that it spells as the rules do, apart or run together. */
-  public void forEachAsWritten(
-      ParsedQuery query, Consumer<Synonym> found, Consumer<Synonym> completed) {
-    addAsWritten(query.typed(), query.unfinished() != null, found, completed);
   }
 
   /**
@@ -156,6 +158,9 @@ public final class Synonyms {
           Consumer<Synonym> ofPart =
               one -> found.accept(new PartSynonym(at, split.first().typed(), isFirst, one.text()));
           addAsWritten(List.of(part), unfinished && !isFirst, ofPart, ofPart);
+          if (!analysis.matchesAsPreviousRelease()) {
+            forEachRespelt(ParsedQuery.ofPart(part.word(), analysis), ofPart, ofPart, context);
+          }
         }
       }
     }

@@ -98,10 +98,7 @@ public final class WordGuesses {
     List<Alternative> all =
         joinsAndSplits(query.typed(), analysis.languages().isEmpty() ? sieve : Sieve.NONE);
     all.addAll(query.fallbacks());
-    if (!analysis.languages().isEmpty()) {
-      addStems(all, analysis.languages(), sieve);
-    }
-    return all;
+    return all.isEmpty() ? all : inEachForm(all, analysis, sieve);
   }
 
   private static List<Alternative> withOtherEndings(ParsedQuery query, Sieve sieve) {
@@ -118,7 +115,7 @@ public final class WordGuesses {
   }
 
   /** The same for those that an unfinished query is on the way to. */
-  public static List<HalfTypedGuess> halfTyped(ParsedQuery query, Sieve sieve) {
+  public static List<HalfTypedGuess> halfTyped(ParsedQuery query, Analysis analysis, Sieve sieve) {
     if (query.unfinished() == null) {
       return List.of();
     }
@@ -134,7 +131,12 @@ public final class WordGuesses {
       addHalfJoin(words.get(before), last, sieve, all);
     }
     String word = last.word().typed();
-    for (WordSplit split : splitsOf(last.word(), cut -> sieve.mayBeHeld(word, 0, cut, ""))) {
+    IntPredicate mayBeHeld =
+        cut ->
+            sieve.mayBeHeld(word, 0, cut, "")
+                || (!analysis.languages().isEmpty()
+                    && !sieve.among(stemsOfFirst(word.substring(0, cut), analysis)).isEmpty());
+    for (WordSplit split : splitsOf(last.word(), mayBeHeld)) {
       if (split.second().typed().length() >= MIN_PART_LETTERS) {
         all.add(new HalfTypedGuess.Split(last.place(), split));
       }
@@ -164,6 +166,7 @@ public final class WordGuesses {
     return all;
   }
 
+  /** Their words are as typed, with any plural. */
   static List<Alternative> joinsAndSplits(List<TypedWord> words, Sieve sieve) {
     List<Alternative> all = new ArrayList<>();
     TypedWord counted = null;
@@ -188,7 +191,7 @@ public final class WordGuesses {
     String first = left.word().typed();
     if (sieve.mayBeHeld(first, 0, first.length(), right.word().typed())
         && mayBeJoined(left.word(), right.word())) {
-      List<String> joined = List.of(Plurals.fold(first + right.word().typed()));
+      List<String> joined = List.of(first + right.word().typed());
       int end = right.place() + (right.counts() ? 1 : 0);
       guesses.add(new Alternative(left.place(), end, joined, !left.counts() || !right.counts()));
     }
@@ -217,7 +220,7 @@ public final class WordGuesses {
     IntPredicate mayBeHeld =
         cut -> sieve.mayBeHeld(word, cut, word.length(), "") && sieve.mayBeHeld(word, 0, cut, "");
     for (WordSplit split : splitsOf(typed.word(), mayBeHeld)) {
-      List<String> parts = List.of(split.first().word(), split.second().word());
+      List<String> parts = List.of(split.first().typed(), split.second().typed());
       guesses.add(new Alternative(typed.place(), typed.place() + 1, parts, split.needsHeadline()));
     }
   }
@@ -245,28 +248,57 @@ public final class WordGuesses {
     return splits;
   }
 
-  /** Only the end of a compound is inflected. Stemming is slow, and most cuts give no word. */
-  private static void addStems(List<Alternative> guesses, List<Language> languages, Sieve sieve) {
-    Set<String> firsts =
-        sieve.among(
-            guesses.stream()
-                .filter(guess -> guess.words().size() > 1)
-                .map(guess -> guess.words().getFirst())
-                .toList());
-    for (Alternative guess : List.copyOf(guesses)) {
-      if (guess.words().size() == 1 || firsts.contains(guess.words().getFirst())) {
-        TextPiece last = new TextPiece(TextPiece.Kind.WORD, 0, guess.words().getLast(), "");
-        for (Language language : languages) {
-          Stems.of(last, language, stem -> guesses.add(endingIn(stem, guess)));
+  /** Takes guesses as typed. Stemming is slow, and most cuts give no first word. */
+  private static List<Alternative> inEachForm(
+      List<Alternative> typed, Analysis analysis, Sieve sieve) {
+    List<List<String>> firsts = typed.stream().map(one -> formsOfFirst(one, analysis)).toList();
+    Set<String> held = sieve.among(firsts.stream().flatMap(List::stream).toList());
+    List<Alternative> all = new ArrayList<>();
+    for (int i = 0; i < typed.size(); i++) {
+      Alternative guess = typed.get(i);
+      Consumer<List<String>> add =
+          words -> all.add(new Alternative(guess.from(), guess.to(), words, guess.needsHeadline()));
+      List<String> own = firsts.get(i).stream().filter(held::contains).toList();
+      if (guess.words().size() == 1) {
+        formsOfLast(guess, analysis).forEach(joined -> add.accept(List.of(joined)));
+      } else if (!own.isEmpty()) {
+        for (String last : formsOfLast(guess, analysis)) {
+          own.forEach(first -> add.accept(List.of(first, last)));
         }
       }
     }
+    return all;
   }
 
-  private static Alternative endingIn(String last, Alternative guess) {
-    List<String> words = new ArrayList<>(guess.words());
-    words.set(words.size() - 1, last);
-    return new Alternative(guess.from(), guess.to(), words, guess.needsHeadline());
+  /** None for a joined word. */
+  private static List<String> formsOfFirst(Alternative guess, Analysis analysis) {
+    List<String> forms = new ArrayList<>(2);
+    if (guess.words().size() > 1) {
+      forms.add(Plurals.fold(guess.words().getFirst()));
+      forms.addAll(stemsOfFirst(guess.words().getFirst(), analysis));
+    }
+    return forms;
+  }
+
+  /** A first part is not inflected, but a German compound has its parts only as stems. */
+  static List<String> stemsOfFirst(String typed, Analysis analysis) {
+    return analysis.languages().contains(Language.GERMAN)
+            && GermanCompounds.mayBePart(typed)
+            && !analysis.matchesAsPreviousRelease()
+        ? Stems.ofWord(typed, List.of(Language.GERMAN))
+        : List.of();
+  }
+
+  private static List<String> formsOfLast(Alternative guess, Analysis analysis) {
+    String typed = guess.words().getLast();
+    List<String> forms = new ArrayList<>(List.of(Plurals.fold(typed)));
+    if (analysis.matchesAsPreviousRelease()) {
+      TextPiece singular = new TextPiece(TextPiece.Kind.WORD, 0, forms.getFirst(), "");
+      analysis.languages().forEach(language -> Stems.of(singular, language, forms::add));
+    } else {
+      forms.addAll(Stems.ofWord(typed, analysis.languages()));
+    }
+    return forms;
   }
 
   /** It is the least likely to be a word by chance. */

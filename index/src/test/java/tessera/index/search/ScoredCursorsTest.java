@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -11,6 +12,7 @@ import tessera.index.Json;
 import tessera.index.schema.Schema;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
+import tools.jackson.databind.JsonNode;
 
 /** A cursor goes on only where unchanged listings keep their scores. */
 class ScoredCursorsTest {
@@ -40,8 +42,25 @@ class ScoredCursorsTest {
     assertThat(meaning("'q':''", before)).isEqualTo(meaning("'q':''", SCHEMA));
   }
 
+  @ParameterizedTest
+  @CsvSource({"kettle,, true", "kamera, de, false", "猫碗,, false"})
+  void anUpgradeEndsOneByBestMatchIfItsWordsMayMatchOtherwise(
+      String q, @Nullable String language, boolean goesOn) {
+    Schema after =
+        language == null
+            ? SCHEMA
+            : SCHEMA.with("{\"text\":{\"type\":\"text\",\"language\":\"%s\"}}".formatted(language));
+    JsonNode body = Json.MAPPER.createObjectNode().put("q", q);
+    assertThat(meaning(body, after.matchingAsPreviousRelease()) == meaning(body, after))
+        .isEqualTo(goesOn);
+  }
+
   private static long meaning(String members, Schema schema) {
     byte[] body = ("{'sort':'relevance'," + members + "}").replace('\'', '"').getBytes(UTF_8);
-    return SearchRequest.parse(Json.read(body), schema).meaningIn(new IndexView(schema, List.of()));
+    return meaning(Json.read(body), schema);
+  }
+
+  private static long meaning(JsonNode body, Schema schema) {
+    return SearchRequest.parse(body, schema).meaningIn(new IndexView(schema, List.of()));
   }
 }

@@ -59,6 +59,10 @@ class EqualSpellingsTest {
     Analysis analysis = new Analysis(Analysis.VERSION, List.of(language));
     for (String word :
         "botões lençóis dámských gömleği красный nivåer Stühle chères".split(" ", -1)) {
+      List<String> own = new ArrayList<>(stems(analysis, word));
+      own.removeAll(
+          Stems.ofOtherNumber(new QueryText(analysis, word).pieces().getFirst(), language));
+      assertThat(own).isNotEmpty();
       for (String other :
           List.of(
               word.toUpperCase(Locale.ROOT),
@@ -66,7 +70,7 @@ class EqualSpellingsTest {
               Folding.fold(word),
               word.substring(0, 3) + "\u00AD" + word.substring(3))) {
         assertThat(stems(analysis, other)).as(other).isNotEmpty().isEqualTo(stems(analysis, word));
-        assertThat(words(analysis, language, "a:" + other)).containsAll(stems(analysis, word));
+        assertThat(words(analysis, language, "a:" + other)).containsAll(own);
       }
     }
   }

@@ -149,9 +149,10 @@ record Phrases(Schema schema) {
   }
 
   Analysis analysisOf(List<Field> fields) {
-    return new Analysis(
-        schema.analysis().version(),
-        fields.stream().map(Field::language).filter(Objects::nonNull).distinct().toList());
+    return schema
+        .analysis()
+        .withLanguages(
+            fields.stream().map(Field::language).filter(Objects::nonNull).distinct().toList());
   }
 
   private boolean hasWords(Item item, List<Field> fields, ParsedQuery query) {

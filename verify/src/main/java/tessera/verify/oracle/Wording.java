@@ -19,6 +19,7 @@ import tessera.index.text.ParsedQuery;
 import tessera.index.text.QueryWord;
 import tessera.index.text.Synonym;
 import tessera.index.text.TypedWord;
+import tessera.index.text.UnspacedRun;
 import tessera.index.text.WordGuesses;
 import tessera.index.text.WordSplit;
 import tools.jackson.databind.JsonNode;
@@ -90,7 +91,7 @@ final class Wording {
     boolean alwaysGuesses = listings.guessing() == Oracle.Guessing.ALWAYS;
     addSpellings(query, inPlace, guesses && alwaysGuesses);
     if (guesses && alwaysGuesses) {
-      WordGuesses.halfTyped(query, WordGuesses.Sieve.NONE).forEach(this::addHalfTyped);
+      WordGuesses.halfTyped(query, analysis, WordGuesses.Sieve.NONE).forEach(this::addHalfTyped);
     }
     addStartsAndIds();
     List<Synonym> asWritten = rules.of(query.typed());
@@ -131,6 +132,9 @@ final class Wording {
     }
     List<Synonym> asTyped = rules.of(query);
     asTyped.forEach(synonym -> add(synonym, true, guesses, guesses && typos));
+    if (!analysis.matchesAsPreviousRelease()) {
+      query.runs().forEach(run -> addOfBothCharacters(run, asTyped, guesses, guesses && typos));
+    }
     rules.completing(query).forEach(synonym -> add(synonym, true, guesses, false));
     if (guesses && typos) {
       addDespiteTypos(lacked);
@@ -218,15 +222,40 @@ final class Wording {
                 .stream().map(word -> confined(List.of(word), joined.needsHeadline()));
           }
           case HalfTypedGuess.Split(int _, WordSplit parts) -> {
-            Term first = vocabulary.word(parts.first().word());
+            List<Term> firsts = new ArrayList<>(termsOf(parts.firstStems(analysis)));
+            firsts.add(vocabulary.word(parts.first().word()));
             String start = parts.second().typed();
             boolean isLong = start.codePointCount(0, start.length()) >= 4;
-            yield vocabulary.words(word -> Wanted.completes(word, start, isLong)).stream()
-                .map(word -> confined(List.of(first, word), !parts.hasTellingStart()));
+            List<Term> seconds = new ArrayList<>(termsOf(parts.secondStems(analysis)));
+            seconds.addAll(vocabulary.words(word -> Wanted.completes(word, start, isLong)));
+            yield firsts.stream()
+                .flatMap(first -> seconds.stream().map(second -> List.of(first, second)))
+                .map(both -> confined(both, !parts.hasTellingStart()));
           }
         };
     guesses.forEach(
         terms -> inPlace.stream().skip(guess.from()).forEach(word -> word.addGuess(terms)));
+  }
+
+  /** In a run of two, a synonym of each character will do. */
+  private void addOfBothCharacters(
+      UnspacedRun run, List<Synonym> synonyms, boolean guesses, boolean typos) {
+    List<Synonym> own = synonyms.stream().filter(one -> one.from() == run.firstWord()).toList();
+    for (Synonym first : own) {
+      for (Synonym second : own) {
+        if (run.characters().equals(List.of(second.beside(), first.beside()))) {
+          List<Wanted> words = wordsOf(first.alone(), guesses, typos);
+          words.addAll(wordsOf(second.alone(), guesses, typos));
+          inPlace.get(run.firstWord()).addSynonym(words, true);
+        }
+      }
+    }
+  }
+
+  private List<Synonym> synonymsOfPart(QueryWord part) {
+    ParsedQuery alone = ParsedQuery.ofPart(part, analysis);
+    return new ArrayList<>(
+        analysis.matchesAsPreviousRelease() ? rules.of(alone.typed()) : rules.of(alone));
   }
 
   /** Either part of a split, or both, may be had by a synonym. */
@@ -234,21 +263,28 @@ final class Wording {
     boolean unfinished = query.unfinished() != null && place == inPlace.size() - 1;
     for (WordSplit split : WordGuesses.splitsForRules(query.words().get(place))) {
       List<TypedWord> last = List.of(new TypedWord(split.second(), 1, true, false));
-      List<Synonym> found = rules.of(List.of(new TypedWord(split.first(), 0, true, false)));
-      found.addAll(rules.of(last));
-      found.addAll(unfinished ? rules.completing(last) : List.of());
-      if (!found.isEmpty()) {
+      List<Synonym> ofFirst = synonymsOfPart(split.first());
+      List<Synonym> ofSecond = synonymsOfPart(split.second());
+      ofSecond.addAll(unfinished ? rules.completing(last) : List.of());
+      if (!ofFirst.isEmpty() || !ofSecond.isEmpty()) {
         List<String> starts =
             unfinished && split.hasTellingStart() ? List.of(split.second().typed()) : List.of();
         List<Wanted> parts =
             List.of(
-                new Wanted(split.first(), List.of(), vocabulary),
-                new Wanted(split.second(), starts, vocabulary));
-        found.forEach(one -> parts.get(one.from()).addSynonym(wordsOf(one, false, false), true));
+                part(split.first(), List.of(), split.firstStems(analysis), ofFirst),
+                part(split.second(), starts, split.secondStems(analysis), ofSecond));
         inPlace.get(place).addSynonym(parts, false);
         synonymsMayDiffer = true;
       }
     }
+  }
+
+  private Wanted part(
+      QueryWord word, List<String> starts, List<String> stems, List<Synonym> synonyms) {
+    Wanted part = new Wanted(word, starts, vocabulary);
+    termsOf(stems).forEach(stem -> part.addAlternative(List.of(stem)));
+    synonyms.forEach(one -> part.addSynonym(wordsOf(one, false, false), true));
+    return part;
   }
 
   /** Any neighbours may be joined, but only an unknown word changes. Any field will do. */

@@ -91,8 +91,8 @@ final class Catalogue implements AutoCloseable {
     return catalogue;
   }
 
-  static Catalogue ofPreviousRelease(Path directory) {
-    return new Catalogue(directory, Schema.listings(), List.of(), Long.MAX_VALUE, Formats.PREVIOUS);
+  static Catalogue ofPreviousRelease(Path directory, Schema schema) {
+    return new Catalogue(directory, schema, List.of(), Long.MAX_VALUE, Formats.PREVIOUS);
   }
 
   private Catalogue(

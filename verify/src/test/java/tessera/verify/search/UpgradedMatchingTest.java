@@ -19,7 +19,7 @@ class UpgradedMatchingTest extends ShopFixture {
   @BeforeEach
   @Override
   void openCatalogue(@TempDir Path directory) {
-    catalogue = Catalogue.ofPreviousRelease(directory);
+    catalogue = Catalogue.ofPreviousRelease(directory, schema().changedBy("{\"analysis\":4}"));
   }
 
   @ParameterizedTest

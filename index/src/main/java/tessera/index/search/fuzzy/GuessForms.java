@@ -55,6 +55,8 @@ record GuessForms(IndexView view, DocBatch batch) {
     WordForms second = new WordForms(view);
     first.addWord(split.first(), List.of());
     second.addWord(split.second(), unfinished ? List.of(split.second().typed()) : List.of());
+    split.firstStems(view.schema().analysis()).forEach(stem -> first.add(List.of(stem)));
+    split.secondStems(view.schema().analysis()).forEach(stem -> second.add(List.of(stem)));
     return List.of(first, second);
   }
 }

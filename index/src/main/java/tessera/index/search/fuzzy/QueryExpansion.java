@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -61,6 +62,7 @@ final class QueryExpansion {
   private final List<QueryTerm> byPlace = new ArrayList<>();
   private final List<QueryTerm> distinct = new ArrayList<>();
   private final List<SegmentTerms> segments = new ArrayList<>();
+  private List<PairSynonyms> pairs = List.of();
 
   private @Nullable Boolean widened;
   private boolean hasTypos;
@@ -283,6 +285,7 @@ final class QueryExpansion {
     }
     StringBuilder all = new StringBuilder().append((char) text.length()).append(text);
     all.append(matchOptions.prefix() ? '*' : ' ');
+    all.append(view.schema().matchesAsPreviousRelease() ? '<' : ' ');
     distinct.forEach(term -> all.append(term.decisions()));
     long[] packed = new long[Math.ceilDiv(all.length(), CHARS_PER_LONG)];
     for (int at = 0; at < all.length(); at++) {
@@ -296,7 +299,7 @@ final class QueryExpansion {
   private boolean addGuesses() {
     GuessFilter sieve = new GuessFilter(view);
     List<Alternative> guesses = WordGuesses.of(query, view.schema().analysis(), sieve);
-    List<HalfTypedGuess> halfTyped = WordGuesses.halfTyped(query, sieve);
+    List<HalfTypedGuess> halfTyped = WordGuesses.halfTyped(query, view.schema().analysis(), sieve);
     boolean hasAny = !guesses.isEmpty() || !halfTyped.isEmpty() || hasSynonymsOfParts;
     if (hasAny) {
       var _ = segments();
@@ -317,6 +320,14 @@ final class QueryExpansion {
       synonyms.forEach(
           synonym -> addGuess(synonym, synonymForms.loosely(synonym, hasTypos)),
           synonym -> addGuess(synonym, synonymForms.loosely(synonym, false)));
+    }
+    if (synonymForms.hasLooseForms()) {
+      addPairs(
+          term -> term.guessed,
+          (synonym, all) -> {
+            all.addAll(synonymForms.exactly(synonym));
+            all.addAll(synonymForms.loosely(synonym, hasTypos));
+          });
     }
     return hasAny || synonymForms.hasLooseForms();
   }
@@ -401,10 +412,21 @@ final class QueryExpansion {
     if (hasSynonyms) {
       synonyms.forEach(this::addSynonym, this::addSynonym);
     }
+    if (hasSynonyms && !view.schema().matchesAsPreviousRelease()) {
+      pairs = PairSynonyms.of(query, synonyms, this::countAlternative);
+      addPairs(term -> term.exact, (synonym, all) -> all.addAll(synonymForms.exactly(synonym)));
+    }
     for (Alternative start : query.completions()) {
       byPlace
           .subList(start.from(), start.to())
           .forEach(term -> term.exact.addStart(start.words().getFirst()));
+    }
+  }
+
+  private void addPairs(
+      Function<QueryTerm, WordForms> formsOf, BiConsumer<Synonym, WordForms> add) {
+    for (PairSynonyms pair : pairs) {
+      formsOf.apply(byPlace.get(pair.run().firstWord())).addConjunction(pair.forms(view, add));
     }
   }
 

@@ -255,6 +255,12 @@ public final class Query {
     return matchOptions.most() && isFiltered() && !schema.analysis().isExtended();
   }
 
+  /** 0.4.0 tries fewer stems, and the synonyms of only one character in a run of two. */
+  boolean mayMatchOtherwiseInPreviousRelease() {
+    return (!words.isEmpty() && !schema.analysis().languages().isEmpty())
+        || parsed.runs().stream().anyMatch(run -> run.characters().size() == 2);
+  }
+
   /** How many words and values each segment is asked about. */
   int valueCount() {
     return words.size()

@@ -236,10 +236,12 @@ public final class SearchRequest {
   /** Throws unless it can go on under new rules from a cursor that has kept none of the old. */
   public void requireOrderIgnoresSynonyms() {
     RequestBody.require(
-        query.words().isEmpty()
-            || !query.matchOptions().synonyms()
-            || !(sort.getLast() instanceof Order.BestMatch || distinct.isPresent()),
+        query.words().isEmpty() || !query.matchOptions().synonyms() || !isOrderedByMatching(),
         CursorSynonyms.HAVE_CHANGED);
+  }
+
+  private boolean isOrderedByMatching() {
+    return sort.getLast() instanceof Order.BestMatch || distinct.isPresent();
   }
 
   /** Whether the hits are just the matches in order of one key. */
@@ -284,6 +286,9 @@ public final class SearchRequest {
     // This also refuses a cursor from before an upgrade, which changed the tokens that are scored.
     if (!view.schema().matchesAsPreviousRelease()) {
       relevance.ifPresent(scoring -> scoring.addTypesTo(meaning, query, view.schema()));
+      if (isOrderedByMatching() && query.mayMatchOtherwiseInPreviousRelease()) {
+        meaning.add(1);
+      }
     }
     return meaning.value();
   }

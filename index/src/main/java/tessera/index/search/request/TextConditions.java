@@ -25,9 +25,10 @@ final class TextConditions {
 
   /** The schema's analysis, with the stop words and stems of only some fields. */
   static Analysis analysisOf(List<Field> fields, Schema schema) {
-    return new Analysis(
-        schema.analysis().version(),
-        fields.stream().map(Field::language).filter(Objects::nonNull).distinct().toList());
+    return schema
+        .analysis()
+        .withLanguages(
+            fields.stream().map(Field::language).filter(Objects::nonNull).distinct().toList());
   }
 
   /** Reads the operand of {@code words} or {@code phrase}. */
