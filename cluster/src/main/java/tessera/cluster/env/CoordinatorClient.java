@@ -276,12 +276,11 @@ public final class CoordinatorClient {
           if (ours.isPresent() && ours.get().record().mayStandInForALostOne()) {
             markLost(ours.get(), "was made by the `init` of a release before 0.3.0", done);
           } else if (ours.isPresent()
-              && self.store()
-                  .config()
-                  .map(Config::formats)
-                  .filter(ours.get().record()::wasRewrittenByAnOldNode)
-                  .isPresent()) {
-            markLost(ours.get(), "was rewritten by a node of a release before 0.3.0", done);
+              && ours.get()
+                  .record()
+                  .wasRewrittenByAnOldNode(
+                      ours.get().version(), self.store().config().map(Config::formats))) {
+            markLost(ours.get(), "was rewritten by a node of a release before 0.4.0", done);
           } else if (ours.isEmpty() || !known.isAfter(ours.get().record().roster())) {
             learnAndPass(ours, done);
           } else if (ours.get().record().roster().isLost()) {
@@ -295,9 +294,9 @@ public final class CoordinatorClient {
 
   private void markLost(Versioned record, String why, Consumer<Optional<Versioned>> done) {
     LOG.warn("The coordinators' record {}, so it counts as lost", why);
-    compareAndSet(
+    coordinator.compareAndSet(
         record,
-        Roster.LOST,
+        record.record().lost(),
         marked ->
             marked.ifPresentOrElse(
                 lostRecord -> restoreIfNewest(lostRecord, done), () -> done.accept(marked)));

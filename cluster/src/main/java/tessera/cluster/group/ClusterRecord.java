@@ -2,6 +2,7 @@ package tessera.cluster.group;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.store.config.Config;
@@ -61,18 +62,34 @@ public record ClusterRecord(
   }
 
   /**
-   * Whether a node older than 0.3.0 must have put this roster in place of a lost one, which it does
-   * with no evidence. Nothing else joins the {@code init} of 0.4.0 or later, a group that no such
-   * release has listed, and a log that old. No such node reads the record of a cluster with
-   * partitions.
+   * Whether a node older than 0.4.0 has put its roster in place of a lost one, which it does
+   * without sound evidence. Either the record is one that no such release begins a cluster with, or
+   * the roster has had more changes than the record.
+   *
+   * @param version how often the coordinators have seen the record change
+   * @param ofLog the formats of the reader's log, unless that is empty
    */
-  public boolean wasRewrittenByAnOldNode(Formats ofLog) {
-    return ofLog.log() <= Formats.SECOND_LOG
-        && config.formats().log() > Formats.THIRD_LOG
-        && origin == null
-        && place == null
-        && !roster.members().isEmpty()
-        && roster.leased() == null;
+  public boolean wasRewrittenByAnOldNode(int version, Optional<Formats> ofLog) {
+    boolean listedByAnOldNode =
+        roster.leased() == null && roster.members().stream().anyMatch(Member::hasAddress);
+    if (origin != null || place != null || !listedByAnOldNode) {
+      return false;
+    }
+    // A restore's first roster is forced, and has the revision 1.
+    long firstRevision = roster.forcedIn().equals(Epoch.NONE) ? 0 : 1;
+    return roster.revision() > firstRevision + version
+        || config.formats().log() > Formats.FOURTH_LOG
+        || (config.formats().log() == Formats.FOURTH_LOG
+            && ofLog.filter(formats -> formats.log() <= Formats.SECOND_LOG).isPresent());
+  }
+
+  /** The same, as lost. One that an old release made no longer passes for that release's. */
+  public ClusterRecord lost() {
+    Config marked =
+        config.formats().log() <= Formats.THIRD_LOG
+            ? config.withFormats(Formats.Range.THIS_RELEASE.newest())
+            : config;
+    return new ClusterRecord(clusterId, marked, Roster.LOST, origin, place);
   }
 
   public ClusterRecord with(Roster next) {

@@ -3,10 +3,12 @@ package tessera.cluster.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
 import tessera.store.config.Limits;
+import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 
 class ClusterRecordTest {
@@ -16,24 +18,53 @@ class ClusterRecordTest {
   private static final Roster LISTED =
       Roster.INITIAL.claimedBy(NODE).with(new Group(NODE, List.of(NODE)));
 
+  private static ClusterRecord madeWith(Formats formats, Roster roster) {
+    return new ClusterRecord(1, CONFIG.withFormats(formats), roster);
+  }
+
+  private static boolean isRewritten(ClusterRecord record, int version) {
+    return record.wasRewrittenByAnOldNode(version, Optional.of(OLD));
+  }
+
   @Test
-  void anOldLogsGroupUnderThisReleasesInitWasWrittenWithoutEvidence() {
-    assertThat(new ClusterRecord(1, CONFIG, LISTED).wasRewrittenByAnOldNode(OLD)).isTrue();
+  void anOldLogsGroupUnderALaterReleasesInitWasWrittenWithoutEvidence() {
+    assertThat(isRewritten(new ClusterRecord(1, CONFIG, LISTED), 2)).isTrue();
+    assertThat(isRewritten(madeWith(Formats.PREVIOUS, LISTED), 2)).isTrue();
+  }
+
+  @Test
+  void soWasARosterWithMoreChangesThanItsRecord() {
+    assertThat(madeWith(OLD, LISTED).wasRewrittenByAnOldNode(1, Optional.empty())).isTrue();
+    assertThat(isRewritten(madeWith(OLD, LISTED.claimedBy(NODE)), 2)).isTrue();
+  }
+
+  @Test
+  void anOldNodeGainsNothingByWritingItAgainAndAgain() {
+    ClusterRecord again = madeWith(OLD, LISTED).lost().with(LISTED);
+    assertThat(again.wasRewrittenByAnOldNode(99, Optional.empty())).isTrue();
   }
 
   @Test
   void anOldBackupThatIsClonedIntoPartitionsIsNotTakenForThat() {
     ClusterRecord clone = new ClusterRecord(1, CONFIG, LISTED).forGroup(new GroupId(0, 2));
-    assertThat(clone.forAllGroups()).noneMatch(record -> record.wasRewrittenByAnOldNode(OLD));
+    assertThat(clone.forAllGroups()).noneMatch(record -> isRewritten(record, 0));
+  }
+
+  @Test
+  void norIsACloneOfThisRelease() {
+    Roster restored = Roster.restored(new Epoch(7), "n", 1);
+    assertThat(isRewritten(new ClusterRecord(1, CONFIG, restored), 0)).isFalse();
+    assertThat(isRewritten(new ClusterRecord(1, CONFIG, restored.claimedBy(NODE)), 1)).isFalse();
   }
 
   @Test
   void anUpgradeIsNotTakenForThat() {
-    assertThat(new ClusterRecord(1, CONFIG.withFormats(OLD), LISTED).wasRewrittenByAnOldNode(OLD))
+    assertThat(isRewritten(madeWith(OLD, LISTED), 2)).isFalse();
+    assertThat(isRewritten(madeWith(OLD, Roster.restored(new Epoch(7), "n", 1)), 0)).isFalse();
+    assertThat(
+            madeWith(Formats.PREVIOUS, LISTED)
+                .wasRewrittenByAnOldNode(2, Optional.of(Formats.PREVIOUS)))
         .isFalse();
-    assertThat(new ClusterRecord(1, CONFIG, LISTED).wasRewrittenByAnOldNode(Formats.PREVIOUS))
-        .isFalse();
-    assertThat(new ClusterRecord(1, CONFIG, LISTED.underLease()).wasRewrittenByAnOldNode(OLD))
-        .isFalse();
+    assertThat(isRewritten(new ClusterRecord(1, CONFIG, LISTED.underLease()), 1)).isFalse();
   }
 }

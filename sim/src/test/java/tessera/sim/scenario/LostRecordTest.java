@@ -7,6 +7,8 @@ import static tessera.sim.cluster.Cluster.around;
 import java.util.List;
 import java.util.function.Consumer;
 import tessera.cluster.api.Service;
+import tessera.cluster.group.Coordinator.Versioned;
+import tessera.cluster.group.Roster;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
@@ -90,6 +92,32 @@ class LostRecordTest extends GroupOfThreeScenario {
 
     boot(newest);
     goOnAsANewCluster(newest);
+    assertRecoversWith(W);
+  }
+
+  @InBothGroups
+  void aRecordThatAStaleNodeOfAnEarlierReleaseHasWrittenIsNotBelieved() {
+    start(4);
+    Roster stale = roster();
+    p.kill();
+    cluster.awaitPrimaryOtherThan(p);
+    cluster.save(W);
+    cluster.runFor(ofSeconds(1));
+    r.kill();
+    List.of(andS3(s1, s2)).forEach(Machine::wipe);
+    cluster.coordinator().loseAllToAnEarlierInit();
+    var unleased =
+        new Roster(
+            stale.epoch(), stale.revision(), null, stale.group(), stale.forcedIn(), null, null);
+    cluster
+        .coordinator()
+        .rollBackTo(new Versioned(cluster.coordinator().current().record().with(unleased), 1));
+
+    boot(andS3(s1, s2, p));
+    assertNobodyLeads();
+
+    boot(r);
+    goOnAsANewCluster(r);
     assertRecoversWith(W);
   }
 
