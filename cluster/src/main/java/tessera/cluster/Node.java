@@ -493,6 +493,7 @@ public final class Node implements Network.Listener, AutoCloseable {
         end.beforeOpening(),
         store.isUnderQuota() ? true : null,
         store.unloggedAncestor().orElse(null),
+        store.proposedRevision() == 0 ? null : store.proposedRevision(),
         roleState.unheardStandbys(),
         Boolean.TRUE.equals(ask.withRounds())
             ? context.agreement().ownRoundsToPassOn().orElse(null)

@@ -237,12 +237,33 @@ public final class Store implements AutoCloseable {
 
   /** In a partition: no rounds are taken from the primaries before this epoch. */
   public Epoch oldestPrimary() {
-    return identity.primaryFence().oldestIn(clusterId());
+    return identity.oldestPrimary();
   }
 
   /** Durably raises that before it returns, even on a full disk. */
   public void fencePrimariesBefore(Epoch epoch) {
-    identity.primaryFence().raise(clusterId(), epoch);
+    identity.fencePrimariesBefore(epoch);
+  }
+
+  /** The last revision of the roster that this node has proposed in the promised epoch, or 0. */
+  public long proposedRevision() {
+    return identity.proposedRevision();
+  }
+
+  /** Durably raises that, off the loop, and then says whether it could. */
+  public void noteProposal(long revision, Consumer<Boolean> done) {
+    Epoch epoch = promised();
+    context
+        .jobs()
+        .run(
+            Loop.Lane.SYNC,
+            List.of(),
+            Executors.callable(() -> identity.noteProposal(epoch, revision)),
+            _ -> done.accept(true),
+            failure -> {
+              context.absorb(failure);
+              done.accept(false);
+            });
   }
 
   /** The last record. The store holds every file that its records need. */

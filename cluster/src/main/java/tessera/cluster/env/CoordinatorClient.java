@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.api.Role;
@@ -59,6 +60,10 @@ public final class CoordinatorClient {
   private boolean polling;
   private boolean reading;
   private boolean lost;
+
+  /** A roster whose primary has said that it has proposed a later one. */
+  private @Nullable Roster mayBeReplaced;
+
   private long polledAt = -POLL.toNanos();
   private long reachedAt;
 
@@ -258,6 +263,7 @@ public final class CoordinatorClient {
     return self.store()
         .config()
         .filter(config -> config.formats().log() > Formats.THIRD_LOG)
+        .filter(_ -> !known().equals(mayBeReplaced))
         .flatMap(_ -> ElectionQuorum.ofBeingNewest(known(), answered));
   }
 
@@ -313,6 +319,7 @@ public final class CoordinatorClient {
     learn(record);
     Consumer<Map<Member, NodeReport>> decide =
         nodeReports -> {
+          nodeReports.forEach(this::noteProposal);
           if (isVouchedFor(nodeReports)
               || ofBeingNewest(nodeReports.keySet()).filter(ElectionQuorum::suffices).isPresent()) {
             restore(record, known(), done);
@@ -322,6 +329,15 @@ public final class CoordinatorClient {
         };
     self.loop()
         .schedule(BEFORE_ASKING, () -> poller.ask(self.everyone().toList(), ASK_GROUP, decide));
+  }
+
+  private void noteProposal(Member from, NodeReport nodeReport) {
+    Long proposed = nodeReport.proposedRevision();
+    if (proposed != null
+        && proposed > self.roster().revision()
+        && self.primary().filter(from::continues).isPresent()) {
+      mayBeReplaced = self.roster();
+    }
   }
 
   /**

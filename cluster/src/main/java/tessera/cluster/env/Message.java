@@ -400,6 +400,7 @@ public sealed interface Message {
    * @param beforeOpening where its log ends, less any records that only open a forced epoch.
    * @param underQuota whether it has met a quota
    * @param unloggedAncestor the cluster that it has come from, unless its log names that
+   * @param proposedRevision that of the last roster which it has proposed in its epoch, if any
    * @param unheard from a standby: the others that have not answered it lately
    * @param rounds those of its log, if they were asked for and that is sound
    * @param unusableLog its log, if no takeover can adopt that
@@ -422,6 +423,7 @@ public sealed interface Message {
       LogId beforeOpening,
       @Nullable Boolean underQuota,
       @Nullable Long unloggedAncestor,
+      @Nullable Long proposedRevision,
       @Nullable List<String> unheard,
       @Nullable RoundHistory rounds,
       @Nullable UnusableLog unusableLog)

@@ -16,6 +16,7 @@ import tessera.cluster.group.Roster;
 import tessera.cluster.replication.Child;
 import tessera.cluster.role.GroupSize;
 import tessera.cluster.role.NodeContext;
+import tessera.store.Store;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 
@@ -224,8 +225,29 @@ final class Standbys {
     if (sent == null) {
       onOutcome(Optional.empty());
     } else {
-      context.coordination().compareAndSet(read.get(), sent, this::onOutcome);
+      send(read.get(), sent);
     }
+  }
+
+  /**
+   * If the record is lost, only this node can tell the old group that there may be a later one. So
+   * its disk must know of a change before the coordinators do. Of the first, its claim tells.
+   */
+  private void send(Versioned record, Roster next) {
+    Store store = self.store();
+    if (!hasTakenOver() || store.proposedRevision() >= next.revision()) {
+      context.coordination().compareAndSet(record, next, this::onOutcome);
+      return;
+    }
+    store.noteProposal(
+        next.revision(),
+        isNoted -> {
+          if (isNoted && !closed) {
+            send(record, next);
+          } else {
+            onOutcome(Optional.empty());
+          }
+        });
   }
 
   private void onOutcome(Optional<Versioned> outcome) {

@@ -108,9 +108,16 @@ final class RecordLoss {
     if (newest.primary().isPresent()
         && (!justChanged.contains(struck)
             || newest.witnesses().stream().anyMatch(each -> cluster.machine(each).knows(newest)))
-        && newest.witnesses().stream().allMatch(model::runsWithItsDisk)) {
+        && newest.witnesses().stream().allMatch(model::runsWithItsDisk)
+        && !hasProposedALaterGroup(newest)) {
       throw cluster.stuck("the whole group runs with its disks, and the record is still lost");
     }
     return false;
+  }
+
+  /** Its primary cannot know that the request never arrived. */
+  private boolean hasProposedALaterGroup(Roster newest) {
+    return cluster.machine(newest.primary().orElseThrow()).store().proposedRevision()
+        == newest.revision() + 1;
   }
 }

@@ -6,12 +6,14 @@ import static tessera.sim.cluster.Cluster.around;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Roster;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.store.id.Token;
 
 /** The coordinators have lost their data, and {@code init --cluster-id} has been run. */
@@ -227,6 +229,30 @@ class LostRecordTest extends GroupOfThreeScenario {
     List.of(andS3(p, s1)).forEach(Machine::resume);
 
     assertOnlyTheLaterGroupGoesOn();
+  }
+
+  @Test
+  void aGroupThatLostPowerAsItListedAStandbyDoesNotGoOnWithoutIt() {
+    startTheFirst(2, 4);
+    Machine newcomer = cluster.machine("n3");
+    Machine second = cluster.machine("n4");
+    imposeOnListing(Fate.UNANSWERED, p);
+    newcomer.start();
+    cluster.await(newcomer + " is listed", () -> roster().lists(newcomer.name()));
+    List.of(p, s1).forEach(Machine::cutPower);
+    cluster.heal();
+    boot(second);
+    cluster.runFor(A_WHILE);
+    recoverWithout(newcomer, p, s1);
+    cluster.save(W);
+    List.of(newcomer, second).forEach(Machine::kill);
+    cluster.coordinator().loseAll();
+
+    boot(p, s1);
+    assertNobodyLeads();
+    assertThat(waitingFor(s1)).containsExactly("tessera recover --new-cluster");
+
+    assertRecoversWith(W);
   }
 
   private void assertOnlyTheLaterGroupGoesOn() {

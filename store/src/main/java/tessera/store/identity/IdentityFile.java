@@ -1,5 +1,6 @@
 package tessera.store.identity;
 
+import java.util.List;
 import java.util.Optional;
 import tessera.store.env.Disk;
 import tessera.store.file.BadSectors;
@@ -26,6 +27,13 @@ public final class IdentityFile {
   private static final HeaderFormat PARTITIONED_SLOT = new HeaderFormat(SLOT.magic(), 2, 3);
   private static final HeaderFormat GROUP = new HeaderFormat(0x52475354, 1, 1); // "TSGR"
   private static final HeaderFormat ANCESTOR = new HeaderFormat(0x4e415354, 1, 1); // "TSAN"
+  private static final HeaderFormat PRIMARY_FENCE = new HeaderFormat(0x46505354, 1, 2); // "TSPF"
+  private static final HeaderFormat REVISION = new HeaderFormat(0x56525354, 1, 2); // "TSRV"
+
+  // In the block of the first slot, so that writing them needs no room.
+  private static final List<Integer> PRIMARY_FENCE_OFFSETS = List.of(384, 1024);
+  private static final List<Integer> REVISION_OFFSETS = List.of(1536, 2048);
+
   private static final int SPARE_BYTE = 192;
   private static final int ANCESTOR_OFFSET = 320;
   private static final int SECOND_SLOT = 4096;
@@ -36,12 +44,13 @@ public final class IdentityFile {
   private final FileSyncer syncer;
   private final LogMarker logMarker;
   private final FallbackMarker fallback;
-  private final PrimaryFence primaryFence;
+  private final DurableCounter primaryFence;
+  private final DurableCounter proposedRevision;
   private volatile long clusterId;
   private volatile GroupId group = GroupId.SOLE;
   private long diskId;
   private long ancestorId;
-  private Epoch promised = Epoch.NONE;
+  private volatile Epoch promised = Epoch.NONE;
 
   /** Reads the file. If it is absent or beyond repair, all three values are zero. */
   public IdentityFile(Disk disk) {
@@ -58,7 +67,10 @@ public final class IdentityFile {
       ancestorId = ANCESTOR.decodeAt(file, ANCESTOR_OFFSET).map(values -> values[0]).orElse(0L);
       logMarker = new LogMarker(file, syncer, diskId);
       fallback = new FallbackMarker(file, syncer);
-      primaryFence = new PrimaryFence(file, syncer, clusterId);
+      primaryFence =
+          new DurableCounter(file, syncer, PRIMARY_FENCE, PRIMARY_FENCE_OFFSETS, clusterId);
+      proposedRevision =
+          new DurableCounter(file, syncer, REVISION, REVISION_OFFSETS, promised.value());
     } catch (RuntimeException failure) {
       file.close();
       throw failure;
@@ -83,8 +95,25 @@ public final class IdentityFile {
     return logMarker;
   }
 
-  public PrimaryFence primaryFence() {
-    return primaryFence;
+  /** A new cluster counts its own epochs, so it starts with no such promise. */
+  public Epoch oldestPrimary() {
+    return new Epoch(primaryFence.valueIn(clusterId));
+  }
+
+  public void fencePrimariesBefore(Epoch epoch) {
+    primaryFence.raise(clusterId, epoch.value());
+  }
+
+  /** The last revision of the roster that this node has proposed in the promised epoch, or 0. */
+  public long proposedRevision() {
+    return proposedRevision.valueIn(promised.value());
+  }
+
+  /** Does nothing if that epoch is over. Any thread. */
+  public synchronized void noteProposal(Epoch epoch, long revision) {
+    if (epoch.equals(promised)) {
+      proposedRevision.raise(epoch.value(), revision);
+    }
   }
 
   public Epoch promised() {
