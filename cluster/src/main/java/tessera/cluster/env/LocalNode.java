@@ -138,7 +138,8 @@ public final class LocalNode {
         settings.peer(),
         settings.http(),
         settings.zone(),
-        store.groupId());
+        store.groupId(),
+        environment.locks());
   }
 
   public Tuning tuning() {

@@ -67,7 +67,7 @@ public final class ElectionQuorum {
   public static Optional<ElectionQuorum> ofBeingNewest(Roster roster, Collection<Member> answered) {
     List<String> missing =
         roster.witnesses().stream()
-            .filter(listed -> answered.stream().noneMatch(run -> run.continues(listed)))
+            .filter(listed -> answered.stream().noneMatch(run -> run.speaksFor(listed)))
             .map(Member::name)
             .toList();
     return roster.primary().filter(Member::hasAddress).map(_ -> lacking(missing));

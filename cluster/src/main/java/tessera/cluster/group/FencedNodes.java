@@ -25,6 +25,6 @@ public record FencedNodes(Roster roster, Collection<Member> fenced) {
   }
 
   private boolean has(Member listed) {
-    return fenced.stream().anyMatch(run -> run.continues(listed));
+    return fenced.stream().anyMatch(run -> run.speaksFor(listed));
   }
 }

@@ -1,6 +1,9 @@
 package tessera.cluster.group;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tessera.store.id.GroupId;
 
@@ -12,6 +15,8 @@ import tessera.store.id.GroupId;
  * @param peer HOST:PORT, where other nodes reach it
  * @param http HOST:PORT, where clients reach it
  * @param place its {@link #group}, which is left out in a cluster of one partition
+ * @param locks names for what this run holds and no other can at the same time, such as a port of
+ *     one machine. An earlier release drops them, so members are equal without them.
  */
 public record Member(
     String name,
@@ -20,10 +25,23 @@ public record Member(
     String peer,
     String http,
     String zone,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GroupId place) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GroupId place,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> locks) {
 
   public Member {
     place = GroupId.SOLE.equals(place) ? null : place;
+  }
+
+  /** A member whose locks are not known. */
+  public Member(
+      String name,
+      long incarnation,
+      long diskId,
+      String peer,
+      String http,
+      String zone,
+      @Nullable GroupId place) {
+    this(name, incarnation, diskId, peer, http, zone, place, null);
   }
 
   /** A member of a cluster of one partition. */
@@ -50,6 +68,16 @@ public record Member(
         && (!listed.hasAddress() || sharesAddressWith(listed));
   }
 
+  /**
+   * Whether it {@link #continues} the listed run, and that run cannot be at work elsewhere. An
+   * address does not show that, since a host name can be moved to a copy. A lock that both have
+   * held does.
+   */
+  public boolean speaksFor(Member listed) {
+    return continues(listed)
+        && (locks == null || listed.locks == null || !Collections.disjoint(locks, listed.locks));
+  }
+
   /** A restore lists a disk, and cannot know where its node will listen. */
   boolean hasAddress() {
     return !peer.isEmpty();
@@ -57,6 +85,23 @@ public record Member(
 
   /** The node as it would be after giving up its log. */
   public Member emptied() {
-    return new Member(name, ~incarnation, ~diskId, peer, http, zone, place);
+    return new Member(name, ~incarnation, ~diskId, peer, http, zone, place, locks);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Member that
+        && incarnation == that.incarnation
+        && diskId == that.diskId
+        && name.equals(that.name)
+        && peer.equals(that.peer)
+        && http.equals(that.http)
+        && zone.equals(that.zone)
+        && Objects.equals(place, that.place);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * name.hashCode() + Long.hashCode(incarnation);
   }
 }

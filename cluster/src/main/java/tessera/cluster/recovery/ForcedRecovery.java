@@ -250,7 +250,10 @@ public final class ForcedRecovery {
             .map(Member::name)
             .distinct()
             .collect(Collectors.joining(", "));
-    return Optional.of(why.formatted(group) + ", with the same data and address" + OR_NEW_CLUSTER);
+    return Optional.of(
+        why.formatted(group)
+            + ", with the same data and address, on the same machine"
+            + OR_NEW_CLUSTER);
   }
 
   private Optional<String> objection(Map<Member, NodeReport> nodeReports) {

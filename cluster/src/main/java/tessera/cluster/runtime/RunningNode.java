@@ -42,12 +42,14 @@ public final class RunningNode implements AutoCloseable {
 
   private RunningNode(Options options, FileDisk disk) throws IOException {
     this.disk = disk;
+    List<Integer> locks = Host.local().locksOf(options.listenForPeers, options.data);
     loop = new ThreadLoop(options.settings.name(), options.indexMemoryBytes, ThreadLoop::halt);
     network = PeerNetwork.bind(options.listenForPeers, options.peerTls, loop::execute);
     coordinator =
         new ZooKeeperCoordinator(options.coordinators, options.coordinatorTls, loop::execute);
     var environment =
-        new Environment(loop, disk, network, network.asks(), coordinator, new SecureRandom());
+        new Environment(
+            loop, disk, network, network.asks(), coordinator, new SecureRandom(), locks);
     node =
         CompletableFuture.supplyAsync(
             () -> {

@@ -144,8 +144,20 @@ public final class ClusterSimulation {
       passed.forEach(Machine::pause);
       world.after(dice.millis(20_000, 70_000), () -> passed.forEach(Machine::resume));
     }
+    boolean onCopies = dice.chance(0.2);
+    if (onCopies) {
+      world.coverage().count("recoveries on copies");
+      cluster.running().stream()
+          .filter(each -> !passed.contains(each))
+          .forEach(Machine::moveToOtherHardware);
+      world.runFor(Duration.ofSeconds(3));
+    }
     world.coverage().count("working primaries passed");
+    long oldId = cluster.coordinator().current().record().clusterId();
     new ForcedRecovery(cluster, passed).force(clients);
+    if (onCopies && cluster.coordinator().current().record().clusterId() == oldId) {
+      throw cluster.stuck("copies have passed a group that they cannot fence");
+    }
   }
 
   /** The storm starts again just as the formats rise. */

@@ -152,6 +152,7 @@ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
         roster.witnesses().stream()
             .filter(listed -> !cutOff.contains(cluster.machine(listed)))
             .filter(model::runsWithItsDisk)
+            .filter(listed -> !cluster.machine(listed).hasMovedSince(listed))
             .toList();
     if (!present.isEmpty()
         && (Boolean.TRUE.equals(roster.leased())

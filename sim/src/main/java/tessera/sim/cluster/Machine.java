@@ -54,6 +54,7 @@ public final class Machine {
   private @Nullable SimulatedLoop loop;
   private @Nullable Node node;
   private Duration jobTime = Duration.ofNanos(500_000);
+  private int hardware;
   private boolean everDamaged;
   private boolean everRotted;
 
@@ -160,7 +161,8 @@ public final class Machine {
             cluster.network().from(name(), settings.reads().newest().wire()),
             cluster.network().asks().from(name(), next),
             coordinator,
-            world.dice().fork());
+            world.dice().fork(),
+            List.of(hardware));
     next.runNow(() -> startNode(environment));
   }
 
@@ -228,6 +230,16 @@ public final class Machine {
     settings =
         new NodeSettings(
             original.settings.name(), name(), name(), settings.zone(), settings.tuning());
+  }
+
+  /** Restarts it as a copy of its disk on other hardware, to which its address has been moved. */
+  public void moveToOtherHardware() {
+    hardware++;
+    restart();
+  }
+
+  public boolean hasMovedSince(Member run) {
+    return run.locks() != null && !run.locks().contains(hardware);
   }
 
   public void restart() {

@@ -11,6 +11,8 @@ import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.Ack;
@@ -188,6 +190,37 @@ class LeaseTest extends GroupOfThreeScenario {
     boot(copy);
 
     assertTheGroupIsNotPassedBy(r);
+  }
+
+  @InBothGroups
+  void norCanOneAtTheSameAddressOnOtherHardware() {
+    start(5);
+    cutOff(andS3(p, s1));
+    s2.moveToOtherHardware();
+    cluster.runFor(A_WHILE);
+
+    goOnAsANewCluster(s2, List.of(andS3(p, s1)));
+  }
+
+  @InBothGroups
+  void norCanSuchACopyOfThePrimary() {
+    start(5);
+    cutOff(andS3(s1, s2));
+    p.moveToOtherHardware();
+    cluster.runFor(A_WHILE);
+
+    goOnAsANewCluster(p, List.of(andS3(s1, s2)));
+  }
+
+  private void goOnAsANewCluster(Machine copy, List<Machine> cutOff) {
+    assertOnlyANewClusterCanGoOn(copy);
+    Set<String> names =
+        cluster.machines().stream()
+            .filter(each -> !cutOff.contains(each))
+            .map(Machine::name)
+            .collect(Collectors.toSet());
+    cluster.await(copy.call(service -> service.foundCluster(names, Set.of())));
+    assertThat(cluster.save(W).token().clusterId()).isNotEqualTo(s1.store().clusterId());
   }
 
   @InBothGroups

@@ -277,6 +277,20 @@ class LostRecordTest extends GroupOfThreeScenario {
   }
 
   @InBothGroups
+  void andIfAnEarlierCopyOfThatNodeHasItsAddress() {
+    start(4);
+    var image = s2.backup();
+    replaceTheRunningGroupAndLoseTheRecord(Machine::kill);
+    s2.rollBack(image);
+    s2.moveToOtherHardware();
+
+    boot(andS3(p, s1));
+
+    assertNobodyLeads();
+    assertThat(waitingFor(s1)).containsExactly(s2.name());
+  }
+
+  @InBothGroups
   void aGroupWithAnEmptiedStandbyLosesNothingByRecovering() {
     start(3);
     Token w = cluster.save(W).token();
@@ -311,6 +325,10 @@ class LostRecordTest extends GroupOfThreeScenario {
    */
   private Token replaceTheGroupAndLoseTheRecord(Consumer<Machine> halt) {
     start(4);
+    return replaceTheRunningGroupAndLoseTheRecord(halt);
+  }
+
+  private Token replaceTheRunningGroupAndLoseTheRecord(Consumer<Machine> halt) {
     List.of(andS3(p, s1)).forEach(halt);
     drop(Cluster.around(andS3(p, s1)));
     cluster.runFor(A_WHILE);
