@@ -282,7 +282,12 @@ public final class Node implements Network.Listener, AutoCloseable {
         context.children().onProbe(from, probe);
         roleState.onReport();
       }
-      case AskNodeReport ask -> context.poller().onAsk(from, ask);
+      case AskNodeReport ask ->
+          self.send(
+              from,
+              context.fallback().passesForEmptyTo(from)
+                  ? nodeReport(ask).asEmpty()
+                  : nodeReport(ask));
       case NodeReport nodeReport -> {
         context.poller().onNodeReport(from, nodeReport);
         if (roleState instanceof Candidate candidate) {
@@ -397,7 +402,9 @@ public final class Node implements Network.Listener, AutoCloseable {
               store.last());
         }
         self.learn(fence.claim());
-        if (store.isLogSetAside()) {
+        if (context.fallback().passesForEmptyTo(from)) {
+          self.send(from, new Fenced(LogEnd.NONE, store.oldestPrimary()));
+        } else if (store.isLogSetAside()) {
           self.send(from, nodeReport(new AskNodeReport(0)));
         } else if (!context.fallback().isKept()) {
           self.send(

@@ -428,6 +428,31 @@ public sealed interface Message {
       @Nullable RoundHistory rounds,
       @Nullable UnusableLog unusableLog)
       implements Message {
+    /** The report of a node that answers a fence with an empty log, and will not claim. */
+    public NodeReport asEmpty() {
+      return new NodeReport(
+          id,
+          roster,
+          LogEnd.NONE,
+          silentNanos,
+          false,
+          shortOfDisk,
+          role,
+          false,
+          lagNanos,
+          parent,
+          null,
+          reads,
+          health,
+          LogId.START,
+          underQuota,
+          unloggedAncestor,
+          proposedRevision,
+          unheard,
+          null,
+          null);
+    }
+
     /** Those of the nodes that can be counted on to answer a fence. */
     public static List<Member> witnesses(Map<Member, NodeReport> nodeReports) {
       return nodeReports.entrySet().stream()

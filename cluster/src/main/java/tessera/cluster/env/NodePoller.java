@@ -92,10 +92,6 @@ public final class NodePoller {
     self.loop().schedule(patience, () -> finish(id));
   }
 
-  public void onAsk(Member from, AskNodeReport ask) {
-    self.send(from, own.apply(ask));
-  }
-
   public void onNodeReport(Member from, NodeReport nodeReport) {
     if (from.group().equals(self.group())) {
       self.learn(nodeReport.roster());

@@ -50,6 +50,7 @@ public final class LogFallback {
   private final RoleTransitions transitions;
   private final IntervalTimer rereading;
   private @Nullable Cause cause;
+  private Map<Member, NodeReport> lastPoll = Map.of();
   private long invitedAt;
   private boolean hasDiverged;
 
@@ -103,6 +104,19 @@ public final class LogFallback {
       setAside();
     }
     transitions.startOver(reason);
+  }
+
+  /**
+   * Whether to answer that node as an empty one would. A node of 0.4.0 cannot weigh a log that is
+   * set aside, and would wait for it. So this node does that for it: its log must go as far.
+   */
+  public boolean passesForEmptyTo(Member asker) {
+    NodeReport report = lastPoll.get(asker);
+    return self.store().isLogSetAside()
+        && report != null
+        && report.reads().newest().mayHavePreviousRelease()
+        && report.trouble() == null
+        && self.store().reach().isCoveredBy(coordination.worthOf(report));
   }
 
   /** Whether a copy has lacked a record that this log knows to be committed. */
@@ -163,6 +177,7 @@ public final class LogFallback {
 
   private void setAside() {
     cause = new SetAside(self.holdsOnlyASalvage());
+    lastPoll = Map.of();
     self.store().setLogAside();
   }
 
@@ -198,9 +213,11 @@ public final class LogFallback {
 
   /** Only with its old log can this node give a peer a piece of it, or an operator the rest. */
   private void fallBackIfNeeded(Member asker, Map<Member, NodeReport> nodeReports) {
-    if (self.store().isLogSetAside()
-        && self.member().equals(asker)
-        && nodeReports.size() > 1
+    if (!self.store().isLogSetAside() || !self.member().equals(asker)) {
+      return;
+    }
+    lastPoll = nodeReports;
+    if (nodeReports.size() > 1
         && !new Evidence(coordination, nodeReports).sufficesWithout(Set.of())) {
       transitions.fallBack();
     }
