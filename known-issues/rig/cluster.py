@@ -110,11 +110,6 @@ class Cluster(Servers):
     def leader(self, group):
         return next((n for n in self.groups[group] if self.status(n).get("role") in ("primary", "builder")), None)
 
-    def recover(self, name, *options):
-        code, out = tessera("recover", "--to", self.to(name), "--accept-data-loss", *options)
-        say("recover at", name, *options, "->", code, out[:400])
-        return code, out
-
     def read(self, name, query=""):
         return self.call(name, "GET", "/v1/search?q=kettle&limit=1" + query, timeout=6)[0]
 

@@ -66,12 +66,6 @@ class Servers:
         said = must("init", "--coordinators", self.ensemble, "--timeout", "90s", *options, *self.secure, program=self.program)
         self.id = int(re.search(r"\d{6,}", said).group())
 
-    def lose_record(self, *options):
-        """The coordinators lose their disks, and are made anew by the manual's steps."""
-        self.kill(*self.zs)
-        self.wipe(*self.zs)
-        self.create("--cluster-id", self.id, *options, coordinators=len(self.zs))
-
     def node(self, name, *options, env=None, coordinators=None):
         """Without options it starts with those that it had."""
         self.options[name] = options or self.options.get(name, ())
