@@ -46,3 +46,18 @@ Or it could hold every write until the deadline, which is a minute after each in
 
 A request that was never answered may take effect at any later time, in any system, so `late-through-haproxy` breaks no promise. What was missing was a way for the client to say that it has moved on. That is [settling the key](settle.md),
 which also fixes the interrupt, by a third option that the two above overlooked. `LateWritesIT` has the tester's four cases with the key settled.
+
+## A second review, for 0.5.0
+
+Calling it a limit was a weaker promise, so it is a known issue again. The review, by a model, looked for a third way and found none.
+
+Take two runs that agree until the node has read the put. In one the client has left, and has deleted the listing elsewhere. In the other the client deleted it first, sent the put afterwards, and waits.
+The cluster has seen the same bytes at the same times, and must apply the second. So a rule needs something more from the client, and the only thing that it can send without ending the request is an interim answer.
+The earlier attempt tried only `100`. These are what two common clients made of two interim answers before a `200`, from a bare socket:
+
+| interim status | Python 3.11's `http.client` | Node 20's `fetch` |
+| --- | --- | --- |
+| 100 | 200 | fails, `bad response` |
+| 102, 103 or 199 | takes it for the answer | 200 |
+
+Every status breaks plain writes for one of them, and the one that Python misreads reports a write as ended before it is applied.

@@ -34,3 +34,5 @@ nginx leaves the slashes of a tidied path decoded. So a bare slash is refused, s
 A chunked batch is refused only through Varnish. A hop over HTTP/1.0 that a later proxy hides is no longer caught by that proxy's `X-Forwarded-For`; there, as behind one with no mark, the `done` line tells.
 
 **Tests.** `ProxyIT.noWriteIsTurnedToAnotherListingByAnNginxThatLeavesNoMark`, and the tables in `ProxiedTest`.
+
+The `GET` has [an entry of its own](bug-proxy-rewrites-get.md).
