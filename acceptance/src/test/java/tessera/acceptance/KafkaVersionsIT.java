@@ -40,7 +40,7 @@ class KafkaVersionsIT {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void theLastRecordWinsAmongEqualVersions(int partitions) throws Exception {
+  void theLastOfEqualVersionsWinsOrGetsADeadLetter(int partitions) throws Exception {
     startStopped(partitions, Map.of());
     sink.ask("PUT", "resume", "");
     sendFirstOfEachPair("");
@@ -50,12 +50,52 @@ class KafkaVersionsIT {
 
     sink.kafka.killWorker();
     sendSecondOfEachPair(" across a restart");
+    sink.titles.put("changed across a restart", "old");
+    sink.titles.remove("replaced across a restart");
     sink.kafka.startWorker();
     sink.awaitRightIndex();
+    assertThat(sink.read(DEAD_LETTERS))
+        .map(ConsumerRecord::key)
+        .contains("changed across a restart", "replaced across a restart")
+        .noneMatch(id -> id.startsWith("late"));
 
     sink.send(
         List.of(record("replaced", 4, "late"), record("replaced across a restart", 6, "next")));
     sink.titles.put("replaced across a restart", "next");
+    sink.awaitRightIndex();
+  }
+
+  @Test
+  void recordsThatComeAgainUndoNoWriteWithoutAVersion() throws Exception {
+    startStopped(1, Map.of());
+    var records = List.of(record("a", 1, "old"), record("b", 1, "old"), record("c", 2, "old"));
+    sink.send(records);
+    sink.titles.putAll(Map.of("a", "old", "b", "old", "c", "old"));
+    sink.ask("PUT", "resume", "");
+    sink.awaitRightIndex();
+    sink.stop();
+    try (Tessera client = sink.connect()) {
+      client.write(List.of(Operation.delete("a"), Operation.patch("b", Map.of("title", "sold"))));
+    }
+    sink.titles.remove("a");
+    sink.titles.put("b", "sold");
+
+    sink.send(records);
+    sink.ask("PUT", "resume", "");
+
+    sink.awaitRightIndex();
+    assertThat(sink.read(DEAD_LETTERS)).map(ConsumerRecord::key).containsOnly("a", "b");
+  }
+
+  @Test
+  void aTombstoneWinsATieWithAPutThatNoCheckpointKnows() throws Exception {
+    startStopped(1, Map.of());
+    try (Tessera client = sink.connect()) {
+      client.write(List.of(Operation.put(Map.of("id", "a", "title", "old")).version(7)));
+    }
+    sink.send(List.of(record("a", 7, null)));
+    sink.ask("PUT", "resume", "");
+
     sink.awaitRightIndex();
   }
 

@@ -1,10 +1,19 @@
 package tessera.kafka;
 
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
 import tessera.client.Operation;
+import tools.jackson.databind.JsonNode;
 
 /** What a record asks for. */
-record Change(SinkRecord record, Operation unversioned, long version, boolean winsTies) {
+record Change(
+    SinkRecord record,
+    @Nullable JsonNode listing,
+    Operation unversioned,
+    long version,
+    boolean winsTies) {
+  record Revision(String id, long version) {}
+
   String id() {
     return unversioned.id();
   }
@@ -17,15 +26,11 @@ record Change(SinkRecord record, Operation unversioned, long version, boolean wi
     return winsTies ? unversioned.versionOrEqual(version) : unversioned.version(version);
   }
 
-  /** The one of the two that decides what the listing is. */
-  Change followedBy(Change later) {
-    if (version == later.version) {
-      return later.winningTiesAt(version);
-    }
-    return version > later.version ? this : later;
+  Revision revision() {
+    return new Revision(id(), version);
   }
 
   Change winningTiesAt(long other) {
-    return new Change(record, unversioned, other, true);
+    return new Change(record, listing, unversioned, other, true);
   }
 }

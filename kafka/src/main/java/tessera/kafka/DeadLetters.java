@@ -39,11 +39,12 @@ final class DeadLetters {
   /**
    * Returns once Kafka has these, and all that a converter or a transform has failed on.
    *
-   * @param early patches that the cluster holds. They stop no task, since their puts may be coming.
+   * @param unapplied these stop no task, since nothing need be wrong with them
    */
-  void send(List<BadRecord> records, List<BadRecord> early) {
+  void send(List<BadRecord> records, List<BadRecord> unapplied) {
     records.forEach(this::report);
-    early.forEach(reporter != null && tolerated ? this::report : each -> LOG.warn(each.describe()));
+    unapplied.forEach(
+        reporter != null && tolerated ? this::report : each -> LOG.warn(each.describe()));
     if (producer.isPresent() && !isAllSent(producer.get())) {
       throw new DataException(
           "a dead letter was not taken, and the worker's log says why. If it was too large, raise that topic's max.message.bytes and the sink's producer.override.max.request.size. Then restart the task. "

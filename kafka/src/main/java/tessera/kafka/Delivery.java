@@ -1,16 +1,22 @@
 package tessera.kafka;
 
-import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toCollection;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.connect.errors.DataException;
 import tessera.client.RefusedException;
 import tessera.client.Written;
+import tessera.kafka.Change.Revision;
 import tessera.kafka.DeadLetters.BadRecord;
 import tessera.kafka.PartitionProgress.Stamped;
 
@@ -22,12 +28,15 @@ final class Delivery {
   private static final int MAX_BATCH_OPERATIONS = 10_000;
   private static final int FULL_BATCH_BYTES = 1 << 20;
 
+  private static final String LOST_TIE =
+      "the listing has this version and differs. If this record is no repeat, send it with a higher version";
+
   private final SinkConfig config;
   private final RecordConverter converter;
   private final Index index;
   private final Ties ties;
   private final List<BadRecord> bad = new ArrayList<>();
-  private final List<BadRecord> early = new ArrayList<>();
+  private final List<BadRecord> unapplied = new ArrayList<>();
   private final List<String> tokens = new ArrayList<>();
 
   /** Halves at a refusal, until the record at fault stands alone, and doubles at a success. */
@@ -55,9 +64,9 @@ final class Delivery {
     return bad;
   }
 
-  /** The patches that found no listing. */
-  List<BadRecord> earlyRecords() {
-    return early;
+  /** The patches that found no listing, and the records that may have lost a tie. */
+  List<BadRecord> unappliedRecords() {
+    return unapplied;
   }
 
   /** Those of its writes, in order. */
@@ -71,7 +80,8 @@ final class Delivery {
     int taken = 0;
     for (long bytes = 0; taken < records.size() && bytes < FULL_BATCH_BYTES; taken++) {
       try {
-        Change change = convert(records.get(taken));
+        Stamped source = records.get(taken);
+        Change change = converter.convert(source.record(), source.version());
         batch.add(change);
         bytes += change.unversioned().sizeBytes();
       } catch (DataException why) {
@@ -98,28 +108,62 @@ final class Delivery {
     return taken;
   }
 
-  private Change convert(Stamped source) {
-    Change change = converter.convert(source.record(), source.version());
-    return config.versionField() != null && ties.mayTie(change)
-        ? change.winningTiesAt(change.version())
-        : change;
+  private void write(List<Change> batch) {
+    if (config.versionField() != null) {
+      writeBreakingTies(batch);
+    } else {
+      List<Change> stale = apply(batch);
+      if (config.orEqual()) {
+        repeatWithFirstVersions(stale);
+      }
+    }
   }
 
-  private void write(List<Change> batch) {
+  /** A record that ties waits for the answer to the earlier one. A delete always wins. */
+  private void writeBreakingTies(List<Change> batch) {
+    Map<Revision, Change> lasts = new LinkedHashMap<>();
+    List<Change> firsts = new ArrayList<>();
+    List<Change> tied = new ArrayList<>();
+    for (Change change : batch) {
+      boolean isTied =
+          lasts.put(change.revision(), change) != null || ties.hasApplied(change.revision());
+      (isTied ? tied : firsts)
+          .add(change.isDelete() ? change.winningTiesAt(change.version()) : change);
+    }
+    Set<String> stale = idsOf(apply(firsts, ties::noteApplied));
+    Map<Revision, Change> winners = new LinkedHashMap<>();
+    tied.replaceAll(
+        change ->
+            ties.wins(change)
+                ? winners.compute(
+                    change.revision(), (it, old) -> change.winningTiesAt(it.version()))
+                : change);
+    Set<String> staleAgain = idsOf(apply(tied));
+    undoTiedDeletes(putsOf(winners.values(), staleAgain));
+    stale.addAll(staleAgain);
+    noteLostTies(putsOf(lasts.values(), stale));
+  }
+
+  private List<Change> apply(List<Change> batch) {
+    return apply(batch, change -> {});
+  }
+
+  /** Returns the valid changes of the ids that had a stale one, and passes on the others. */
+  private List<Change> apply(List<Change> batch, Consumer<Change> applied) {
+    if (batch.isEmpty()) {
+      return batch;
+    }
     Written written = commit(batch);
     List<Change> valid = new ArrayList<>(batch);
     for (int i = written.rejected().size() - 1; i >= 0; i--) {
       valid.remove(written.rejected().get(i).line() - 1);
     }
-    Set<String> stale = Set.copyOf(written.stale());
     if (config.patches()) {
       noteEarly(valid, written.missing());
-    } else if (config.versionField() != null) {
-      undoTiedDeletes(valid, stale);
     }
-    if (config.orEqual() && config.versionField() == null) {
-      repeatWithFirstVersions(valid, stale);
-    }
+    Set<String> stale = Set.copyOf(written.stale());
+    valid.stream().filter(change -> !stale.contains(change.id())).forEach(applied);
+    return valid.stream().filter(change -> stale.contains(change.id())).toList();
   }
 
   private Written commit(List<Change> batch) {
@@ -139,7 +183,7 @@ final class Delivery {
     missing.forEach(id -> found.merge(id, -1, Integer::sum));
     for (Change change : batch) {
       if (found.merge(change.id(), -1, Integer::sum) < 0 && !change.isDelete()) {
-        early.add(
+        unapplied.add(
             fault(
                 change, "a patch creates no listing, so it applies only if an older put arrives"));
       }
@@ -147,25 +191,38 @@ final class Delivery {
   }
 
   /** The cluster lets no put win a tie with a delete. */
-  private void undoTiedDeletes(List<Change> batch, Set<String> stale) {
-    Map<String, Change> winners =
-        batch.stream()
-            .filter(change -> stale.contains(change.id()))
-            .collect(toMap(Change::id, it -> it, Change::followedBy));
-    List<Change> tied =
-        index.tiedWithDeletes(
-            winners.values().stream().filter(it -> it.winsTies() && !it.isDelete()).toList());
+  private void undoTiedDeletes(List<Change> winners) {
+    List<Change> tied = config.patches() ? List.of() : index.tiedWithDeletes(winners);
     if (!tied.isEmpty()) {
       note(tied, index.create(tied));
     }
   }
 
+  private void noteLostTies(List<Change> stale) {
+    Map<String, StoredListing> stored = index.stored(List.copyOf(idsOf(stale)));
+    List<Change> lost = new ArrayList<>();
+    List<Change> absent = new ArrayList<>();
+    for (Change change : stale) {
+      StoredListing listing = stored.get(change.id());
+      if (listing == null) {
+        absent.add(change);
+      } else if (listing.tiesWith(change, config.patches())) {
+        lost.add(change);
+      }
+    }
+    if (!config.patches()) {
+      lost.addAll(index.tiedWithDeletes(absent));
+    }
+    lost.forEach(change -> unapplied.add(fault(change, LOST_TIE)));
+  }
+
   /** Compaction can leave a record with a lower version than it first had, and is stored with. */
-  private void repeatWithFirstVersions(List<Change> batch, Set<String> stale) {
-    Map<String, List<Long>> stored = index.versionsOf(List.copyOf(stale));
+  private void repeatWithFirstVersions(List<Change> stale) {
+    Map<String, StoredListing> stored = index.stored(List.copyOf(idsOf(stale)));
     List<Change> again = new ArrayList<>();
-    for (Change change : batch) {
-      stored.getOrDefault(change.id(), List.of()).stream()
+    for (Change change : stale) {
+      Optional.ofNullable(stored.get(change.id())).stream()
+          .flatMap(StoredListing::allVersions)
           .filter(
               version -> !change.isDelete() && VersionClock.wasRaisedTo(change.version(), version))
           .findFirst()
@@ -175,6 +232,14 @@ final class Delivery {
     if (!again.isEmpty()) {
       commit(again);
     }
+  }
+
+  private static Set<String> idsOf(List<Change> changes) {
+    return changes.stream().map(Change::id).collect(toCollection(HashSet::new));
+  }
+
+  private static List<Change> putsOf(Collection<Change> changes, Set<String> ids) {
+    return changes.stream().filter(it -> !it.isDelete() && ids.contains(it.id())).toList();
   }
 
   private static BadRecord fault(Change change, String detail) {

@@ -122,8 +122,6 @@ final class Feed {
         .forEach(
             (each, offset) -> {
               partitions.put(each, new PartitionProgress(each, offset, brokers, index, config));
-              Checkpoint checkpoint = progress(each).checkpoint();
-              ties.follow(Math.max(checkpoint.move().version(), checkpoint.position().version()));
               opened.remove(each);
               misplaced.add(each);
               clusterIsProven = false;
@@ -180,7 +178,7 @@ final class Feed {
       misplaced.addAll(steps.keySet());
       return;
     }
-    deadLetters.send(delivery.badRecords(), delivery.earlyRecords());
+    deadLetters.send(delivery.badRecords(), delivery.unappliedRecords());
     for (Map.Entry<TopicPartition, Step> each : steps.entrySet()) {
       TopicPartition partition = each.getKey();
       Step step = each.getValue();
@@ -205,7 +203,7 @@ final class Feed {
       TopicPartition partition, Step step, List<String> tokens, long end, long nowMillis) {
     PartitionProgress progress = progress(partition);
     progress.advance(
-        config.versionField() == null ? step : step.withVersion(ties.greatestVersion()),
+        step,
         tokens.isEmpty() ? progress.checkpoint().position().token() : tokens.get(tokens.size() - 1),
         end,
         nowMillis);

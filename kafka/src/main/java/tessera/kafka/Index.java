@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.client.ExportStream;
 import tessera.client.Filter;
@@ -13,9 +12,7 @@ import tessera.client.Operation;
 import tessera.client.Query;
 import tessera.client.RefusedException;
 import tessera.client.Tessera;
-import tessera.client.Versions;
 import tessera.client.Written;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Whichever cluster is at the sink's addresses. It connects when it is first needed. */
@@ -78,14 +75,17 @@ final class Index implements AutoCloseable {
     }
   }
 
-  /** For each of these listings that exists, the versions of its last put and of later patches. */
-  Map<String, List<Long>> versionsOf(List<String> ids) {
-    Map<String, List<Long>> found = new HashMap<>();
+  /** Those of these listings that exist and have versions. */
+  Map<String, StoredListing> stored(List<String> ids) {
+    Map<String, StoredListing> found = new HashMap<>();
     for (List<String> some : inQueries(ids)) {
-      Query query = Query.all().where("id", some).fields("id").withVersions().fresh();
+      Query query = Query.all().where("id", some).withVersions().fresh();
       try (ExportStream export = client().session().export(query)) {
         export.forEach(
-            each -> each.versions().ifPresent(it -> found.put(each.id(), numbersIn(it))));
+            each ->
+                each.versions()
+                    .map(it -> JsonMapper.shared().readTree(it.toString()))
+                    .ifPresent(it -> found.put(each.id(), new StoredListing(each.json(), it))));
       }
     }
     return found;
@@ -141,13 +141,6 @@ final class Index implements AutoCloseable {
   private static List<List<String>> inQueries(List<String> ids) {
     return IntStream.iterate(0, from -> from < ids.size(), from -> from + IDS_PER_QUERY)
         .mapToObj(from -> ids.subList(from, Math.min(ids.size(), from + IDS_PER_QUERY)))
-        .toList();
-  }
-
-  private static List<Long> numbersIn(Versions versions) {
-    JsonNode json = JsonMapper.shared().readTree(versions.toString());
-    return Stream.concat(json.optional("whole").stream(), json.path("fields").valueStream())
-        .map(JsonNode::asLong)
         .toList();
   }
 }

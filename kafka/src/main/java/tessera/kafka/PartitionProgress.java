@@ -42,10 +42,6 @@ final class PartitionProgress {
       return new Step(
           records.subList(0, count), last.record.originalKafkaOffset() + 1, last.version);
     }
-
-    Step withVersion(long greatest) {
-      return new Step(records, offset, greatest);
-    }
   }
 
   private record End(long offset, long seenAtMillis) {}

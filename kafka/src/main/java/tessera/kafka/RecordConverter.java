@@ -47,7 +47,7 @@ final class RecordConverter {
           field == null
               ? defaultVersion
               : Math.addExact(config.versionBase(), version(field, record, listing));
-      return new Change(record, operation(id, listing), version, config.orEqual());
+      return new Change(record, listing, operation(id, listing), version, config.orEqual());
     } catch (JacksonException | IllegalArgumentException | ArithmeticException bad) {
       throw new DataException(bad.getMessage(), bad);
     }

@@ -2,66 +2,50 @@ package tessera.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.zip.CRC32C;
+import tessera.kafka.Change.Revision;
 
 /**
- * Tells which records may share the version in their field with an earlier record of their key.
- * Those must win the tie. Others must not, or a second delivery would undo writes with no version.
+ * Tells which records win against an earlier one with their key and the version in their field.
+ *
+ * <p>A record that comes a second time looks the same to the cluster, and must not win, or it would
+ * undo the writes with no version since. So one wins only where this task has seen the earlier one
+ * change the index.
  */
 final class Ties {
-  private static final int MOST_KEYS = 50_000;
+  private static final int MOST_REVISIONS = 50_000;
 
-  private record Newest(long version, long offset, long checksum) {}
+  private record Last(long offset, long checksum, boolean won) {}
 
-  private final Map<String, Newest> byId = new LinkedHashMap<>();
-  private long greatestForgotten = -1;
-  private long greatest = -1;
+  private final Map<Revision, Last> applied = new LinkedHashMap<>();
 
-  /** Takes note of records that this task has not seen. */
-  void follow(long greatestVersion) {
-    greatest = Math.max(greatest, greatestVersion);
-    greatestForgotten = greatest;
-    byId.clear();
-  }
-
-  long greatestVersion() {
-    return greatest;
-  }
-
-  /** Call it for each record, in order. */
-  boolean mayTie(Change change) {
-    var own = new Newest(change.version(), change.record().originalKafkaOffset(), checksum(change));
-    Newest known = byId.get(change.id());
-    boolean mayTie = own.version <= greatestForgotten;
-    if (known != null && own.version <= known.version) {
-      // A record that comes a second time may not have been written the first.
-      mayTie =
-          own.version < known.version
-              || own.checksum != known.checksum
-              || own.offset <= known.offset;
-    }
-    if (known == null || own.version >= known.version) {
-      remember(change.id(), own);
-    }
-    return mayTie;
-  }
-
-  private void remember(String id, Newest newest) {
-    byId.put(id, newest);
-    greatest = Math.max(greatest, newest.version);
-    if (byId.size() > MOST_KEYS) {
-      Iterator<Newest> oldest = byId.values().iterator();
-      greatestForgotten = Math.max(greatestForgotten, oldest.next().version);
-      oldest.remove();
+  void noteApplied(Change change) {
+    applied.put(change.revision(), last(change, false));
+    if (applied.size() > MOST_REVISIONS) {
+      applied.remove(applied.keySet().iterator().next());
     }
   }
 
-  private static long checksum(Change change) {
+  boolean hasApplied(Revision revision) {
+    return applied.containsKey(revision);
+  }
+
+  /** Call it in the order of the records. A winner wins again, since its write may have failed. */
+  boolean wins(Change change) {
+    Last known = applied.get(change.revision());
+    Last own = last(change, true);
+    if (known != null && own.offset > known.offset && own.checksum != known.checksum) {
+      applied.put(change.revision(), own);
+      return true;
+    }
+    return own.equals(known);
+  }
+
+  private static Last last(Change change, boolean won) {
     var checksum = new CRC32C();
     checksum.update(change.unversioned().toString().getBytes(UTF_8));
-    return checksum.getValue();
+    return new Last(change.record().originalKafkaOffset(), checksum.getValue(), won);
   }
 }
