@@ -30,8 +30,8 @@ final class Currencies {
 
   private static final Pattern SIGN = Pattern.compile("(?<code>[A-Z]{3})?\\p{Sc}");
 
-  /** As markets write pence and cents: {@code GBp}, {@code ZAc}. */
-  private static final Pattern MINOR_UNIT = Pattern.compile("[A-Z]{2}[a-z]\\p{Sc}?");
+  /** As markets write pence and cents: {@code GBp}, {@code ZAc}, {@code ¢}. */
+  private static final Pattern MINOR_UNIT = Pattern.compile("[A-Z]{2}[a-z]\\p{Sc}?|.*[¢￠]");
 
   /** Signs that nobody follows with a stop or a dash of their own. */
   private static final Pattern CLOSED_SIGN = Pattern.compile(".*[$£€]");

@@ -66,6 +66,8 @@ class MisreadingsTest {
   @ValueSource(
       strings = {
         "1999 GBp",
+        "99¢",
+        "99 ￠",
         "ZAc 150",
         "Rs-500",
         "Rs -500",
