@@ -28,3 +28,16 @@ Deleting the newest description by hand turns the serial back. That matters only
 ## What failed
 
 Pruning a copied bucket through `FileDisk`, which takes no path with a folder. A test showed it.
+
+## The second design
+
+A tester showed that both leftovers mattered: the late description took a sound backup's place, and killed runs filled a bucket. One cause is behind both. Nothing recorded a run until it had succeeded.
+
+Now a run first writes `tessera.run` by a conditional put, with a random id and the files that it means to have. It reuses only those of the newest backup and of the record that it replaces, and has the others in `files/ID/`.
+So it may delete at once, and the serial is gone. If the record before it has no description, that run's id joins a list of the last 100 abandoned ones, whose descriptions readers pass over.
+
+| other option, not built | why not |
+| --- | --- |
+| Finish the killed run, by writing its description | `--keep` then removes it, and the late put brings it back. |
+| Of two descriptions with one serial, believe the later | Fails if the second run is killed too, after its deletes. |
+| Keep the record in the lock | It would be rewritten every 3 s, and 0.4.0 deletes the lock. |

@@ -101,8 +101,7 @@ final class BackupCommand {
               .printf(
                   "Backed up %s, of which %s had to be copied.%n",
                   describe(backup), Units.roughly(download.fetchedBytes()));
-          BackupRepository.Contents contents = repository.contents();
-          for (BackupRepository.Entry entry : contents.readable()) {
+          for (BackupRepository.Entry entry : repository.contents().readable()) {
             if (keep != Integer.MAX_VALUE && !download.supersedes(backup, entry.backup())) {
               spec.commandLine()
                   .getOut()
@@ -110,13 +109,6 @@ final class BackupCommand {
                       "note: %s has writes that this cluster has given up or did not inherit, so it is kept until it is deleted.%n",
                       entry.name());
             }
-          }
-          for (String name : contents.damaged()) {
-            spec.commandLine()
-                .getOut()
-                .printf(
-                    "note: %s is damaged or describes no backup, so unused files are kept until it is moved away.%n",
-                    name);
           }
           download.requireOthersSound(backup);
         }

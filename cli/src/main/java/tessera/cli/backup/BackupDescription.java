@@ -6,7 +6,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -27,7 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param epoch with {@code position}, the last record of the log that it has
  * @param ancestors the clusters that its own descends from
  * @param generation counts from 0 the clusters that have been backed up into its directory
- * @param serial counts from 1 the backups of a repository that keeps files in folders, or is 0
+ * @param run the id of the {@link LastRun run} that took it to an object store, or empty
  */
 public record BackupDescription(
     int format,
@@ -40,20 +39,20 @@ public record BackupDescription(
     List<File> files,
     @JsonInclude(Include.NON_EMPTY) List<Inherited> ancestors,
     @JsonInclude(Include.NON_DEFAULT) int generation,
-    @JsonInclude(Include.NON_DEFAULT) long serial) {
+    @JsonInclude(Include.NON_EMPTY) String run) {
   /** A backup has the lowest format that can describe it. This one lacks the last three members. */
   static final int FIRST_FORMAT = 1;
 
   /** Adds partitions, ancestors and generations. */
   static final int SECOND_FORMAT = 2;
 
-  /** Adds folders and the serial. */
+  /** Adds folders and the run. */
   static final int FORMAT = 3;
 
   /** What the name of every folder begins with. */
   static final String FOLDERS = "files/";
 
-  private static final String FOLDER = FOLDERS + "[0-9]+-[0-9a-f]{16}/";
+  private static final String FOLDER = FOLDERS + "[0-9a-f]{16}/";
 
   /** An ancestor, and the last seq that it passed on. */
   public record Inherited(
@@ -106,7 +105,7 @@ public record BackupDescription(
   static BackupDescription of(ObjectNode json) {
     json.putIfAbsent("ancestors", json.arrayNode());
     json.putIfAbsent("generation", json.numberNode(0));
-    json.putIfAbsent("serial", json.numberNode(0));
+    json.putIfAbsent("run", json.stringNode(""));
     json.path("files").forEach(file -> file.asObject().putIfAbsent("folder", json.stringNode("")));
     return BackupRepository.JSON.treeToValue(json, BackupDescription.class);
   }
@@ -114,25 +113,17 @@ public record BackupDescription(
   /** The same, as a backup of this generation. */
   BackupDescription in(int next) {
     return new BackupDescription(
-        format, taken, snapshot, token, listings, epoch, position, files, ancestors, next, serial);
+        format, taken, snapshot, token, listings, epoch, position, files, ancestors, next, run);
   }
 
-  /**
-   * The same, with no name for which a delete may be under way. It shares files with the newest
-   * backup, and has the others in a new folder. A run deletes only after its description has raised
-   * the serial, so nothing has been deleted there, and an interrupted run's files can be used.
-   *
-   * @param earlier the repository's backups, oldest first
-   */
-  BackupDescription inFolderAfter(List<BackupDescription> earlier) {
-    long next = earlier.stream().mapToLong(BackupDescription::serial).max().orElse(0) + 1;
-    String folder = FOLDERS + next + "-" + HexFormat.of().toHexDigits(clusterId()) + "/";
+  /** The same, with those of these files that it has, and the others in the run's folder. */
+  BackupDescription placedBy(String runId, List<File> reusable) {
     Map<File, File> shared = new HashMap<>();
-    if (!earlier.isEmpty()) {
-      earlier.getLast().files.forEach(file -> shared.put(file.in(""), file));
-    }
+    reusable.forEach(file -> shared.put(file.in(""), file));
     List<File> placed =
-        files.stream().map(file -> shared.getOrDefault(file, file.in(folder))).toList();
+        files.stream()
+            .map(file -> shared.getOrDefault(file, file.in(FOLDERS + runId + "/")))
+            .toList();
     return new BackupDescription(
         FORMAT,
         taken,
@@ -144,7 +135,25 @@ public record BackupDescription(
         placed,
         ancestors,
         generation,
-        next);
+        runId);
+  }
+
+  /** If it only repeats that backup, it stays readable for whoever could read that one. */
+  BackupDescription after(BackupDescription last) {
+    return files.equals(last.files)
+        ? new BackupDescription(
+            last.format,
+            taken,
+            snapshot,
+            token,
+            listings,
+            epoch,
+            position,
+            files,
+            ancestors,
+            generation,
+            last.run)
+        : this;
   }
 
   /** The ids of its cluster's ancestors, and that cluster's own. */

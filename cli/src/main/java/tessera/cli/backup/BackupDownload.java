@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import tessera.client.Reply;
 import tessera.store.checkpoint.GroupImages;
 import tessera.store.id.GroupId;
@@ -71,12 +72,9 @@ public final class BackupDownload implements AutoCloseable {
       if (last.isPresent()) {
         backup = backup.in(generationAfter(last.get(), backup));
       }
-      if (repository.storage().mayDeleteLate()) {
-        backup = backup.inFolderAfter(earlier);
-      } else {
-        // What interrupted runs have left may take the room that this one needs.
-        BackupPruner.removeUnused(repository, files, backup.files());
-      }
+      backup = files.begin(backup, earlier);
+      // What interrupted runs have left may take the room that this one needs.
+      BackupPruner.removeUnused(repository, files, backup.files());
       for (BackupDescription.File file : backup.files()) {
         if (!sound.contains(file) && !files.has(file, remote::noteProgress)) {
           long before = remote.receivedBytes();
@@ -111,9 +109,12 @@ public final class BackupDownload implements AutoCloseable {
 
   /** Fails if any of the other backups that are kept cannot be restored. */
   public void requireOthersSound(BackupDescription taken) throws IOException {
+    BackupCheck.Report report = BackupCheck.of(repository, sound);
     List<String> objections =
-        BackupCheck.of(repository, sound).unsound().stream()
-            .map(verdict -> verdict.entry().name() + ": " + verdict.objection().orElseThrow())
+        Stream.concat(
+                report.unsound().stream()
+                    .map(each -> each.entry().name() + ": " + each.objection().orElseThrow()),
+                report.damaged().stream().map(name -> name + ": damaged, or describes no backup"))
             .toList();
     if (!objections.isEmpty()) {
       throw new IOException(

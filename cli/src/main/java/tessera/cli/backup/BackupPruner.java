@@ -34,6 +34,7 @@ final class BackupPruner {
             .toList();
     // Descriptions first, so that a crash leaves none without its files.
     files.delete(unwanted.stream().map(BackupRepository.Entry::name).toList());
+    files.delete(contents.abandoned());
     removeUnused(repository, files, List.of());
   }
 

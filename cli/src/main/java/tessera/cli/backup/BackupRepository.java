@@ -1,6 +1,7 @@
 package tessera.cli.backup;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +13,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +36,8 @@ import tools.jackson.databind.json.JsonMapper;
  * backup-gG-SNAPSHOT...  the same, of the cluster that came G after the first
  * NAME.CRC32C            a file of one backup or of several
  * NAME.CRC32C.part       the start of one, which the next backup goes on with
- * files/SERIAL-CLUSTER/  in an object store, the files that one backup added
+ * files/RUN/             in an object store, the files that one run added
+ * tessera.run            there too, the {@link LastRun}
  * </pre>
  */
 public record BackupRepository(BackupStorage storage) {
@@ -55,8 +58,9 @@ public record BackupRepository(BackupStorage storage) {
    *
    * @param readable oldest first
    * @param damaged the names of the descriptions that cannot be read
+   * @param abandoned the names of those that a killed run wrote too late
    */
-  public record Contents(List<Entry> readable, List<String> damaged) {}
+  public record Contents(List<Entry> readable, List<String> damaged, List<String> abandoned) {}
 
   public BackupRepository(Path directory) {
     this(new DirectoryStorage(directory));
@@ -94,10 +98,39 @@ public record BackupRepository(BackupStorage storage) {
               backup -> readable.add(new Entry(file.name(), backup)),
               () -> damaged.add(file.name()));
     }
-    readable.sort(
-        Comparator.comparingInt((Entry entry) -> entry.backup().generation())
-            .thenComparing(entry -> entry.backup().image().at()));
-    return new Contents(readable, damaged);
+    List<String> runs = LastRun.in(storage).abandoned();
+    List<Entry> late = readable.stream().filter(each -> runs.contains(each.backup.run())).toList();
+    readable.removeAll(late);
+    return new Contents(inOrder(readable), damaged, late.stream().map(Entry::name).toList());
+  }
+
+  /**
+   * A run that could not read the other descriptions has given its own too low a generation. So a
+   * cluster has the greatest of its backups', and a greater one than its ancestors.
+   */
+  private static List<Entry> inOrder(List<Entry> entries) {
+    Map<Long, Integer> generations = new HashMap<>();
+    entries.stream()
+        .map(Entry::backup)
+        .sorted(Comparator.comparingInt(backup -> backup.ancestors().size()))
+        .forEach(
+            backup -> {
+              int least =
+                  backup.ancestors().stream()
+                      .mapToInt(ancestor -> generations.getOrDefault(ancestor.clusterId(), -1) + 1)
+                      .reduce(backup.generation(), Math::max);
+              generations.merge(backup.clusterId(), least, Math::max);
+            });
+    return entries.stream()
+        .map(
+            each ->
+                new Entry(
+                    each.name,
+                    each.backup.in(requireNonNull(generations.get(each.backup.clusterId())))))
+        .sorted(
+            Comparator.comparingInt((Entry each) -> each.backup.generation())
+                .thenComparing(each -> each.backup.image().at()))
+        .toList();
   }
 
   /** Those that can be read, oldest first. */

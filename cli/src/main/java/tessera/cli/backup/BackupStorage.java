@@ -16,9 +16,6 @@ public sealed interface BackupStorage permits DirectoryStorage, S3Storage {
   /** The paths under {@link BackupDescription#FOLDERS}. */
   List<String> listFolders() throws IOException;
 
-  /** Whether a writer's delete may take effect once another has the lock. */
-  boolean mayDeleteLate();
-
   /** Throws {@link java.nio.file.NoSuchFileException} if there is none. */
   InputStream open(String name) throws IOException;
 
@@ -27,6 +24,14 @@ public sealed interface BackupStorage permits DirectoryStorage, S3Storage {
 
   /** The one that may change it. */
   interface Writer extends Closeable {
+    /**
+     * Gives the backup's files their places. Nothing is copied or deleted before.
+     *
+     * @param earlier the repository's backups, oldest first
+     */
+    BackupDescription begin(BackupDescription backup, List<BackupDescription> earlier)
+        throws IOException;
+
     /** Whether a whole file of this name, length and checksum is here. */
     boolean has(BackupDescription.File file, Runnable onProgress) throws IOException;
 

@@ -33,11 +33,6 @@ record DirectoryStorage(Path directory) implements BackupStorage {
   }
 
   @Override
-  public boolean mayDeleteLate() {
-    return false;
-  }
-
-  @Override
   public InputStream open(String name) throws IOException {
     return Files.newInputStream(directory.resolve(name));
   }
@@ -53,6 +48,11 @@ record DirectoryStorage(Path directory) implements BackupStorage {
   }
 
   private record Locked(DirectoryStorage storage, FileDisk files) implements BackupStorage.Writer {
+    @Override
+    public BackupDescription begin(BackupDescription backup, List<BackupDescription> earlier) {
+      return backup;
+    }
+
     @Override
     public boolean has(BackupDescription.File file, Runnable onProgress) throws IOException {
       return new BackupRepository(storage).isSound(file, onProgress);

@@ -3,13 +3,19 @@ package tessera.cli.backup;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** One object's bytes. Where a connection breaks, it goes on through another. */
+/**
+ * One object's bytes. Where a connection breaks, it goes on through another. A store that checks
+ * its data serves no wrong byte, so an object that it describes and will not send is damaged.
+ */
 final class S3Input extends InputStream {
   private static final int MAX_TRIES_WITHOUT_PROGRESS = 3;
 
@@ -37,31 +43,24 @@ final class S3Input extends InputStream {
       return length == 0 ? 0 : -1;
     }
     for (int tries = 1; ; tries++) {
-      if (rest == null) {
-        rest =
-            storage
-                .callIfUnchanged(
-                    name,
-                    s3 ->
-                        s3.getObject(
-                            get ->
-                                get.bucket(storage.bucket)
-                                    .key(storage.prefix + name)
-                                    .ifMatch(object.eTag())
-                                    .range("bytes=" + offset + "-")))
-                .orElseThrow(() -> new NoSuchFileException(storage + "/" + name));
-      }
       try {
+        if (rest == null) {
+          rest = openRest();
+        }
         int count = rest.read(into, at, length);
         if (count < 0) {
-          throw new EOFException("the connection ended early");
+          throw new EOFException("the store sent no more");
         }
         offset += count;
         return count;
+      } catch (FileSystemException refusal) {
+        throw refusal;
       } catch (IOException | SdkException broken) {
         close();
         if (tries == MAX_TRIES_WITHOUT_PROGRESS) {
-          throw storage.failure(name, broken);
+          throw storage.head(name).isPresent()
+              ? new IOException(storage + "/" + name + " cannot be read", broken)
+              : gone();
         }
       }
     }
@@ -71,5 +70,31 @@ final class S3Input extends InputStream {
   public void close() {
     IOUtils.closeQuietly(rest);
     rest = null;
+  }
+
+  private InputStream openRest() throws IOException {
+    try {
+      return storage
+          .callIfUnchanged(
+              name,
+              s3 ->
+                  s3.getObject(
+                      get ->
+                          get.bucket(storage.bucket)
+                              .key(storage.prefix + name)
+                              .ifMatch(object.eTag())
+                              .range("bytes=" + offset + "-")))
+          .orElseThrow(this::gone);
+    } catch (FileSystemException failure) {
+      if (failure.getCause() instanceof S3Exception refusal
+          && refusal.statusCode() == HttpURLConnection.HTTP_INTERNAL_ERROR) {
+        throw new IOException(failure);
+      }
+      throw failure;
+    }
+  }
+
+  private IOException gone() {
+    return new NoSuchFileException(storage + "/" + name);
   }
 }

@@ -71,11 +71,6 @@ final class S3Storage implements BackupStorage {
   }
 
   @Override
-  public boolean mayDeleteLate() {
-    return true;
-  }
-
-  @Override
   public InputStream open(String name) throws IOException {
     return new S3Input(
         this, name, head(name).orElseThrow(() -> new NoSuchFileException(url + "/" + name)));

@@ -1,8 +1,11 @@
 package tessera.cli.backup;
 
+import static tessera.cli.backup.BackupRepository.JSON;
+
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -37,6 +41,21 @@ record S3Writer(S3Storage storage, S3Lock lock) implements BackupStorage.Writer 
   private static final int MAX_PARTS = 10_000;
   private static final int MIN_PART_BYTES = 2 * RemoteBackup.CHUNK_BYTES;
   private static final int PARTS_IN_FLIGHT = 4;
+
+  @Override
+  public BackupDescription begin(BackupDescription backup, List<BackupDescription> earlier)
+      throws IOException {
+    String tag = tagOf(LastRun.NAME);
+    LastRun last = LastRun.in(storage);
+    String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+    Optional<BackupDescription> newest = earlier.reversed().stream().findFirst();
+    List<BackupDescription.File> reusable = new ArrayList<>(last.leftFor(backup.clusterId()));
+    newest.ifPresent(it -> reusable.addAll(it.files()));
+    BackupDescription placed = backup.placedBy(id, reusable);
+    replace(LastRun.NAME, tag, JSON.writeValueAsBytes(last.followedBy(id, placed, earlier)));
+    abortUnfinishedUploads();
+    return newest.map(placed::after).orElse(placed);
+  }
 
   @Override
   public boolean has(BackupDescription.File file, Runnable onProgress) throws IOException {
@@ -72,7 +91,6 @@ record S3Writer(S3Storage storage, S3Lock lock) implements BackupStorage.Writer 
 
   @Override
   public void publish(String name, BackupDescription backup) throws IOException {
-    abortUnfinishedUploads();
     Set<String> present = new BackupRepository(storage).names();
     for (BackupDescription.File file : backup.files()) {
       if (!present.contains(file.nameInRepository())) {
@@ -80,14 +98,9 @@ record S3Writer(S3Storage storage, S3Lock lock) implements BackupStorage.Writer 
             file.nameInRepository() + " has gone from " + storage + "; try again");
       }
     }
-    byte[] json = DescriptionFile.encode(backup);
-    String replacedTag = storage.head(name).map(HeadObjectResponse::eTag).orElse(null);
-    lock.confirm();
-    if (storage.replace(name, replacedTag, json, Map.of()).isEmpty() && !holds(name, json)) {
-      throw new IOException("another backup has written " + storage + "/" + name + "; try again");
-    }
-    // Whoever took the lock before the description was there may have pruned its files.
-    lock.confirm();
+    replace(name, tagOf(name), DescriptionFile.encode(backup));
+    // This fails if another has taken the lock meanwhile, and so may have pruned the files.
+    replace(LastRun.NAME, tagOf(LastRun.NAME), JSON.writeValueAsBytes(LastRun.in(storage).done()));
   }
 
   /** The names were chosen under the lock, and are never used again, so a delete may be late. */
@@ -108,6 +121,17 @@ record S3Writer(S3Storage storage, S3Lock lock) implements BackupStorage.Writer 
   @Override
   public void close() throws IOException {
     lock.close();
+  }
+
+  private @Nullable String tagOf(String name) throws IOException {
+    return storage.head(name).map(HeadObjectResponse::eTag).orElse(null);
+  }
+
+  private void replace(String name, @Nullable String tag, byte[] bytes) throws IOException {
+    lock.confirm();
+    if (storage.replace(name, tag, bytes, Map.of()).isEmpty() && !holds(name, bytes)) {
+      throw new IOException("another backup has written " + storage + "/" + name + "; try again");
+    }
   }
 
   private boolean holds(String name, byte[] bytes) throws IOException {

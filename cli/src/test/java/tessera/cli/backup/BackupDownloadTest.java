@@ -208,7 +208,9 @@ class BackupDownloadTest {
     for (String name : others) {
       Files.writeString(directory.resolve(name), "{}");
     }
-    take(1, 10, 5, "kettle", 1);
+    assertThatIOException()
+        .isThrownBy(() -> take(1, 10, 5, "kettle", 1))
+        .withMessageContaining(others.getLast());
     Files.move(directory.resolve(others.getLast()), directory.resolve("aside"));
     BackupDescription last = take(2, 20, 6, "lamp", 1);
 
@@ -255,8 +257,10 @@ class BackupDownloadTest {
         .isThrownBy(() -> repository().find(null))
         .withMessageContaining("damaged");
     assertThat(repository().find(5L)).isEqualTo(first);
-    BackupDescription third = take(3, 30, 7, "sofa", 1);
-    assertThat(repository().find(null)).isEqualTo(third);
+    assertThatIOException()
+        .isThrownBy(() -> take(3, 30, 7, "sofa", 1))
+        .withMessageContainingAll("snapshot 7 is sound", "backup-6.json: damaged");
+    assertThat(repository().find(null).snapshot()).isEqualTo(7);
     assertThat(repository().isSound(second.files().getFirst())).isTrue();
   }
 
@@ -340,10 +344,12 @@ class BackupDownloadTest {
   @Test
   void aDescriptionThatCannotBeReadCountsAsDamaged() throws IOException {
     makeUnreadable("backup-5.json");
-    BackupDescription next = take(1, 11, 6, "kettle", ALL);
+    assertThatIOException()
+        .isThrownBy(() -> take(1, 11, 6, "kettle", ALL))
+        .withMessageContaining("backup-5.json: damaged");
 
     assertThat(repository().contents().damaged()).containsExactly("backup-5.json");
-    assertThat(repository().find(null)).isEqualTo(next);
+    assertThat(repository().find(null).snapshot()).isEqualTo(6);
   }
 
   /** As with a bad sector, it can be opened and a read fails. */

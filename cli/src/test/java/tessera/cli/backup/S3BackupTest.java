@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cli.backup.FakeS3.Answer;
 import tessera.cli.backup.FakeS3.Request;
 
@@ -107,6 +108,87 @@ class S3BackupTest {
     deliverLate();
 
     assertHoldsSoundly(repository, next);
+  }
+
+  @Test
+  void aKilledRunsLateDescriptionIsNoBackup() throws IOException {
+    BackupDescription first = node.take(repository, 1, 10, 5, "kettle", 3);
+    delayOnce(request -> request.is("PUT", "backup-"));
+    assertThatIOException().isThrownBy(() -> node.take(repository, 2, 20, 6, "lamp", 3));
+    BackupDescription second = node.take(repository, 3, 30, 7, "sofa", 3);
+    deliverLate();
+
+    assertHoldsSoundly(repository, first, second);
+    assertHoldsSoundly(repository, first, second, node.take(repository, 4, 40, 8, "rug", 3));
+    assertThat(store.objects).doesNotContainKey("backup-6.json");
+  }
+
+  @Test
+  void whatAnInterruptedRunLeftGoesBeforeMoreIsCopied() throws IOException {
+    for (int epoch : List.of(1, 2)) {
+      once(request -> request.is("PUT", "image-"), _ -> Answer.error(403, "QuotaExceeded"));
+      assertThatIOException().isThrownBy(() -> node.take(repository, epoch, 10, 5, "kettle", 1));
+    }
+
+    assertThat(repository.names()).filteredOn(name -> name.contains("segment-")).hasSize(1);
+  }
+
+  @Test
+  void aLateDeleteOfWhatAnInterruptedRunLeftRemovesNoLaterFile() throws IOException {
+    once(request -> request.is("PUT", "image-"), _ -> Answer.error(403, "AccessDenied"));
+    assertThatIOException().isThrownBy(() -> node.take(repository, 1, 10, 5, "kettle", 1));
+    delayOnce(request -> request.is("DELETE", "segment-"));
+    assertThatIOException().isThrownBy(() -> node.take(repository, 2, 20, 5, "lamp", 1));
+
+    BackupDescription again = node.take(repository, 1, 11, 5, "kettle", 1);
+    deliverLate();
+
+    assertHoldsSoundly(repository, again);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 500})
+  void anObjectThatTheStoreCannotServeIsCopiedAgain(int status) throws IOException {
+    BackupDescription first = node.take(repository, 1, 10, 5, "kettle", ALL);
+    String name = first.files().getFirst().nameInRepository();
+    var isRotten = new AtomicBoolean(true);
+    store.network =
+        request -> {
+          isRotten.compareAndSet(request.is("PUT", name), false);
+          return isRotten.get() && request.is("GET", name)
+              ? Answer.of(status, "")
+              : store.apply(request);
+        };
+
+    assertThat(BackupCheck.of(repository, List.of()).unsound()).hasSize(1);
+    assertHoldsSoundly(repository, first, node.take(repository, 1, 11, 6, "kettle", ALL));
+  }
+
+  @Test
+  void anEarlierReleasesBackupThatIsTakenAgainKeepsItsFormat(@TempDir Path directory)
+      throws IOException {
+    BackupDescription old = node.take(new BackupRepository(directory), 1, 10, 5, "kettle", ALL);
+    upload(directory);
+
+    BackupDescription again = node.take(repository, 1, 10, 5, "kettle", ALL);
+
+    assertThat(again).usingRecursiveComparison().ignoringFields("taken").isEqualTo(old);
+    assertHoldsSoundly(repository, again);
+  }
+
+  @Test
+  void theBackupOfAReleaseThatCouldReadNoOtherIsStillTheNewest(@TempDir Path directory)
+      throws IOException {
+    node.take(repository, 1, 10, 5, "kettle", ALL);
+    node.clusterId = 8;
+    node.ancestors = List.of(new BackupDescription.Inherited(7, 5));
+    node.take(repository, 2, 20, 6, "lamp", ALL);
+    node.take(new BackupRepository(directory), 3, 30, 7, "sofa", ALL);
+    upload(directory);
+
+    assertThat(repository.find(null).snapshot()).isEqualTo(7);
+    node.take(repository, 4, 40, 8, "rug", 2);
+    assertThat(repository.backups()).map(BackupDescription::snapshot).containsExactly(7L, 8L);
   }
 
   @Test
@@ -222,6 +304,13 @@ class S3BackupTest {
     try (S3Lock lock = S3Lock.acquire(storage)) {
       assertThatNoException().isThrownBy(lock::confirm);
       store.network = store::apply;
+    }
+  }
+
+  /** 0.4.0 writes to a bucket what this release writes to a directory. */
+  private void upload(Path directory) throws IOException {
+    for (String name : new DirectoryStorage(directory).list()) {
+      var _ = storage.replace(name, null, Files.readAllBytes(directory.resolve(name)), Map.of());
     }
   }
 
