@@ -207,6 +207,9 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
             .isEmpty()) {
       return false;
     }
+    if (self.group().isPartitioned()) {
+      PlacementStore.change(registry.session(), acl, places -> places.without(self.name()));
+    }
     registry.known().forget(self.name());
     return true;
   }

@@ -220,11 +220,7 @@ class ZooKeeperCoordinatorTest {
 
   @Test
   void nodesThatPlaceThemselvesAtOnceGetDifferentPlaces() throws Exception {
-    var first =
-        new ClusterRecord(1, new Config("", Limits.DEFAULT), Roster.INITIAL)
-            .forGroup(GroupId.primaryOf(7));
-    var keeper = new ClusterRecordStore(ensemble.addresses, CoordinatorTls.NONE);
-    eventually("the records are created", () -> keeper.createIfAbsent(first).equals(first));
+    createPartitionedCluster();
     List<Callable<GroupId>> nodes = IntStream.range(0, 8).mapToObj(i -> placing("n" + i)).toList();
 
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -232,6 +228,27 @@ class ZooKeeperCoordinatorTest {
           .map(placed -> placed.get())
           .containsExactlyInAnyOrderElementsOf(GroupId.primaryOf(7).allGroups());
     }
+  }
+
+  @Test
+  void aNodeThatDelistsItselfFreesItsPlace() throws Exception {
+    createPartitionedCluster();
+    GroupId place = placing("a").call();
+    var member = new Member("a", 1, 1, "h:1", "h:80", "", place);
+    ZooKeeperCoordinator leaving = registered(member);
+    awaitMembers(member);
+
+    leaving.delist(1);
+
+    assertThat(placing("b").call()).isEqualTo(place);
+  }
+
+  private void createPartitionedCluster() throws Exception {
+    var first =
+        new ClusterRecord(1, new Config("", Limits.DEFAULT), Roster.INITIAL)
+            .forGroup(GroupId.primaryOf(7));
+    var keeper = new ClusterRecordStore(ensemble.addresses, CoordinatorTls.NONE);
+    eventually("the records are created", () -> keeper.createIfAbsent(first).equals(first));
   }
 
   private Callable<GroupId> placing(String name) {
