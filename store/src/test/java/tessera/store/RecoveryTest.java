@@ -27,6 +27,7 @@ import tessera.store.env.Loop.Lane;
 import tessera.store.file.Checksums;
 import tessera.store.file.ValueLayouts;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.log.LogRecord;
@@ -152,12 +153,12 @@ class RecoveryTest {
     rig.quota.unreadable.add(rescue);
     rig.open();
 
-    rig.store.repairs().lookInDirectory();
+    rig.store.repairs().lookInDirectory(GroupId.SOLE);
     rig.loop.settle();
     assertThat(rig.store.repairs().wanted()).containsExactly(segment);
 
     rig.quota.unreadable.clear();
-    rig.store.repairs().lookInDirectory();
+    rig.store.repairs().lookInDirectory(GroupId.SOLE);
     rig.loop.settle();
     assertThat(rig.store.repairs().wanted()).isEmpty();
     assertThat(rig.path.resolve(rescue)).doesNotExist();

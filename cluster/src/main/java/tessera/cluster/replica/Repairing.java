@@ -112,7 +112,7 @@ public final class Repairing implements Inactive {
     } else if (round != null) {
       advance(round, wanted);
     } else if (rounds.isDue()) {
-      repairs.lookInDirectory();
+      repairs.lookInDirectory(self.group());
       polling = true;
       context.poller().ask(self.others().toList(), POLL, this::begin);
     }

@@ -7,6 +7,7 @@ import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,6 +26,7 @@ import tessera.cluster.recovery.BackupRestore;
 import tessera.sim.cluster.Machine;
 import tessera.store.Store;
 import tessera.store.config.Tuning;
+import tessera.store.env.Disk;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
 import tessera.store.id.GroupId;
@@ -57,6 +59,33 @@ class JointBackupTest extends PartitionScenario {
     rounds.lift();
 
     assertThat(cluster.await(backup).contents().listings()).isEqualTo(2);
+  }
+
+  @Test
+  void aPartitionIsRepairedByAFileUnderTheNameThatItHasInTheBackup() {
+    start();
+    for (int batch = 0; builder.store().largeBlobs().isEmpty(); batch++) {
+      saveLongListings(batch);
+    }
+    cluster.runFor(ofSeconds(20));
+    Blob lost = builder.store().largeBlobs().getFirst();
+    byte[] bytes = builder.disk().bytes(lost.name());
+    List<Machine> nodes = cluster.partition(0).machines();
+    nodes.forEach(Machine::kill);
+    nodes.forEach(each -> each.disk().delete(lost.name()));
+    nodes.forEach(Machine::start);
+    cluster.runFor(ofSeconds(10));
+    assertThat(builder.store().repairs().wanted()).contains(lost);
+
+    try (Disk.File file =
+        builder.disk().create("p0-%s.%08x".formatted(lost.name(), lost.checksum()))) {
+      file.write(0, MemorySegment.ofArray(bytes));
+    }
+    cluster.runFor(ofSeconds(40));
+
+    assertThat(nodes).allMatch(each -> each.store().repairs().wanted().isEmpty());
+    save(put(A, 7));
+    assertThat(stock(A)).contains(7L);
   }
 
   @Test

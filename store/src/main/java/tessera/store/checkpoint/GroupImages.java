@@ -27,6 +27,10 @@ public record GroupImages(Image ordering, List<Image> partitions) {
    * @param own the name that a node gives it
    */
   public record Name(int partition, String own) {
+    public static Name of(GroupId group, String own) {
+      return new Name(group.isPartitioned() ? group.partition() : GroupId.NO_PARTITION, own);
+    }
+
     public static Name parse(String name) {
       Matcher match = PREFIXED.matcher(name);
       return match.matches()

@@ -16,6 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.io.CorruptDataException;
 import tessera.store.blob.BlobStore;
+import tessera.store.checkpoint.GroupImages;
 import tessera.store.context.StoreContext;
 import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
@@ -23,6 +24,7 @@ import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
 import tessera.store.file.FileLease;
+import tessera.store.id.GroupId;
 import tessera.store.identity.IdentityFile;
 import tessera.store.log.LogGap;
 import tessera.store.log.LogRecovery;
@@ -226,9 +228,9 @@ public final class Repairer implements Blobs {
    * Repairs a piece from a backup's file that an operator has put in the directory, which it then
    * removes. It {@linkplain #isExamining is examining} meanwhile.
    */
-  public void lookInDirectory() {
+  public void lookInDirectory(GroupId group) {
     for (Blob blob : wanted()) {
-      String name = "%s.%08x".formatted(blob.name(), blob.checksum());
+      String name = "%s.%08x".formatted(GroupImages.Name.of(group, blob.name()), blob.checksum());
       Optional<DataFile> found = writing ? Optional.empty() : wholeFile(name, blob.lengthBytes());
       if (found.isPresent() && findDamaged(blob).isPresent()) {
         dropCopy();
