@@ -1,6 +1,7 @@
 package tessera.acceptance;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.acceptance.Launcher.tessera;
 import static tessera.acceptance.Testbed.PATIENCE;
@@ -62,6 +63,7 @@ class DashboardIT {
   void showsTheClusterAndSearchesIt(@TempDir Path directory) throws Exception {
     Path secrets = directory.resolve("secrets");
     tessera(0, "secrets", "create", secrets);
+    tessera(0, "secrets", "add", secrets, "web", "--role=search", "--scope={\"brand\": \"Acme\"}");
     var security = Security.of(secrets);
     try (var cluster =
             LocalCluster.create(directory.resolve("c"), 2, Testbed.limits(15, 300, 0), security);
@@ -116,6 +118,12 @@ class DashboardIT {
       await("#login-note", notes -> notes.getFirst().contains("no such key"));
       assertThat(browser.findElement(By.id("panels")).isDisplayed()).isTrue();
       browser.findElement(By.id("key")).clear();
+      type("key", tessera(0, "secrets", "key", secrets, "web").strip() + Keys.ENTER);
+      await("#login-note", notes -> notes.getFirst().contains("may not read"));
+      browser.navigate().refresh();
+      await("#troubles button", buttons -> !buttons.isEmpty());
+      browser.findElement(By.cssSelector("#troubles button")).click();
+      await("#login-note", notes -> notes.getFirst().contains("admin key"));
       type("key", tessera(0, "secrets", "key", secrets, "admin").strip() + Keys.ENTER);
       browser.findElement(By.cssSelector("#troubles button")).click();
       await("#tree-note", notes -> notes.getFirst().startsWith("2 of 2"));
@@ -168,6 +176,10 @@ class DashboardIT {
       await("#found", notes -> notes.getFirst().startsWith("3 results"));
       browser.get(home + "?sort=none&distinct=none&page=x&f.none=1&f.price=none&q=jug+7");
       await("#hits summary span", titles -> titles.indexOf("Jug 7") == 0);
+      browser.get(home + "?q=jug&sort=price:asc&page=7");
+      awaitJugs(1, 2, 3, 4, 5, 6, 7, 8, 9, 10);
+      await("#page", List.of("Page 1")::equals);
+      assertASlowSearchLeavesTheFocus();
       assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
           .noneMatch(entry -> entry.getLevel().equals(Level.SEVERE));
     }
@@ -226,6 +238,8 @@ class DashboardIT {
       browser.get("http://" + client.address() + "/?q=red+ketl");
       await("#found", notes -> notes.getFirst().contains("red kettle"));
       await("#suggestions [value='red kettle']", options -> options.size() == 1);
+      browser.findElement(By.cssSelector("#suggestions [value='red kettle']")).click();
+      assertThat(browser.getCurrentUrl()).endsWith("?q=red+kettle");
       await("#facets [title=Acme]", List.of("Acme")::equals);
       await("#tree .lag", lags -> lags.size() == 3);
       WebElement tree = browser.findElement(By.cssSelector(".scroll:has(#tree)"));
@@ -248,6 +262,42 @@ class DashboardIT {
               browser.executeScript(
                   "return performance.getEntriesByType('resource').filter(e => e.responseStatus === 413).length"))
           .isEqualTo(1L);
+    }
+  }
+
+  @Test
+  void aPartitionThatCannotCommitIsNamedInRed(@TempDir Path directory) throws Exception {
+    try (var cluster =
+            LocalCluster.create(directory, 2, 1, Testbed.limits(15, 300, 0), Security.NONE);
+        var client = new NodeClient(cluster.addresses().getFirst().http())) {
+      assertThat(client.write(jugsOfThreeBrands()).isOk()).isTrue();
+      browser.get("http://" + client.address() + "/");
+      await("#identity", lines -> lines.getFirst().contains("30 listings in 2 partitions"));
+      Map<String, String> namesByRole =
+          client
+              .cluster()
+              .json()
+              .path("nodes")
+              .valueStream()
+              .filter(node -> node.path("partition").toString().equals("1"))
+              .collect(
+                  toMap(
+                      node -> node.path("role").asString(), node -> node.path("name").asString()));
+
+      cluster.node(namesByRole.get("standby")).kill();
+      await("#health.bad", List.of("Writes have stopped: partition 1 has no standby")::equals);
+      await("#troubles li", lines -> lines.toString().contains("of partition 1 does not answer"));
+
+      cluster.node(namesByRole.get("builder")).kill();
+      Eventually.holds(() -> assertThat(client.search("{}").isOk()).isFalse());
+      browser.navigate().refresh();
+      await("#health.bad", badges -> !badges.isEmpty());
+      for (int look = 0; look < 10; look++) {
+        assertThat(browser.findElement(By.cssSelector("#health.bad")).getText())
+            .startsWith("Partition 1 has no builder");
+        assertThat(browser.findElements(By.cssSelector(".stale"))).isEmpty();
+        Thread.sleep(400);
+      }
     }
   }
 
@@ -277,6 +327,19 @@ class DashboardIT {
       browser.navigate().refresh();
     }
     return hits.size() == 9;
+  }
+
+  private void assertASlowSearchLeavesTheFocus() throws InterruptedException {
+    tick("Bolt");
+    awaitJugs(1, 4, 7, 10, 13, 16, 19, 22, 25, 28);
+    browser.executeScript(
+        """
+        const quick = fetch;
+        fetch = (path, options) => new Promise((go) => setTimeout(go, options.body ? 900 : 0)).then(() => quick(path, options));""");
+    WebElement box = browser.switchTo().activeElement();
+    box.sendKeys(Keys.SPACE);
+    awaitJugs(1, 2, 3, 4, 5, 6, 7, 8, 9, 10);
+    assertThat(browser.switchTo().activeElement()).isEqualTo(box);
   }
 
   private void assertKeepsFocusAsItRedraws(WebElement element) throws InterruptedException {

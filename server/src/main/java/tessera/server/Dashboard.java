@@ -8,7 +8,9 @@ import tessera.server.http.Response;
 /** The files of the page that every node serves. They hold no data, so they need no key. */
 final class Dashboard {
   private static final List<String> SCRIPTS =
-      List.of("main", "address", "api", "dom", "search", "storage", "traffic", "tree", "trouble");
+      List.of(
+          "main", "address", "api", "dom", "health", "search", "storage", "traffic", "tree",
+          "trouble");
 
   /** Nothing runs or loads but these files, whatever a listing may say. */
   private static final String POLICY =

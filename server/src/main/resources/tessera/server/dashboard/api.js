@@ -4,7 +4,8 @@
 const PATIENCE_MILLIS = 3_000;
 const POST_PATIENCE_MILLIS = 10_000;
 
-let workingKey;
+/** Settles once a key that was typed has been tried. */
+let keyTrial = Promise.resolve();
 
 export class Refusal extends Error {
   constructor(problem) {
@@ -13,23 +14,7 @@ export class Refusal extends Error {
   }
 }
 
-/** Returns false for what cannot be a key. A browser would refuse to send it, and so never learn that. */
-export function useKey(key) {
-  const usable = /^[!-~]+$/.test(key);
-  if (usable) {
-    sessionStorage.setItem("api-key", key);
-  }
-  return usable;
-}
-
-/** Goes back to the last key that worked, and says whether that is another. */
-export function undoKey() {
-  const isOther = Boolean(workingKey) && workingKey !== sessionStorage.getItem("api-key");
-  return isOther && useKey(workingKey);
-}
-
-export async function text(path, body) {
-  const key = sessionStorage.getItem("api-key");
+async function send(key, path, body) {
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     body: body && JSON.stringify(body),
@@ -39,8 +24,18 @@ export async function text(path, body) {
   if (!response.ok) {
     throw new Refusal(await response.json());
   }
-  workingKey = key;
   return response.text();
 }
+
+/** Keeps the key only if the page can work with it, and otherwise throws. */
+export function useKey(key) {
+  const trial = send(key, "/v1/status").then(() => sessionStorage.setItem("api-key", key));
+  keyTrial = Promise.allSettled([trial]);
+  return trial;
+}
+
+export const text = (path, body) => keyTrial.then(() => send(sessionStorage.getItem("api-key"), path, body));
+
+export const describe = (failure) => (failure instanceof Refusal ? failure.message : "No answer from this node");
 
 export const json = async (path, body) => JSON.parse(await text(path, body));

@@ -2,6 +2,7 @@
 
 import * as api from "./api.js";
 import { byId, count, setText } from "./dom.js";
+import { groupName, judge } from "./health.js";
 import { tendSearch } from "./search.js";
 import { showStorage } from "./storage.js";
 import { showTraffic } from "./traffic.js";
@@ -13,6 +14,11 @@ const POLL_MILLIS = 1000;
 // Asking after the cluster makes work for every node, so a large one is asked less often.
 const CLUSTER_MILLIS_PER_NODE = 20;
 
+const KEY_FAULTS = {
+  401: "The cluster has no such key.",
+  403: "That key may not read how the cluster stands. Use one with no scope.",
+};
+
 let cluster;
 let troubles = 0;
 let clusterDueAt = 0;
@@ -23,18 +29,10 @@ function showHealth(text, level) {
   byId("health").className = `badge ${level}`;
 }
 
-function judge(status) {
-  if (cluster.primary === null) {
-    const waiting = cluster.waiting_for.length ? `; waiting for ${cluster.waiting_for.join(", ")}` : "";
-    return [`No primary that can commit${waiting}`, "bad"];
-  }
-  if (!status.serving) {
-    return ["This node is catching up", "bad"];
-  }
-  if (!cluster.can_fail_over) {
-    return ["Serving, but cannot fail over", "warn"];
-  }
-  return troubles ? ["Serving, but needs attention", "warn"] : ["Serving, and can fail over", ""];
+function identity(status) {
+  const total = cluster.listings === null ? "" : `${count(cluster.listings)} listings in `;
+  const held = status.partitions > 1 ? `${groupName(status)} · ${total}${status.partitions} partitions` : `${count(status.listings)} listings`;
+  return `${status.name} · ${status.role} · ${held} · snapshot ${status.snapshot}`;
 }
 
 async function refresh() {
@@ -48,16 +46,14 @@ async function refresh() {
   if (performance.now() >= clusterDueAt) {
     cluster = await api.json("/v1/cluster");
     clusterDueAt = performance.now() + CLUSTER_MILLIS_PER_NODE * cluster.nodes.length;
-    showTree(cluster, status.name);
+    showTree(cluster, status);
     troubles = showTrouble(cluster);
   }
   document.title = `${status.name} · Tessera`;
-  const held = status.partition === null ? `${status.partitions} partitions`
-    : `${count(status.listings)} listings${status.partitions > 1 ? ` in partition ${status.partition}` : ""}`;
-  setText("identity", `${status.name} · ${status.role} · ${held} · snapshot ${status.snapshot}`);
-  showHealth(...judge(status));
+  setText("identity", identity(status));
+  showHealth(...judge(cluster, status, troubles));
   if (status.serving) {
-    await tendSearch();
+    tendSearch();
   }
 }
 
@@ -76,13 +72,9 @@ async function poll() {
     }
   } catch (thrown) {
     failure = thrown;
-    showHealth(failure instanceof api.Refusal ? failure.message : "No answer from this node", "bad");
+    showHealth(api.describe(failure), "bad");
   }
-  const isMistyped = failure?.status === 401 && api.undoKey();
-  if (isMistyped) {
-    askForKey("The cluster has no such key, so the one before is still in use.");
-  }
-  const needsKey = failure?.status === 401 && !isMistyped;
+  const needsKey = failure?.status in KEY_FAULTS;
   byId("panels").hidden = needsKey;
   byId("panels").classList.toggle("stale", failure !== undefined);
   if (needsKey) {
@@ -93,10 +85,18 @@ async function poll() {
   }
 }
 
-byId("login").addEventListener("submit", (event) => {
+byId("login").addEventListener("submit", async (event) => {
   event.preventDefault();
-  if (!api.useKey(byId("key").value.trim().replace(/^Bearer\s+/i, ""))) {
+  const key = byId("key").value.trim().replace(/^Bearer\s+/i, "");
+  // A browser would refuse to send anything else, which would look like a silent node.
+  if (!/^[!-~]+$/.test(key)) {
     askForKey("That is not a key: it has a space, a curly quote or another character that no key has.");
+    return;
+  }
+  try {
+    await api.useKey(key);
+  } catch (failure) {
+    askForKey(KEY_FAULTS[failure.status] ?? api.describe(failure));
     return;
   }
   byId("login").hidden = true;

@@ -105,18 +105,22 @@ function summary({ total, distinct_total: groups, fallback, corrected, snapshot 
   return `${matches}${corrected ? ` for “${corrected.trim()}”` : ""}${fallback ? ", counting those with only some of the words," : ""} at snapshot ${snapshot} in ${duration(millis)}`;
 }
 
-/** Without an answer it shows only the ticks, so that they can be cleared. */
-function show(note, answer) {
+/** Without an answer it shows only these values, such as the ticks, so that they can be cleared. */
+function show(note, answer, valuesOf = () => []) {
   const hits = answer?.hits ?? [];
   const facets = answer
     ? Object.entries(answer.facets ?? {}).map(([field, values]) => facet(field, values, answer.facet_totals[field]))
-    : faceted().filter((field) => ticksOf(field).size).map((field) => facet(field, [], { exact: true }));
+    : faceted().filter((field) => ticksOf(field).size + valuesOf(field).length).map((field) => facet(field, valuesOf(field), { exact: true }));
   byId("found").textContent = note;
   byId("hits").replaceChildren(...hits.map(hit));
-  redraw(byId("suggestions"), ...(answer?.suggestions ?? []).map((value) => html("option", { value })));
+  redraw(byId("suggestions"), ...(answer?.suggestions ?? []).map((value) => html("button", { value }, value)));
   byId("page").textContent = `Page ${count(state.page)}`;
   redraw(byId("facets"), ...facets);
 }
+
+/** One of them may have the keyboard's focus. */
+const valuesOnShow = (field) =>
+  [...byId("facets").querySelectorAll(`[data-key="${CSS.escape(field)}"] > label`)].map(({ dataset }) => ({ value: JSON.parse(dataset.key) }));
 
 /** A button that is disabled loses the keyboard's focus, so the other takes it. */
 function offerPages(answer) {
@@ -138,12 +142,18 @@ function startAgain(preface) {
   return search({}, preface);
 }
 
+function backToFirstPage(preface) {
+  state = { ...state, page: 1 };
+  address.write(state, { typed: true });
+  return startAgain(preface);
+}
+
 async function search(place, preface = "") {
   const turn = ++searches;
   const started = performance.now();
   mayRetry = false;
   isSearching = true;
-  const slow = setTimeout(() => turn === searches && show("Searching…"), SLOW_MILLIS);
+  const slow = setTimeout(() => turn === searches && show("Searching…", undefined, valuesOnShow), SLOW_MILLIS);
   const { answer, failure } = await api.text("/v1/search", request(place))
     .then((text) => ({ answer: parse(text) }), (thrown) => ({ failure: thrown }));
   clearTimeout(slow);
@@ -151,7 +161,9 @@ async function search(place, preface = "") {
     return;
   }
   isSearching = false;
-  if (answer) {
+  if (answer?.hits.length === 0 && state.page > 1 && !place.after) {
+    await backToFirstPage(`There is no page ${count(state.page)}, so this is the first. `);
+  } else if (answer) {
     token = answer.token;
     cursors[state.page + 1] = answer.next;
     offerPages(answer);
@@ -161,13 +173,11 @@ async function search(place, preface = "") {
     await search({ ...place, newest: true }, "The results have changed since the last page. ");
   } else if (place.at && failure.status === 410) {
     // The same page of a newer snapshot would repeat or skip hits.
-    state = { ...state, page: 1 };
-    address.write(state, { typed: true });
-    await startAgain("The results have changed, so this is their first page. ");
+    await backToFirstPage("The results have changed, so this is their first page. ");
   } else {
     mayRetry = failure.status !== 400 && failure.status !== 413;
     offerPages();
-    show(failure instanceof api.Refusal ? failure.message : "No answer from this node");
+    show(api.describe(failure));
   }
 }
 
@@ -208,6 +218,13 @@ function listen() {
     byId(name).addEventListener(name === "q" ? "input" : "change", () => change({ [name]: byId(name).value }));
   }
   byId("search").addEventListener("submit", () => change({}));
+  byId("suggestions").addEventListener("click", ({ target: { value } }) => {
+    if (value) {
+      byId("q").value = value;
+      byId("q").focus();
+      change({ q: value });
+    }
+  });
   byId("previous").addEventListener("click", () => change({ page: Math.max(1, state.page - 1) }));
   byId("next").addEventListener("click", () => isSearching || change({ page: Math.min(LAST_PAGE, state.page + 1) }));
   addEventListener("popstate", () => follow(address.read()));
@@ -217,7 +234,14 @@ byId("search").addEventListener("submit", (event) => event.preventDefault());
 
 /** Call it whenever the node is seen to serve. It starts the search, follows the schema, and tries again what has failed. */
 export async function tendSearch() {
-  const current = (await api.json("/v1/config")).schema.fields;
+  let current = fields;
+  try {
+    current = (await api.json("/v1/config")).schema.fields;
+  } catch (failure) {
+    if (!fields) {
+      byId("found").textContent = api.describe(failure);
+    }
+  }
   if (JSON.stringify(current) !== JSON.stringify(fields)) {
     if (!fields) {
       listen();

@@ -20,7 +20,8 @@ const describe = (pin) =>
 export function showStorage(status, storage) {
   const largest = Math.max(1, ...storage.segments.map((segment) => segment.listings + segment.deleted));
   redraw(byId("segments"), ...storage.segments.map((segment) => bar(segment, largest)));
-  byId("segments-note").textContent = `${storage.segments.length} · ${bytes(storage.index_memory_bytes)} in memory`;
+  byId("segments-note").textContent = status.partition === null ? "are on the partitions' nodes"
+    : `${storage.segments.length} · ${bytes(storage.index_memory_bytes)} in memory`;
 
   byId("pins-note").textContent = `hold ${bytes(status.pinned_bytes)} of ${bytes(status.disk_bytes)} on disk`;
   byId("disk").firstChild.style.width = percent(status.pinned_bytes, status.disk_bytes);

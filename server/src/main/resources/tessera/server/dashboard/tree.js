@@ -1,6 +1,7 @@
 // The relay tree, drawn from left to right, or on a phone as an indented list. Each node links to its own dashboard.
 
 import { byId, count, duration, redraw, setText, svg } from "./dom.js";
+import { groupName } from "./health.js";
 import { lastHeard } from "./trouble.js";
 
 const WIDTH = 164;
@@ -53,7 +54,7 @@ function box(node, here) {
       svg("text", { class: "lag", x: WIDTH - 10, y: 37, "text-anchor": "end" }, lag)));
 }
 
-export function showTree(cluster, here) {
+export function showTree(cluster, status) {
   const nodes = cluster.nodes;
   const height = place(nodes) * ROW - 6;
   const width = Math.max(...nodes.map(left)) + WIDTH + 4;
@@ -64,7 +65,7 @@ export function showTree(cluster, here) {
   tree.setAttribute("height", height);
   redraw(tree,
     ...nodes.filter((node) => node.column > 0).map((node) => link(byName.get(node.parent), node)),
-    ...nodes.map((node) => box(node, here)));
+    ...nodes.map((node) => box(node, status.name)));
   const serving = nodes.filter((node) => node.serving).length;
-  setText("tree-note", `${count(serving)} of ${count(nodes.length)} serving · epoch ${cluster.epoch}`);
+  setText("tree-note", `${count(serving)} of ${count(nodes.length)} serving · epoch ${status.epoch}${cluster.partitions > 1 ? ` of ${groupName(status)}` : ""}`);
 }

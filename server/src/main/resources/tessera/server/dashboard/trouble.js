@@ -2,6 +2,7 @@
 
 import * as api from "./api.js";
 import { byId, duration, html, redraw, setText } from "./dom.js";
+import { groupName } from "./health.js";
 
 const MOST_NODES = 12;
 
@@ -10,10 +11,11 @@ let refusedName;
 
 export const lastHeard = (node) => (node.last_heard_ms === null ? "" : `${duration(node.last_heard_ms)} ago`);
 
-function ofNode(node) {
+function ofNode(node, cluster) {
+  const group = cluster.partitions > 1 ? ` of ${groupName(node)}` : "";
   const heard = node.missing && lastHeard(node) ? `; last heard ${lastHeard(node)}` : "";
   const remove = node.missing ? [html("button", { "data-name": node.name, "aria-label": `Remove ${node.name}` }, "Remove")] : [];
-  return html("li", { "data-key": node.name }, html("b", {}, node.name), ` ${node.trouble ?? "is not serving"}${heard}.`, ...remove);
+  return html("li", { "data-key": node.name }, html("b", {}, node.name), `${group} ${node.trouble ?? "is not serving"}${heard}.`, ...remove);
 }
 
 /** Returns how many things need attention. */
@@ -29,7 +31,7 @@ export function showTrouble(cluster) {
   ];
   redraw(byId("troubles"),
     ...lines.map((line) => html("li", {}, line)),
-    ...nodes.slice(0, MOST_NODES).map(ofNode),
+    ...nodes.slice(0, MOST_NODES).map((node) => ofNode(node, cluster)),
     ...(nodes.length > MOST_NODES ? [html("li", {}, `And ${nodes.length - MOST_NODES} more nodes.`)] : []));
   byId("trouble").hidden = lines.length + nodes.length === 0;
   return nodes.length + down.length;

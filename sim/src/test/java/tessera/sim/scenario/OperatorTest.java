@@ -1,10 +1,13 @@
 package tessera.sim.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,6 +15,9 @@ import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.api.ClusterStatus.Missing;
 import tessera.cluster.api.Service;
 import tessera.sim.cluster.Machine;
+import tessera.store.id.LogPosition;
+import tessera.store.read.Snapshot;
+import tessera.store.read.StorageReport;
 
 /** What is wrong with a cluster stays in an operator's view. */
 class OperatorTest extends Scenario {
@@ -112,6 +118,26 @@ class OperatorTest extends Scenario {
     cluster.save(W);
     cluster.runFor(ofSeconds(10));
     assertThat(cluster.await(p.call(Service::status)).inventory().pins()).isEmpty();
+  }
+
+  @Test
+  void aSnapshotThatIsReadBeforeAndAfterAMergeIsOnePin() {
+    start(3);
+    Map<LogPosition, Snapshot> held = new HashMap<>();
+    for (int batch = 0; batch < 30; batch++) {
+      saveLongListings(batch);
+      for (int step = 0; step < 40; step++) {
+        held.computeIfAbsent(p.store().committed().position(), _ -> p.store().snapshots().newest());
+        cluster.runFor(ofMillis(5));
+      }
+    }
+    assertThat(p.store().stats().merges()).isPositive();
+    cluster.save(W);
+    assertThat(cluster.await(p.call(Service::status)).inventory().pins())
+        .extracting(StorageReport.Pin::snapshot)
+        .isNotEmpty()
+        .doesNotHaveDuplicates();
+    held.values().forEach(Snapshot::close);
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -245,22 +246,24 @@ public final class SnapshotRegistry implements Snapshots {
     return oldest == null ? 0 : bytesSince(oldest.getValue());
   }
 
-  /** The oldest state, and the others that are being read, unless they are the newest. */
+  /** The oldest snapshot, and the others that are being read, unless they are the newest. */
   public List<StorageReport.Pin> pins() {
-    List<StorageReport.Pin> pins = new ArrayList<>();
+    Map<Long, StorageReport.Pin> pins = new TreeMap<>();
     SnapshotState older = null;
     for (SnapshotState state : byPosition.values()) {
       if (older != null && (pins.isEmpty() || older.isPinned()) && !passesForNewest(older)) {
-        pins.add(
+        pins.merge(
+            older.manifest().seq(),
             new StorageReport.Pin(
                 older.manifest().seq(),
                 Duration.ofNanos(nanos.getAsLong() - state.publishedNanos()),
                 bytesSince(older),
-                older.readers()));
+                older.readers()),
+            StorageReport.Pin::withReadersOf);
       }
       older = state;
     }
-    return pins;
+    return List.copyOf(pins.values());
   }
 
   /** It is not pinned, so its segments may not be read. */

@@ -41,5 +41,10 @@ public record StorageReport(List<Segment> segments, List<Pin> pins, MemoryUse me
    * @param age since it stopped being the newest
    * @param bytes the segments and log that only it and later old states need
    */
-  public record Pin(long snapshot, Duration age, long bytes, int readers) {}
+  public record Pin(long snapshot, Duration age, long bytes, int readers) {
+    /** A merge gives a snapshot a further state. */
+    Pin withReadersOf(Pin later) {
+      return new Pin(snapshot, age, bytes, readers + later.readers);
+    }
+  }
 }

@@ -1,0 +1,39 @@
+// One line on how the whole cluster stands. Every read and write needs every group, so the worst group decides.
+
+export const groupName = ({ partition }) => (partition === null ? "the primary's group" : `partition ${partition}`);
+
+function lackOfLeader(cluster) {
+  const leaderless = cluster.groups.filter((group) => group.leader === null);
+  if (!leaderless.length) {
+    return undefined;
+  }
+  const partitions = leaderless.map((group) => group.partition);
+  const lack = cluster.primary === null ? "No primary"
+    : partitions.length === 1 ? `Partition ${partitions[0]} has no builder` : `Partitions ${partitions.join(", ")} have no builder`;
+  return `${lack} that can commit${cluster.waiting_for.length ? `; waiting for ${cluster.waiting_for.join(", ")}` : ""}`;
+}
+
+function barToWrites(cluster, group) {
+  const name = cluster.partitions > 1 ? groupName(group) : "the primary";
+  const present = cluster.nodes.filter((node) => node.partition === group.partition && !node.missing);
+  if (present.every((node) => node.name === group.leader)) {
+    return `Writes have stopped: ${name} has no standby`;
+  }
+  const leader = present.find((node) => node.name === group.leader);
+  return leader?.trouble === "is short of disk" ? `Only deletes are taken: ${name} is short of disk` : undefined;
+}
+
+/** Returns the line, and the class of its badge. */
+export function judge(cluster, status, troubles) {
+  const stopped = lackOfLeader(cluster) ?? cluster.groups.map((group) => barToWrites(cluster, group)).find(Boolean);
+  if (stopped) {
+    return [stopped, "bad"];
+  }
+  if (!status.serving) {
+    return ["This node is catching up", "bad"];
+  }
+  if (!cluster.can_fail_over) {
+    return ["Serving, but cannot fail over", "warn"];
+  }
+  return troubles ? ["Serving, but needs attention", "warn"] : ["Serving, and can fail over", ""];
+}
