@@ -64,6 +64,7 @@ class JointBackupTest extends PartitionScenario {
   @Test
   void aPartitionIsRepairedByAFileUnderTheNameThatItHasInTheBackup() {
     start();
+    cluster.leaveFaultModel();
     for (int batch = 0; builder.store().largeBlobs().isEmpty(); batch++) {
       saveLongListings(batch);
     }

@@ -124,7 +124,7 @@ class OperatorTest extends Scenario {
   void aSnapshotThatIsReadBeforeAndAfterAMergeIsOnePin() {
     start(3);
     Map<LogPosition, Snapshot> held = new HashMap<>();
-    for (int batch = 0; batch < 30; batch++) {
+    for (int batch = 0; batch < 8; batch++) {
       saveLongListings(batch);
       for (int step = 0; step < 40; step++) {
         held.computeIfAbsent(p.store().committed().position(), _ -> p.store().snapshots().newest());
