@@ -81,7 +81,9 @@ public final class BackupSessions {
   /** The limit is checked first, since an image is as large as a checkpoint. */
   private void begin(
       Consumer<Consumer<Optional<Backup>>> backUp, CompletableFuture<Started> result) {
-    if (held.size() + beginning < MOST) {
+    if (self.store().isShortOfDisk()) {
+      refuseForAnother(result);
+    } else if (held.size() + beginning < MOST) {
       beginning++;
       backUp.accept(made -> hold(made, result));
     } else {
@@ -95,9 +97,9 @@ public final class BackupSessions {
 
   private void hold(Optional<Backup> made, CompletableFuture<Started> result) {
     beginning--;
-    if (made.isEmpty()) {
-      result.completeExceptionally(
-          Code.UNAVAILABLE.because("this node is short of disk or is copying; ask another"));
+    if (made.isEmpty() || self.store().isShortOfDisk()) {
+      made.ifPresent(Backup::release);
+      refuseForAnother(result);
     } else {
       long id = self.nextId();
       held.put(id, new Held(made.get(), self.now()));
@@ -106,6 +108,11 @@ public final class BackupSessions {
           new Started(
               new BackupService.Id(self.member().incarnation(), id), made.get().contents()));
     }
+  }
+
+  private static void refuseForAnother(CompletableFuture<Started> result) {
+    result.completeExceptionally(
+        Code.UNAVAILABLE.because("this node is short of disk or is copying; ask another"));
   }
 
   void read(AskBackup ask, Consumer<byte[]> done, Consumer<Refusal> refused) {

@@ -104,6 +104,20 @@ class JointBackupTest extends PartitionScenario {
   }
 
   @Test
+  void aNodeThatIsShortOfDiskIsPassedOver() {
+    start();
+    List<Machine> standbys = cluster.partition(0).standbys();
+    standbys.forEach(standby -> standby.disk().fill(12 << 10));
+    cluster.runFor(ofSeconds(1));
+    assertThat(standbys).allMatch(standby -> standby.store().isShortOfDisk());
+
+    Started backup = begin();
+
+    assertThat(backup.contents().image().blobs())
+        .allSatisfy(file -> assertThat(read(backup, file)).hasSize(8));
+  }
+
+  @Test
   void allImagesAreHeldWhileAnyIsReadThroughAnyNode() {
     start();
     Started backup = begin();
