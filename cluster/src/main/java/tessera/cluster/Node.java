@@ -57,6 +57,7 @@ import tessera.cluster.env.NodePlacer;
 import tessera.cluster.env.NodePoller;
 import tessera.cluster.env.NodeSettings;
 import tessera.cluster.env.PeerGate;
+import tessera.cluster.env.StallMeter;
 import tessera.cluster.fresh.CommonSeq;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.fresh.LatestTokenQueries;
@@ -157,6 +158,7 @@ public final class Node implements Network.Listener, AutoCloseable {
             new LogFallback(self, coordination, poller, transitions),
             poller,
             congestion,
+            new StallMeter(self),
             freshness,
             commonSeq,
             latest,
@@ -454,6 +456,7 @@ public final class Node implements Network.Listener, AutoCloseable {
       return;
     }
     loop.schedule(TICK, this::tick);
+    context.stalls().tick(TICK);
     context.coordination().tick(!context.freshness().isServing());
     if (store.clusterId() != 0) {
       store.config().ifPresent(config -> self.canRead(config.formats()));
@@ -499,6 +502,7 @@ public final class Node implements Network.Listener, AutoCloseable {
         readiness.health(roleState.hardship().or(this::misplacement).orElse(null)),
         end.beforeOpening(),
         store.isUnderQuota() ? true : null,
+        context.stalls().meanWaitMillis(),
         store.unloggedAncestor().orElse(null),
         store.proposedRevision() == 0 ? null : store.proposedRevision(),
         roleState.unheardStandbys(),

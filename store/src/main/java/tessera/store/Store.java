@@ -747,9 +747,19 @@ public final class Store implements AutoCloseable {
     return blobs.isSurveying();
   }
 
+  /** For how long the oldest sync that is under way has taken, or zero. */
+  public Duration syncingFor() {
+    return context.jobs().syncingFor().orElse(Duration.ZERO);
+  }
+
   /** Whether a sync has been under way for this long. */
   public boolean isSyncingFor(Duration time) {
-    return context.jobs().syncingFor().filter(taken -> taken.compareTo(time) >= 0).isPresent();
+    return syncingFor().compareTo(time) >= 0;
+  }
+
+  /** On a leader, the size of the records that it has logged and not committed. */
+  public long uncommittedBytes() {
+    return manifestLog().stagedBytes();
   }
 
   public boolean isDiskHung() {

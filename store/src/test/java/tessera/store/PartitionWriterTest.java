@@ -36,6 +36,7 @@ import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 import tessera.store.read.Snapshots;
+import tessera.store.round.CommitPace;
 import tessera.store.round.LinesAhead;
 import tessera.store.round.Proposal;
 import tessera.store.round.Round;
@@ -201,7 +202,7 @@ class PartitionWriterTest {
     assertThat(send(builder, primary.propose(CHANGES))).isEmpty();
     Round later = primary.decideWithout(1, null);
     send(builder, later);
-    assertThat(writerOf(builder).report().loggedRound()).isEqualTo(1);
+    assertThat(writerOf(builder).report(CommitPace.PROMPT).loggedRound()).isEqualTo(1);
 
     send(builder, missed, later);
     assertThat(builder.stockAt(2)).isEqualTo(BEFORE);
@@ -369,13 +370,13 @@ class PartitionWriterTest {
     Config adding =
         new ConfigChange.AddFields("{\"weight\":{\"type\":\"integer\"}}").applyTo(before, 2);
     send(builder, primary.decideWithout(0, adding));
-    assertThat(writerOf(builder).report().reindex().isDone()).isTrue();
+    assertThat(writerOf(builder).report(CommitPace.PROMPT).reindex().isDone()).isTrue();
 
     // A rewrite begins to drop the spare edition, and ends when that is wanted again.
     builder.loop.holdUp(Lane.MERGE);
     send(builder, primary.decideWithout(0, before));
     send(builder, primary.decideWithout(0, adding));
-    assertThat(writerOf(builder).report().reindex().isDone()).isTrue();
+    assertThat(writerOf(builder).report(CommitPace.PROMPT).reindex().isDone()).isTrue();
     builder.loop.runHeld(Lane.MERGE);
 
     send(builder, primary.decideWithout(1, adding.underNextSchema(2)));

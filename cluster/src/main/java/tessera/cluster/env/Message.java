@@ -399,6 +399,7 @@ public sealed interface Message {
    * @param reads the formats that it reads
    * @param beforeOpening where its log ends, less any records that only open a forced epoch.
    * @param underQuota whether it has met a quota
+   * @param meanWaitMillis by its {@link StallMeter}. A node of 0.4.0 leaves it out.
    * @param unloggedAncestor the cluster that it has come from, unless its log names that
    * @param proposedRevision that of the last roster which it has proposed in its epoch, if any
    * @param unheard from a standby: the others that have not answered it lately
@@ -422,6 +423,7 @@ public sealed interface Message {
       Health health,
       LogId beforeOpening,
       @Nullable Boolean underQuota,
+      @Nullable Long meanWaitMillis,
       @Nullable Long unloggedAncestor,
       @Nullable Long proposedRevision,
       @Nullable List<String> unheard,
@@ -446,6 +448,7 @@ public sealed interface Message {
           health,
           LogId.START,
           underQuota,
+          meanWaitMillis,
           unloggedAncestor,
           proposedRevision,
           unheard,

@@ -271,7 +271,7 @@ public final class Primary implements RoleState {
     }
     builders.tick(writer);
     if (voter != null) {
-      voter.tick();
+      voter.tick(countedStandbys());
     }
     vouchLink.tick();
     formats.tick();

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,9 +23,9 @@ import tessera.store.id.LogPosition;
 import tessera.store.write.StoreWriter;
 
 /**
- * Notices that the primary gets nothing done. It goes on vouching, so no other node would act. It
- * passes the role on only to a standby that is doing better, by that standby's own word. None of
- * this is needed for safety: any node may claim at any time.
+ * Notices that the primary gets little or nothing done. It goes on vouching, so no other node would
+ * act. It passes the role on only to a standby that is doing better, by that standby's own word.
+ * None of this is needed for safety: any node may claim at any time.
  */
 final class PrimaryHealth {
   private static final Logger LOG = LoggerFactory.getLogger(PrimaryHealth.class);
@@ -35,6 +36,15 @@ final class PrimaryHealth {
 
   /** Longer than old snapshots and merges usually take to give their room back. */
   private static final Duration SHORT = Duration.ofSeconds(20);
+
+  /** A slow primary first leads for this long, so that the role cannot go round and round. */
+  private static final Duration TRIAL = Duration.ofSeconds(10);
+
+  /** It gives way to standbys that are this many times as quick. */
+  private static final int QUICKER = 4;
+
+  /** It gets this long to answer the writes that it has, which it may be too slow for. */
+  private static final Duration DRAINING = Duration.ofSeconds(2);
 
   private final NodeContext context;
   private final LocalNode self;
@@ -49,6 +59,10 @@ final class PrimaryHealth {
   private long movedAt;
   private long commitsFlowedAt;
   private long noShorterAt;
+
+  /** On a clock that counts the time for which it stood still. */
+  private long trialBeganNanos;
+
   private boolean closed;
 
   PrimaryHealth(
@@ -64,6 +78,7 @@ final class PrimaryHealth {
     this.movedAt = self.now();
     this.commitsFlowedAt = movedAt;
     this.noShorterAt = movedAt;
+    this.trialBeganNanos = self.loop().nanos();
   }
 
   /** What keeps it from committing, if anything does. */
@@ -87,7 +102,8 @@ final class PrimaryHealth {
       // A flush that hangs in a read logs nothing, so no sync would show it.
       store.probeDisk();
     }
-    if (!standbys.listed().isEmpty() && (ailment().isPresent() || store.takesOnlyDeletes())) {
+    if (!standbys.listed().isEmpty()
+        && (ailment().isPresent() || store.takesOnlyDeletes() || isSlow())) {
       context.poller().ask(standbys.listed(), POLL, this::polled);
     }
   }
@@ -150,7 +166,50 @@ final class PrimaryHealth {
       LOG.warn("This primary takes only deletes, and two of its standbys have room");
       noShorterAt = self.now();
       handOver.accept(fit.getFirst());
+    } else if (isSlow() && areEvidence(nodeReports)) {
+      giveWayToQuicker(fit, nodeReports);
     }
+  }
+
+  private boolean isSlow() {
+    return context.stalls().isSlow() && self.loop().nanos() - trialBeganNanos >= TRIAL.toNanos();
+  }
+
+  /** The successor needs a quick standby too, or its commits would wait as long. */
+  private void giveWayToQuicker(List<Member> fit, Map<Member, NodeReport> nodeReports) {
+    long ownMillis = context.stalls().meanWaitMillis();
+    ToLongFunction<Member> waitMillis =
+        standby ->
+            Optional.ofNullable(nodeReports.get(standby))
+                .map(NodeReport::meanWaitMillis)
+                .orElse(ownMillis);
+    List<Member> quicker =
+        fit.stream()
+            .filter(each -> !self.isFar(each) && waitMillis.applyAsLong(each) < ownMillis / QUICKER)
+            .sorted(Comparator.comparingLong(waitMillis))
+            .toList();
+    if (quicker.size() < 2) {
+      if (complaints.isDue()) {
+        LOG.warn("This primary's disk or machine is slow, and no two standbys are much quicker");
+      }
+      return;
+    }
+    Member successor = quicker.getFirst();
+    LOG.warn(
+        "This primary's disk or machine is slow: work waits {} ms here, and {} ms on {}",
+        ownMillis,
+        waitMillis.applyAsLong(successor),
+        successor.name());
+    trialBeganNanos = self.loop().nanos();
+    handOver.accept(successor);
+    self.loop()
+        .schedule(
+            DRAINING,
+            () -> {
+              if (!closed && standbys.counts(successor)) {
+                self.send(successor, new TakeOver());
+              }
+            });
   }
 
   private boolean areEvidence(Map<Member, NodeReport> nodeReports) {

@@ -4,12 +4,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tessera.cluster.api.Role;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
 import tessera.cluster.group.Member;
+import tessera.cluster.replication.Child;
 import tessera.index.io.CorruptDataException;
 import tessera.store.manifest.RoundReader;
+import tessera.store.round.CommitPace;
 import tessera.store.round.LinesAhead;
 import tessera.store.round.Proposal;
 import tessera.store.round.Round;
@@ -29,6 +32,7 @@ final class RoundVoter {
   private final PartitionWriter writer;
   private final Primary leader;
   private final Runnable onReadable;
+  private final CommitWatchdog commits;
   private long committedRound;
   private long movedAt;
 
@@ -37,11 +41,17 @@ final class RoundVoter {
     this.writer = writer;
     this.leader = leader;
     this.onReadable = onReadable;
+    this.commits = new CommitWatchdog(self);
     this.movedAt = self.now();
   }
 
+  void tick(Stream<Child> standbys) {
+    commits.tick(standbys);
+    showUncommittedRounds();
+  }
+
   /** Every read needs every partition, so one that cannot commit its rounds still shows them. */
-  void tick() {
+  private void showUncommittedRounds() {
     long before = committedRound;
     committedRound = self.store().committedRound();
     if (committedRound > before || committedRound == writer.loggedRound()) {
@@ -67,7 +77,7 @@ final class RoundVoter {
       case Message.AskProgress ask -> {
         Optional.ofNullable(ask.awaited()).flatMap(writer::voteOn).ifPresent(cast);
         Optional.ofNullable(ask.kept()).ifPresent(writer::keepOnly);
-        self.send(from, new Message.Progress(ask.id(), writer.report(), canCommit()));
+        self.send(from, new Message.Progress(ask.id(), writer.report(commits.pace()), canCommit()));
       }
       case Message.AskStanding(long id) when leader.role() == Role.PRIMARY ->
           tellStanding(from, id);
@@ -92,6 +102,9 @@ final class RoundVoter {
   }
 
   private boolean canCommit() {
-    return leader.writer().isPresent() && writer.loss().isEmpty() && !self.store().isDiskHung();
+    return leader.writer().isPresent()
+        && writer.loss().isEmpty()
+        && !self.store().isDiskHung()
+        && commits.pace() != CommitPace.STALLED;
   }
 }

@@ -104,6 +104,10 @@ public final class Child {
     return durable;
   }
 
+  public LogPosition matched() {
+    return matched;
+  }
+
   public SubtreeReport report() {
     return report;
   }

@@ -7,6 +7,7 @@ import tessera.cluster.env.LinkCongestion;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.NodeReport;
 import tessera.cluster.env.NodePoller;
+import tessera.cluster.env.StallMeter;
 import tessera.cluster.fresh.CommonSeq;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.fresh.LatestTokenQueries;
@@ -24,6 +25,7 @@ public record NodeContext(
     LogFallback fallback,
     NodePoller poller,
     LinkCongestion congestion,
+    StallMeter stalls,
     Freshness freshness,
     CommonSeq commonSeq,
     LatestTokenQueries latest,

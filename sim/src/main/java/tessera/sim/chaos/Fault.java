@@ -19,6 +19,8 @@ enum Fault {
   /** One kind of job, such as syncing, makes no progress. */
   STALL,
   SLOW_JOBS,
+  /** Of one machine, or of all the others of its group. */
+  SLOW_SYNCS,
   /** A flush or a draft takes long, as for a large batch, perhaps just as the schema changes. */
   BUSY_WRITER,
   FAILED_SYNC,

@@ -126,6 +126,7 @@ final class Injector {
       case STALL -> stall(victim.loop(), dice.pick(List.of(Lane.values())));
       case BUSY_WRITER -> busyWriter(victim);
       case SLOW_JOBS -> slowJobs(victim);
+      case SLOW_SYNCS -> slowSyncs(victim);
       case FAILED_SYNC -> failSync(victim);
       case FULL_DISK -> fill(victim);
       case EMPTY_DISK -> stop(victim, victim::wipe);
@@ -246,6 +247,16 @@ final class Injector {
     Duration usual = victim.jobTime();
     victim.setJobTime(dice.millis(10, 300));
     return () -> victim.setJobTime(Collections.min(List.of(usual, victim.jobTime())));
+  }
+
+  private Runnable slowSyncs(Machine victim) {
+    boolean isAlone = dice.chance(0.7);
+    List<Machine> slow =
+        cluster.groupOf(victim).machines().stream()
+            .filter(each -> each.equals(victim) == isAlone)
+            .toList();
+    slow.forEach(machine -> machine.delaySyncs(dice.millis(300, 4_900)));
+    return () -> slow.forEach(machine -> machine.delaySyncs(Duration.ZERO));
   }
 
   private Runnable fill(Machine victim) {

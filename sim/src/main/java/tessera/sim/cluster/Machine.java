@@ -281,6 +281,13 @@ public final class Machine {
     }
   }
 
+  /** Slows the syncs of its present process. */
+  public void delaySyncs(Duration delay) {
+    if (loop != null) {
+      loop.delaySyncs(disk, delay);
+    }
+  }
+
   /** What a power cut would leave on its disk now. */
   public Backup backup() {
     return disk.backup(Tear.NOTHING_KEPT);

@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import tessera.index.memory.HeapBudget;
 import tessera.index.memory.HeapPool;
 import tessera.store.env.Loop;
@@ -40,6 +41,8 @@ public final class SimulatedLoop implements Loop {
   private Runnable onPowerCut = this::end;
   private Runnable onFailedSync = this::end;
   private long jobNanos = 500_000;
+  private LongSupplier diskOperations = () -> 0;
+  private long syncDelayNanos;
   private boolean hasSteadyMerges;
   private int jobs;
   private boolean stepping;
@@ -100,8 +103,12 @@ public final class SimulatedLoop implements Loop {
     jobs++;
     Runnable work =
         () -> {
+          long before = diskOperations.getAsLong();
           Runnable callback = Loop.callbackAfter(job, done, failed);
-          world.afterNanos(drawNanos(lane), () -> execute(() -> finish(callback)));
+          boolean hasSynced = lane == Lane.SYNC && diskOperations.getAsLong() > before;
+          world.afterNanos(
+              drawNanos(lane) + (hasSynced ? syncDelayNanos : 0),
+              () -> execute(() -> finish(callback)));
         };
     world.afterNanos(drawNanos(lane), () -> work(lane, work));
   }
@@ -157,6 +164,12 @@ public final class SimulatedLoop implements Loop {
   /** Sets the usual time of a job. Merges and maintenance take twenty times as long. */
   public void setJobTime(Duration usual) {
     jobNanos = usual.toNanos();
+  }
+
+  /** Makes each later job that syncs this disk take so much longer. */
+  public void delaySyncs(SimulatedDisk disk, Duration delay) {
+    diskOperations = disk::operations;
+    syncDelayNanos = delay.toNanos();
   }
 
   /** Merges keep their usual times, but no odd one takes far longer. */

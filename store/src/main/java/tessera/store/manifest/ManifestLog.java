@@ -84,7 +84,7 @@ public final class ManifestLog {
   }
 
   /** The size of the records that are staged. */
-  long stagedBytes() {
+  public long stagedBytes() {
     return stagedBytes;
   }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param wantedFloor the version floor that its clock and its versions call for, or 0
  * @param reindex under the configuration of the committed round
  * @param logged names the logged round. A builder of 0.4.0 leaves it out.
+ * @param pace a builder of 0.4.0 leaves it out too
  */
 public record PartitionReport(
     long loggedRound,
@@ -22,7 +23,16 @@ public record PartitionReport(
     boolean preparesBulk,
     long wantedFloor,
     ReindexReport reindex,
-    @Nullable RoundsEnd logged) {
+    @Nullable RoundsEnd logged,
+    @Nullable CommitPace pace) {
   public static final PartitionReport NONE =
-      new PartitionReport(0, 0, null, false, false, 0, ReindexReport.NONE, null);
+      new PartitionReport(0, 0, null, false, false, 0, ReindexReport.NONE, null, null);
+
+  public boolean isStalled() {
+    return pace == CommitPace.STALLED;
+  }
+
+  public boolean isSlow() {
+    return pace == CommitPace.SLOW || isStalled();
+  }
 }

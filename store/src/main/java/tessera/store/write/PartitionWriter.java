@@ -30,6 +30,7 @@ import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Prepared;
 import tessera.store.read.SnapshotRegistry;
 import tessera.store.round.Attempt;
+import tessera.store.round.CommitPace;
 import tessera.store.round.KeptBatch;
 import tessera.store.round.LinesAhead;
 import tessera.store.round.PartitionReport;
@@ -141,7 +142,7 @@ public final class PartitionWriter extends LogWriter {
     return tail.staged().round();
   }
 
-  public PartitionReport report() {
+  public PartitionReport report(CommitPace pace) {
     return new PartitionReport(
         loggedRound(),
         tail.committed().round(),
@@ -150,7 +151,8 @@ public final class PartitionWriter extends LogWriter {
         bulk.isPreparing(),
         wantedFloor,
         merges.reindexReport(tail.committed()),
-        tail.staged().roundsEnd());
+        tail.staged().roundsEnd(),
+        pace);
   }
 
   /**

@@ -174,7 +174,9 @@ final class RoundIntake {
     }
     for (BatchShare share : entry.shares()) {
       Builders.Builder builder = builderOf(share);
-      if (isDown(builder)) {
+      if (builder.report().isStalled()) {
+        return UNAVAILABLE.because(stalled(share.partition()));
+      } else if (isDown(builder)) {
         return UNAVAILABLE.because(
             "partition %d has no builder with a standby; the batch was not applied"
                 .formatted(share.partition()));
@@ -189,8 +191,19 @@ final class RoundIntake {
     return null;
   }
 
+  boolean avoidsSlowPartitions(WriteRequest request) {
+    SplitBatch split = request.batch().split;
+    return split != null
+        && split.shares().stream().noneMatch(share -> builderOf(share).report().isSlow());
+  }
+
+  static String stalled(int partition) {
+    return "partition %d takes too long to commit, as with a slow or full disk; the batch was not applied"
+        .formatted(partition);
+  }
+
   static boolean isDown(Builders.Builder builder) {
-    return builder.silence().compareTo(HOLD) > 0;
+    return builder.report().isStalled() || builder.silence().compareTo(HOLD) > 0;
   }
 
   private Builders.Builder builderOf(BatchShare share) {

@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.store.config.Config;
@@ -32,6 +34,7 @@ import tessera.store.manifest.Manifest;
 import tessera.store.part.Part;
 import tessera.store.round.Attempt;
 import tessera.store.round.Builders;
+import tessera.store.round.CommitPace;
 import tessera.store.round.Proposal;
 import tessera.store.round.Vote;
 
@@ -51,6 +54,9 @@ final class RoundRunner implements BatchLogger {
 
   /** For a builder that keeps saying that it is at work. The largest batch takes far less. */
   private static final Duration LONGEST_VOTE = Duration.ofSeconds(60);
+
+  /** From when a partition is known to be slow. */
+  private static final Duration LONGEST_HOLD_UP = CommitPace.PATIENCE.minus(CommitPace.LONG_WAIT);
 
   /** A round or a vote that takes longer puts an answer within 100 ms out of reach. */
   static final Duration SLOW = Duration.ofMillis(50);
@@ -72,6 +78,9 @@ final class RoundRunner implements BatchLogger {
   private boolean lastWasAlone = true;
   private boolean lastWasEmpty;
   private long windowOpenNanos;
+
+  /** For how long the last round waited for a slow partition. */
+  private long lastHoldUpNanos;
 
   /** Whether a builder may hold a {@code PREPARE} that no round ends. It cannot merge meanwhile. */
   private boolean owesRound = true;
@@ -219,6 +228,7 @@ final class RoundRunner implements BatchLogger {
     private int lastAwaited = -1;
     private @Nullable Attempt attempt;
     private long proposedNanos;
+    private OptionalLong heldUpSince = OptionalLong.empty();
 
     Run(List<RoundEntry> entries, Consumer<List<RoundEntry>> onEnd) {
       this.onEnd = onEnd;
@@ -302,9 +312,13 @@ final class RoundRunner implements BatchLogger {
     /** Returns whether this partition's vote is waited for no longer. */
     private boolean giveUpIfOverdue(int partition) {
       Builders.Builder builder = builders.all().get(partition);
-      if (hasPassed(LONGEST_VOTE, proposedNanos)) {
-        refuse(
-            each -> each.touches(partition), UNAVAILABLE, "partition " + partition + " is stuck");
+      if (builder.report().isSlow() && heldUpSince.isEmpty()) {
+        heldUpSince = OptionalLong.of(context.jobs().nanos());
+      }
+      if (builder.report().isStalled()
+          || (builder.report().isSlow() && holdsUpOthers())
+          || hasPassed(LONGEST_VOTE, proposedNanos)) {
+        refuse(each -> each.touches(partition), UNAVAILABLE, RoundIntake.stalled(partition));
         return true;
       } else if (builder.isAvailable() && !builder.wasReplaced()) {
         return false;
@@ -319,6 +333,21 @@ final class RoundRunner implements BatchLogger {
       }
       own.forEach(each -> each.noteSilent(partition, builder.proposedIn()));
       return true;
+    }
+
+    /** A batch may have been queued for all of the round before its own. */
+    private boolean holdsUpOthers() {
+      return holdUpNanos()
+              >= Math.max(SILENT.toNanos(), LONGEST_HOLD_UP.toNanos() - lastHoldUpNanos)
+          && Stream.concat(
+                  passes.entries().stream().map(each -> each.request),
+                  queue.all(WriteQueue.Plain.class).stream().map(WriteQueue.Plain::request))
+              .anyMatch(intake::avoidsSlowPartitions);
+    }
+
+    private long holdUpNanos() {
+      long now = context.jobs().nanos();
+      return now - heldUpSince.orElse(now);
     }
 
     private void decide(Attempt latest) {
@@ -375,6 +404,7 @@ final class RoundRunner implements BatchLogger {
         }
       }
       onEnd.accept(waiting);
+      lastHoldUpNanos = holdUpNanos();
       running = null;
     }
   }
