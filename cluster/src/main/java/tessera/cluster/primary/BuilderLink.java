@@ -42,6 +42,9 @@ final class BuilderLink implements Builders.Builder {
   private static final Duration BEFORE_ALARM = Duration.ofSeconds(5);
   private static final int MOST_QUESTIONS = 256;
 
+  /** A builder publishes all the rounds of one message in one step of its loop. */
+  private static final int MOST_ROUNDS_IN_FLIGHT = 512;
+
   /** A question in line, with what had been sent before it. */
   private record Question(long id, long deliveredRound, @Nullable Attempt attempt) {}
 
@@ -183,7 +186,7 @@ final class BuilderLink implements Builders.Builder {
     boolean isNew = named != null && !named.equals(builder);
     if (isNew) {
       builder = named;
-      report = PartitionReport.NONE;
+      report = report.onlyRoom();
       reportId = self.nextId();
       hasReported = false;
       hasOtherRound = false;
@@ -206,9 +209,11 @@ final class BuilderLink implements Builders.Builder {
   void deliver() {
     List<Round> rounds = self.store().untrimmedRounds();
     long lacked = self.store().committedRound() - deliveredRound;
-    if (hasReported && !hasOtherRound && lease.isHeld() && 0 < lacked && lacked <= rounds.size()) {
-      deliveredRound += lacked;
-      send(new Message.Deliver(rounds.subList(rounds.size() - (int) lacked, rounds.size())));
+    long due = Math.min(lacked, report.loggedRound() + MOST_ROUNDS_IN_FLIGHT - deliveredRound);
+    if (hasReported && !hasOtherRound && lease.isHeld() && 0 < due && lacked <= rounds.size()) {
+      int first = rounds.size() - (int) lacked;
+      deliveredRound += due;
+      send(new Message.Deliver(List.copyOf(rounds.subList(first, first + (int) due))));
     }
   }
 
@@ -252,7 +257,8 @@ final class BuilderLink implements Builders.Builder {
             : !self.store().rounds().committed().has(logged);
     lacksTrimmedRound = progress.canCommit() && report.loggedRound() < trimmed;
     boolean canFollow = trimmed <= report.loggedRound() && !hasOtherRound;
-    isAble = canFollow && progress.canCommit();
+    isAble =
+        canFollow && progress.canCommit() && last - report.loggedRound() < MOST_ROUNDS_IN_FLIGHT;
     if (isAble) {
       ableAt = self.now();
     }

@@ -22,6 +22,7 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.store.config.Limits;
 import tessera.store.config.Tuning;
+import tessera.store.env.Loop.Lane;
 import tessera.store.read.StorageReport;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
@@ -177,6 +178,27 @@ class SmallDiskTest extends Scenario {
     cluster.await("it is given up", () -> p.store().config().orElseThrow().nextSchema() == null);
     assertThat(p.store().config().orElseThrow().schemaSince()).isZero();
     cluster.save(W);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void soIsOneWhoseRoomAnotherFileTakesForAMinute(int partitions) {
+    start(Layout.of(3).withPartitions(partitions));
+    for (int batch = 0; batch < 10; batch++, listings += BATCH) {
+      write(i -> noted(listings + i));
+    }
+    List<Machine> holders = partitions == 1 ? cluster.machines() : cluster.partition(0).machines();
+    holders.forEach(machine -> machine.loop().stall(Lane.MERGE));
+    assertThat(cluster.await(cluster.addFields(p, "{\"colour\":{\"type\":\"keyword\"}}")))
+        .isInstanceOf(Saved.class);
+    holders.forEach(machine -> machine.disk().fill(12 << 10));
+    holders.forEach(machine -> machine.loop().unstall(Lane.MERGE));
+
+    cluster.runFor(ofSeconds(30));
+    assertThat(cluster.primary().store().config().orElseThrow().nextSchema()).isNotNull();
+    cluster.runFor(ofSeconds(40));
+    assertThat(cluster.primary().store().config().orElseThrow().nextSchema()).isNull();
+    assertThat(cluster.primary().store().config().orElseThrow().schemaSince()).isZero();
   }
 
   @ParameterizedTest

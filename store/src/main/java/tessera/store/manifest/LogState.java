@@ -7,6 +7,7 @@ import tessera.store.id.LogPosition;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
 import tessera.store.round.Round;
+import tessera.store.round.RoundList;
 
 /**
  * What a log's records add up to, apart from listings and the configuration. It is all that the
@@ -45,7 +46,7 @@ public record LogState(
 
   public LogState {
     keyRuns = List.copyOf(keyRuns);
-    untrimmed = List.copyOf(untrimmed);
+    untrimmed = RoundList.copyOf(untrimmed);
   }
 
   /**

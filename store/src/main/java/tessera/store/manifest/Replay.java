@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.LegacyPatches;
 import tessera.index.segment.LiveSegment;
@@ -26,6 +25,7 @@ import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
 import tessera.store.part.UnopenedPart;
 import tessera.store.round.Round;
+import tessera.store.round.RoundList;
 import tessera.store.round.SharedState;
 import tessera.store.segment.SegmentJournals;
 import tessera.store.segment.StoredSegment;
@@ -195,10 +195,7 @@ public final class Replay {
   private void decide(Edit.Decide decide) {
     requireNext(decide.round());
     addKeys(decide.keys());
-    untrimmed =
-        Stream.concat(untrimmed.stream(), Stream.of(decide.round()))
-            .filter(each -> each.number() > decide.trimmedThrough())
-            .toList();
+    untrimmed = RoundList.copyOf(untrimmed).with(decide.round()).after(decide.trimmedThrough());
     end(decide.round());
   }
 

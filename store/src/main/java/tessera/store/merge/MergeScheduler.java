@@ -161,7 +161,8 @@ public final class MergeScheduler {
             .mapToLong(weights::liveBytes)
             .max()
             .orElse(0);
-    return reindexCapacity.isExhausted(staged, context.space(), waitingBytes);
+    return reindexCapacity.isExhausted(
+        staged, context.space(), waitingBytes, context.jobs().nanos());
   }
 
   /** The parts that are being merged. */

@@ -1,6 +1,8 @@
 package tessera.store.merge;
 
+import java.time.Duration;
 import java.util.LongSummaryStatistics;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Schema;
 import tessera.store.manifest.Manifest;
@@ -11,6 +13,9 @@ final class ReindexCapacity {
   /** A rewrite holds two editions, and the scratch file from which it makes the second. */
   private static final int REWRITE_FACTOR = 3;
 
+  /** A change waits this long for room that something else has taken. */
+  private static final Duration CROWDED_OUT = Duration.ofMinutes(1);
+
   /** The next schema, if a rewrite for it has needed more than that. */
   private @Nullable Schema outgrownBy;
 
@@ -18,6 +23,8 @@ final class ReindexCapacity {
 
   /** The next schema, if a listing is too large for the heap under it. */
   private @Nullable Schema tooLargeUnder;
+
+  private OptionalLong lacksRoomSince = OptionalLong.empty();
 
   /** With less free space, a change of the schema would stall, having filled the disk. */
   static long neededBytes(Manifest staged) {
@@ -59,16 +66,18 @@ final class ReindexCapacity {
     if (state.nextSchema() == null) {
       outgrownBy = null;
       tooLargeUnder = null;
+      lacksRoomSince = OptionalLong.empty();
     }
   }
 
   /**
    * Whether the next schema's own index has left the disk short, or has left no room for a rewrite
-   * that it needs. It may prove far larger than the one in force, by which it was judged.
+   * that it needs. It may prove far larger than the one in force, by which it was judged. After a
+   * while it no longer matters what has taken the room.
    *
    * @param waitingBytes the largest input that is still to be rewritten, and is not being so
    */
-  boolean isExhausted(Manifest state, DiskSpace space, long waitingBytes) {
+  boolean isExhausted(Manifest state, DiskSpace space, long waitingBytes, long nowNanos) {
     Schema next = state.nextSchema();
     if (next == null) {
       return false;
@@ -79,7 +88,12 @@ final class ReindexCapacity {
             .mapToLong(segment -> segment.part().lengthBytes() - segment.bytes().file().byteSize())
             .sum();
     long rewriteLacksBytes = waitingBytes * factor(state) - space.mergeableLaterBytes();
+    lacksRoomSince =
+        rewriteLacksBytes > 0
+            ? OptionalLong.of(lacksRoomSince.orElse(nowNanos))
+            : OptionalLong.empty();
     return next.equals(tooLargeUnder)
+        || nowNanos - lacksRoomSince.orElse(nowNanos) > CROWDED_OUT.toNanos()
         || (space.lackingBytes() > 0 && space.lackingBytes() <= editionsBytes)
         || (rewriteLacksBytes > 0
             && (next.equals(outgrownBy) || rewriteLacksBytes <= editionsBytes));

@@ -28,6 +28,11 @@ public record PartitionReport(
   public static final PartitionReport NONE =
       new PartitionReport(0, 0, null, false, false, 0, ReindexReport.NONE, null, null);
 
+  /** What can be said of its successor, until that reports. */
+  public PartitionReport onlyRoom() {
+    return new PartitionReport(0, 0, null, false, false, 0, reindex.onlyRoom(), null, null);
+  }
+
   public boolean isStalled() {
     return pace == CommitPace.STALLED;
   }

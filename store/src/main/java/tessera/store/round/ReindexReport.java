@@ -11,7 +11,12 @@ package tessera.store.round;
  */
 public record ReindexReport(
     long neededBytes, long spareBytes, boolean isDone, boolean isExhausted) {
-  public static final ReindexReport NONE = new ReindexReport(0, 0, false, false);
+  /** Of a group that has not reported, and so may need any room. */
+  public static final ReindexReport NONE = new ReindexReport(Long.MAX_VALUE, 0, false, false);
+
+  public boolean isRoomKnown() {
+    return neededBytes != NONE.neededBytes;
+  }
 
   /** How two groups stand together. The room is that of the one which has less left over. */
   public ReindexReport and(ReindexReport other) {

@@ -246,7 +246,9 @@ final class Reconfigurer {
   }
 
   private static void requireRoom(ReindexReport room) {
-    if (room.neededBytes() > room.spareBytes()) {
+    if (!room.isRoomKnown()) {
+      throw UNAVAILABLE.because("a partition has not yet said whether it has room for this change");
+    } else if (room.neededBytes() > room.spareBytes()) {
       throw UNAVAILABLE.because(
           "indexing every listing again needs %d MiB of free disk space, and the node that does it can spare %d"
               .formatted(Math.ceilDiv(room.neededBytes(), 1 << 20), room.spareBytes() >> 20));

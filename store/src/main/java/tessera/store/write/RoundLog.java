@@ -21,11 +21,6 @@ import tessera.store.round.Round;
 
 /** The rounds in the primary's log: it adds them, trims them, and says when there are too many. */
 final class RoundLog {
-  /** Bound the window where the lag limit is long. Each configuration holds all the synonyms. */
-  private static final int MOST_UNPUBLISHED = 4096;
-
-  private static final int MOST_UNPUBLISHED_CONFIGS = 8;
-
   private final LogTail tail;
   private final Builders builders;
   private final LongSupplier servedMillis;
@@ -56,12 +51,7 @@ final class RoundLog {
     List<Round> untrimmed = tail.staged().log().untrimmed();
     int lacked = (int) (tail.staged().round() - publishedEverywhere());
     List<Round> unpublished = untrimmed.subList(untrimmed.size() - lacked, untrimmed.size());
-    return lacked == 0
-        || (lacked < MOST_UNPUBLISHED
-            && unpublished.stream().filter(round -> round.config() != null).count()
-                < MOST_UNPUBLISHED_CONFIGS
-            && servedMillis.getAsLong() - unpublished.getFirst().servedMillis()
-                <= tail.staged().config().limits().maxLag().toMillis());
+    return RoundWindow.isOpen(unpublished, tail.staged().config(), servedMillis.getAsLong());
   }
 
   /** Where an empty round ends. The first after a forced recovery passes all seqs given up. */
