@@ -234,13 +234,17 @@ public final class Batch {
 
   /** Reads the batch whole only if it may break a limit that no one partition can check. */
   private static SplitBatch split(byte[] ndjson, Source source, BatchReader reader) {
+    long rejectedBytes = reader.heapBytes();
     SplitBatch split =
-        BatchSplitter.split(ndjson, source.partitions, source.heap::cover).orElse(null);
+        BatchSplitter.split(
+                ndjson, source.partitions, bytes -> source.heap.cover(rejectedBytes + bytes))
+            .orElse(null);
     if (split == null
         || split.hasFilter()
         || split.conditionalBytes() > BatchReader.MAX_FILTER_VALUES) {
       reader.read(ndjson, source::lineNumber);
-      var _ = source.heap.resize(Objects.requireNonNull(split, "a valid batch splits").sizeBytes());
+      long splitBytes = Objects.requireNonNull(split, "a valid batch splits").sizeBytes();
+      var _ = source.heap.resize(rejectedBytes + splitBytes);
     }
     return Objects.requireNonNull(split);
   }
