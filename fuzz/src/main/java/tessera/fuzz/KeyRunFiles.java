@@ -43,7 +43,8 @@ final class KeyRunFiles implements Target {
     try (scratch) {
       Extent file = scratch.fileOf(ID.name(), input);
       var run = new KeyRun(Part.filling(ID, file), file);
-      return KEYS.stream().filter(key -> run.find(key).isPresent()).count() == KEYS.size();
+      return KEYS.stream().filter(key -> run.find(key, (_, _, _) -> true).isPresent()).count()
+          == KEYS.size();
     } catch (RuntimeException malformed) {
       return false;
     }

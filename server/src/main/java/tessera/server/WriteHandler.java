@@ -4,6 +4,7 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import tessera.cluster.api.Service;
 import tessera.index.Json;
 import tessera.index.listing.OnInvalid;
@@ -30,6 +31,7 @@ final class WriteHandler {
   private static final Duration KEY_LIFE = Duration.ofMinutes(10);
 
   private final Service service;
+  private final SettleLimiter settles = new SettleLimiter();
 
   WriteHandler(Service service) {
     this.service = service;
@@ -70,7 +72,13 @@ final class WriteHandler {
     OptionalLong ageMillis = arguments.takeNumber("age_ms", Long.MAX_VALUE);
     arguments.refuseRest();
     boolean isKept = ageMillis.orElse(Long.MAX_VALUE) <= KEY_LIFE.toMillis();
-    exchange.respondWhen(service.settle(key), outcome -> settlement(outcome, isKept));
+    exchange.respondWhen(
+        settles.inTurn(
+            () ->
+                service
+                    .settle(key)
+                    .thenApplyAsync(outcome -> settlement(outcome, isKept), exchange::onLoop)),
+        Function.identity());
   }
 
   /** A forgotten key looks just like one that was never used. Only its age tells them apart. */

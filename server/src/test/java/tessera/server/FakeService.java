@@ -48,6 +48,7 @@ import tessera.index.schema.Schema;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
+import tessera.index.text.Synonyms;
 import tessera.index.updates.Deletes;
 import tessera.index.write.Document;
 import tessera.index.write.SegmentBuilder;
@@ -89,9 +90,10 @@ final class FakeService implements Service {
   volatile BiFunction<byte[], String, CompletableFuture<WriteOutcome>> onWrite =
       (ndjson, _) -> completedFuture(commit(ndjson));
 
-  volatile Function<String, WriteOutcome> onSettle =
-      _ -> new WriteOutcome.Refused(Refusal.Code.SETTLED, "settled", true);
+  volatile Function<String, CompletableFuture<WriteOutcome>> onSettle =
+      _ -> completedFuture(new WriteOutcome.Refused(Refusal.Code.SETTLED, "settled", true));
   volatile @Nullable String changeKey;
+  volatile Supplier<Synonyms> synonyms = () -> Synonyms.NONE;
 
   /** Runs whenever a reader takes a snapshot's index, so that a test can act in mid-read. */
   volatile Runnable onRevocationCheck = () -> {};
@@ -184,7 +186,9 @@ final class FakeService implements Service {
   }
 
   synchronized Snapshot pin(long seq) {
-    var pin = new Pin(token(seq), views.get((int) seq));
+    IndexView view = views.get((int) seq);
+    var pin =
+        new Pin(token(seq), new IndexView(SCHEMA, view.segments(), synonyms.get(), view.cache()));
     pins.add(pin);
     return pin;
   }
@@ -339,7 +343,7 @@ final class FakeService implements Service {
 
   @Override
   public CompletableFuture<WriteOutcome> settle(String key) {
-    return completedFuture(onSettle.apply(key));
+    return onSettle.apply(key);
   }
 
   @Override

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,10 +77,43 @@ class WritesTest extends ServerFixture {
     String settle = "POST /v1/writes/settle";
     assertProblem(client.settle("k"), 409, "settled", "");
     assertThat(call(settle, "{}", KEY).json().get("remembered").booleanValue()).isTrue();
-    service.onSettle = key -> new WriteOutcome.Saved(FakeService.token(3), List.of(key));
+    service.onSettle =
+        key -> completedFuture(new WriteOutcome.Saved(FakeService.token(3), List.of(key)));
     assertThat(ok(client.settle("k")).get("missing")).isEqualTo(json("[\"k\"]"));
     assertInvalid(call(settle, "{\"key\":\"k\"}"), "Idempotency-Key");
     assertInvalid(call(settle, PUT, KEY), "unknown member");
+  }
+
+  @Test
+  void fewSettlesAreUnderWayAtOnceAndTheOthersWaitBriefly() throws IOException {
+    var answer = new CompletableFuture<WriteOutcome>();
+    var asked = new AtomicInteger();
+    service.onSettle =
+        _ -> {
+          asked.incrementAndGet();
+          return answer;
+        };
+    String settle = Wire.request("POST /v1/writes/settle", "", KEY);
+    List<Wire> wires = new ArrayList<>();
+    try {
+      while (wires.size() < 8) {
+        wires.add(connect().send(settle));
+      }
+      await("the first settles", () -> asked.get() == 8);
+      assertProblem(client.settle("k"), 429, "overloaded", "ask again");
+      while (wires.size() < 30) {
+        wires.add(connect().send(settle));
+      }
+      answer.complete(new WriteOutcome.Saved(FakeService.token(3), List.of()));
+      for (Wire wire : wires) {
+        ok(wire.reply());
+      }
+      assertThat(asked).hasValue(30);
+    } finally {
+      for (Wire wire : wires) {
+        wire.close();
+      }
+    }
   }
 
   @Test

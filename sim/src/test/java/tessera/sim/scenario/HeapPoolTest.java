@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Refusal.Code;
@@ -40,6 +42,30 @@ class HeapPoolTest extends Scenario {
     }
 
     assertThat(write(batch, "key")).isInstanceOf(Saved.class);
+    cluster.runFor(ofSeconds(1));
+    assertThat(pool.takenBytes()).isZero();
+  }
+
+  @Test
+  void aLongAnswerIsSettledOnlyWhileTheHeapHasRoom() {
+    start(3);
+    String absent =
+        IntStream.range(0, 10_000)
+            .mapToObj("{\"delete\":{\"id\":\"%0250d\"}}"::formatted)
+            .collect(Collectors.joining("\n"));
+    WriteOutcome first = write(absent, "long");
+    Saved small = cluster.save("small");
+    HeapPool pool = p.loop().heap();
+    try (HeapPool.Account others = pool.open()) {
+      while (others.add(2 << 20)) {}
+
+      assertThat(refusalOf(cluster.await(p.call(node -> node.settle("long")))))
+          .isEqualTo(Code.OVERLOADED);
+      assertThat(cluster.await(p.call(node -> node.settle("small")))).isEqualTo(small);
+    }
+
+    var settles = Stream.generate(() -> p.call(node -> node.settle("long"))).limit(7).toList();
+    assertThat(settles.stream().map(cluster::await).toList()).containsOnly(first);
     cluster.runFor(ofSeconds(1));
     assertThat(pool.takenBytes()).isZero();
   }

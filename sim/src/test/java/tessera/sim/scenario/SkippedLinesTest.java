@@ -4,17 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.Caller;
 import tessera.index.Refusal;
 import tessera.index.listing.OnInvalid;
 import tessera.index.listing.RejectedLine;
+import tessera.index.memory.AllocationMeter;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
@@ -68,6 +73,30 @@ class SkippedLinesTest {
             assertThat(send(cluster, batch, OnInvalid.REFUSE))
                 .hasFieldOrPropertyWithValue("code", Refusal.Code.KEY_REUSED);
           });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aLongAnswerIsNotReadForAnotherBodyWithItsKey(int partitions) {
+    try (World world = new World(partitions)) {
+      Cluster cluster = Cluster.running(world, Layout.of(3).withPartitions(partitions));
+      String absent =
+          IntStream.range(0, 10_000)
+              .mapToObj("{\"delete\":{\"id\":\"%0250d\"}}"::formatted)
+              .collect(Collectors.joining("\n"));
+      Function<String, WriteOutcome> write =
+          body ->
+              cluster.await(
+                  cluster.primary().call(node -> node.write(body.getBytes(UTF_8), "key")));
+      assertThat(write.apply(absent)).isInstanceOf(WriteOutcome.Saved.class);
+      cluster.runFor(Duration.ofSeconds(5));
+      for (String other : List.of("{\"delete\":{\"id\":1}}", "invalid")) {
+        var meter = AllocationMeter.started();
+        WriteOutcome outcome = write.apply(other);
+        assertThat(meter.bytes()).isLessThan(absent.length());
+        assertThat(outcome).hasFieldOrPropertyWithValue("code", Refusal.Code.KEY_REUSED);
+      }
     }
   }
 

@@ -89,10 +89,10 @@ public final class KeyRun implements StoredPart {
     return servedMillis - newestMillis > LIFETIME.toMillis();
   }
 
-  public Optional<Receipt> find(IdempotencyKey key) {
+  public Optional<Receipt> find(IdempotencyKey key, ListPolicy lists) {
     return switch (filter().test(key)) {
       case ABSENT -> Optional.empty();
-      case PERHAPS -> search(key);
+      case PERHAPS -> search(key, lists);
       case DAMAGED -> {
         filter = null; // It is copied again once the file has been repaired.
         throw damaged("its filter has changed");
@@ -111,7 +111,7 @@ public final class KeyRun implements StoredPart {
     return copy;
   }
 
-  private Optional<Receipt> search(IdempotencyKey key) {
+  private Optional<Receipt> search(IdempotencyKey key, ListPolicy lists) {
     long from = 0;
     long to = size - 1;
     double fromHash = Long.MIN_VALUE;
@@ -129,16 +129,10 @@ public final class KeyRun implements StoredPart {
         to = first - 1;
         toHash = (double) read.getFirst().high;
       } else {
-        return receiptAmong(read, key);
-      }
-    }
-    return Optional.empty();
-  }
-
-  private Optional<Receipt> receiptAmong(List<Entry> entries, IdempotencyKey key) {
-    for (Entry entry : entries) {
-      if (entry.key().equals(key)) {
-        return Optional.of(Receipt.of(entry.digest, entry.seq, listAt(entry.listOffset)));
+        return read.stream()
+            .filter(entry -> entry.key().equals(key))
+            .findFirst()
+            .map(entry -> Receipt.of(entry.digest, entry.seq, listOf(entry, lists)));
       }
     }
     return Optional.empty();
@@ -179,12 +173,15 @@ public final class KeyRun implements StoredPart {
     return size * ENTRY_BYTES + KeyFilter.sizeBytes(size);
   }
 
-  private List<String> listAt(int offset) {
-    if (offset == NO_LIST) {
+  private List<String> listOf(Entry entry, ListPolicy policy) {
+    int offset = entry.listOffset;
+    Lists lists = new Lists(/* aheadBytes= */ 0);
+    boolean isRefusal = entry.seq == Receipt.NO_SEQ;
+    if (offset == NO_LIST
+        || !(isRefusal || policy.wants(entry.key(), entry.digest, lists.lengthAt(offset)))) {
       return List.of();
     }
-    ByteArrayDataInput in =
-        new ByteArrayDataInput(new Lists(/* aheadBytes= */ 0).checkedAt(offset));
+    ByteArrayDataInput in = new ByteArrayDataInput(lists.checkedAt(offset));
     List<String> ids = new ArrayList<>();
     try {
       while (!in.eof()) {
@@ -211,19 +208,27 @@ public final class KeyRun implements StoredPart {
       this.aheadBytes = aheadBytes;
     }
 
-    /** The encoded ids of the list at this offset. Offsets must rise from call to call. */
+    /** The encoded ids of the list at this offset. Offsets must not fall from call to call. */
     byte[] checkedAt(long offset) {
-      ByteBuffer header = ValueLayouts.wrap(read(offset, LIST_HEADER_BYTES));
-      long start = offset + LIST_HEADER_BYTES;
-      int length = header.getInt();
-      if (length <= 0 || length > listsBytes() - start) {
-        throw damaged("the length of a list of ids has changed");
-      }
-      byte[] list = read(start, length);
-      if (Checksums.of(list, length) != header.getInt()) {
+      int length = lengthAt(offset);
+      int checksum = headerAt(offset).getInt(Integer.BYTES);
+      byte[] list = read(offset + LIST_HEADER_BYTES, length);
+      if (Checksums.of(list, length) != checksum) {
         throw damaged("a list of ids has changed");
       }
       return list;
+    }
+
+    private int lengthAt(long offset) {
+      int length = headerAt(offset).getInt();
+      if (length <= 0 || length > listsBytes() - offset - LIST_HEADER_BYTES) {
+        throw damaged("the length of a list of ids has changed");
+      }
+      return length;
+    }
+
+    private ByteBuffer headerAt(long offset) {
+      return ValueLayouts.wrap(read(offset, LIST_HEADER_BYTES));
     }
 
     private byte[] read(long from, int length) {

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
+import tessera.index.listing.OperationReader;
 import tessera.index.listing.RejectedLine;
 
 /**
@@ -24,7 +25,7 @@ public record Receipt(
     @Nullable List<RejectedLine> rejected,
     @Nullable Refusal refusal) {
   /** Is stored for the seq of a refusal, whose list is then its code and its detail. */
-  private static final long NO_SEQ = -1;
+  static final long NO_SEQ = -1;
 
   /** Stands between the two lists of ids when they are stored as one. No id is empty. */
   private static final String DIVIDER = "";
@@ -34,6 +35,9 @@ public record Receipt(
 
   /** Comes first if there are rejected lines. Their count follows, and three items for each. */
   private static final List<String> BEFORE_REJECTED = Collections.nCopies(4, DIVIDER);
+
+  /** The objects of one item of a list, less its text. */
+  private static final int ITEM_BYTES = 64;
 
   /** What a key gets that is settled before any request is logged under it. */
   public static final Receipt SETTLED =
@@ -90,6 +94,12 @@ public record Receipt(
         ? new Receipt(digest, seq, ids, null, matched)
         : new Receipt(
             digest, seq, ids.subList(0, divider), ids.subList(divider + 1, ids.size()), matched);
+  }
+
+  /** The most heap that reading one takes, whose lists are stored in so many bytes. */
+  public static long heapBytes(int storedBytes) {
+    long items = Math.min(storedBytes / 2, 3L * OperationReader.MAX_LINES);
+    return 3L * storedBytes + ITEM_BYTES * items;
   }
 
   /** Whether it is the answer to a request with this digest, and not to another with its key. */

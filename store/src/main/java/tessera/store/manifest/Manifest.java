@@ -18,6 +18,7 @@ import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
 import tessera.store.keys.IdempotencyKey;
 import tessera.store.keys.KeyRun;
+import tessera.store.keys.ListPolicy;
 import tessera.store.keys.Receipt;
 import tessera.store.log.Edit;
 import tessera.store.part.PartId;
@@ -211,18 +212,18 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
   }
 
   /** What was answered to the batch that had this key. */
-  public Optional<Receipt> receipt(IdempotencyKey key) {
-    return Optional.ofNullable(receipts(List.of(key)).get(key));
+  public Optional<Receipt> receipt(IdempotencyKey key, ListPolicy lists) {
+    return Optional.ofNullable(receipts(List.of(key), lists).get(key));
   }
 
   /** The receipts of those keys that are known. */
-  public Map<IdempotencyKey, Receipt> receipts(List<IdempotencyKey> keys) {
+  public Map<IdempotencyKey, Receipt> receipts(List<IdempotencyKey> keys, ListPolicy lists) {
     Map<IdempotencyKey, Receipt> known = new HashMap<>();
     // Run by run, so that the cache misses in a large filter overlap.
     for (KeyRun run : keyRuns()) {
       for (IdempotencyKey key : keys) {
         if (!known.containsKey(key)) {
-          run.find(key).ifPresent(receipt -> known.put(key, receipt));
+          run.find(key, lists).ifPresent(receipt -> known.put(key, receipt));
         }
       }
     }

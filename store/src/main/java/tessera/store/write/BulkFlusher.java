@@ -22,6 +22,7 @@ import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
 import tessera.store.file.FileLease;
+import tessera.store.keys.ListPolicy;
 import tessera.store.keys.Receipt;
 import tessera.store.log.RecordTooLargeException;
 import tessera.store.manifest.LogTail;
@@ -311,7 +312,9 @@ final class BulkFlusher implements BulkWorker {
 
     void start() {
       step(
-          () -> Optional.ofNullable(batch.key).flatMap(base::receipt),
+          () ->
+              Optional.ofNullable(batch.key)
+                  .flatMap(key -> base.receipt(key, ListPolicy.forRepeatOf(batch.digest))),
           first -> first.ifPresentOrElse(this::answer, this::select));
     }
 

@@ -65,7 +65,7 @@ public final class EpochWriter extends LogWriter {
             () -> servedMillis,
             this::reindexReport,
             flusher::configure);
-    this.settlements = new KeySettlements(context, tail, clusterId);
+    this.settlements = new KeySettlements(context, tail, clusterId, this::advance);
     this.reparser = new BatchReparser(context, tail, queue, answers, this::admit, this::advance);
     BulkWorker worker =
         flusher instanceof RoundRunner rounds ? rounds.newBulkWorker() : bulkFlusher;

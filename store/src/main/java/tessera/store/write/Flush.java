@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
@@ -137,7 +136,7 @@ final class Flush {
       }
     }
     for (List<Batch> share : shares(batches, Math.ceilDiv(batches.size(), KEYS_PER_LOOK_UP))) {
-      jobs.add(() -> new Found(Map.of(), lookUpKeys(share)));
+      jobs.add(() -> new Found(Map.of(), Receipts.lookUp(share, base)));
     }
     return jobs;
   }
@@ -254,10 +253,6 @@ final class Flush {
     return IntStream.range(0, count)
         .mapToObj(i -> all.subList(all.size() * i / count, all.size() * (i + 1) / count))
         .toList();
-  }
-
-  private Map<IdempotencyKey, Receipt> lookUpKeys(List<Batch> share) {
-    return base.receipts(share.stream().map(batch -> batch.key).filter(Objects::nonNull).toList());
   }
 
   private Verdict judge(Batch batch, int firstLine, boolean applies) {

@@ -1,8 +1,10 @@
 package tessera.store.write;
 
 import static tessera.index.Refusal.Code.OUTCOME_UNKNOWN;
+import static tessera.index.Refusal.Code.OVERLOADED;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,10 +12,12 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import tessera.index.io.CorruptDataException;
+import tessera.index.memory.HeapPool;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.keys.IdempotencyKey;
 import tessera.store.keys.KeyRunWriter;
+import tessera.store.keys.ListPolicy;
 import tessera.store.keys.Receipt;
 import tessera.store.log.Edit;
 import tessera.store.manifest.LogTail;
@@ -30,18 +34,50 @@ final class KeySettlements {
   /** Their keys are looked up on the loop. */
   private static final int MAX_QUEUED = 1024;
 
+  /** Once it has read so much of receipts, the loop turns to its other work. */
+  private static final long STORED_BYTES_AT_ONCE = 4 << 20;
+
+  private static final WriteOutcome NO_ROOM =
+      new WriteOutcome.Refused(
+          OVERLOADED, "the primary has too little memory free for this key's answer; ask again");
+
   /** Refusals may take one part in so many of the room that a full disk keeps for deletes. */
   private static final int MARGIN_SHARE = 8;
 
-  private record Queued(IdempotencyKey key, Consumer<WriteOutcome> done) {}
+  /** A request, which is charged for its key's receipt until it has its answer. */
+  private static final class Queued implements ListPolicy {
+    final IdempotencyKey key;
+    final Consumer<WriteOutcome> done;
+    private final HeapPool.Account heap;
+    int readBytes;
+    boolean lacksRoom;
+
+    Queued(IdempotencyKey key, Consumer<WriteOutcome> done, HeapPool.Account heap) {
+      this.key = key;
+      this.done = done.andThen(_ -> heap.close());
+      this.heap = heap;
+    }
+
+    @Override
+    public boolean wants(IdempotencyKey own, long digest, int storedBytes) {
+      lacksRoom = !heap.resize(Receipt.heapBytes(storedBytes));
+      readBytes = lacksRoom ? 0 : storedBytes;
+      return !lacksRoom;
+    }
+  }
 
   private final StoreContext context;
   private final LogTail tail;
   private final CommitWaiters waiters;
+  private final Runnable advance;
   private final List<Queued> queued = new ArrayList<>();
   private long bytesOnFullDisk;
 
-  KeySettlements(StoreContext context, LogTail tail, long clusterId) {
+  /**
+   * @param advance calls {@link #logQueued} if no flush is running
+   */
+  KeySettlements(StoreContext context, LogTail tail, long clusterId, Runnable advance) {
+    this.advance = advance;
     this.context = context;
     this.tail = tail;
     this.waiters = new CommitWaiters(context, tail, clusterId);
@@ -49,7 +85,7 @@ final class KeySettlements {
 
   void add(IdempotencyKey key, Consumer<WriteOutcome> done) {
     if (queued.size() < MAX_QUEUED) {
-      queued.add(new Queued(key, done));
+      queued.add(new Queued(key, done, context.jobs().heap().open()));
     } else {
       leaveOpen(done, "too many keys are being settled");
     }
@@ -63,6 +99,7 @@ final class KeySettlements {
     try {
       if (tail.isSound()) {
         log(servedMillis);
+        return;
       }
     } catch (DiskFullException full) {
       leaveAllOpen("the primary's disk is full");
@@ -96,20 +133,34 @@ final class KeySettlements {
   }
 
   private void log(long servedMillis) {
-    Map<IdempotencyKey, Receipt> known =
-        tail.staged().receipts(queued.stream().map(Queued::key).toList());
+    Map<Queued, Receipt> taken = new LinkedHashMap<>();
     SortedMap<IdempotencyKey, Receipt> refusals = new TreeMap<>();
-    queued.forEach(each -> refusals.put(each.key, Receipt.SETTLED));
-    refusals.keySet().removeAll(known.keySet());
+    for (long readBytes = 0; taken.size() < queued.size() && readBytes < STORED_BYTES_AT_ONCE; ) {
+      Queued next = queued.get(taken.size());
+      Optional<Receipt> known = tail.staged().receipt(next.key, next);
+      if (known.isEmpty()) {
+        refusals.put(next.key, Receipt.SETTLED);
+      }
+      taken.put(next, known.orElse(Receipt.SETTLED));
+      readBytes += next.readBytes;
+    }
     if (!refusals.isEmpty()) {
       append(KeyRunWriter.build(refusals, servedMillis), servedMillis);
     }
-    for (Queued each : queued) {
-      waiters.add(
-          known.getOrDefault(each.key, Receipt.SETTLED), /* isRemembered= */ true, each.done);
-    }
-    queued.clear();
+    queued.subList(0, taken.size()).clear();
+    taken.forEach(this::answer);
     release();
+    if (!queued.isEmpty()) {
+      context.jobs().later(advance);
+    }
+  }
+
+  private void answer(Queued request, Receipt receipt) {
+    if (request.lacksRoom) {
+      context.jobs().later(() -> request.done.accept(NO_ROOM));
+    } else {
+      waiters.add(receipt, /* isRemembered= */ true, request.done);
+    }
   }
 
   /** A client may have to settle a key before it can send the deletes that free a full disk. */

@@ -18,6 +18,7 @@ import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.id.LogPosition;
 import tessera.store.keys.IdempotencyKey;
+import tessera.store.keys.ListPolicy;
 import tessera.store.keys.Receipt;
 import tessera.store.manifest.LogTail;
 
@@ -157,7 +158,10 @@ final class PendingAnswers {
   private void refuse(WriteRequest request, Predicate<Receipt> counts, Runnable otherwise) {
     IdempotencyKey key = request.batch().key;
     try {
-      Optional<Receipt> first = key == null ? Optional.empty() : tail.staged().receipt(key);
+      Optional<Receipt> first =
+          key == null
+              ? Optional.empty()
+              : tail.staged().receipt(key, ListPolicy.forRepeatOf(request.batch().digest));
       first.filter(counts).ifPresentOrElse(receipt -> await(request, receipt), otherwise);
     } catch (CorruptDataException damage) {
       context.onDamage().accept(damage);

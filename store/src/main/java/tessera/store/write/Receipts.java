@@ -1,16 +1,38 @@
 package tessera.store.write;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import tessera.store.keys.IdempotencyKey;
+import tessera.store.keys.ListPolicy;
 import tessera.store.keys.Receipt;
+import tessera.store.manifest.Manifest;
 import tessera.store.round.Verdict.Accepted;
 import tessera.store.round.Verdict.LineId;
 
-/** Puts a batch's answer together from what each of its partitions found. */
+/** Finds a batch's first answer, or puts one together from what each of its partitions found. */
 final class Receipts {
+  private record Try(IdempotencyKey key, long digest) {}
+
   private Receipts() {}
+
+  /** What is logged under the keys of these batches. See {@link ListPolicy#forRepeatOf}. */
+  static Map<IdempotencyKey, Receipt> lookUp(List<Batch> batches, Manifest base) {
+    List<IdempotencyKey> keys = new ArrayList<>();
+    Set<Try> tries = new HashSet<>();
+    for (Batch batch : batches) {
+      if (batch.key != null) {
+        keys.add(batch.key);
+        tries.add(new Try(batch.key, batch.digest));
+      }
+    }
+    return base.receipts(keys, (key, digest, _) -> tries.contains(new Try(key, digest)));
+  }
 
   static Receipt of(Batch batch, long seq, List<Accepted> shares) {
     return new Receipt(

@@ -28,6 +28,7 @@ import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.keys.IdempotencyKey;
 import tessera.store.keys.KeyRunWriter;
+import tessera.store.keys.ListPolicy;
 import tessera.store.keys.Receipt;
 import tessera.store.log.Edit;
 import tessera.store.manifest.LogTail;
@@ -188,7 +189,10 @@ final class Reconfigurer {
     long digest = IdempotencyKey.digest(next.change().toString().getBytes(UTF_8));
     Receipt first;
     try {
-      first = key == null ? null : tail.staged().receipt(key).orElse(null);
+      first =
+          key == null
+              ? null
+              : tail.staged().receipt(key, ListPolicy.forRepeatOf(digest)).orElse(null);
     } catch (CorruptDataException damage) {
       refuse(next.done(), OUTCOME_UNKNOWN, "the primary could not look up the idempotency key");
       context.onDamage().accept(damage);

@@ -237,14 +237,13 @@ final class RoundRunner implements BatchLogger {
 
     void lookUpKeys() {
       Manifest base = tail.staged();
-      List<IdempotencyKey> keys =
-          passes.entries().stream().map(each -> each.batch().key).filter(Objects::nonNull).toList();
+      List<Batch> batches = passes.entries().stream().map(RoundEntry::batch).toList();
       context
           .jobs()
           .run(
               Lane.FLUSH,
               base.files(),
-              () -> base.receipts(keys),
+              () -> Receipts.lookUp(batches, base),
               known -> {
                 if (this.equals(running)) {
                   timing.passed("looking up keys");

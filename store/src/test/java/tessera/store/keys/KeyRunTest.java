@@ -55,8 +55,12 @@ class KeyRunTest {
     KeyRunWriter.merge(runs, out, Arena.ofAuto());
     KeyRun merged = run(out.toByteArray());
 
-    receipts(0, 9000).forEach((key, receipt) -> assertThat(merged.find(key)).contains(receipt));
-    receipts(9000, 12_000).keySet().forEach(key -> assertThat(merged.find(key)).isEmpty());
+    receipts(0, 9000)
+        .forEach(
+            (key, receipt) -> assertThat(merged.find(key, (_, _, _) -> true)).contains(receipt));
+    receipts(9000, 12_000)
+        .keySet()
+        .forEach(key -> assertThat(merged.find(key, (_, _, _) -> true)).isEmpty());
     assertThat(merged.isExpired(KeyRun.LIFETIME.toMillis() + 30)).isFalse();
     assertThat(merged.isExpired(KeyRun.LIFETIME.toMillis() + 31)).isTrue();
   }
@@ -82,7 +86,8 @@ class KeyRunTest {
     }
     KeyRun run = run(KeyRunWriter.build(receipts, 0));
 
-    receipts.forEach((key, receipt) -> assertThat(run.find(key)).contains(receipt));
+    receipts.forEach(
+        (key, receipt) -> assertThat(run.find(key, (_, _, _) -> true)).contains(receipt));
   }
 
   @Test
@@ -95,7 +100,9 @@ class KeyRunTest {
       assertThatThrownBy(
               () -> {
                 KeyRun run = run(bytes);
-                receipts.forEach((key, receipt) -> assertThat(run.find(key)).contains(receipt));
+                receipts.forEach(
+                    (key, receipt) ->
+                        assertThat(run.find(key, (_, _, _) -> true)).contains(receipt));
               })
           .isInstanceOf(CorruptDataException.class);
     }
