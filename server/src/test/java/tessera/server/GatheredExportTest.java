@@ -16,13 +16,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.Ask;
-import tessera.cluster.api.Partitions;
 import tessera.cluster.gather.ExportShare;
 import tessera.index.Refusal.Code;
 import tessera.server.http.HttpLimits;
 import tessera.server.read.ReadLimits;
 import tessera.store.id.Token;
-import tessera.store.read.Snapshot;
 
 /** An export that has begun outlasts a partition's passing refusals. */
 class GatheredExportTest extends ServerFixture {
@@ -97,6 +95,16 @@ class GatheredExportTest extends ServerFixture {
     assertThat(waves).hasValueLessThan(25);
   }
 
+  @Test
+  void decidingWhatItsWordsMatchHasNoDeadline() throws IOException {
+    service.partitions = new TwoPartitions();
+    restart(HttpLimits.DEFAULT, new ReadLimits(AMPLE, Duration.ZERO, 1, 1, 2));
+    String body = "{\"q\":\"kettle\",\"typos\":true}";
+    try (Wire wire = connect().send(Wire.request("POST /v1/export", body, "Connection: close"))) {
+      assertThat(wire.rest()).contains(DONE);
+    }
+  }
+
   private List<String> export() throws IOException {
     try (Wire wire = connect().send(WHOLE)) {
       return wire.rest().lines().filter(line -> line.startsWith("{")).toList();
@@ -104,12 +112,9 @@ class GatheredExportTest extends ServerFixture {
   }
 
   /** This node is the first, and the second is empty. The waves of one are counted and refused. */
-  private final class TwoPartitions implements Partitions {
-    private final CompletableFuture<Ask.Answerer> own = new CompletableFuture<>();
-
-    @Override
-    public int count() {
-      return 2;
+  private final class TwoPartitions extends MirroredPartitions {
+    TwoPartitions() {
+      super(service);
     }
 
     @Override
@@ -127,21 +132,6 @@ class GatheredExportTest extends ServerFixture {
       return own.join()
           .answer(new Ask(kind, 0, snapshot, bodies[bodies[0] == null ? 1 : 0]))
           .thenApply(reply -> new byte[][] {reply, kind == Ask.Kind.EXPORT ? empty : reply});
-    }
-
-    @Override
-    public void answerWith(Ask.Answerer answerer) {
-      own.complete(answerer);
-    }
-
-    @Override
-    public CompletableFuture<Snapshot> pin(Ask ask) {
-      return CompletableFuture.completedFuture(service.pin(ask.snapshot().seq()));
-    }
-
-    @Override
-    public long secondAsks() {
-      return 0;
     }
   }
 }

@@ -14,12 +14,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Ask;
 import tessera.cluster.api.Load;
-import tessera.cluster.api.Partitions;
 import tessera.index.Refusal.Code;
 import tessera.server.http.HttpLimits;
 import tessera.server.read.ReadLimits;
 import tessera.store.id.Token;
-import tessera.store.read.Snapshot;
 import tools.jackson.databind.JsonNode;
 
 /** Costly searches that fill the partitions wait at their gatherer, and others pass them. */
@@ -62,13 +60,9 @@ class GatheredFloodTest extends ServerFixture {
     awaitNoPins();
   }
 
-  /** This node stands for both partitions. */
-  private final class FloodedRow implements Partitions {
-    private final CompletableFuture<Ask.Answerer> own = new CompletableFuture<>();
-
-    @Override
-    public int count() {
-      return 2;
+  private final class FloodedRow extends MirroredPartitions {
+    FloodedRow() {
+      super(service);
     }
 
     @Override
@@ -88,28 +82,7 @@ class GatheredFloodTest extends ServerFixture {
         floodOut.incrementAndGet();
         begun = floodMayEnd;
       }
-      return begun.thenCompose(
-          _ ->
-              own.join()
-                  .answer(new Ask(kind, 0, snapshot, bodies[0]))
-                  .thenCombine(
-                      own.join().answer(new Ask(kind, 1, snapshot, bodies[1])),
-                      (first, second) -> new byte[][] {first, second}));
-    }
-
-    @Override
-    public void answerWith(Ask.Answerer answerer) {
-      own.complete(answerer);
-    }
-
-    @Override
-    public CompletableFuture<Snapshot> pin(Ask ask) {
-      return completedFuture(service.pin(ask.snapshot().seq()));
-    }
-
-    @Override
-    public long secondAsks() {
-      return 0;
+      return begun.thenCompose(_ -> super.ask(kind, snapshot, isNamedByClient, bodies));
     }
   }
 }

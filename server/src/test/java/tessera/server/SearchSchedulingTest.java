@@ -51,6 +51,28 @@ class SearchSchedulingTest extends ServerFixture {
   }
 
   @Test
+  void textIsCountedWhereverItStandsInTheRequest() throws IOException {
+    limit(AMPLE, AMPLE);
+    String text = "\u3316".repeat(200);
+    for (String operator : List.of("words", "phrase")) {
+      String entry = "{\"title\":{\"%s\":\"%s\"}}".formatted(operator, text);
+      assertParsedOffTheLoop(1, "{\"filter\":{\"$or\":" + Collections.nCopies(16, entry) + "}}");
+    }
+    assertParsedOffTheLoop(31, "{\"q\":\"" + "a".repeat(900) + "\"}");
+    assertParsedOffTheLoop(31, "{\"fields\":" + Collections.nCopies(900, "\"id\"") + "}");
+  }
+
+  /** The event loop would refuse the request itself, once it had parsed its last search. */
+  private void assertParsedOffTheLoop(int copies, String search) throws IOException {
+    readers.clear();
+    service.onRevocationCheck = () -> readers.add(kindOfThread());
+    String invalid = search.substring(0, search.length() - 1) + ",\"limit\":-1}";
+    String request = "{\"searches\":[" + (search + ",").repeat(copies - 1) + invalid + "]}";
+    assertInvalid(call("POST /v1/searches", request), "limit");
+    assertThat(readers).contains("heavy");
+  }
+
+  @Test
   void aSearchThatOutlastsItsSliceGivesTheSameAnswerFromAPool() throws IOException {
     limit(AMPLE, AMPLE);
     JsonNode expected = ok(client.search(SHOPPER));

@@ -45,7 +45,7 @@ public final class Searcher {
     this(HeapBudget.OF_THIS_JVM);
   }
 
-  Searcher(HeapBudget budget) {
+  public Searcher(HeapBudget budget) {
     this.budget = budget;
   }
 

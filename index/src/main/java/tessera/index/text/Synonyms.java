@@ -71,6 +71,13 @@ public final class Synonyms {
     return table != null || json.length() <= QUICKLY_READ_CHARS;
   }
 
+  /** Reads the rules now, if that takes long. */
+  public void getReady() {
+    if (!areReady()) {
+      var _ = table();
+    }
+  }
+
   /** Tells these rules from others, on any node. */
   public long fingerprint() {
     if (fingerprint == 0) {

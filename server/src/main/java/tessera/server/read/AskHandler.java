@@ -61,8 +61,13 @@ public final class AskHandler implements Ask.Answerer, AutoCloseable {
 
   private void begin(PinnedRead read, Ask ask) {
     switch (ask.kind()) {
-      case SEARCH, FOLLOW_UP, FAR_COUNT, BRIEF_COUNT, HEAVY_SEARCH -> searches.answer(read, ask);
-      case EXPORT -> exports.answer(read, ask);
+      case SEARCH, FOLLOW_UP, FAR_COUNT, BRIEF_COUNT, HEAVY_SEARCH, EXPORT -> {
+        if (AskedExport.takes(ask)) {
+          exports.answer(read, ask);
+        } else {
+          searches.answer(read, ask);
+        }
+      }
       case CENSUS -> Census.answer(read, ask);
       case WATCH -> throw new IllegalArgumentException("the node answers a watch itself");
     }

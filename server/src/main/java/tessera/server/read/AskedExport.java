@@ -6,7 +6,10 @@ import org.apache.lucene.util.BytesRef;
 import tessera.cluster.api.Ask;
 import tessera.cluster.gather.ExportShare;
 import tessera.index.Json;
+import tessera.index.SearchContext;
 import tessera.index.memory.AllocationMeter;
+import tessera.index.search.Searcher;
+import tessera.index.search.gather.Responder;
 import tessera.server.http.Response;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -24,7 +27,46 @@ final class AskedExport {
     return Json.MAPPER.writeValueAsBytes(all.put("misfits", extras.misfits()));
   }
 
-  static void answer(PinnedRead read, Ask ask, HeavyWorkLimiter limiter, SearchMemory memory) {
+  /** Whether the ask is an export's. The one for its decisions travels as a heavy search. */
+  static boolean takes(Ask ask) {
+    return ask.kind() == Ask.Kind.EXPORT
+        || (ask.kind() == Ask.Kind.HEAVY_SEARCH && Responder.asksForDecisions(ask.body()));
+  }
+
+  /**
+   * As an export, it has no deadline.
+   *
+   * @param goOn is run often while it scans, and may throw
+   */
+  static void answer(
+      PinnedRead read, Ask ask, HeavyWorkLimiter limiter, SearchMemory memory, Runnable goOn) {
+    if (ask.kind() == Ask.Kind.EXPORT) {
+      sendShare(read, ask, limiter, memory, goOn);
+    } else {
+      sendCensus(read, ask, limiter, memory, goOn);
+    }
+  }
+
+  private static void sendCensus(
+      PinnedRead read, Ask ask, HeavyWorkLimiter limiter, SearchMemory memory, Runnable goOn) {
+    var meter = AllocationMeter.started();
+    var reply = new AnswerBuffer();
+    try (SearchMemory.Account account = memory.open();
+        var turns = new HeavyWorkTurns(limiter, read::check, System.nanoTime())) {
+      SearchContext context =
+          () -> {
+            read.check();
+            goOn.run();
+            account.cover(meter.bytes());
+            turns.giveWay(System.nanoTime());
+          };
+      new Searcher().reply(read.index(), ask.body(), context, reply.json());
+    }
+    read.answer(reply.toResponse());
+  }
+
+  private static void sendShare(
+      PinnedRead read, Ask ask, HeavyWorkLimiter limiter, SearchMemory memory, Runnable goOn) {
     var parsing = AllocationMeter.started();
     var wanted = ExportShare.Wanted.decode(ask.body());
     var members = (ObjectNode) Json.MAPPER.readTree(wanted.request());
@@ -44,8 +86,16 @@ final class AskedExport {
             new ExportLines.Asked(wanted.decisions(), share));
     long endNanos = System.nanoTime() + SHARE_NANOS;
     try (SearchMemory.Account account = memory.open()) {
+      Runnable check =
+          () -> {
+            account.cover(parsing.bytes() + lines.heldBytes());
+            if (share.sizeBytes() == 0) {
+              goOn.run();
+            }
+          };
       do {
-        var _ = lines.nextSlice(read, () -> account.cover(parsing.bytes() + lines.heldBytes()));
+        check.run();
+        var _ = lines.nextSlice(read, check);
         lines.markSent();
         read.check();
       } while (!lines.isDone()

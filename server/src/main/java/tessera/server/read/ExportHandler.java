@@ -2,6 +2,7 @@ package tessera.server.read;
 
 import static tessera.index.Refusal.Code.OVERLOADED;
 
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,15 +16,13 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Admits exports, up to a number at once. */
 public final class ExportHandler implements AutoCloseable {
-  /** Every node of a row may be running its limit of exports. */
-  private static final int QUEUED_SHARES = 4096;
 
   private final Service service;
   private final int maxExports;
   private final Semaphore slots;
   private final WorkerPool pool;
   private final WorkerPool parsers;
-  private final WorkerPool shares;
+  private final SharePool shares;
   private final HeavyWorkLimiter share;
   private final SearchMemory memory;
 
@@ -37,7 +36,7 @@ public final class ExportHandler implements AutoCloseable {
     // An export runs one slice at a time. None waits for a thread behind another's slow one.
     this.pool = new WorkerPool("exports");
     this.parsers = new WorkerPool("long export requests", limits.threads(), maxExports);
-    this.shares = new WorkerPool("shares of exports", 4 * limits.threads(), QUEUED_SHARES);
+    this.shares = new SharePool(4 * limits.threads(), maxExports);
   }
 
   public int count() {
@@ -62,7 +61,8 @@ public final class ExportHandler implements AutoCloseable {
         read -> {
           Supplier<ExportStream> parser =
               () -> parse(exchange, read, arguments.rest(), extras, cursor, parsing.bytes());
-          if (arguments.rest().has("q") || ParsePolicy.mayBeSlow(arguments.rest(), read.index())) {
+          if (arguments.rest().has("q")
+              || ParsePolicy.mayBeSlow(List.of(arguments.rest()), read.index())) {
             parsers.execute(() -> read.run(_ -> admitOnLoop(read, parser.get())));
           } else {
             admit(parser.get());
@@ -76,9 +76,9 @@ public final class ExportHandler implements AutoCloseable {
     }
   }
 
-  /** Gives a gatherer this partition's next share of an export. */
+  /** Answers what a gatherer asks of this partition for an export. */
   void answer(PinnedRead read, Ask ask) {
-    shares.execute(() -> read.run(_ -> AskedExport.answer(read, ask, share, memory)));
+    shares.execute(goOn -> read.run(_ -> AskedExport.answer(read, ask, share, memory, goOn)));
   }
 
   private ExportStream parse(

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -31,7 +32,7 @@ final class ExportRetries {
   static byte[][] insist(
       byte[][] bodies, Function<byte[][], CompletableFuture<byte[][]>> ask, PinnedRead read) {
     byte[][] replies = new byte[bodies.length][];
-    long endNanos = System.nanoTime() + PATIENCE_NANOS;
+    OptionalLong endNanos = OptionalLong.empty();
     Map<Integer, CompletableFuture<byte[][]>> waves = new ConcurrentSkipListMap<>();
     Runnable withdraw = () -> waves.values().forEach(wave -> wave.cancel(false));
     Runnable forgetClient = read.requester().whenAbandoned(withdraw);
@@ -53,6 +54,10 @@ final class ExportRetries {
         read.check();
         if (allSucceed(kept, endNanos)) {
           return replies;
+        }
+        if (endNanos.isEmpty()) {
+          // The first ask may have scanned for any time before it was refused.
+          endNanos = OptionalLong.of(System.nanoTime() + PATIENCE_NANOS);
         }
         LockSupport.parkNanos(pause);
         read.check();
@@ -76,7 +81,7 @@ final class ExportRetries {
     return reply;
   }
 
-  private static boolean allSucceed(List<CompletableFuture<?>> asks, long endNanos) {
+  private static boolean allSucceed(List<CompletableFuture<?>> asks, OptionalLong endNanos) {
     boolean all = true;
     for (CompletableFuture<?> ask : asks) {
       try {
@@ -84,7 +89,8 @@ final class ExportRetries {
       } catch (CompletionException failure) {
         if (!(failure.getCause() instanceof Refusal refusal)) {
           throw new ReadAborted();
-        } else if (!refusal.code().retryable() || System.nanoTime() - endNanos >= 0) {
+        } else if (!refusal.code().retryable()
+            || (endNanos.isPresent() && System.nanoTime() - endNanos.getAsLong() >= 0)) {
           throw refusal;
         }
         all = false;

@@ -18,7 +18,8 @@ import tessera.server.http.Problem;
 
 /**
  * One request that is answered from all the partitions. It holds no thread while it waits for them.
- * The steps between two waves of asks run on its event loop, or among the heavy searches.
+ * The steps between two waves of asks run on its event loop only while the request is light and its
+ * replies are small.
  */
 final class GatheredRead implements SearchContext {
   /**
@@ -30,6 +31,7 @@ final class GatheredRead implements SearchContext {
       ReadDeadlines deadlines,
       SearchMemory memory,
       HeavyWorkLimiter share,
+      LongSearchPool overrun,
       LongSearchPool heavy,
       GatherAdmission shoppers,
       GatherAdmission costly) {}
@@ -40,6 +42,9 @@ final class GatheredRead implements SearchContext {
   private static final long UNCOUNTED_REPLY_BYTES = 16 << 10;
 
   private static final int PARTS_AT_ONCE = 8;
+
+  /** An event loop merges no more than this for one request. */
+  private static final long QUICK_REPLY_BYTES = 512 << 10;
 
   private record Wave(Gather<?> gather, CompletableFuture<byte[][]> replies) {}
 
@@ -119,15 +124,20 @@ final class GatheredRead implements SearchContext {
     }
   }
 
+  /** The replies and a large answer are of known size, and are charged to the heap's pool. */
   private void coverMemory() {
-    memory.cover(meter.bytes() - answer.largeBytes() + replyBytes);
+    memory.cover(meter.bytes() - answer.largeBytes());
   }
 
   private void proceed() {
-    if (work.isHeavy()) {
+    for (Wave wave : waves) {
+      replyBytes += sizeOf(wave.replies.resultNow());
+    }
+    if (work.isHeavy() || replyBytes > QUICK_REPLY_BYTES) {
+      LongSearchPool threads = work.mayBeCostly() ? shared.heavy : shared.overrun;
       LongSearchPool.Job job = _ -> read.run(_ -> stepInTurns());
-      read.willQueue(() -> shared.heavy.withdraw(0, job));
-      shared.heavy.submit(0, job);
+      read.willQueue(() -> threads.withdraw(0, job));
+      threads.submit(0, job);
     } else {
       step();
       answerOrWait();
@@ -135,9 +145,10 @@ final class GatheredRead implements SearchContext {
   }
 
   private void stepInTurns() {
+    long graceNanos = work.mayBeCostly() ? 0 : SearchScheduler.LIGHT_NANOS;
     try (var own =
         HeavyWorkTurns.ofSearch(
-            shared.share, read::check, System.nanoTime(), 0, /* isNew= */ true)) {
+            shared.share, read::check, System.nanoTime(), graceNanos, /* isNew= */ true)) {
       turns = own;
       step();
     } finally {
@@ -184,7 +195,7 @@ final class GatheredRead implements SearchContext {
     byte[][] replies = wave.replies.resultNow();
     for (int partition = 0; partition < replies.length; partition++) {
       if (replies[partition] != null) {
-        replyBytes += replies[partition].length;
+
         wave.gather.accept(partition, replies[partition]);
       }
     }
@@ -211,15 +222,19 @@ final class GatheredRead implements SearchContext {
 
   /** Any thread. A wave counts its replies only until it ends, and the read keeps them longer. */
   private void hold(byte[][] replies) {
-    long bytes = 0;
-    for (byte[] reply : replies) {
-      bytes += reply == null ? 0 : reply.length;
-    }
-    if (!heldReplies.add(bytes) && !read.isReleased()) {
+    if (!heldReplies.add(sizeOf(replies)) && !read.isReleased()) {
       read.giveUp(
           Problem.of(
               Refusal.Code.OVERLOADED, "this node has too little memory free for so large a read"));
     }
+  }
+
+  private static long sizeOf(byte[][] replies) {
+    long bytes = 0;
+    for (byte[] reply : replies) {
+      bytes += reply == null ? 0 : reply.length;
+    }
+    return bytes;
   }
 
   /** The last thing that a step's thread does, since the next may begin at once. */

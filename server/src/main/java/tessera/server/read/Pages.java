@@ -46,6 +46,10 @@ final class Pages implements ReadWork, GatheredWork {
     static Hits of(Search search, IndexView view, PinnedRead read) {
       SearchRequest request = SearchRequest.parse(search.members(), view.schema());
       RecentSearches.of(view).note(request, search.members());
+      if (search.members().has("q")) {
+        // Such searches are heavy until then, also on a node that only gathers them.
+        view.synonyms().getReady();
+      }
       var cursors =
           new Cursors(
               read.token(), () -> request.meaningIn(view), !request.query.words().isEmpty());
@@ -105,7 +109,7 @@ final class Pages implements ReadWork, GatheredWork {
   }
 
   /** A search as it was sent. */
-  private record Source(JsonNode members, boolean mayBeSlow, Supplier<Page> parser) {}
+  private record Source(JsonNode members, Supplier<Page> parser) {}
 
   private final List<Source> sources;
   private final boolean asList;
@@ -120,38 +124,35 @@ final class Pages implements ReadWork, GatheredWork {
   /** A bit for each search that matched nothing, since one may be run more than once. */
   private long unmatched;
 
-  private Pages(List<Source> sources, boolean asList) {
+  private Pages(List<Source> sources, IndexView view, boolean asList) {
     this.sources = sources;
     this.asList = asList;
-    isHeavy = !parseWhileLight();
+    isHeavy = ParsePolicy.mayBeSlow(members(), view) || !parseWhileLight();
     mayBeCostly = isHeavy || countsFar();
   }
 
   static Pages one(Search search, PinnedRead read) {
-    return new Pages(List.of(sourceOf(search, read.index(), read)), /* asList= */ false);
+    IndexView view = read.index();
+    return new Pages(List.of(sourceOf(search, view, read)), view, /* asList= */ false);
   }
 
   static Pages all(List<Search> searches, PinnedRead read) {
     IndexView view = read.index();
     return new Pages(
-        searches.stream().map(search -> sourceOf(search, view, read)).toList(), /* asList= */ true);
+        searches.stream().map(search -> sourceOf(search, view, read)).toList(),
+        view,
+        /* asList= */ true);
   }
 
   static Pages gets(JsonNode members, PinnedRead read) {
     IndexView view = read.index();
-    var source =
-        new Source(
-            members,
-            ParsePolicy.mayBeSlow(members, view),
-            () -> new Listings(GetsRequest.parse(members, view.schema())));
-    return new Pages(List.of(source), /* asList= */ false);
+    var source = new Source(members, () -> new Listings(GetsRequest.parse(members, view.schema())));
+
+    return new Pages(List.of(source), view, /* asList= */ false);
   }
 
   private static Source sourceOf(Search search, IndexView view, PinnedRead read) {
-    return new Source(
-        search.members(),
-        ParsePolicy.mayBeSlow(search.members(), view),
-        () -> Hits.of(search, view, read));
+    return new Source(search.members(), () -> Hits.of(search, view, read));
   }
 
   static String placeOf(int index) {
@@ -272,20 +273,22 @@ final class Pages implements ReadWork, GatheredWork {
   /** The searches as JSON, without their cursors. */
   @Override
   public String toString() {
-    return asList
-        ? sources.stream().map(Source::members).toList().toString()
-        : sources.getFirst().members().toString();
+    return asList ? members().toString() : sources.getFirst().members().toString();
+  }
+
+  private List<JsonNode> members() {
+    return sources.stream().map(Source::members).toList();
   }
 
   /** Returns whether all are light. */
   private boolean parseWhileLight() {
-    while (validCount < count() && !sources.get(validCount).mayBeSlow()) {
+    while (validCount < count()) {
       parsed.add(parse(validCount++));
       if (parsed.getLast().isHeavy()) {
         return false;
       }
     }
-    return validCount == count();
+    return true;
   }
 
   private Page page(int index, SearchContext context) {

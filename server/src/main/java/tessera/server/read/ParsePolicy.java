@@ -1,30 +1,60 @@
 package tessera.server.read;
 
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import tessera.index.segment.IndexView;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ContainerNode;
 
 /** Tells which requests an event loop may parse. */
 final class ParsePolicy {
-  private static final int QUICK_TEXT_CHARS = 1_000;
+  /** The members, at any depth, whose text is analysed. */
+  private static final Set<String> ANALYSED = Set.of("q", "words", "phrase");
+
+  private static final int QUICK_ANALYSED_CHARS = 1_000;
+  private static final int QUICK_CHARS = 100_000;
   private static final int QUICK_JSON_VALUES = 2_000;
+
+  /** Each further search of a request raises the limits by one part in so many. */
+  private static final int FURTHER_SEARCH_PART = 20;
+
+  private int analysedChars;
+  private int chars;
+  private int values;
 
   private ParsePolicy() {}
 
-  /** Whether it may take long to parse these members, or to find the synonyms of their words. */
-  static boolean mayBeSlow(JsonNode members, IndexView view) {
-    JsonNode text = members.path("q");
-    int chars = text.isString() ? text.stringValue().length() : 0;
-    return chars > QUICK_TEXT_CHARS
-        || (chars > 0 && !view.synonyms().areReady())
-        || valueCount(members) > QUICK_JSON_VALUES;
+  /**
+   * Whether it may take long to parse the searches of one request, or to find the synonyms of their
+   * words.
+   */
+  static boolean mayBeSlow(List<JsonNode> searches, IndexView view) {
+    var size = new ParsePolicy();
+    boolean hasQuery = false;
+    for (JsonNode members : searches) {
+      size.add("", members);
+      hasQuery |= !members.path("q").stringValue("").isBlank();
+    }
+    double scale = 1 + (searches.size() - 1.0) / FURTHER_SEARCH_PART;
+    return size.analysedChars > scale * QUICK_ANALYSED_CHARS
+        || size.chars > scale * QUICK_CHARS
+        || size.values > scale * QUICK_JSON_VALUES
+        || (hasQuery && !view.synonyms().areReady());
   }
 
-  private static int valueCount(JsonNode json) {
-    int count = 1;
-    for (JsonNode part : json) {
-      count += part instanceof ContainerNode<?> ? valueCount(part) : 1;
+  private void add(String name, JsonNode json) {
+    values++;
+    chars += name.length();
+    if (json.isString()) {
+      int length = json.stringValue().length();
+      chars += length;
+      analysedChars += ANALYSED.contains(name) ? length : 0;
+    } else if (json.isArray()) {
+      json.forEach(element -> add("", element));
+    } else {
+      for (Map.Entry<String, JsonNode> member : json.properties()) {
+        add(member.getKey(), member.getValue());
+      }
     }
-    return count;
   }
 }

@@ -28,7 +28,7 @@ final class SearchScheduler implements AutoCloseable {
   }
 
   /** A search that looked light takes no turns until it has run this long. */
-  private static final long LIGHT_NANOS = MILLISECONDS.toNanos(10);
+  static final long LIGHT_NANOS = MILLISECONDS.toNanos(10);
 
   /** A search that waits for blocks, even hundreds on a cold node, takes no longer than this. */
   private static final long DISK_SLICE_NANOS = MILLISECONDS.toNanos(500);
@@ -78,6 +78,7 @@ final class SearchScheduler implements AutoCloseable {
             deadlines,
             memory,
             share,
+            overrun,
             heavy,
             new GatherAdmission(() -> rowLoad.get().lightPressure(), System::nanoTime),
             new GatherAdmission(() -> rowLoad.get().pressure(), System::nanoTime));

@@ -47,6 +47,14 @@ final class WorkerPool implements AutoCloseable {
     }
   }
 
+  /** Changes the size of a pool that has a queue. */
+  synchronized void addThreads(int more) {
+    int threads = executor.getCorePoolSize() + more;
+    executor.setMaximumPoolSize(Math.max(threads, executor.getCorePoolSize()));
+    executor.setCorePoolSize(threads);
+    executor.setMaximumPoolSize(threads);
+  }
+
   /** Returns whether the task was still queued, and so will never run. */
   boolean withdraw(Runnable task) {
     return executor.remove(task);

@@ -112,6 +112,40 @@ class PartitionedReadsTest extends CatalogueFixture {
   }
 
   @Test
+  void hitsWithManyDistinctValuesComeInSeveralRounds() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int id = 0; id < 300; id++) {
+      ObjectNode listing =
+          Json.object()
+              .put("id", id)
+              .put("title", "oak lamp".substring(id % 2 * 4))
+              .put("price", random.nextInt(50));
+      int family = random.nextInt(40);
+      IntStream.range(0, 100)
+          .mapToObj(tag -> "%0300d".formatted(family * 99 + tag))
+          .forEach(listing.putArray("tags")::add);
+      catalogue.apply(Stream.of(RandomChanges.operation("put", listing)));
+    }
+    Snapshot snapshot = catalogue.snapshot();
+    for (String members :
+        List.of(
+            "'sort':'price:asc'",
+            "'sort':'relevance','window':150",
+            "'pinned':['7','250']",
+            "'count_distinct':true")) {
+      var body =
+          (ObjectNode)
+              Json.parse(
+                  "{'q':'lamp','distinct':'tags','fields':[],'limit':30,%s}"
+                      .formatted(members)
+                      .replace('\'', '"'));
+      List<Partitions> divisions = divisionsOf(snapshot.index());
+      comparePages(snapshot, divisions, body);
+      divisions.forEach(each -> assertThat(each.largestReplyBytes.get()).isLessThan(1_200_000));
+    }
+  }
+
+  @Test
   void largeListingsComeInSeveralRoundsOrAreRefusedAsByOneIndex() {
     for (int id = 0; id < 80; id++) {
       ObjectNode listing = Json.object().put("id", id).put("title", "lamp");

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.apache.lucene.util.BytesRef;
@@ -20,6 +21,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.listing.Partitioner;
+import tessera.index.memory.HeapBudget;
 import tessera.index.search.Searcher;
 import tessera.index.search.gather.Gather;
 import tessera.index.search.request.SearchAfter;
@@ -45,11 +47,18 @@ final class Partitions {
   /** How many searches have taken each number of rounds. */
   final Map<Integer, Integer> searchesByRounds = new ConcurrentHashMap<>();
 
+  final LongAccumulator largestReplyBytes = new LongAccumulator(Math::max, 0);
+
   private final IndexView whole;
-  private final ThreadLocal<Searcher> searchers = ThreadLocal.withInitial(Searcher::new);
+  private final ThreadLocal<Searcher> searchers;
 
   Partitions(IndexView whole, int count, ToIntFunction<BytesRef> partitionOf) {
+    this(whole, count, partitionOf, HeapBudget.OF_THIS_JVM);
+  }
+
+  Partitions(IndexView whole, int count, ToIntFunction<BytesRef> partitionOf, HeapBudget budget) {
     this.whole = whole;
+    searchers = ThreadLocal.withInitial(() -> new Searcher(budget));
     while (views.size() < count) {
       int partition = views.size();
       List<LiveSegment> own = new ArrayList<>();
@@ -111,6 +120,7 @@ final class Partitions {
       for (Gather.Ask ask : asks.reversed()) {
         BytesRefBuilder reply = new BytesRefBuilder();
         searchers.get().reply(views.get(ask.partition()), ask.bytes(), context, reply);
+        largestReplyBytes.accumulate(reply.length());
         gather.accept(ask.partition(), reply.toBytesRef().bytes);
       }
     }

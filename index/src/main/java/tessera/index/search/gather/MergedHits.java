@@ -60,6 +60,9 @@ final class MergedHits implements HitSource<RemoteHit> {
   private final Lane[] lanes;
   private @Nullable SearchAfter start;
 
+  /** The hits of the last reply that had no room for all that were asked for. */
+  private int mostAtOnce = Integer.MAX_VALUE;
+
   MergedHits(SearchRequest request, Share share) {
     this.request = request;
     this.share = share;
@@ -78,6 +81,9 @@ final class MergedHits implements HitSource<RemoteHit> {
     Lane lane = lanes[partition];
     lane.mayHaveMore = reply.flag() && !hits.isEmpty();
     lane.hits.addAll(hits);
+    if (lane.mayHaveMore && hits.size() < ask.count()) {
+      mostAtOnce = hits.size();
+    }
     lane.ask = SearchAsk.Hits.NONE;
   }
 
@@ -142,7 +148,12 @@ final class MergedHits implements HitSource<RemoteHit> {
 
   @Override
   public List<BytesRef> valuesOf(List<SortedHit<RemoteHit>> hits, int index) {
-    return hits.get(index).hit().values();
+    return hits.get(index).hit().values(request);
+  }
+
+  @Override
+  public int mostAtOnce() {
+    return mostAtOnce;
   }
 
   @Override

@@ -8,17 +8,31 @@ import java.util.function.Supplier;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 
 /**
  * Reads what a {@link MessageWriter} wrote, or throws a {@link MalformedMessageException}. No
  * length is believed beyond the bytes that are left.
  */
 final class MessageReader {
+  /** A list's elements can take ten times their bytes, so the context is checked after so many. */
+  private static final int ELEMENTS_PER_CHECK = 1024;
+
   private final byte[] message;
+  private final int end;
+  private final SearchContext context;
   private int at;
+  private int elements;
 
   MessageReader(byte[] message) {
-    this.message = message;
+    this(new BytesRef(message), () -> {});
+  }
+
+  MessageReader(BytesRef message, SearchContext context) {
+    this.message = message.bytes;
+    this.at = message.offset;
+    this.end = message.offset + message.length;
+    this.context = context;
   }
 
   /** A number from 0 to a bound. */
@@ -35,7 +49,7 @@ final class MessageReader {
   /** How many things follow, each of at least a byte. */
   int length() {
     long length = varint();
-    MalformedMessageException.unless(length >= 0 && length <= message.length - at, "is cut short");
+    MalformedMessageException.unless(length >= 0 && length <= end - at, "is cut short");
     return (int) length;
   }
 
@@ -67,8 +81,21 @@ final class MessageReader {
     List<T> values = new ArrayList<>(length);
     while (values.size() < length) {
       values.add(each.get());
+      if (++elements % ELEMENTS_PER_CHECK == 0) {
+        context.check();
+      }
     }
     return values;
+  }
+
+  /** Passes over a list of {@link #bytes}, and gives it as a message of its own. */
+  BytesRef undecodedList() {
+    int start = at;
+    for (int left = length(); left > 0; left--) {
+      int length = length();
+      at += length;
+    }
+    return new BytesRef(message, start, at - start);
   }
 
   <T> @Nullable T optional(Supplier<T> present) {
@@ -76,7 +103,7 @@ final class MessageReader {
   }
 
   boolean hasMore() {
-    return at < message.length;
+    return at < end;
   }
 
   void end() {

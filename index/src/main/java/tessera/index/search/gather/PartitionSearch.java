@@ -109,14 +109,17 @@ final class PartitionSearch {
     List<SortedHit<Hit>> sorted = source.first(count, wanted.skipped(), wanted.after());
     List<Hit> hits = sorted.stream().map(SortedHit::hit).toList();
     List<Score> scores = wanted.areScored() && !hits.isEmpty() ? source.scores(hits) : null;
-    out.count(hits.size());
-    for (int i = 0; i < hits.size(); i++) {
-      RemoteHit.write(
-          sorted.get(i).place(0), scores == null ? null : scores.get(i), valuesOf(sorted, i), out);
+    var described = new MessageWriter();
+    int sent = 0;
+    for (; sent < hits.size() && described.out().length() < Responder.FULL_REPLY_BYTES; sent++) {
+      Score score = scores == null ? null : scores.get(sent);
+      RemoteHit.write(sorted.get(sent).place(0), score, valuesOf(sorted, sent), described);
     }
-    out.flag(hits.size() == count);
-    List<Hit> likeliest = scores == null ? hits : byScore(hits, scores);
-    shown.addAll(likeliest.subList(0, Math.min(wanted.shown(), hits.size())));
+    out.count(sent).out().append(described.out());
+    out.flag(sent < hits.size() || sent == count);
+    List<Hit> likeliest =
+        scores == null ? hits : byScore(hits.subList(0, sent), scores.subList(0, sent));
+    shown.addAll(likeliest.subList(0, Math.min(wanted.shown(), sent)));
   }
 
   /** As if they were the whole window. */

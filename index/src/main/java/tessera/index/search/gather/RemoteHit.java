@@ -15,9 +15,9 @@ import tessera.index.search.request.SortKey;
  *
  * @param place by the keys of the request's {@code sort}
  * @param score without what depends on the other hits; null unless it was asked for
- * @param values those of the request's {@code distinct} field
+ * @param encodedValues those of the request's {@code distinct} field, as they lie in the reply
  */
-record RemoteHit(SearchAfter place, @Nullable Score score, List<BytesRef> values, int partition)
+record RemoteHit(SearchAfter place, @Nullable Score score, BytesRef encodedValues, int partition)
     implements Ranked {
   @Override
   public long rank() {
@@ -27,6 +27,10 @@ record RemoteHit(SearchAfter place, @Nullable Score score, List<BytesRef> values
   @Override
   public BytesRef id() {
     return place.id();
+  }
+
+  List<BytesRef> values(SearchRequest request) {
+    return readValues(new MessageReader(encodedValues, () -> {}), request);
   }
 
   static void write(
@@ -42,7 +46,7 @@ record RemoteHit(SearchAfter place, @Nullable Score score, List<BytesRef> values
     return new RemoteHit(
         readPlace(in, request),
         isScored ? Score.decode(() -> (int) in.signed()) : null,
-        readValues(in, request),
+        in.undecodedList(),
         partition);
   }
 

@@ -15,7 +15,10 @@ import tools.jackson.databind.ObjectWriter;
 
 /** A partition's side of every {@link Gather}. */
 public final class Responder {
-  /** A reply takes no further listing once it has so many bytes. The gatherer asks for the rest. */
+  /**
+   * A reply takes no further hit or listing past so many bytes of them. The gatherer asks for the
+   * rest.
+   */
   static final int FULL_REPLY_BYTES = 1 << 20;
 
   /** A search's text may hold half of a surrogate pair, which UTF-8 cannot. */
@@ -56,6 +59,11 @@ public final class Responder {
       case SEARCH_FOR_ID -> new PartitionSearch(view, in, true, buffers, context).reply(out);
       case DECISIONS -> DecisionGather.reply(view, buffers.batch, in, context, out);
     }
+  }
+
+  /** Whether it comes from {@link Gather#decisions}. */
+  public static boolean asksForDecisions(byte[] ask) {
+    return Kind.read(new MessageReader(ask)) == Kind.DECISIONS;
   }
 
   /** The request that an ask is part of, for a log. */

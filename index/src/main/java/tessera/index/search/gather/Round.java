@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 
@@ -35,8 +36,8 @@ final class Round {
   void finish(SearchContext context) {
     for (int i = 0; i < asks.size(); i++) {
       context.check();
-      MessageReader reply =
-          new MessageReader(Objects.requireNonNull(replies[asks.get(i).partition()]));
+      byte[] bytes = Objects.requireNonNull(replies[asks.get(i).partition()]);
+      MessageReader reply = new MessageReader(new BytesRef(bytes), context);
       takers.get(i).accept(reply);
       reply.end();
     }

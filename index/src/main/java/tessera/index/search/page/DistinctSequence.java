@@ -2,6 +2,7 @@ package tessera.index.search.page;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.collect.Ranked;
 import tessera.index.search.request.SearchAfter;
@@ -18,6 +19,9 @@ final class DistinctSequence<H extends Ranked> {
 
   /** Excluding a value costs about as much as passing over so many listings. */
   private static final int COST_OF_EXCLUSION = 3;
+
+  /** Reading so many values costs as much as passing over one more listing. */
+  private static final int VALUES_PER_LISTING = 4;
 
   /** An exclusion of more values would take too much memory. */
   private static final int MAX_EXCLUDED = 100_000;
@@ -51,16 +55,18 @@ final class DistinctSequence<H extends Ranked> {
         skipped = shown.toSkip();
         passedOver = 0;
       }
+      round = Math.min(round, source.mostAtOnce());
       List<SortedHit<H>> read = inner.first(round, skipped, reached);
       int firstNew = read.size() - SortedHit.after(after, read).size();
       for (int i = 0; i < read.size() && (page.size() < count || hitCount < counted); i++) {
-        if (shown.add(source.valuesOf(read, i))) {
+        List<BytesRef> values = source.valuesOf(read, i);
+        if (shown.add(values)) {
           hitCount++;
           if (i >= firstNew && page.size() < count) {
             page.add(read.get(i));
           }
         } else {
-          passedOver++;
+          passedOver += 1 + values.size() / VALUES_PER_LISTING;
         }
       }
       hasEnded = read.size() < round;

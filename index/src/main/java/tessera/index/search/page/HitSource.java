@@ -27,4 +27,9 @@ public interface HitSource<H extends Ranked> extends HitSequence<H> {
 
   /** The {@code distinct} values of the hit at an index. It is quickest when asked for in turn. */
   List<BytesRef> valuesOf(List<SortedHit<H>> hits, int index);
+
+  /** More hits than this, with their values, would take much memory. */
+  default int mostAtOnce() {
+    return Integer.MAX_VALUE;
+  }
 }

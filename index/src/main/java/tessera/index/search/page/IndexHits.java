@@ -94,6 +94,7 @@ public final class IndexHits implements HitSource<Hit> {
 
   @Override
   public List<BytesRef> valuesOf(List<SortedHit<Hit>> hits, int index) {
+    collectors.context.check();
     reader = reader == null ? new ValueReader(request.distinct.orElseThrow()) : reader;
     return reader.valuesOf(hits, index);
   }

@@ -1,0 +1,107 @@
+package tessera.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tessera.cluster.api.Ask;
+import tessera.index.memory.HeapBudget;
+import tessera.index.schema.Schema;
+import tessera.index.text.Synonyms;
+import tessera.server.http.HttpLimits;
+import tessera.server.read.ReadLimits;
+import tessera.server.read.SearchMemory;
+import tessera.store.id.Token;
+
+/** Reads across partitions have the limits that those of one index have. */
+class GatheredLimitsTest extends ServerFixture {
+  private static final Duration AMPLE = Duration.ofSeconds(60);
+
+  private final List<Ask> asked = new CopyOnWriteArrayList<>();
+
+  @Test
+  void aLargeAnswerIsNoLoanAndIsMergedOffTheLoop() throws IOException {
+    stock(20, 900_000);
+    // Its searches have 16 MiB, and any loan is called in.
+    searchMemory = new SearchMemory(new HeapBudget(256 << 20), () -> 256 << 20);
+    partition();
+    Set<String> threads = ConcurrentHashMap.newKeySet();
+    service.onRevocationCheck = () -> threads.add(Thread.currentThread().getName());
+    assertThat(ok(client.search("{\"limit\":24}")).path("hits")).hasSize(24);
+    assertThat(threads).anyMatch(name -> name.startsWith("long-searches"));
+  }
+
+  @Test
+  void manySynonymsMakeOnlyTheFirstSearchHeavy() throws IOException {
+    stock(3, 0);
+    partition();
+    String rules = "[" + " ".repeat(20_000) + "{\"words\":[\"sofa\",\"couch\"]}]";
+    Synonyms ofGatherer = Synonyms.of(rules, Schema.listings().analysis());
+    service.synonyms =
+        () -> Thread.currentThread().getName().startsWith("http") ? ofGatherer : Synonyms.NONE;
+    ok(client.search("{\"q\":\"kettle\"}"));
+    assertThat(asked.getFirst().kind()).isEqualTo(Ask.Kind.HEAVY_SEARCH);
+    asked.clear();
+    ok(client.search("{\"q\":\"kettle\"}"));
+    assertThat(asked.getFirst().kind()).isEqualTo(Ask.Kind.SEARCH);
+  }
+
+  @Test
+  void anExportDoesNotWaitForScansThatFindNothing() throws Exception {
+    stock(10_000, 0);
+    heavyCores = 64;
+    MirroredPartitions partitions = partition();
+    Ask quick = lastAskOf("{\"filter\":{\"id\":\"k1\"}}");
+    Ask scan = lastAskOf("{\"filter\":{\"title\":{\"phrase\":\"kettle red\"}}}");
+    Set<Thread> scanning = ConcurrentHashMap.newKeySet();
+    service.onRevocationCheck =
+        () -> {
+          Thread thread = Thread.currentThread();
+          if (thread.getName().startsWith("shares")
+              && (scanning.size() < 4 || scanning.contains(thread))) {
+            scanning.add(thread);
+            pause(Duration.ofMillis(400));
+          }
+        };
+    Ask.Answerer node = partitions.own.join();
+    var scans = Stream.generate(() -> node.answer(scan)).limit(4).toList();
+    await("the scans to take every thread", () -> scanning.size() == 4);
+    try {
+      assertThat(new String(node.answer(quick).get(20, SECONDS), UTF_8)).contains("k1");
+      assertThat(scans).noneMatch(CompletableFuture::isDone);
+    } finally {
+      service.onRevocationCheck = () -> {};
+    }
+  }
+
+  private Ask lastAskOf(String export) throws IOException {
+    try (Wire wire = connect().send(Wire.request("POST /v1/export", export, "Connection: close"))) {
+      assertThat(wire.rest()).contains("\"done\":true");
+    }
+    return asked.getLast();
+  }
+
+  private MirroredPartitions partition() throws IOException {
+    var partitions =
+        new MirroredPartitions(service) {
+          @Override
+          public CompletableFuture<byte[][]> ask(
+              Ask.Kind kind, Token snapshot, boolean isNamedByClient, byte[][] bodies) {
+            asked.add(new Ask(kind, 0, snapshot, bodies[bodies[0] == null ? 1 : 0]));
+            return super.ask(kind, snapshot, isNamedByClient, bodies);
+          }
+        };
+    service.partitions = partitions;
+    restart(HttpLimits.DEFAULT, new ReadLimits(AMPLE, AMPLE, 1, 8, 8));
+    return partitions;
+  }
+}
