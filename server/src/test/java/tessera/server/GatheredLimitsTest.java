@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -62,24 +63,29 @@ class GatheredLimitsTest extends ServerFixture {
     MirroredPartitions partitions = partition();
     Ask quick = lastAskOf("{\"filter\":{\"id\":\"k1\"}}");
     Ask scan = lastAskOf("{\"filter\":{\"title\":{\"phrase\":\"kettle red\"}}}");
-    Set<Thread> scanning = ConcurrentHashMap.newKeySet();
+    Map<Thread, Integer> checks = new ConcurrentHashMap<>();
+    var scansMayEnd = new CompletableFuture<Boolean>();
     service.onRevocationCheck =
         () -> {
           Thread thread = Thread.currentThread();
           if (thread.getName().startsWith("shares")
-              && (scanning.size() < 4 || scanning.contains(thread))) {
-            scanning.add(thread);
-            pause(Duration.ofMillis(400));
+              && (checks.size() < 4 || checks.containsKey(thread))) {
+            if (checks.merge(thread, 1, Integer::sum) == 1) {
+              pause(Duration.ofMillis(400));
+            } else {
+              scansMayEnd.join();
+            }
           }
         };
     Ask.Answerer node = partitions.own.join();
     var scans = Stream.generate(() -> node.answer(scan)).limit(4).toList();
-    await("the scans to take every thread", () -> scanning.size() == 4);
+    await("the scans to take every thread", () -> checks.size() == 4);
     try {
       assertThat(new String(node.answer(quick).get(20, SECONDS), UTF_8)).contains("k1");
       assertThat(scans).noneMatch(CompletableFuture::isDone);
     } finally {
       service.onRevocationCheck = () -> {};
+      scansMayEnd.complete(true);
     }
   }
 

@@ -61,7 +61,8 @@ class HeapPoolTest extends Scenario {
 
       assertThat(refusalOf(cluster.await(p.call(node -> node.settle("long")))))
           .isEqualTo(Code.OVERLOADED);
-      assertThat(cluster.await(p.call(node -> node.settle("small")))).isEqualTo(small);
+      WriteOutcome settled = cluster.await(p.call(node -> node.settle("small")));
+      assertThat(settled).isEqualTo(small);
     }
 
     var settles = Stream.generate(() -> p.call(node -> node.settle("long"))).limit(7).toList();
