@@ -131,7 +131,7 @@ public final class GatherRounds {
     out.grow(1 << 14);
     long start = cpu();
     JsonNode body = Json.read(text);
-    Gather<?> gather = Gather.search(body, SearchRequest.parse(body, SCHEMA), after, PARTITIONS);
+    Gather<?> gather = Gather.search(body, SCHEMA, SearchRequest.parse(body, SCHEMA), after, PARTITIONS);
     int rounds = 0;
     for (List<Gather.Ask> asks; !(asks = gather.nextAsks(() -> {})).isEmpty(); rounds++) {
       long asked = cpu();

@@ -64,7 +64,8 @@ public final class PartitionCost {
       JsonNode body = Json.read(search.body().getBytes(UTF_8));
       try (var snapshot = store.newest()) {
         SearchRequest request = SearchRequest.parse(body, snapshot.index().schema());
-        byte[] ask = Gather.search(body, request, null, PARTITIONS).nextAsks(() -> {}).get(1).bytes();
+        var gather = Gather.search(body, snapshot.index().schema(), request, null, PARTITIONS);
+        byte[] ask = gather.nextAsks(() -> {}).get(1).bytes();
         reply.clear();
         long start = THREADS.getCurrentThreadCpuTime();
         searcher.reply(snapshot.index(), ask, () -> {}, reply);

@@ -276,7 +276,8 @@ public final class RecordedStream {
   static byte[] firstAsk(IndexView view, byte[] body, SearchAfter after) {
     var members = Json.read(body);
     SearchRequest request = SearchRequest.parse(members, view.schema());
-    return Gather.search(members, request, after, PARTITIONS).nextAsks(() -> {}).get(1).bytes();
+    var gather = Gather.search(members, view.schema(), request, after, PARTITIONS);
+    return gather.nextAsks(() -> {}).get(1).bytes();
   }
 
   static SearchAfter search(IndexView view, byte[] body, SearchAfter after, BytesRefBuilder into) {

@@ -13,6 +13,7 @@ the handover of slow builders, facets in pieces, a manual a third as long, and t
 | `LostRecordIT` had grown weaker with groups of four | Back. |
 | [An old disk refuses for good](bug-old-disk-refuses-for-good.md) | Needless: those refusals were for 0.3.0, and are deleted. |
 | Pins ignore a minus sign | See [`pin-ignores-minus`](bug-pin-ignores-minus.md). |
-| Partitions refuse very wide facets; slow builders keep their role | Not yet. Both add messages, which now need the gate for a mixed cluster. |
+| [Partitions refuse very wide facets](bug-wide-facet-refused.md) | Back, behind the gate for a mixed cluster. |
+| Slow builders keep their role | Not yet. It adds messages, which now need the gate for a mixed cluster. |
 
 The entries that came back are as they were written, so their commits are of the lost history, and "failed before" was seen there.

@@ -116,7 +116,8 @@ final class Gathers implements Target {
   }
 
   private Gather<?> gatherOf(JsonNode body) {
-    return Gather.search(body, SearchRequest.parse(body, Shop.SCHEMA), null, partitions.size());
+    return Gather.search(
+        body, Shop.SCHEMA, SearchRequest.parse(body, Shop.SCHEMA), null, partitions.size());
   }
 
   /** The carrier takes each message with its number, and gives what arrives. */

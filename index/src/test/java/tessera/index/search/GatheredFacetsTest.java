@@ -12,6 +12,7 @@ import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.SearchContext;
 import tessera.index.memory.HeapBudget;
+import tessera.index.schema.Schema;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.facet.Bucket;
 import tessera.index.search.facet.FacetCounts;
@@ -65,26 +66,40 @@ class GatheredFacetsTest {
   }
 
   @Test
-  void refusesOnlyAFacetWhoseValuesMustAllBeSentAndDoNotFit() {
+  void noPartitionSendsMoreThanItsShareAtOnce() {
     assertThat(gather("brand")).contains("{\"value\":\"b9\",\"count\":800}");
-    assertThatThrownBy(() -> gather("seller"))
+    assertThat(gather("seller"))
+        .contains(
+            "[{\"value\":\"a seller's name 0\",\"count\":4},{\"value\":\"a seller's name 1\",\"count\":4},");
+  }
+
+  @Test
+  void besideThePreviousReleaseNoPiecesAreAskedFor() {
+    Schema previous = partition.schema().matchingAsPreviousRelease();
+    assertThat(gather("brand", previous)).isEqualTo(gather("brand"));
+    assertThatThrownBy(() -> gather("seller", previous))
         .isInstanceOf(Refusal.class)
-        .hasMessageStartingWith("facets: a partition would have to send over 32 KiB");
+        .hasMessageContaining("formats have risen");
   }
 
   private String gather(String field) {
+    return gather(field, partition.schema());
+  }
+
+  private String gather(String field, Schema schema) {
     JsonNode body =
         Json.MAPPER.readTree(
             "{\"facets\":[\"%s\"],\"count_up_to\":\"all\",\"limit\":0}".formatted(field));
     Searcher searcher = new Searcher(new HeapBudget(4 << 20));
     Gather<?> gather =
-        Gather.search(body, SearchRequest.parse(body, partition.schema()), null, PARTITIONS);
+        Gather.search(body, schema, SearchRequest.parse(body, schema), null, PARTITIONS);
     for (var asks = gather.nextAsks(SearchContext.UNLIMITED);
         !asks.isEmpty();
         asks = gather.nextAsks(SearchContext.UNLIMITED)) {
       for (Gather.Ask ask : asks) {
         BytesRefBuilder reply = new BytesRefBuilder();
         searcher.reply(partition, ask.bytes(), SearchContext.UNLIMITED, reply);
+        assertThat(reply.length()).isLessThanOrEqualTo(32 << 10);
         gather.accept(ask.partition(), reply.toBytesRef().bytes);
       }
     }

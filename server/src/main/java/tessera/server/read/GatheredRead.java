@@ -199,7 +199,11 @@ final class GatheredRead implements SearchContext {
         wave.gather.accept(partition, replies[partition]);
       }
     }
+    boolean areKept = wave.gather.keepsReplies();
     ask(wave.gather, Ask.Kind.FOLLOW_UP);
+    if (!areKept) {
+      var _ = heldReplies.add(-sizeOf(replies));
+    }
   }
 
   private void ask(Gather<?> gather, Ask.Kind ifLight) {

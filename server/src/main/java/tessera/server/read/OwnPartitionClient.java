@@ -70,10 +70,10 @@ public final class OwnPartitionClient implements SelfClient {
       SearchRequest request = SearchRequest.parse(search, snapshot.index().schema());
       var json = new BytesRefBuilder();
       json.append((byte) '{');
-      Optional<SearchAfter> next = page(search, request, null, snapshot.token()).write(json);
+      Optional<SearchAfter> next = page(search, request, null, snapshot).write(json);
       json.append((byte) '}');
       if (next.isPresent() && ThreadLocalRandom.current().nextInt(SEARCHES_PER_SECOND_PAGE) == 0) {
-        page(search, request, next.get(), snapshot.token());
+        page(search, request, next.get(), snapshot);
       }
       return Optional.of(Json.read(json.toBytesRef().bytes));
     } catch (CompletionException | Refusal refused) {
@@ -97,9 +97,10 @@ public final class OwnPartitionClient implements SelfClient {
   }
 
   private Gather<Optional<SearchAfter>> page(
-      JsonNode search, SearchRequest request, @Nullable SearchAfter after, Token snapshot) {
+      JsonNode search, SearchRequest request, @Nullable SearchAfter after, Snapshot pinned) {
+    Token snapshot = pinned.token();
     Ask.Kind kind = request.isHeavy() ? Ask.Kind.HEAVY_SEARCH : Ask.Kind.SEARCH;
-    var gather = Gather.search(search, request, after, 1);
+    var gather = Gather.search(search, pinned.index().schema(), request, after, 1);
     List<Gather.Ask> asks = gather.nextAsks(SearchContext.UNLIMITED);
     while (!asks.isEmpty()) {
       var ask = new Ask(kind, group.partition(), snapshot, asks.getFirst().bytes());

@@ -78,7 +78,8 @@ final class Pages implements ReadWork, GatheredWork {
     @Override
     public Part gather(JsonNode members, PinnedRead read) {
 
-      var gather = Gather.search(members, request, after, read.partitionCount());
+      var gather =
+          Gather.search(members, read.index().schema(), request, after, read.partitionCount());
       return new Part(
           gather,
           answer -> gather.write(answer.json()).ifPresent(last -> appendNext(last, answer)));

@@ -56,7 +56,8 @@ public final class CatalogueReader {
       return completedFuture(reader.search(snapshot.index(), request));
     }
     SearchRequest parsed = SearchRequest.parse(request, snapshot.index().schema());
-    return finish(Gather.search(request, parsed, null, partitions.count()))
+    return finish(
+            Gather.search(request, snapshot.index().schema(), parsed, null, partitions.count()))
         .thenApply(gather -> Reader.pageOf(gather::write));
   }
 

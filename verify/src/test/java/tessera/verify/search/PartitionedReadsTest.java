@@ -10,15 +10,19 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.index.Refusal;
 import tessera.index.SearchContext;
+import tessera.index.listing.Partitioner;
+import tessera.index.memory.HeapBudget;
 import tessera.index.search.ExportScan;
 import tessera.index.search.gather.Gather;
 import tessera.index.search.request.ExportRequest;
@@ -76,25 +80,66 @@ class PartitionedReadsTest extends CatalogueFixture {
     List<Partitions> divisions = divisionsOf(snapshot.index());
     SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
     for (int i = 0; i < REQUESTS; i++) {
-      ObjectNode body =
-          (ObjectNode)
-              Json.parse(
-                  """
-                  {"fields": [], "facets": ["brand", "seller", "tags",
-                    {"field": "price", "ranges": [{"lt": 9}, {"gte": 5}], "ignore_own_filter": true}]}
-                  """);
-      int matchCount = 1 + random.nextInt(24_000 >> random.nextInt(6));
-      body.putObject("filter").putObject("price").put("lt", matchCount);
-      body.put("facet_limit", 1 + random.nextInt(1 << random.nextInt(10)));
-      switch (random.nextInt(4)) {
-        case 0 -> body.put("count_up_to", "all");
-        case 1 -> body.put("count_up_to", matchCount + random.nextInt(-1, 2));
-        default -> body.put("count_up_to", random.nextInt(30_000 >> random.nextInt(12)));
-      }
-      body.put("offset", random.nextInt(8) == 0 ? random.nextInt(10_001) : 0);
+      ObjectNode body = wideFacets(random);
       Reader.Page page = reader.search(snapshot, body, null);
       divisions.forEach(partitions -> partitions.requireSame(page, body, null));
     }
+  }
+
+  /** The listings lie in 1, 3 or 16 of 64 partitions, so that each may send only 8 KiB at once. */
+  @Test
+  void countsThatFitNoReplyComeInPieces() {
+    Snapshot snapshot = manyListings();
+    HeapBudget budget = new HeapBudget(16 << 20);
+    List<Partitions> divisions =
+        Stream.<ToIntFunction<BytesRef>>of(
+                _ -> 5,
+                id -> Partitioner.partitionOf(id, 3),
+                id -> Partitioner.partitionOf(id, 16),
+                id -> (id.bytes[id.offset] & 0xFF) % 3)
+            .map(partitionOf -> new Partitions(snapshot.index(), 64, partitionOf, budget))
+            .toList();
+    SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
+    for (int i = 0; i < REQUESTS; i++) {
+      ObjectNode body = wideFacets(random).put("offset", 0).put("q", i % 3 == 0 ? "oak lamb" : "");
+      body.put("typos", true)
+          .withArrayProperty("facets")
+          .addObject()
+          .put("field", "stock")
+          .put("buckets", 8);
+      if (body.path("count_up_to").asInt(Integer.MAX_VALUE) <= 5_000 && random.nextBoolean()) {
+        body.put("distinct", "brand")
+            .withArrayProperty("facets")
+            .set(2, Json.object().put("field", "tags").put("distinct", true));
+      }
+      Partitions partitions = divisions.get(i % divisions.size());
+      abandon(partitions, body, 1 + random.nextInt(1 << random.nextInt(14)));
+      partitions.requireSame(reader.search(snapshot, body, null), body, null);
+    }
+    for (Partitions partitions : divisions) {
+      assertThat(partitions.largestReplyBytes.get()).isLessThan(12 << 10);
+      assertThat(partitions.searchesByRounds.keySet()).anyMatch(rounds -> rounds > 10);
+    }
+  }
+
+  private static ObjectNode wideFacets(SplittableRandom random) {
+    ObjectNode body =
+        (ObjectNode)
+            Json.parse(
+                """
+                  {"fields": [], "facets": ["brand", "seller", "tags",
+                    {"field": "price", "ranges": [{"lt": 9}, {"gte": 5}], "ignore_own_filter": true}]}
+                  """);
+    int matchCount = 1 + random.nextInt(24_000 >> random.nextInt(6));
+    body.putObject("filter").putObject("price").put("lt", matchCount);
+    body.put("facet_limit", 1 + random.nextInt(1 << random.nextInt(10)));
+    switch (random.nextInt(4)) {
+      case 0 -> body.put("count_up_to", "all");
+      case 1 -> body.put("count_up_to", matchCount + random.nextInt(-1, 2));
+      default -> body.put("count_up_to", random.nextInt(30_000 >> random.nextInt(12)));
+    }
+    body.put("offset", random.nextInt(8) == 0 ? random.nextInt(10_001) : 0);
+    return body;
   }
 
   @Test
@@ -203,6 +248,7 @@ class PartitionedReadsTest extends CatalogueFixture {
     ObjectNode listing = Json.object().put("id", id).put("title", "oak lamp").put("price", id);
     listing.put("popularity", random.nextInt(40) - id / 1_000);
     listing.put("brand", "b" + random.nextInt(1 << random.nextInt(14)));
+    listing.put("stock", id % 97);
     listing.put("seller", "s" + random.nextInt(15_000));
     random
         .ints(random.nextInt(4), 0, 2_000)

@@ -104,7 +104,8 @@ final class Partitions {
   Reader.Page search(JsonNode body, byte @Nullable [] after, SearchContext context) {
     SearchRequest request = SearchRequest.parse(body, whole.schema());
     SearchAfter place = after == null ? null : request.placeWithSynonyms(after, whole.synonyms());
-    Gather<Optional<SearchAfter>> gather = Gather.search(body, request, place, views.size());
+    Gather<Optional<SearchAfter>> gather =
+        Gather.search(body, whole.schema(), request, place, views.size());
     searchesByRounds.merge(run(gather, context), 1, Integer::sum);
     BytesRefBuilder json = new BytesRefBuilder();
     return Reader.Page.of(gather.write(json), json);

@@ -1,9 +1,9 @@
 package tessera.index.search.facet;
 
-import static tessera.index.Refusal.Code.TOO_LARGE;
-
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import tessera.index.SearchContext;
 import tessera.index.search.collect.RankOrder;
 import tessera.index.search.fuzzy.MatchTiers;
@@ -48,20 +48,25 @@ public final class FacetCollector {
     return new FacetCounts(counter.count(group.facets(), limit, scope).facets(), total);
   }
 
-  /** A partition's part of a count, if the cut falls within a range of its matches. */
-  public FacetPart part(FacetGroup group, MatchTiers matches, FacetPart.Ask ask) {
+  /**
+   * A partition's part of a count, if the cut falls within a range of its matches; none if that
+   * range is too long to list.
+   */
+  public Optional<FacetPart> part(FacetGroup group, MatchTiers matches, FacetPart.Ask ask) {
     if (group.facets().isEmpty() || ask.sure() >= listingCount()) {
       FacetCounts all = count(group, matches, ask.most(), ask.values());
       long counted = Math.min(all.matchCount(), ask.most());
-      return new FacetPart(
-          new FacetCounts(all.facets(), counted), FacetSample.NONE, all.matchCount() > counted);
+      return Optional.of(
+          new FacetPart(
+              new FacetCounts(all.facets(), counted),
+              FacetSample.NONE,
+              all.matchCount() > counted));
     }
     long total = total(group, matches, ask.most());
     long end = Math.min(total, ask.most());
     long sure = Math.min(total, ask.sure());
     if (end - sure > MAX_SAMPLE) {
-      throw TOO_LARGE.because(
-          "count_up_to: the matches lie too unevenly among the partitions; lower it, or use \"all\"");
+      return Optional.empty();
     }
     FacetCounts counted = FacetCounts.NONE;
     List<Matches> parts = List.copyOf(matches.all());
@@ -76,7 +81,34 @@ public final class FacetCollector {
             ? FacetSample.NONE
             : counter.sample(
                 group.facets(), scope(group.query(), matches, parts, end, total), starts);
-    return new FacetPart(counted, sample, total > end);
+    return Optional.of(new FacetPart(counted, sample, total > end));
+  }
+
+  /** The rank and id of the match at each of some places in rank order, which must rise. */
+  public FacetSample probe(FacetGroup group, MatchTiers matches, List<Long> places) {
+    long total = places.isEmpty() ? 0 : total(group, matches, places.getLast() + 1);
+    List<Matches> parts = List.copyOf(matches.all());
+    List<FacetSample> found = new ArrayList<>();
+    int[] ends = parts.stream().mapToInt(part -> part.plan.start()).toArray();
+    for (int i = 0; i < places.size() && places.get(i) < total; i++) {
+      int[] starts = skip(parts, ends, places.get(i) - (i == 0 ? 0 : places.get(i - 1) + 1));
+      ends = skip(parts, starts, 1);
+      var scope = new FacetScope(view, group.query(), matches.isLiteral(), parts, ends, context);
+      found.add(counter.sample(List.of(), scope, starts));
+    }
+    return new FacetSample(
+        found.stream().mapToLong(one -> one.ranks()[0]).toArray(),
+        found.stream().map(one -> one.ids().getFirst()).toList(),
+        List.of());
+  }
+
+  /** Where each part stands after so many further matches. */
+  private int[] skip(List<Matches> parts, int[] starts, long count) {
+    List<Matches> rest = new ArrayList<>(starts.length);
+    for (int i = 0; i < starts.length; i++) {
+      rest.add(parts.get(i).from(starts[i]));
+    }
+    return count == 0 ? starts : order.ends(rest, count);
   }
 
   private long total(FacetGroup group, MatchTiers matches, long bound) {

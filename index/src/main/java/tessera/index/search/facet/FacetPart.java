@@ -19,7 +19,7 @@ public record FacetPart(FacetCounts counted, FacetSample sample, boolean hasMore
   public record Ask(long sure, long most, ValueLimit values) {}
 
   /** The partition has at least so many matches. */
-  long leastTotal() {
+  public long leastTotal() {
     return counted.matchCount() + sample.size() + (hasMore ? 1 : 0);
   }
 }

@@ -86,7 +86,7 @@ public final class GroupedValues implements FacetResult {
     List<Bucket> buckets =
         counts.entrySet().stream()
             .map(each -> new Bucket(each.getKey(), each.getValue()))
-            .sorted(Comparator.comparingLong(Bucket::count).reversed().thenComparing(Bucket::value))
+            .sorted(Bucket.COMMONEST_FIRST)
             .toList();
     new Values(buckets, 0).write(facet, out);
   }

@@ -36,6 +36,11 @@ final class ChainedGather<F, T> implements Gather<T> {
   }
 
   @Override
+  public boolean keepsReplies() {
+    return second == null || second.keepsReplies();
+  }
+
+  @Override
   public T write(BytesRefBuilder json) {
     return Objects.requireNonNull(second).write(json);
   }

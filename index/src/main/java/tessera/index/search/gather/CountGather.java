@@ -34,11 +34,12 @@ final class CountGather {
   private final SearchRequest request;
   private final long bound;
 
-  // By partition: what it was last asked for, and what it gave.
+  // By partition: what it was last asked for, and what it gave, unless that was too wide.
   private final FacetPart.Ask[] asks;
-  private final FacetPart[] parts;
+  private final @Nullable FacetPart[] parts;
 
   private final BitSet toAsk = new BitSet();
+  private boolean isTooWide;
   private @Nullable FacetCounts counts;
 
   CountGather(FacetGroup group, SearchRequest request, Share share) {
@@ -47,7 +48,7 @@ final class CountGather {
     bound = Math.min(request.countUpTo, FacetCodec.MAX_COUNT);
     asks = new FacetPart.Ask[share.partitions()];
     parts = new FacetPart[share.partitions()];
-    ValueLimit values = listing(LISTED_PER_VALUE * request.facetLimit + SPARE_VALUES);
+    ValueLimit values = firstLimit(request);
     Arrays.fill(asks, new FacetPart.Ask(share.atLeast(bound), share.atMost(bound), values));
   }
 
@@ -55,24 +56,30 @@ final class CountGather {
     return asks[partition];
   }
 
-  void readReply(int partition, MessageReader reply) {
-    parts[partition] = FacetCodec.read(reply, group.facets());
+  void readReply(int partition, MessageReader reply, boolean takesPieces) {
+    parts[partition] = takesPieces && !reply.flag() ? null : FacetCodec.read(reply, group.facets());
   }
 
   /** Puts the parts together, or else widens the asks of those that fall short. */
   void merge(SearchContext context) {
-    if (counts != null) {
+    toAsk.clear();
+    isTooWide = Arrays.asList(parts).contains(null);
+    if (counts != null || isTooWide) {
       return;
     }
     FacetMerge merge =
         new FacetMerge(List.of(parts), group.facets(), request, HeapBudget.OF_THIS_JVM, context);
-    toAsk.clear();
     merge.shortfalls().forEach(this::widen);
     counts = toAsk.isEmpty() ? merge.counts() : null;
   }
 
   boolean mustAsk(int partition) {
     return toAsk.get(partition);
+  }
+
+  /** Whether a {@link PiecewiseCount} must take its place. */
+  boolean isTooWide() {
+    return isTooWide;
   }
 
   FacetCounts counts() {
@@ -85,16 +92,25 @@ final class CountGather {
     asks[partition] =
         switch (shortfall) {
           case COUNTED_TOO_MANY -> {
-            long counted = Math.min(last.sure(), parts[partition].counted().matchCount());
+            long counted =
+                Math.min(
+                    last.sure(), Objects.requireNonNull(parts[partition]).counted().matchCount());
             yield new FacetPart.Ask(Math.max(0, counted - step), last.most(), last.values());
           }
           case COVERED_TOO_FEW ->
               new FacetPart.Ask(last.sure(), Math.min(bound, last.most() + step), last.values());
-          case LISTED_TOO_FEW ->
-              new FacetPart.Ask(last.sure(), last.most(), listing(GROWTH * last.values().best()));
+          case LISTED_TOO_FEW -> new FacetPart.Ask(last.sure(), last.most(), wider(last.values()));
         };
     MalformedMessageException.unless(!asks[partition].equals(last), "has less than was asked for");
     toAsk.set(partition);
+  }
+
+  static ValueLimit firstLimit(SearchRequest request) {
+    return listing(LISTED_PER_VALUE * request.facetLimit + SPARE_VALUES);
+  }
+
+  static ValueLimit wider(ValueLimit last) {
+    return listing(GROWTH * last.best());
   }
 
   private static ValueLimit listing(int best) {

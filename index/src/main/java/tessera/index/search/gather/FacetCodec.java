@@ -50,7 +50,11 @@ final class FacetCodec {
                 .count(unlisted);
       }
     }
-    FacetSample sample = part.sample();
+    write(part.sample(), out);
+    out.flag(part.hasMore());
+  }
+
+  static void write(FacetSample sample, MessageWriter out) {
     out.list(sample.ids(), out::bytes);
     for (long rank : sample.ranks()) {
       out.signed(rank);
@@ -60,7 +64,6 @@ final class FacetCodec {
       write(column.slots(), out);
       write(column.lengths(), out);
     }
-    out.flag(part.hasMore());
   }
 
   static FacetPart read(MessageReader in, List<Facet> facets) {
@@ -91,7 +94,7 @@ final class FacetCodec {
     return new FacetResult.Ranges(counts);
   }
 
-  private static FacetSample readSample(MessageReader in, List<Facet> facets) {
+  static FacetSample readSample(MessageReader in, List<Facet> facets) {
     List<BytesRef> ids = in.list(in::bytes);
     if (ids.isEmpty()) {
       return FacetSample.NONE;

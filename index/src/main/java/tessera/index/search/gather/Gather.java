@@ -6,6 +6,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.SearchContext;
+import tessera.index.schema.Schema;
 import tessera.index.search.request.GetsRequest;
 import tessera.index.search.request.IdReading;
 import tessera.index.search.request.SearchAfter;
@@ -40,6 +41,11 @@ public interface Gather<T> {
   /** Only keeps the reply, which nobody may change afterwards. */
   void accept(int partition, byte[] reply);
 
+  /** Whether it needs the replies to its last asks even after it has given the next. */
+  default boolean keepsReplies() {
+    return true;
+  }
+
   /** Appends and returns what {@code Searcher} does for the same read of one index. */
   T write(BytesRefBuilder json);
 
@@ -47,21 +53,28 @@ public interface Gather<T> {
    * As {@code Searcher.search}.
    *
    * @param members what the request was parsed from
+   * @param schema the snapshot's
    */
   static Gather<Optional<SearchAfter>> search(
-      JsonNode members, SearchRequest request, @Nullable SearchAfter after, int partitions) {
+      JsonNode members,
+      Schema schema,
+      SearchRequest request,
+      @Nullable SearchAfter after,
+      int partitions) {
+    boolean takesPieces = !schema.matchesAsPreviousRelease();
     if (request.idReading.isEmpty()) {
-      return new SearchGather(Responder.encode(members), request, after, partitions);
+      return new SearchGather(Responder.encode(members), request, after, partitions, takesPieces);
     }
     IdReading id = request.idReading.get();
     return new ChainedGather<>(
-        search(id.probeMembers(), id.probe(), null, partitions),
+        search(id.probeMembers(), schema, id.probe(), null, partitions),
         found ->
             new SearchGather(
                 Responder.encode(members),
                 request.meant(found.isPresent(), after),
                 after,
-                partitions));
+                partitions,
+                takesPieces));
   }
 
   /**

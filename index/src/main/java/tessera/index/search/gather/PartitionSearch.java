@@ -1,7 +1,5 @@
 package tessera.index.search.gather;
 
-import static tessera.index.Refusal.Code.TOO_LARGE;
-
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,11 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.SearchContext;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.facet.FacetGroup;
-import tessera.index.search.facet.FacetPart;
 import tessera.index.search.page.IndexHits;
 import tessera.index.search.page.SortedHit;
 import tessera.index.search.plan.FrequentRanges;
@@ -34,15 +32,15 @@ import tools.jackson.databind.JsonNode;
 final class PartitionSearch {
   private final IndexView view;
   private final SearchRequest request;
-  private final List<FacetGroup> groups;
+
   private final PartitionCensus census;
   private final SearchAsk ask;
   private final IndexSearch search;
   private final IndexHits source;
   private final List<Hit> shown = new ArrayList<>();
 
-  /** The gatherer holds the counts of all partitions at once. */
-  private final long maxCountsBytes;
+  private final @Nullable CountPiece piece;
+  private final PartitionCounts counts;
 
   PartitionSearch(
       IndexView view,
@@ -54,23 +52,29 @@ final class PartitionSearch {
     JsonNode members = Json.read(in.array());
     request = SearchRequest.parse(members, view.schema(), isId);
     RecentSearches.of(view).note(request, members);
-    groups = FacetGroup.allOf(request);
+    List<FacetGroup> groups = FacetGroup.allOf(request);
     int wordCount = request.query.parsed().words().size();
     CursorSynonyms synonyms =
         in.optional(() -> CursorSynonyms.decode(ByteBuffer.wrap(in.array()), wordCount));
     census = new PartitionCensus(in);
     ask = SearchAsk.read(in, request, groups.size());
+    boolean takesPieces = in.hasMore();
+    piece = takesPieces ? in.optional(() -> CountPiece.read(in, groups)) : null;
     in.end();
-    maxCountsBytes = buffers.budget.facetBytes() / census.share().partitions();
     if (ask.isOpening()) {
       FrequentRanges.of(view).note(request.query);
     }
     search = new IndexSearch(view, request, synonyms, census, buffers, context);
     source = search.hits(false);
+    counts =
+        new PartitionCounts(search, groups, takesPieces, census.share(), buffers.budget, context);
   }
 
   void reply(MessageWriter out) {
-    ask.counts().forEach((group, own) -> writeCounts(groups.get(group), own, out));
+    ask.counts().forEach((group, own) -> counts.write(group, own, out));
+    if (piece != null) {
+      counts.write(piece, out);
+    }
     findFetched();
     if (ask.hits().count() > 0) {
       writeHits(ask.hits(), out);
@@ -87,15 +91,6 @@ final class PartitionSearch {
     census.writeReply(out);
     if (!shown.isEmpty()) {
       ShownListings.write(shown, search, request, out);
-    }
-  }
-
-  private void writeCounts(FacetGroup group, FacetPart.Ask wanted, MessageWriter out) {
-    FacetCodec.write(search.part(group, wanted), out);
-    if (out.out().length() > maxCountsBytes) {
-      throw TOO_LARGE.because(
-          "facets: a partition would have to send over %d KiB of counts; lower count_up_to or facet_limit"
-              .formatted(maxCountsBytes >> 10));
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import tessera.index.search.facet.FacetGroup;
 import tessera.index.search.facet.FacetPart;
 import tessera.index.search.page.SkippedValues;
 import tessera.index.search.request.Also;
@@ -21,13 +22,28 @@ import tessera.index.search.request.SearchRequest;
  *     word, the pinned listings, and the explanations
  * @param wantsSynonyms whether it is to have those that a cursor must keep
  * @param fetched the ids of further listings to show
+ * @param piece of counts that are too wide for one reply. Nothing else is asked with it.
  */
 record SearchAsk(
     SortedMap<Integer, FacetPart.Ask> counts,
     Hits hits,
     boolean isOpening,
     boolean wantsSynonyms,
-    List<BytesRef> fetched) {
+    List<BytesRef> fetched,
+    @Nullable CountPiece piece) {
+
+  SearchAsk(
+      SortedMap<Integer, FacetPart.Ask> counts,
+      Hits hits,
+      boolean isOpening,
+      boolean wantsSynonyms,
+      List<BytesRef> fetched) {
+    this(counts, hits, isOpening, wantsSynonyms, fetched, null);
+  }
+
+  SearchAsk(CountPiece piece) {
+    this(new TreeMap<>(), Hits.NONE, false, false, List.of(), piece);
+  }
 
   /**
    * The next hits in the order of the request's {@code sort}.
@@ -49,14 +65,22 @@ record SearchAsk(
     return counts.isEmpty() && hits.count == 0 && fetched.isEmpty();
   }
 
-  void write(MessageWriter out) {
+  /**
+   * @param takesPieces if not, it ends as the previous release's asks do, and counts that are too
+   *     wide are refused
+   */
+  void write(MessageWriter out, boolean takesPieces) {
     out.list(
         counts.entrySet(), each -> FacetCodec.write(each.getValue(), out.count(each.getKey())));
     out.count(hits.count).optional(hits.after, after -> RemoteHit.writePlace(after, out));
     out.list(hits.skipped.values(), out::bytes).flag(hits.areScored).count(hits.shown);
     out.flag(isOpening).flag(wantsSynonyms).list(fetched, out::bytes);
+    if (takesPieces) {
+      out.optional(piece, own -> own.write(out));
+    }
   }
 
+  /** Leaves the piece, if the ask takes pieces, unread. */
   static SearchAsk read(MessageReader in, SearchRequest request, int groupCount) {
     SortedMap<Integer, FacetPart.Ask> counts = new TreeMap<>();
     for (int left = in.length(); left > 0; left--) {

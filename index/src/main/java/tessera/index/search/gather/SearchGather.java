@@ -14,6 +14,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.memory.HeapBudget;
+import tessera.index.search.facet.FacetCounts;
 import tessera.index.search.facet.FacetGroup;
 import tessera.index.search.facet.FacetPart;
 import tessera.index.search.page.Page;
@@ -37,6 +38,7 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
   private final BytesRef members;
   private final SearchRequest request;
   private final @Nullable SearchAfter after;
+  private final boolean takesPieces;
   private final Share share;
   private final Round round;
   private final CensusMerge census;
@@ -46,14 +48,23 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
   private final ShownListings listings;
   private final List<@Nullable BytesRef> reasons = new ArrayList<>();
 
+  /** Those of the first groups, once nothing else is left to ask for. */
+  private final List<FacetCounts> counted = new ArrayList<>(1);
+
+  private @Nullable PiecewiseCount piecewise;
   private boolean hasOpened;
   private boolean isAgreed;
   private @Nullable CursorSynonyms synonyms;
   private @Nullable Page<RemoteHit> page;
 
   SearchGather(
-      BytesRef members, SearchRequest request, @Nullable SearchAfter after, int partitions) {
+      BytesRef members,
+      SearchRequest request,
+      @Nullable SearchAfter after,
+      int partitions,
+      boolean takesPieces) {
     this.members = members;
+    this.takesPieces = takesPieces;
     this.request = request;
     this.after = after;
     share = new Share(partitions);
@@ -78,10 +89,18 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
       isAgreed = asked.isEmpty();
       open(asked);
     }
-    if (isAgreed) {
+    if (isAgreed && piecewise == null) {
       complete(context);
     }
+    while (round.asks().isEmpty() && counted.size() < groups.size()) {
+      finishCounts(context);
+    }
     return round.asks();
+  }
+
+  @Override
+  public boolean keepsReplies() {
+    return piecewise == null;
   }
 
   @Override
@@ -93,7 +112,7 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
   public Optional<SearchAfter> write(BytesRefBuilder json) {
     return new SearchResult<>(
             Objects.requireNonNull(page),
-            groups.stream().map(CountGather::counts).toList(),
+            counted,
             hits.fellBack(),
             reasons,
             () -> Objects.requireNonNull(synonyms))
@@ -153,6 +172,29 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
     }
   }
 
+  /** Groups that are too wide are counted last, and one at a time. */
+  private void finishCounts(SearchContext context) {
+    FacetCounts counts = piecewise == null ? null : piecewise.merge(context);
+    if (counts != null) {
+      counted.add(counts);
+      piecewise = null;
+    }
+    while (piecewise == null && counted.size() < groups.size()) {
+      CountGather group = groups.get(counted.size());
+      if (group.isTooWide()) {
+        piecewise = new PiecewiseCount(counted.size(), request, share.partitions());
+      } else {
+        counted.add(group.counts());
+      }
+    }
+    for (int partition = 0; piecewise != null && partition < share.partitions(); partition++) {
+      CountPiece piece = piecewise.askOf(partition);
+      if (piece != null) {
+        ask(partition, new SearchAsk(piece));
+      }
+    }
+  }
+
   /** Returns the hits whose listings are missing; none if the page is not known yet. */
   private List<RemoteHit> takePage() {
     try {
@@ -199,13 +241,18 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
         after == null ? null : after.synonyms(),
         kept -> out.bytes(new BytesRef(kept.encodeBefore(new byte[0]))));
     census.writeAsk(out);
-    ask.write(out);
+    ask.write(out, takesPieces);
     return out.toArray();
   }
 
   /** Reads what {@link PartitionSearch#reply} wrote. */
   private void read(int partition, SearchAsk ask, MessageReader reply) {
-    ask.counts().keySet().forEach(group -> groups.get(group).readReply(partition, reply));
+    ask.counts()
+        .keySet()
+        .forEach(group -> groups.get(group).readReply(partition, reply, takesPieces));
+    if (piecewise != null) {
+      piecewise.readReply(partition, reply);
+    }
     if (ask.hits().count() > 0) {
       hits.readHits(partition, ask.hits(), reply);
     }

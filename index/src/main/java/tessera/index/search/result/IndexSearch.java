@@ -3,6 +3,7 @@ package tessera.index.search.result;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -21,6 +22,7 @@ import tessera.index.search.facet.FacetCollector;
 import tessera.index.search.facet.FacetCounts;
 import tessera.index.search.facet.FacetGroup;
 import tessera.index.search.facet.FacetPart;
+import tessera.index.search.facet.FacetSample;
 import tessera.index.search.facet.ValueLimit;
 import tessera.index.search.fuzzy.Census;
 import tessera.index.search.fuzzy.MatchTiers;
@@ -76,11 +78,16 @@ public final class IndexSearch implements Fetcher<Hit> {
   }
 
   /** It leaves no question that the group's matches may put to the {@link Census} unasked. */
-  public FacetPart part(FacetGroup group, FacetPart.Ask ask) {
+  public Optional<FacetPart> part(FacetGroup group, FacetPart.Ask ask) {
     MatchTiers own = matchesOf(group);
-    FacetPart part = facets.part(group, own, ask);
+    Optional<FacetPart> part = facets.part(group, own, ask);
     own.decide();
     return part;
+  }
+
+  /** See {@link FacetCollector#probe}. */
+  public FacetSample probe(FacetGroup group, List<Long> places) {
+    return facets.probe(group, matchesOf(group), places);
   }
 
   /**
