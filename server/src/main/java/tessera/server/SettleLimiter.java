@@ -3,8 +3,8 @@ package tessera.server;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static tessera.index.Refusal.Code.OVERLOADED;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -18,7 +18,7 @@ final class SettleLimiter {
   private static final int PATIENCE_SECONDS = 2;
 
   /** Each has a connection, which bounds them. */
-  private final SequencedSet<CompletableFuture<Boolean>> waiting = new LinkedHashSet<>();
+  private final Queue<CompletableFuture<Boolean>> waiting = new ArrayDeque<>();
 
   private int underWay;
 
@@ -42,19 +42,17 @@ final class SettleLimiter {
       underWay++;
       return CompletableFuture.completedFuture(true);
     }
+    while (!waiting.isEmpty() && waiting.element().isDone()) {
+      var _ = waiting.remove();
+    }
     var turn = new CompletableFuture<Boolean>();
     waiting.add(turn);
-    return turn.completeOnTimeout(false, PATIENCE_SECONDS, SECONDS)
-        .whenComplete((_, _) -> forget(turn));
-  }
-
-  private synchronized void forget(CompletableFuture<Boolean> turn) {
-    waiting.remove(turn);
+    return turn.completeOnTimeout(false, PATIENCE_SECONDS, SECONDS);
   }
 
   private synchronized void passTurn() {
     while (!waiting.isEmpty()) {
-      if (waiting.removeFirst().complete(true)) {
+      if (waiting.remove().complete(true)) {
         return;
       }
     }
