@@ -4,10 +4,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.admin.AdminRequests;
+import tessera.cluster.admin.LinkHandovers;
 import tessera.cluster.api.Role;
 import tessera.cluster.api.Service;
 import tessera.cluster.backup.BackupRouter;
@@ -123,6 +125,7 @@ public final class Node implements Network.Listener, AutoCloseable {
   private final WriteRelay relay;
   private final StatusCollector statusCollector;
   private final AdminRequests admin;
+  private final LinkHandovers linkHandovers;
   private final Readiness readiness;
   private final Service service;
   private final PeerGate gate;
@@ -185,6 +188,7 @@ public final class Node implements Network.Listener, AutoCloseable {
             context.children(),
             () -> ClusterSurvey.entry(member(), nodeReport(new AskNodeReport(0))));
     admin = new AdminRequests(context, statusCollector, this::roleState);
+    linkHandovers = new LinkHandovers(self, poller);
     service =
         new NodeService(
             context,
@@ -270,7 +274,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     }
     Member from = envelope.from();
     boolean isOwnGroup = from.group().equals(self.group());
-    self.heardFrom(from);
+    self.reachability().onMessage(from, envelope.message());
     self.directory().learnFrom(envelope);
     route.heardFrom(from);
     if (isOwnGroup) {
@@ -348,6 +352,7 @@ public final class Node implements Network.Listener, AutoCloseable {
       case Message.AskMembers _ ->
           self.send(from, new Message.Members(self.directory().allMembers()));
       case Outdated _, Message.LeaderReply _, Message.Members _ -> {}
+      case Message.Via _, Message.Ping _, Message.Pong _ -> {}
       case Follow _,
           Leave _,
           Append _,
@@ -427,7 +432,12 @@ public final class Node implements Network.Listener, AutoCloseable {
 
   @Override
   public void disconnected(String peerAddress) {
-    self.lostTouch(peerAddress);
+    self.reachability().onHangUp(peerAddress);
+  }
+
+  @Override
+  public void stalled(String peerAddress) {
+    self.reachability().onStall(peerAddress);
   }
 
   /** Releases files and memory without writing or sending anything. */
@@ -465,6 +475,8 @@ public final class Node implements Network.Listener, AutoCloseable {
       readiness.tick(
           roleState.leads() || roleState instanceof Inactive ? 0 : roleState.path().size() - 1);
       self.directory().tick();
+      self.reachability().tick();
+      linkHandovers.tick();
       context.children().tick();
       context.assembler().tick();
       context.latest().tick();
@@ -499,19 +511,29 @@ public final class Node implements Network.Listener, AutoCloseable {
         roleState.parent().map(Member::name).orElse(null),
         trouble,
         self.reads(),
-        readiness.health(roleState.hardship().or(this::misplacement).orElse(null)),
+        readiness.health(
+            roleState
+                .hardship()
+                .or(this::misplacement)
+                .or(self.reachability()::trouble)
+                .orElse(null)),
         end.beforeOpening(),
         store.isUnderQuota() ? true : null,
         context.stalls().meanWaitMillis(),
         store.unloggedAncestor().orElse(null),
         store.proposedRevision() == 0 ? null : store.proposedRevision(),
-        roleState.unheardStandbys(),
+        unheard(),
         Boolean.TRUE.equals(ask.withRounds())
             ? context.agreement().ownRoundsToPassOn().orElse(null)
             : null,
         roleState instanceof Repairing || store.isLogSetAside()
             ? new Message.UnusableLog(store.reach(), store.isLogSetAside())
             : null);
+  }
+
+  private List<String> unheard() {
+    Stream<String> cut = self.reachability().badlyLinked().stream().map(Member::name);
+    return Stream.concat(cut, roleState.unheardStandbys().stream()).distinct().toList();
   }
 
   private Optional<String> misplacement() {

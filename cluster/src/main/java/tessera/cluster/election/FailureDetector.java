@@ -101,6 +101,9 @@ public final class FailureDetector {
       quietSince = self.now();
       Roster roster = self.roster();
       askedUnder = roster;
+      if (GroupSize.mayBeOne(self)) {
+        self.directory().callOtherGroups();
+      }
       context.poller().ask(whomToAsk(), patience, nodeReports -> polled(roster, nodeReports));
     }
   }
@@ -204,7 +207,9 @@ public final class FailureDetector {
     }
     List<Member> witnesses = NodeReport.witnesses(nodeReports);
     ElectionQuorum quorum = context.weigh(witnesses, nodeReports);
-    boolean hasProspect = nodeReports.size() > 1 || GroupSize.mayBeOne(self);
+    boolean hasProspect =
+        nodeReports.size() > 1
+            || (GroupSize.mayBeOne(self) && !self.directory().isIsolatedSince(quietSince));
     if (!quorum.suffices() || !hasProspect) {
       // The links may be slow rather than the nodes away.
       patience = Collections.min(List.of(patience.plus(POLL), LONGEST_POLL));

@@ -1,6 +1,7 @@
 package tessera.cluster.env;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,8 @@ public final class GroupDirectory {
   /** For how long the registry keeps a run that has ended. */
   private static final Duration SESSION = Duration.ofSeconds(15);
 
+  private static final int MOST_CALLED = 8;
+
   private record Sighting(Member member, long at) {}
 
   private final LocalNode self;
@@ -47,6 +50,7 @@ public final class GroupDirectory {
   private volatile Map<GroupId, List<Member>> members = Map.of();
   private Set<Member> registered = Set.of();
   private int turn;
+  private long otherGroupAnsweredAt = -1;
 
   GroupDirectory(LocalNode self) {
     this.self = self;
@@ -92,10 +96,29 @@ public final class GroupDirectory {
         watch(from.group()).confirmedAt = self.now();
       }
     }
+    if (envelope.message() instanceof Message.LeaderReply && !from.group().equals(self.group())) {
+      otherGroupAnsweredAt = self.now();
+    }
     if (envelope.message() instanceof Message.Members(List<Member> told)) {
       told.stream().filter(run -> !sightingsByName.containsKey(run.name())).forEach(this::sight);
       publish();
     }
+  }
+
+  /** Asks a few nodes of the other groups for an answer, those of the primary's first. */
+  public void callOtherGroups() {
+    allMembers().stream()
+        .filter(node -> !node.group().equals(self.group()))
+        .sorted(
+            Comparator.comparing(self.reachability()::isCutFrom)
+                .thenComparing(node -> !node.group().ordersWrites()))
+        .limit(MOST_CALLED)
+        .forEach(node -> self.send(node, new Message.AskLeader()));
+  }
+
+  /** Whether there are other groups, and none has answered since this reading of the clock. */
+  public boolean isIsolatedSince(long calledAt) {
+    return self.group().isPartitioned() && otherGroupAnsweredAt < calledAt;
   }
 
   public void tick() {

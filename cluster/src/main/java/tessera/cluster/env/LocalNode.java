@@ -2,12 +2,10 @@ package tessera.cluster.env;
 
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,9 +49,8 @@ public final class LocalNode {
   private final Store store;
   private final Listener listener;
   private final GroupDirectory directory;
-  private final Set<String> unreachable = new HashSet<>();
+  private final Reachability reachability;
   private final Map<String, Member> leaving = new HashMap<>();
-  private @Nullable Member replacedPrimary;
   private @Nullable Member listedRun;
   private Member member;
   private Roster roster;
@@ -80,6 +77,7 @@ public final class LocalNode {
     this.readAtNanos = environment.loop().nanos();
     this.member = incarnate();
     this.directory = new GroupDirectory(this);
+    this.reachability = new Reachability(this);
   }
 
   public Member member() {
@@ -100,6 +98,10 @@ public final class LocalNode {
   /** The other groups. All else that this class knows of other nodes is of the node's own. */
   public GroupDirectory directory() {
     return directory;
+  }
+
+  public Reachability reachability() {
+    return reachability;
   }
 
   OptionalInt chosenPartition() {
@@ -246,10 +248,9 @@ public final class LocalNode {
   }
 
   void setRegistry(List<Member> ofAllGroups) {
-    // A run that has just registered has had no connection to break.
     ofAllGroups.stream()
         .filter(run -> !directory.isRegistered(run))
-        .forEach(run -> unreachable.remove(run.peer()));
+        .forEach(reachability::onNewRun);
     directory.setRegistry(ofAllGroups);
     registry = ofAllGroups.stream().filter(run -> run.group().equals(group())).toList();
   }
@@ -303,8 +304,30 @@ public final class LocalNode {
     return Stream.concat(displaced(), others());
   }
 
+  /** By way of another node, if the link has failed and the message may take a detour. */
   public void send(Member to, Message message) {
-    environment.network().send(to.peer(), envelope(to, message));
+    sendVia(mayDetour(to, message) ? reachability.detourTo(to).orElse(null) : null, to, message);
+  }
+
+  /**
+   * The log has its own way round, the relay tree, and a poll must show whom a fence would reach.
+   */
+  private boolean mayDetour(Member to, Message message) {
+    boolean isPoll =
+        message instanceof Message.AskNodeReport || message instanceof Message.NodeReport;
+    return message.crossesGroups() && !(isPoll && to.group().equals(group()));
+  }
+
+  void sendVia(@Nullable Member relay, Member to, Message message) {
+    reachability.noteUse(to);
+    Envelope envelope = envelope(to, message);
+    passOn(relay == null ? envelope : envelope(relay, new Message.Via(envelope)));
+  }
+
+  void passOn(Envelope envelope) {
+    if (envelope.to() != null) {
+      environment.network().send(envelope.to().peer(), envelope);
+    }
   }
 
   /** Sends bulk whose order does not matter, on several connections if it has far to go. */
@@ -336,12 +359,9 @@ public final class LocalNode {
         Addressee.of(to));
   }
 
-  /**
-   * Whether a connection to the node broke or another run has taken its address, and nothing has
-   * come from it since.
-   */
+  /** See {@link Reachability#hasEnded}. */
   public boolean isUnreachable(Member other) {
-    return unreachable.contains(other.peer()) || other.equals(replacedPrimary);
+    return reachability.hasEnded(other);
   }
 
   /** Whether this run of a node, which may be this one, is about to stop. */
@@ -351,20 +371,5 @@ public final class LocalNode {
 
   public void noteLeaving(Member node) {
     leaving.put(node.name(), node);
-  }
-
-  public void lostTouch(String peerAddress) {
-    unreachable.add(peerAddress);
-  }
-
-  public void heardFrom(Member other) {
-    unreachable.remove(other.peer());
-    if (other.equals(replacedPrimary)) {
-      // A late message from an earlier run made it seem replaced, and it may no longer lead.
-      replacedPrimary = null;
-    }
-    primary()
-        .filter(primary -> primary.sharesAddressWith(other))
-        .ifPresent(primary -> replacedPrimary = primary.equals(other) ? null : primary);
   }
 }

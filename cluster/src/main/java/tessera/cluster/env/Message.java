@@ -46,7 +46,9 @@ public sealed interface Message {
     CONTROL,
     LOG,
     WRITES,
-    BULK
+    BULK,
+    /** Large pings, which would hold up all behind them on a link that loses large packets. */
+    PINGS
   }
 
   default Channel channel() {
@@ -56,6 +58,8 @@ public sealed interface Message {
       case Deliver _, Propose _, SendAhead _, Standing _, Align _ -> Channel.WRITES;
       case AskProgress ask when ask.inOrder -> Channel.WRITES;
       case Chunk _, BackupBytes _ -> Channel.BULK;
+      case Ping ping when ping.isLarge() -> Channel.PINGS;
+      case Via(Network.Envelope passed) -> passed.message().channel();
       default -> Channel.CONTROL;
     };
   }
@@ -64,6 +68,7 @@ public sealed interface Message {
   default boolean crossesGroups() {
     return switch (this) {
       case AskLeader _, LeaderReply _, AskMembers _, Members _ -> true;
+      case Via _, Ping _, Pong _ -> true;
       case AskSurvey _, AskHandOver _, AskRemoval _, GroupAnswer _ -> true;
       case Forward _, Settle _, Reconfigure _, Relay _ -> true;
       case Wanted _, AskWanted _, Forwarded _, Bounced _, Working _ -> true;
@@ -76,6 +81,20 @@ public sealed interface Message {
       default -> false;
     };
   }
+
+  // Failed links. Only from wire 4 on.
+
+  /** Its receiver sends the envelope on as it is, straight to the node that it is for. */
+  record Via(Network.Envelope passed) implements Message {}
+
+  /** Tries a link, or the detour {@code via} another node. */
+  record Ping(long id, @Nullable Member via, byte[] padding) implements Message {
+    boolean isLarge() {
+      return padding.length > 0;
+    }
+  }
+
+  record Pong(long id, @Nullable Member via, boolean large) implements Message {}
 
   // The directory of groups.
 
@@ -402,7 +421,7 @@ public sealed interface Message {
    * @param meanWaitMillis by its {@link StallMeter}. A node of 0.4.0 leaves it out.
    * @param unloggedAncestor the cluster that it has come from, unless its log names that
    * @param proposedRevision that of the last roster which it has proposed in its epoch, if any
-   * @param unheard from a standby: the others that have not answered it lately
+   * @param unheard the nodes to which its link has failed, and standbys that do not answer it
    * @param rounds those of its log, if they were asked for and that is sound
    * @param unusableLog its log, if no takeover can adopt that
    */

@@ -85,5 +85,11 @@ public interface Network {
      * hint.
      */
     void disconnected(String peerAddress);
+
+    /**
+     * A connection to the peer could not be made, or has been given up because what was sent on it
+     * did not arrive. That says nothing of the peer's process, nor of the way back.
+     */
+    default void stalled(String peerAddress) {}
   }
 }

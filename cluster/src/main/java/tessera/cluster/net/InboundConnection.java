@@ -59,6 +59,11 @@ final class InboundConnection extends ByteToMessageDecoder {
   private int filledBytes;
   private boolean awaitsRoom;
   private int stalledBeats;
+  private int framesRead;
+
+  /** Whether it has been reading since the last sign of life, and nothing has come. */
+  private boolean isStarved;
+
   private boolean heard;
   private volatile boolean broken;
 
@@ -85,7 +90,8 @@ final class InboundConnection extends ByteToMessageDecoder {
             int sign =
                 awaitsRest && stalledBeats <= OutboundConnection.MAX_SILENT_BEATS
                     ? OutboundConnection.MID_FRAME
-                    : 0;
+                    : isStarved ? OutboundConnection.starvedAfter(framesRead) : 0;
+            isStarved = context.channel().config().isAutoRead();
             var _ = context.writeAndFlush(context.alloc().buffer(1).writeByte(sign));
           }
           if (partial != null
@@ -109,6 +115,7 @@ final class InboundConnection extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    isStarved = false;
     if (broken) {
       in.skipBytes(in.readableBytes());
       return;
@@ -139,6 +146,7 @@ final class InboundConnection extends ByteToMessageDecoder {
     stalledBeats = 0;
     if (filledBytes == frame.body.length) {
       partial = null;
+      framesRead++;
       accept(context, frame);
     }
   }

@@ -30,7 +30,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
   /** How often the other end shows a sign of life. */
   static final long BEAT_MILLIS = 250;
 
-  /** The sign of life of a receiver at which a frame is arriving. Any other is zero. */
+  /** The sign of life of a receiver at which a frame is arriving. */
   static final byte MID_FRAME = 1;
 
   /** In place of a sign of life: the messages have reached a node that they are not for. */
@@ -68,6 +68,12 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private @Nullable Channel connection;
   private long backlogBytes;
   private int silentBeats;
+  private int framesWritten;
+
+  /** Whether the receiver has said that it gets nothing, and lacks frames that were written. */
+  private boolean isStuck;
+
+  private int stuckBeats;
   private long idleBeats;
   private boolean isLingering;
   private boolean hasUnflushed;
@@ -88,6 +94,11 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     this.maxIdleBeats = idle.toMillis() / BEAT_MILLIS;
     this.onMidFrame = onMidFrame;
     this.onEnd = onEnd;
+  }
+
+  /** The sign of life of a receiver that is reading, and has got nothing since its last one. */
+  static byte starvedAfter(int frames) {
+    return (byte) (frames | Byte.MIN_VALUE);
   }
 
   /** Connects after the delay. */
@@ -179,13 +190,15 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void write(Channel channel, ByteBuf frame) {
     int heldBytes = frame.readableBytes();
+    framesWritten++;
     var _ = channel.write(frame).addListener(_ -> backlogBytes -= heldBytes);
   }
 
   private void beat() {
-    if (++silentBeats > MAX_SILENT_BEATS) {
+    stuckBeats += isStuck ? 1 : 0;
+    if (++silentBeats > MAX_SILENT_BEATS || stuckBeats > MAX_SILENT_BEATS) {
       // After a partition, TCP's back-off would keep this connection quiet for as long again.
-      LOG.debug("Giving up a silent connection to {}", peer);
+      LOG.debug("Giving up a silent or stuck connection to {}", peer);
       end(End.UNREACHABLE);
     } else if (backlogBytes > 0 || unencoded.get() > 0) {
       idleBeats = 0;
@@ -198,7 +211,14 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
   protected void channelRead0(ChannelHandlerContext context, ByteBuf signsOfLife) {
     silentBeats = 0;
     while (signsOfLife.isReadable()) {
-      switch (signsOfLife.readByte()) {
+      byte sign = signsOfLife.readByte();
+      if (sign >= 0) {
+        isStuck = false;
+        stuckBeats = 0;
+      } else if (sign != starvedAfter(framesWritten)) {
+        isStuck = true;
+      }
+      switch (sign) {
         case MID_FRAME -> onMidFrame.run();
         case WRONG_NODE -> end(End.MISDIRECTED);
         default -> {}

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -201,7 +202,9 @@ public final class PeerNetwork implements Network, AutoCloseable {
     }
     links.remove(route);
     if (end == OutboundConnection.End.REFUSED) {
-      loop.execute(() -> disconnected(route.peer));
+      tell(node -> node.disconnected(route.peer));
+    } else if (end == OutboundConnection.End.UNREACHABLE) {
+      tell(node -> node.stalled(route.peer));
     }
   }
 
@@ -210,11 +213,8 @@ public final class PeerNetwork implements Network, AutoCloseable {
     return node == null || node.received(envelope);
   }
 
-  private void disconnected(String peerAddress) {
-    Listener node = listener;
-    if (node != null) {
-      node.disconnected(peerAddress);
-    }
+  private void tell(Consumer<Listener> news) {
+    loop.execute(() -> Optional.ofNullable(listener).ifPresent(news));
   }
 
   /** Runs a task on an I/O thread, or not at all once the network has closed. */

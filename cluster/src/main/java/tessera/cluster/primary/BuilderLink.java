@@ -258,7 +258,10 @@ final class BuilderLink implements Builders.Builder {
     lacksTrimmedRound = progress.canCommit() && report.loggedRound() < trimmed;
     boolean canFollow = trimmed <= report.loggedRound() && !hasOtherRound;
     isAble =
-        canFollow && progress.canCommit() && last - report.loggedRound() < MOST_ROUNDS_IN_FLIGHT;
+        canFollow
+            && progress.canCommit()
+            && getsLargeMessages()
+            && last - report.loggedRound() < MOST_ROUNDS_IN_FLIGHT;
     if (isAble) {
       ableAt = self.now();
     }
@@ -280,6 +283,10 @@ final class BuilderLink implements Builders.Builder {
           trimmed,
           last);
     }
+  }
+
+  private boolean getsLargeMessages() {
+    return builder != null && !self.reachability().losesLargeMessagesFor(SILENT, builder.member());
   }
 
   /** Unless its standbys still confirm it, the rounds that it lacks may be its successor's. */

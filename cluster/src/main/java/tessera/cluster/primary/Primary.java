@@ -418,6 +418,7 @@ public final class Primary implements RoleState {
     if (inviting.isDue()) {
       Stream.concat(standbys.proposed().stream(), choice.recruits(chosen).stream())
           .distinct()
+          .filter(node -> !context.children().isBetterFedByAChild(node))
           .forEach(node -> self.send(node, new Invite(self.roster())));
     }
     if (forcedEpoch != null && (forcedEpoch.awaitsOldLease() || forcedEpoch.awaitsOtherGroups())) {

@@ -308,7 +308,9 @@ public final class Replica implements RoleState {
 
   private void onInvite(Member primary, Invite invite) {
     self.learn(invite.roster());
-    if (isCopyingWell() || (search.isShunned(primary) && wellParent().isPresent())) {
+    if (isCopyingWell()
+        || self.reachability().isCutFrom(primary)
+        || (search.isShunned(primary) && wellParent().isPresent())) {
       return;
     }
     search.invited(primary);

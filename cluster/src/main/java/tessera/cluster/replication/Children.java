@@ -89,6 +89,14 @@ public final class Children {
     return Optional.ofNullable(children.get(member));
   }
 
+  /**
+   * Whether the link to this node fails, while that to a child which could pass the log on works.
+   */
+  public boolean isBetterFedByAChild(Member node) {
+    List<Member> badlyLinked = self.reachability().badlyLinked();
+    return badlyLinked.contains(node) && !badlyLinked.containsAll(children.keySet());
+  }
+
   /** Whether no child need be waited for before this merge output is logged. */
   public boolean haveSettled(Blob offer) {
     // A child that is late with rounds would otherwise be left with all the small ones at once.
@@ -165,7 +173,7 @@ public final class Children {
     Child child = children.get(from);
     LogSource above = source.get();
     long session = child == null ? 0 : child.session();
-    boolean room = child != null || children.size() < MOST;
+    boolean room = child != null || (children.size() < MOST && !isBetterFedByAChild(from));
     // However busy the primary is, the top of the tree has nowhere else to go.
     var parentStatus =
         new ParentStatus(

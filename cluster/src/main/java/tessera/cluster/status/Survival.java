@@ -31,17 +31,22 @@ record Survival(NodeContext context, Member primary, Map<Member, NodeReport> nod
             .allMatch(zone -> survives(node -> node.zone().equals(zone))));
   }
 
-  /** Two nodes must be left to form a group, and one of them must be able to list it. */
   private boolean survives(Predicate<Member> lost) {
     List<Member> left = NodeReport.witnesses(nodeReports).stream().filter(lost.negate()).toList();
-    return left.stream().filter(node -> reportOf(node).serving()).count() >= 2
-        && left.stream().anyMatch(node -> couldLead(node, left));
+    return left.stream().anyMatch(node -> couldLead(node, left));
   }
 
+  /** Two nodes that reach each other must form a group, and this one must be able to list it. */
   private boolean couldLead(Member node, List<Member> left) {
-    List<String> unheard = requireNonNullElse(reportOf(node).unheard(), List.of());
-    List<Member> heard = left.stream().filter(other -> !unheard.contains(other.name())).toList();
-    return reportOf(node).coordinated() && context.weigh(heard, nodeReports).suffices();
+    List<Member> linked =
+        left.stream().filter(other -> reaches(node, other) && reaches(other, node)).toList();
+    return linked.stream().filter(other -> reportOf(other).serving()).count() >= 2
+        && reportOf(node).coordinated()
+        && context.weigh(linked, nodeReports).suffices();
+  }
+
+  private boolean reaches(Member from, Member to) {
+    return !requireNonNullElse(reportOf(from).unheard(), List.of()).contains(to.name());
   }
 
   private NodeReport reportOf(Member node) {

@@ -24,6 +24,8 @@ public final class CuttableLink implements AutoCloseable {
 
   private volatile Duration delay = Duration.ZERO;
 
+  private volatile int mtuBytes = Integer.MAX_VALUE;
+
   public CuttableLink(Address target) throws IOException {
     this.target = target;
     listener.bind(address.resolve());
@@ -45,6 +47,11 @@ public final class CuttableLink implements AutoCloseable {
   /** Holds back all that passes for this long, in each direction. */
   public void delay(Duration each) {
     delay = each;
+  }
+
+  /** Nothing passes after a larger read, in that direction of its connection. */
+  public void loseLargerThan(int bytes) {
+    mtuBytes = bytes;
   }
 
   public void heal() {
@@ -74,6 +81,9 @@ public final class CuttableLink implements AutoCloseable {
     byte[] buffer = new byte[65_536];
     try {
       for (int n; (n = from.getInputStream().read(buffer)) > 0 && era.get() == born; ) {
+        if (n > mtuBytes) {
+          return;
+        }
         Thread.sleep(delay);
         to.getOutputStream().write(buffer, 0, n);
       }

@@ -70,13 +70,13 @@ class InboundConnectionTest {
 
   @Test
   void itTellsTheSenderOnlyWhileItIsArriving() {
-    assertThat(nextSignOfLife()).isZero();
+    assertThat(nextSignOfLife()).isEqualTo(OutboundConnection.starvedAfter(0));
     channel.writeInbound(Unpooled.wrappedBuffer(frame, 0, 100));
     assertThat(nextSignOfLife()).isEqualTo(OutboundConnection.MID_FRAME);
     for (int beat = 0; beat < OutboundConnection.MAX_SILENT_BEATS; beat++) {
       pass(OutboundConnection.BEAT_MILLIS);
     }
-    assertThat(nextSignOfLife()).isZero();
+    assertThat(nextSignOfLife()).isEqualTo(OutboundConnection.starvedAfter(0));
     channel.writeInbound(Unpooled.wrappedBuffer(frame, 100, 100));
     assertThat(nextSignOfLife()).isEqualTo(OutboundConnection.MID_FRAME);
   }

@@ -42,6 +42,7 @@ class PeerNetworkTest {
     final PeerNetwork network;
     final BlockingQueue<Runnable> loop = new LinkedBlockingQueue<>();
     boolean isAddressee = true;
+    int stalls;
     private Object event;
 
     Peer() throws IOException {
@@ -90,6 +91,11 @@ class PeerNetworkTest {
     @Override
     public void disconnected(String peerAddress) {
       event = Address.parse(peerAddress);
+    }
+
+    @Override
+    public void stalled(String peerAddress) {
+      stalls++;
     }
   }
 
@@ -294,6 +300,25 @@ class PeerNetworkTest {
           });
       assertThat(Duration.ofNanos(System.nanoTime() - healed)).isLessThan(Duration.ofSeconds(3));
       assertThat(a.poll(0)).isNull();
+    }
+  }
+
+  @Test
+  void aConnectionThatLosesLargePacketsIsReportedAndAQuietOneIsNot() throws Exception {
+    Peer a = new Peer();
+    Peer b = new Peer();
+    try (var link = new CuttableLink(b.address)) {
+      link.loseLargerThan(1400);
+      a.send(link.address(), new Forward(1, new byte[10], null, Message.ClockReading.NONE));
+      assertThat(((Forward) b.next()).id()).isEqualTo(1);
+      assertThat(a.poll(3500)).isNull();
+      assertThat(a.stalls).isZero();
+
+      a.send(link.address(), new Forward(2, new byte[4000], null, Message.ClockReading.NONE));
+      assertThat(a.next()).as("a report of a death").isNull();
+      assertThat(a.stalls).isOne();
+      a.send(link.address(), new Forward(3, new byte[10], null, Message.ClockReading.NONE));
+      assertThat(((Forward) b.next()).id()).isEqualTo(3);
     }
   }
 

@@ -37,8 +37,10 @@ enum Fault {
   ISOLATION,
   PARTITION,
   ONE_WAY_PARTITION,
-  /** Two nodes cannot talk, perhaps on one channel only, while both reach all others. */
+  /** Two nodes cannot talk, perhaps only one way or on one channel, while both reach all others. */
   BROKEN_LINK,
+  /** As with a wrong MTU, to or from one node, or on one link. */
+  LARGE_PACKETS_LOST,
   /** One kind of message, to or from one node, is lost or held. */
   CENSORSHIP,
   SLOW_LINK,

@@ -138,7 +138,13 @@ final class Injector {
       case ISOLATION -> cut(around(victim));
       case PARTITION -> cut(around(side(victim)));
       case ONE_WAY_PARTITION -> cut(dice.chance(0.5) ? oneWay(side(victim)) : oneWay(victim));
-      case BROKEN_LINK -> cut(around(victim).and(around(other)).and(someChannels()));
+      case BROKEN_LINK ->
+          cut(
+              (dice.chance(0.5) ? around(victim) : oneWay(victim))
+                  .and(around(other))
+                  .and(someChannels()));
+      case LARGE_PACKETS_LOST ->
+          network.loseLarge(oneWay(victim).and(around(dice.chance(0.5) ? victim : other)))::lift;
       case CENSORSHIP -> cut(oneWay(victim).and(carrying(dice.pick(MESSAGE_KINDS))));
       case SLOW_LINK -> network.slow(around(victim), dice.millis(20, 3_000))::lift;
       case LOSS -> network.drop(somePackets(victim))::lift;

@@ -3,9 +3,12 @@ package tessera.sim.world;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,7 @@ public final class SimulatedNetwork {
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final int MTU_BYTES = 1_400;
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(5);
 
   /** Peers reconnect about once a second, and a short queue holds 128 connections. */
@@ -70,7 +74,13 @@ public final class SimulatedNetwork {
     }
 
     public long payloadBytes() {
-      return switch (message()) {
+      return payloadBytesOf(message());
+    }
+
+    private static long payloadBytesOf(Message message) {
+      return switch (message) {
+        case Message.Via(Envelope passed) -> payloadBytesOf(passed.message());
+        case Message.Ping ping -> ping.padding().length;
         case Message.Append append -> append.dataBytes();
         case Message.Forward batch -> batch.body().length;
         case Message.SendAhead(var ahead) ->
@@ -118,6 +128,10 @@ public final class SimulatedNetwork {
   private final Map<Link, String> misdirected = new HashMap<>();
 
   private final Map<String, Crossing> crossings = new HashMap<>();
+
+  /** The connections whose senders are about to find out whether they have stalled. */
+  private final Set<Link> doubted = new HashSet<>();
+
   private final List<Rule> rules = new ArrayList<>();
   private final SimulatedAsks asks = new SimulatedAsks(this);
   private Consumer<Packet> observer = _ -> {};
@@ -230,7 +244,15 @@ public final class SimulatedNetwork {
   }
 
   public Rule drop(Predicate<Packet> chosen) {
-    return new Rule(chosen, (_, _) -> {});
+    return new Rule(chosen, Rule::stallIfCut);
+  }
+
+  /** Loses each large message, and all that follow it until their connection is given up. */
+  public Rule loseLarge(Predicate<Packet> chosen) {
+    return new Rule(
+        chosen.and(
+            packet -> packet.payloadBytes() > MTU_BYTES || doubted.contains(Link.of(packet))),
+        (_, packet) -> stallIf(packet, () -> true));
   }
 
   /** Drops the packets, and refuses connections as a stopped process does. */
@@ -366,6 +388,23 @@ public final class SimulatedNetwork {
       errand.refused().run();
     } else if (refusing.contains(reached)) {
       hintDisconnected(packet.from(), packet.to());
+    } else {
+      stallIf(packet, () -> !endpoints.containsKey(reached));
+    }
+  }
+
+  /** Tells the sender of a lost message, once the transport would, if the fault lasts till then. */
+  private void stallIf(Packet lost, BooleanSupplier lasts) {
+    Endpoint sender = endpoints.get(lost.from());
+    if (sender != null && lost.errand() == null && doubted.add(Link.of(lost))) {
+      world.after(
+          CONNECT_TIMEOUT,
+          () -> {
+            doubted.remove(Link.of(lost));
+            if (lasts.getAsBoolean()) {
+              sender.loop().execute(() -> sender.listener().stalled(lost.to()));
+            }
+          });
     }
   }
 
@@ -417,7 +456,14 @@ public final class SimulatedNetwork {
       lift();
     }
 
+    /** A rule that would meet a poll cuts the link. Any other only loses chosen messages. */
+    private void stallIfCut(Packet lost) {
+      var poll = new Packet(lost.from(), lost.to(), pollFrom(lost.from()), 0);
+      stallIf(lost, () -> rules.contains(this) && chosen.test(poll));
+    }
+
     private void keep(Packet packet) {
+      stallIfCut(packet);
       if (held.size() < MAX_HELD) {
         held.add(packet);
       }

@@ -4,15 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.sentBy;
 import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Caller;
-import tessera.cluster.env.Message.Relay;
+import tessera.cluster.env.Message.Forward;
+import tessera.cluster.env.Message.Via;
 import tessera.index.Refusal.Code;
+import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.env.Loop.Lane;
 import tessera.store.write.WriteOutcome.Saved;
 
@@ -30,7 +32,7 @@ class CutLinkTest extends Scenario {
     assertThat(cluster.await(cluster.setLimits(s1, limits()))).isInstanceOf(Saved.class);
 
     recover();
-    var relayed = watch(carrying(Relay.class));
+    var relayed = watch(relayedWrites());
     assertThat(cluster.await(cluster.put(s1, "next"))).isInstanceOf(Saved.class);
     assertThat(relayed).isEmpty();
   }
@@ -47,7 +49,7 @@ class CutLinkTest extends Scenario {
             waiting.run();
           }
         };
-    var link = hold(carrying(Relay.class));
+    var link = hold(relayedWrites());
     var _ = s1.call(node -> node.write(line("{'put':{'id':'w'}}"), null, client));
     cluster.await("it is on its way", () -> link.caught() > 0);
     hasLeft.set(true);
@@ -73,8 +75,17 @@ class CutLinkTest extends Scenario {
     assertThat(cluster.await(outcome)).isInstanceOf(Saved.class);
   }
 
-  private void cut() {
+  void start() {
     start(3);
+  }
+
+  Predicate<Packet> relayedWrites() {
+    return packet ->
+        packet.message() instanceof Via via && via.passed().message() instanceof Forward;
+  }
+
+  private void cut() {
+    start();
     drop(sentBy(s1).and(sentTo(p)).or(sentBy(p).and(sentTo(s1))));
     cluster.runFor(ofSeconds(10));
     assertThat(cluster.primary()).isEqualTo(p);

@@ -388,6 +388,7 @@ class GathererTest extends Scenario {
         sentBy(p)
             .and(sentTo(all(partition)))
             .and(carrying(Message.Vouch.class).or(carrying(Message.Latest.class)).negate()));
+    drop(sentBy(p).and(carrying(Message.Via.class)));
     Token token = cluster.save(idIn(0, W)).token();
     cluster.runFor(ofMillis(200));
     return token;
