@@ -428,8 +428,10 @@ public final class Candidate implements RoleState {
     return quorum.lacksADisk()
         || (quorum.restsOnRestarted()
             && answers.entrySet().stream()
-                .filter(answer -> answer.getKey().sharesAddressWith(claim.members().getFirst()))
-                .anyMatch(answer -> answer.getValue().last().compareTo(committed) < 0));
+                .filter(answer -> answer.getKey().name().equals(claim.members().getFirst().name()))
+                .max(Map.Entry.comparingByValue(LogEnd.WORST_FIRST))
+                .filter(answer -> answer.getValue().last().compareTo(committed) < 0)
+                .isPresent());
   }
 
   /**

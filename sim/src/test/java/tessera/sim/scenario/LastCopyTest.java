@@ -55,6 +55,23 @@ class LastCopyTest extends LastCopyScenario {
   @Test
   void norIfThePrimaryIsSeenToBeOld() {
     start(3);
+
+    assertSeqIsNotIssuedAgain(loseAWriteWithAPlainlyOldPrimary());
+  }
+
+  @Test
+  void norIfThatPrimaryHasAnotherAddress() {
+    startTheFirst(3, 4);
+    Token lost = loseAWriteWithAPlainlyOldPrimary();
+    Machine moved = cluster.machine("n4");
+    moved.becomeCopyOf(p);
+    boot(moved, s1, s2);
+    cluster.awaitHealthy();
+
+    assertThat(saveNext().seq()).as("the next seq").isGreaterThan(lost.seq());
+  }
+
+  private Token loseAWriteWithAPlainlyOldPrimary() {
     Backup older = p.backup();
     saveBatch();
     saveBatch();
@@ -65,8 +82,7 @@ class LastCopyTest extends LastCopyScenario {
     cluster.checkOnlySeqs();
     p.rollBack(older);
     s1.rollBack(old);
-
-    assertSeqIsNotIssuedAgain(lost);
+    return lost;
   }
 
   @Test
