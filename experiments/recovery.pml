@@ -2,11 +2,14 @@
  * Can a partition commit a round that the primary's group has gone on without?
  * journal/evidence-between-groups.md has the results. Run it with:
  *
- *     spin -run [-DWEAKENING] experiments/recovery.pml
+ *     spin [-DOLD_DISKS=N] [-DWEAKENING] -run experiments/recovery.pml
  *
  * One partition of three nodes, and one round that an old primary has committed and the asker
  * lacks. A set of nodes is a bit mask. A commit set is the builder and either standby.
  */
+#ifndef OLD_DISKS
+#define OLD_DISKS 0
+#endif
 #define ALL 7
 #define N(n) (1 << (n))
 #define IN(n, set) (((set) & N(n)) != 0)
@@ -14,7 +17,7 @@
 #define HOLDS(set, leader) (IN(leader, set) && (set) != N(leader))
 
 byte builder, unbroken = ALL;
-byte logged, promised;
+byte logged, promised, oldDisks;
 byte sentTo;               /* A delivery may arrive at any later time. */
 bool leased = true, committed, wentOn;
 bool asking, objected, recordChanged;
@@ -40,12 +43,16 @@ end:
     if
     :: leased -> sentTo = sentTo | N(builder)
     :: leased = false
-    :: IN(builder, sentTo) && !IN(builder, promised) -> logged = logged | N(builder)
-    :: IN(builder, logged) -> logged = logged | N(n)
-    :: HOLDS(logged, builder) -> committed = true
+    :: IN(builder, sentTo & unbroken) && !IN(builder, promised) -> logged = logged | N(builder)
+    :: IN(builder, logged & unbroken) -> logged = logged | N(n)
+    :: IN(builder, unbroken) && HOLDS(logged, builder) -> committed = true
     :: /* A restart. */
        unbroken = unbroken & ~N(n);
        listedRunLives = listedRunLives && n != listedBuilder;
+       if
+       :: oldDisks < OLD_DISKS -> oldDisks++; logged = logged & ~N(n); promised = promised & ~N(n)
+       :: skip
+       fi;
 #ifdef FORGETFUL
        promised = promised & ~N(n)
 #endif

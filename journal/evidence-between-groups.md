@@ -29,7 +29,9 @@ These were reasoned through, and only the rules above were built.
 
 `experiments/recovery.pml` has one partition of three, restarts, takeovers, and a delivery that may be late by any time. Spin checks that no round is committed which the primary's group has gone on without.
 It refuted the first form of rule 3 twice. A builder that promises alone passes nothing to standbys that take over without it. And one that takes over during the poll has promised nothing.
-With both mended it finds no error, and one under each of its six weakenings. It has no old disks, lost record, re-index or change of standbys: only the simulator covers those.
+With both mended it finds no error, and one under each of its six weakenings. [A lost record](lost-record-evidence.md#the-model) and changes of standbys have a model of their own. Neither has a re-index.
+
+With `-DOLD_DISKS=1` it finds an error. A standby answers, and then logs the round. The builder commits it, returns on an old disk, and answers too, all within one poll of 2 s. That is not mended, and was not tried on real processes.
 
 ## What is left
 

@@ -34,3 +34,10 @@ The second is new: a group that restarts whole no longer needs an operator. It h
 - A standby can no longer repair the record without its primary, so a rollback together with the primary's loss needs a new cluster.
 - If the record is lost during a takeover, nobody can tell how that ended, and a new cluster is needed too.
 - A group that dies between listing a new standby and logging that does not know the standby. A recovery through that one, and then a lost record, could let the old group go on. This is reasoned, and was not seen.
+
+The last of these [was seen later, and is fixed](bug-unlogged-standby-second-history.md).
+
+## The model
+
+`experiments/lost-record.pml` checks that some member of a group knows whenever a later group has been listed. Spin finds no error in 38,944 states.
+It finds one without the noted proposal, one if a copy passes for a member, and one with a single old disk, which is the first limit above.
