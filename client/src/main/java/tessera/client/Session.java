@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -163,16 +164,23 @@ public sealed class Session permits Tessera {
   public Optional<Written> settle(String idempotencyKey, Instant firstTry) {
     IdempotencyKeys.requireSendable(idempotencyKey);
     placeMark();
+    var keptMillis = new AtomicLong(Write.KEY_LIFE.toMillis());
     Optional<Written> written;
     try {
       written =
-          Write.settle(cluster, idempotencyKey, Transport.countdown(cluster.timeouts.write()));
+          Write.settle(
+              cluster,
+              idempotencyKey,
+              Transport.countdown(cluster.timeouts.write()),
+              refusal ->
+                  keptMillis.accumulateAndGet(
+                      refusal.problem().path("keys_kept_ms").asLong(Long.MAX_VALUE), Math::min));
     } catch (TesseraException failure) {
       throw new UnavailableException(
           "the key is not settled, so its write may or may not be applied", failure);
     }
     cluster.unsettled.remove(idempotencyKey);
-    if (written.isEmpty() && !firstTry.isAfter(Instant.now().minus(Write.KEY_LIFE))) {
+    if (written.isEmpty() && !firstTry.isAfter(Instant.now().minusMillis(keptMillis.get()))) {
       throw OutcomeUnknownException.forgotten(idempotencyKey);
     }
     written.ifPresent(done -> advance(done.seq(), done.token()));

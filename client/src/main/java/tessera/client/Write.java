@@ -119,14 +119,15 @@ final class Write {
       return;
     }
     try {
-      settle(cluster, key, left).ifPresent(onWritten);
+      settle(cluster, key, left, unused -> {}).ifPresent(onWritten);
     } catch (RefusedException refusal) {
       if (refusal.isForFullDisk()) {
         awaitLapse(left, refusal);
         return;
       }
       // 0.3.0 cannot settle, but it remembers its refusal of an empty batch under the key.
-      finalAnswer(Call.write(cluster, Request.write(new byte[0], key), left)).ifPresent(onWritten);
+      finalAnswer(Call.write(cluster, Request.write(new byte[0], key), left), unused -> {})
+          .ifPresent(onWritten);
     }
   }
 
@@ -146,15 +147,17 @@ final class Write {
   }
 
   /** What was written under a key, if anything. Nothing else will be. */
-  static Optional<Written> settle(Cluster cluster, String key, Supplier<Duration> left) {
-    return finalAnswer(Call.write(cluster, Request.settle(key), left));
+  static Optional<Written> settle(
+      Cluster cluster, String key, Supplier<Duration> left, Consumer<RefusedException> ifNothing) {
+    return finalAnswer(Call.write(cluster, Request.settle(key), left), ifNothing);
   }
 
-  private static Optional<Written> finalAnswer(Call call) {
+  private static Optional<Written> finalAnswer(Call call, Consumer<RefusedException> ifNothing) {
     try {
       return Optional.of(Written.of(call.run().json()));
     } catch (RefusedException refusal) {
       if (isOfEveryTry(refusal)) {
+        ifNothing.accept(refusal);
         return Optional.empty();
       }
       throw refusal;

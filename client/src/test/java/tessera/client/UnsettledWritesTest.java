@@ -126,6 +126,15 @@ class UnsettledWritesTest {
   }
 
   @Test
+  void norIsOneFromBeforeARecoveryThatGaveUpKeys() {
+    settleWith(
+        new Answer(409, "{\"code\":\"settled\",\"remembered\":true,\"keys_kept_ms\":120000}"));
+    assertThat(tessera.settle("since", Instant.now())).isEmpty();
+    assertThatThrownBy(() -> tessera.settle("old", Instant.now().minusSeconds(121)))
+        .isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  @Test
   void theCallerMayGiveAKeysAge() {
     settleWith(SETTLED);
     assertThat(tessera.settle("theirs", Instant.now())).isEmpty();

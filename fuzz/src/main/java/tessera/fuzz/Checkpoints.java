@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import tessera.index.io.CorruptDataException;
 import tessera.index.text.Synonyms;
@@ -84,7 +85,8 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
                   Optional.of(new Edit.Group(new byte[] {1})),
                   List.of(new KeyRun(Part.filling(KeyRunFiles.ID, keysFile), keysFile)),
                   round.number(),
-                  List.of(round)),
+                  List.of(round),
+                  OptionalLong.of(3)),
               new Manifest.Settings(
                   new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT),
                   Shop.SCHEMA,

@@ -69,25 +69,30 @@ final class WriteHandler {
       throw INVALID_REQUEST.because("Idempotency-Key: give the key to settle in this header");
     }
     Arguments arguments = Arguments.of(exchange);
-    OptionalLong ageMillis = arguments.takeNumber("age_ms", Long.MAX_VALUE);
+    long ageMillis = arguments.takeNumber("age_ms", Long.MAX_VALUE).orElse(Long.MAX_VALUE);
     arguments.refuseRest();
-    boolean isKept = ageMillis.orElse(Long.MAX_VALUE) <= KEY_LIFE.toMillis();
     exchange.respondWhen(
         settles.inTurn(
             () ->
                 service
                     .settle(key)
-                    .thenApplyAsync(outcome -> settlement(outcome, isKept), exchange::onLoop)),
+                    .thenApplyAsync(outcome -> settlement(outcome, ageMillis), exchange::onLoop)),
         Function.identity());
   }
 
   /** A forgotten key looks just like one that was never used. Only its age tells them apart. */
-  private static Response settlement(WriteOutcome outcome, boolean isKept) {
+  private static Response settlement(WriteOutcome outcome, long ageMillis) {
     if (outcome instanceof WriteOutcome.Refused refused
         && Boolean.TRUE.equals(refused.remembered())) {
+      long keptMillis = KEY_LIFE.toMillis();
+      var members = Json.MAPPER.createObjectNode().put("remembered", true);
+      Long sinceLoss = refused.keysKeptMillis();
+      if (sinceLoss != null && sinceLoss < keptMillis) {
+        keptMillis = sinceLoss;
+        members.put("keys_kept_ms", keptMillis);
+      }
       return Problem.of(refused.code(), refused.detail())
-          .toResponse(
-              Json.MAPPER.createObjectNode().put("remembered", true).put("never_applied", isKept));
+          .toResponse(members.put("never_applied", ageMillis <= keptMillis));
     }
     return answer(outcome);
   }

@@ -72,6 +72,18 @@ class WritesTest extends ServerFixture {
         .isEqualTo(json(Boolean.toString(neverApplied)));
   }
 
+  @ParameterizedTest
+  @CsvSource({"5001, false", "5000, true"})
+  void norOneFromBeforeARecoveryThatGaveUpKeys(long ageMillis, boolean neverApplied)
+      throws IOException {
+    service.onSettle =
+        _ ->
+            completedFuture(new WriteOutcome.Refused(Refusal.Code.SETTLED, "settled", true, 5000L));
+    var answer = call("POST /v1/writes/settle?age_ms=" + ageMillis, "{}", KEY).json();
+    assertThat(answer.get("never_applied").booleanValue()).isEqualTo(neverApplied);
+    assertThat(answer.get("keys_kept_ms").longValue()).isEqualTo(5000);
+  }
+
   @Test
   void aKeyIsSettledWithItsBatchsAnswerOrARefusal() throws IOException {
     String settle = "POST /v1/writes/settle";

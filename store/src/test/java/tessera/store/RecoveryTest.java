@@ -11,6 +11,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ import tessera.store.log.LogRecord;
 import tessera.store.part.Blob;
 import tessera.store.read.StorageReport;
 import tessera.store.repair.Repairer;
+import tessera.store.write.WriteOutcome;
 
 class RecoveryTest {
   private Rig rig;
@@ -409,6 +411,29 @@ class RecoveryTest {
     flip(log, offset - 1);
     flip(log, offset + 1);
     rig.open();
+  }
+
+  @Test
+  void aKeyWhoseRunWasGivenUpIsNotCalledUnused() throws IOException {
+    for (int batch = 0; batch < 2000 && rig.files("keys-").isEmpty(); batch++) {
+      rig.write(puts(0, 40, batch), "key " + batch);
+      rig.logMerges();
+    }
+    rig.rest();
+    String run = rig.files("keys-").getLast();
+    rig.store.close();
+    Files.delete(rig.path.resolve(run));
+    rig.open();
+    rig.store.promise(new Epoch(10_000));
+    assertThat(rig.store.salvage(Set.of(run))).isTrue();
+    rig.store.dropFallback();
+    rig.restart();
+
+    List<WriteOutcome> outcomes = new ArrayList<>();
+    rig.lead().writer.settle("key 0", outcomes::add);
+    rig.rest();
+
+    assertThat(((WriteOutcome.Refused) outcomes.getFirst()).keysKeptMillis()).isNotNull();
   }
 
   private void load() {

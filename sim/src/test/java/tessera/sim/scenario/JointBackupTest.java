@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,14 +25,18 @@ import tessera.cluster.env.Message.HoldBackup;
 import tessera.cluster.env.Message.Voted;
 import tessera.cluster.recovery.BackupRestore;
 import tessera.sim.cluster.Machine;
+import tessera.sim.cluster.SimulatedGroup;
+import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.store.Store;
 import tessera.store.config.Tuning;
 import tessera.store.env.Disk;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
+import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 import tessera.store.id.Token;
 import tessera.store.part.Blob;
+import tessera.store.read.Snapshot;
 
 /** A backup of several partitions is of one round. */
 class JointBackupTest extends PartitionScenario {
@@ -189,6 +194,49 @@ class JointBackupTest extends PartitionScenario {
     assertThat(listingsIn(data)).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aTornBatchIsStillLostAfterARestore(int partitions, @TempDir Path data) throws Exception {
+    start();
+    Token whole = save(put(A, 1), put(B, 1));
+    Token torn = saveAndLoseIn(groupOf(A), "last-writes-of-partition-0");
+
+    restore(begin(), new GroupId(0, partitions), data);
+
+    assertThat(epochIn(data, torn)).as("the epoch of a torn batch").isEqualTo(Epoch.NONE);
+    assertThat(epochIn(data, whole)).isEqualTo(whole.epoch());
+  }
+
+  @Test
+  void aWriteThatOnlyThePartitionsHadKeepsItsToken(@TempDir Path data) throws Exception {
+    start();
+    Token kept = saveAndLoseIn(cluster.primaryGroup(), "last-keys");
+
+    restore(begin(), GroupId.SOLE, data);
+
+    assertThat(epochIn(data, kept)).isEqualTo(kept.epoch());
+  }
+
+  private Token saveAndLoseIn(SimulatedGroup group, String givenUp) {
+    List<Backup> images = imagesOf(group);
+    Token saved = save(put(A, 5), put(B, 5));
+    goBackTo(group, images);
+    found(p, givenUp);
+    recover();
+    return saved;
+  }
+
+  private static Epoch epochIn(Path data, Token token) throws IOException {
+    return readStore(
+        data,
+        store -> {
+          store.commit(store.last().position());
+          try (Snapshot newest = store.snapshots().newest()) {
+            return newest.manifest().orElseThrow().history().epochOf(token.seq()).orElseThrow();
+          }
+        });
+  }
+
   private List<String> misplacements() {
     return cluster.await(p.call(Service::cluster)).nodes().stream()
         .map(node -> String.valueOf(node.trouble()))
@@ -208,20 +256,24 @@ class JointBackupTest extends PartitionScenario {
   }
 
   private static long listingsIn(Path data) throws IOException {
-    var listings = new CompletableFuture<Long>();
+    return readStore(data, store -> store.stats().listings());
+  }
+
+  private static <T> T readStore(Path data, Function<Store, T> reading) throws IOException {
+    var result = new CompletableFuture<T>();
     try (FileDisk disk = FileDisk.open(data);
-        var loop = new ThreadLoop("restored", 0, listings::completeExceptionally)) {
+        var loop = new ThreadLoop("restored", 0, result::completeExceptionally)) {
       loop.execute(
           () -> {
-            long count;
+            T found;
             try (Store store =
                 Store.open(
-                    disk, loop, new Random(1), Tuning.DEFAULT, listings::completeExceptionally)) {
-              count = store.stats().listings();
+                    disk, loop, new Random(1), Tuning.DEFAULT, result::completeExceptionally)) {
+              found = reading.apply(store);
             }
-            listings.complete(count);
+            result.complete(found);
           });
-      return listings.join();
+      return result.join();
     }
   }
 

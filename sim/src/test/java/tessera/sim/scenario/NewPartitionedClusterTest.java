@@ -18,11 +18,11 @@ import tessera.cluster.env.Message;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
-import tessera.sim.cluster.SimulatedGroup;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.store.config.Formats;
 import tessera.store.id.Token;
 import tessera.store.read.StorageReport;
+import tessera.store.write.WriteOutcome.Refused;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** All groups go on together under a new id, with each write that some named disk has. */
@@ -159,6 +159,36 @@ class NewPartitionedClusterTest extends PartitionScenario {
     assertStocks(5, 5);
     assertAllHaveTheNewSchema();
     assertEveryNode(saved, Optional.empty());
+  }
+
+  @Test
+  void aKeyThatWasGivenUpIsNotCalledUnused() {
+    start();
+    List<Backup> images = imagesOf(cluster.primaryGroup());
+    assertThat(cluster.await(writeUnder("key", put(A, 5), put(B, 5)))).isInstanceOf(Saved.class);
+    long savedNanos = world.nanos();
+    goBackTo(cluster.primaryGroup(), images);
+    found(p, "last-keys");
+    recover();
+
+    assertThat(keysKeptMillis())
+        .as("for how long keys have been kept")
+        .isBetween(0L, (world.nanos() - savedNanos) / 1_000_000);
+  }
+
+  private Long keysKeptMillis() {
+    return ((Refused) cluster.await(cluster.primary().call(service -> service.settle("key"))))
+        .keysKeptMillis();
+  }
+
+  @Test
+  void aNewClusterThatHasAllKeysVouchesForThem() {
+    start();
+    loseTheRecordsAndADiskOfEachGroup();
+    found(p);
+    recover();
+
+    assertThat(keysKeptMillis()).isNull();
   }
 
   @Test
@@ -358,24 +388,11 @@ class NewPartitionedClusterTest extends PartitionScenario {
     cluster.runFor(A_WHILE);
   }
 
-  private List<Backup> imagesOf(SimulatedGroup group) {
-    cluster.awaitHealthy();
-    cluster.runFor(ofSeconds(1));
-    cluster.checkOnlySeqs();
-    return group.machines().stream().map(Machine::backup).toList();
-  }
-
   private Machine giveOneBack(List<Backup> disks, Machine otherThan) {
     List<Machine> group = groupOf(A).machines();
     int chosen = (group.indexOf(otherThan) + 1) % group.size();
     restartOn(List.of(group.get(chosen)), List.of(disks.get(chosen)));
     return group.get(chosen);
-  }
-
-  private void goBackTo(SimulatedGroup group, List<Backup> images) {
-    cluster.runFor(A_MOMENT);
-    restartOn(group.machines(), images);
-    cluster.runFor(A_WHILE);
   }
 
   private void changeTheSchema() {
@@ -386,11 +403,6 @@ class NewPartitionedClusterTest extends PartitionScenario {
   private void assertAllHaveTheNewSchema() {
     assertThat(cluster.machines())
         .allMatch(each -> each.store().config().orElseThrow().schema().contains("colour"));
-  }
-
-  private void found(Machine asked, String... givenUp) {
-    Set<String> names = Set.copyOf(cluster.running().stream().map(Machine::name).toList());
-    cluster.await(asked.call(service -> service.foundCluster(names, Set.of(givenUp))));
   }
 
   private void assertStocks(long ofA, long ofB) {

@@ -2,6 +2,7 @@ package tessera.sim.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.sentTo;
@@ -9,6 +10,7 @@ import static tessera.sim.cluster.Cluster.sentTo;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -71,6 +73,24 @@ abstract class PartitionScenario extends Scenario {
     assertThat(outcome).isInstanceOf(Saved.class);
     cluster.runFor(ofMillis(20));
     return ((Saved) outcome).token();
+  }
+
+  List<Backup> imagesOf(SimulatedGroup group) {
+    cluster.awaitHealthy();
+    cluster.runFor(ofSeconds(1));
+    cluster.checkOnlySeqs();
+    return group.machines().stream().map(Machine::backup).toList();
+  }
+
+  void goBackTo(SimulatedGroup group, List<Backup> images) {
+    cluster.runFor(A_MOMENT);
+    restartOn(group.machines(), images);
+    cluster.runFor(A_WHILE);
+  }
+
+  void found(Machine asked, String... givenUp) {
+    Set<String> names = Set.copyOf(cluster.running().stream().map(Machine::name).toList());
+    cluster.await(asked.call(service -> service.foundCluster(names, Set.of(givenUp))));
   }
 
   static void restartOn(List<Machine> machines, List<Backup> disks) {

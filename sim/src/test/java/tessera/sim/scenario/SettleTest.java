@@ -240,7 +240,7 @@ class SettleTest extends Scenario {
   private void assertSettled(CompletableFuture<WriteOutcome> outcome) {
     WriteOutcome answer = cluster.await(outcome);
     assertThat(
-            answer instanceof Refused(Code code, _, Boolean remembered)
+            answer instanceof Refused(Code code, _, Boolean remembered, _)
                 && code == Code.SETTLED
                 && remembered)
         .as("%s under a settled key", answer)

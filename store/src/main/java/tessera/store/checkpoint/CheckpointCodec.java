@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.lucene.store.ByteBuffersDataInput;
@@ -60,6 +61,7 @@ import tessera.store.segment.StoredSegment;
  *           has:i8 GROUP? ancestor...? term...     has: 1 for the GROUP, and 2 for ancestors
  *           (number (epoch firstSeq)... round...)?         has: 4; the rounds that are not trimmed
  *           (PREPARE placed*)?                             has: 8; one placed for each of its parts
+ *           keysLostAtMillis?                              has: 16
  *           (placed deletes patches)... placed... footer   segments of both kinds, then runs of keys
  * logId   = epoch position
  * term    = logId seqBefore jump:i8
@@ -80,6 +82,7 @@ public final class CheckpointCodec {
   private static final int HAS_ANCESTORS = 2;
   private static final int HAS_ROUNDS = 4;
   private static final int HAS_PREPARED = 8;
+  private static final int HAS_LOST_KEYS = 16;
   private static final long BLOCK_BYTES = 1 << 16;
 
   /** So much of a segment's patches is on the heap at a time. */
@@ -131,12 +134,14 @@ public final class CheckpointCodec {
     }
     List<AncestorCluster> ancestors = manifest.history().ancestors();
     Prepared prepared = manifest.prepared();
+    OptionalLong keysLostAtMillis = manifest.log().keysLostAtMillis();
     boolean hasRounds = !CheckpointRounds.of(manifest.log()).equals(CheckpointRounds.NONE);
     out.writeVInt(
         (manifest.group().isPresent() ? HAS_GROUP : 0)
             | (ancestors.isEmpty() ? 0 : HAS_ANCESTORS)
             | (hasRounds ? HAS_ROUNDS : 0)
-            | (prepared == null ? 0 : HAS_PREPARED));
+            | (prepared == null ? 0 : HAS_PREPARED)
+            | (keysLostAtMillis.isPresent() ? HAS_LOST_KEYS : 0));
     if (manifest.group().isPresent()) {
       EditCodec.write(out, manifest.group().get());
     }
@@ -152,6 +157,9 @@ public final class CheckpointCodec {
       for (StoredPart part : prepared.parts()) {
         writePlaced(out, part, use);
       }
+    }
+    if (keysLostAtMillis.isPresent()) {
+      out.writeVLong(keysLostAtMillis.getAsLong());
     }
     out.writeVInt(manifest.allSegments().size());
     for (StoredSegment segment : manifest.allSegments()) {
@@ -232,6 +240,8 @@ public final class CheckpointCodec {
         (has & HAS_ROUNDS) == 0 ? CheckpointRounds.NONE : CheckpointRounds.read(in);
     EpochHistory history = new EpochHistory(terms, ancestors, rounds.terms());
     Prepared prepared = (has & HAS_PREPARED) == 0 ? null : readPrepared(in, locator);
+    OptionalLong keysLostAtMillis =
+        (has & HAS_LOST_KEYS) == 0 ? OptionalLong.empty() : OptionalLong.of(in.readVLong());
     List<StoredSegment> segments = new ArrayList<>();
     for (int left = in.readVInt(); left > 0; left--) {
       Part part = Part.read(in);
@@ -259,7 +269,8 @@ public final class CheckpointCodec {
             head.group,
             keyRuns,
             rounds.last(),
-            rounds.untrimmed()),
+            rounds.untrimmed(),
+            keysLostAtMillis),
         head.settings,
         new IndexState(
             ofKind(PartId.Kind.SEGMENT, segments),

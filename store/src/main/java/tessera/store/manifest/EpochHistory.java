@@ -66,15 +66,20 @@ public record EpochHistory(
         || givenUpByRounds().anyMatch(range -> range.firstSeq <= seq && seq <= range.lastSeq);
   }
 
-  /** The first round of a forced primary takes all the seqs that it passes. */
+  /**
+   * The first round of a forced primary takes all the seqs that it passes. No round opens the term
+   * that follows a restore's seqs, or those that an alignment tore.
+   */
   private Stream<SeqRange> givenUpByRounds() {
     List<SeqRange> passed = new ArrayList<>();
     Epoch before = Epoch.NONE;
+    boolean opensWithARound = !roundTerms.isEmpty() && roundTerms.getFirst().firstSeq() <= 1;
     for (RoundTerm term : roundTerms) {
-      if (SeqJump.isForcedBetween(before, term.epoch())) {
+      if (opensWithARound && SeqJump.isForcedBetween(before, term.epoch())) {
         long openingSeq = SeqJump.BY_EPOCH.openingSeq(term.epoch(), term.firstSeq() - 1);
         passed.add(new SeqRange(term.firstSeq(), openingSeq - 1));
       }
+      opensWithARound = !term.epoch().equals(Epoch.NONE);
       before = Collections.max(List.of(before, term.epoch()));
     }
     return passed.stream().filter(range -> range.firstSeq <= range.lastSeq);
@@ -101,6 +106,24 @@ public record EpochHistory(
     RoundTerm term = new RoundTerm(round.epoch(), round.firstSeq());
     return new EpochHistory(
         terms, ancestors, Stream.concat(roundTerms.stream(), Stream.of(term)).toList());
+  }
+
+  /**
+   * The same epochs for all seqs so far, as terms of its own that hold no record, and then other
+   * rounds. Its own terms alone would not do, since an alignment changes only those of the rounds.
+   *
+   * @param last the last record, whose state has {@code lastSeq}
+   */
+  public EpochHistory withRoundsAfresh(LogId last, long lastSeq, List<RoundTerm> next) {
+    List<Term> folded = new ArrayList<>(terms);
+    for (RoundTerm term : roundTerms) {
+      folded.add(
+          new Term(new LogId(term.epoch(), last.position()), term.firstSeq() - 1, SeqJump.NONE));
+    }
+    if (!roundTerms.isEmpty()) {
+      folded.add(new Term(last, lastSeq, SeqJump.NONE));
+    }
+    return new EpochHistory(List.copyOf(folded), ancestors, next);
   }
 
   EpochHistory alignedTo(SharedState state) {

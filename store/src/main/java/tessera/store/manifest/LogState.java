@@ -2,6 +2,7 @@ package tessera.store.manifest;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.keys.KeyRun;
@@ -19,6 +20,7 @@ import tessera.store.round.RoundList;
  * @param reclaimed the group's reclaim point
  * @param round the number of the last round that was decided or published here, or 0
  * @param untrimmed in the primary's group, the last rounds, which some partition may lack
+ * @param keysLostAtMillis the served time when a recovery last kept writes without their keys
  */
 public record LogState(
     LogId id,
@@ -30,7 +32,8 @@ public record LogState(
     Optional<Edit.Group> group,
     List<KeyRun> keyRuns,
     long round,
-    List<Round> untrimmed) {
+    List<Round> untrimmed,
+    OptionalLong keysLostAtMillis) {
   static final LogState EMPTY =
       new LogState(
           LogId.START,
@@ -42,7 +45,8 @@ public record LogState(
           Optional.empty(),
           List.of(),
           0,
-          List.of());
+          List.of(),
+          OptionalLong.empty());
 
   public LogState {
     keyRuns = List.copyOf(keyRuns);

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,7 @@ public final class Replay {
   private Optional<Edit.Group> group;
   private long round;
   private List<Round> untrimmed;
+  private OptionalLong keysLostAtMillis;
   private @Nullable Prepared prepared;
 
   private Replay(Manifest before, LogRecord record, Parts parts) {
@@ -90,6 +92,7 @@ public final class Replay {
     group = before.group();
     round = before.round();
     untrimmed = before.log().untrimmed();
+    keysLostAtMillis = before.log().keysLostAtMillis();
     prepared = before.prepared();
   }
 
@@ -134,7 +137,8 @@ public final class Replay {
             group,
             keyRuns,
             round,
-            untrimmed),
+            untrimmed,
+            keysLostAtMillis),
         settings,
         new IndexState(segments, versions, deletesKeptFromMillis, prepared));
   }
@@ -203,6 +207,13 @@ public final class Replay {
     require(state.seq() > seq, "takes a seq again");
     dropPrepared();
     setConfig(state.config());
+    boolean skipsRounds =
+        round != state.round()
+            || (!state.terms().isEmpty()
+                && !state.terms().getLast().epoch().equals(history.lastRoundEpoch()));
+    if (skipsRounds) {
+      keysLostAtMillis = OptionalLong.of(state.servedMillis());
+    }
     round = state.round();
     untrimmed = List.of();
     history = history.alignedTo(state);

@@ -19,7 +19,6 @@ import tessera.store.file.Extent;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 import tessera.store.keys.KeyRun;
-import tessera.store.manifest.EpochHistory;
 import tessera.store.manifest.IndexState;
 import tessera.store.manifest.LogState;
 import tessera.store.manifest.LostParts;
@@ -125,9 +124,8 @@ public final class Repartition {
   }
 
   /**
-   * Rounds are counted afresh. The ordering group's own terms say whose each seq is. Later seqs
-   * start in the new cluster's epoch, so that no forced recovery seems to lie before its first
-   * round.
+   * Rounds are counted afresh. Later seqs start in the new cluster's epoch, so that no forced
+   * recovery seems to lie before its first round.
    */
   private LogState logState(Manifest first) {
     List<RoundTerm> roundTerms =
@@ -138,13 +136,14 @@ public final class Repartition {
         first.turnoverBytes(),
         first.servedMillis(),
         first.reclaimed(),
-        new EpochHistory(first.history().terms(), first.history().ancestors(), roundTerms),
+        first.history().withRoundsAfresh(first.id(), first.seq(), roundTerms),
         Optional.empty(),
         first.keyRuns().stream()
             .map(run -> new KeyRun(sources.getFirst().renamed(run.part()), run.extent()))
             .toList(),
         /* round= */ 0,
-        List.of());
+        List.of(),
+        first.log().keysLostAtMillis());
   }
 
   private static Manifest read(Source source, DataDirectory directory) {

@@ -1,6 +1,7 @@
 package tessera.store.recovery;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.store.file.Extent;
@@ -58,9 +59,17 @@ public final class Salvage implements Replay.Parts {
             left.group(),
             left.keyRuns(),
             left.round(),
-            left.log().untrimmed()),
+            left.log().untrimmed(),
+            keysLostAtMillis(left)),
         left.settings(),
         left.index());
+  }
+
+  /** 0.4.0 cannot read a checkpoint that has it. */
+  private OptionalLong keysLostAtMillis(Manifest left) {
+    return lostParts.hasKeys() && !left.config().formats().mayHavePreviousRelease()
+        ? OptionalLong.of(left.servedMillis())
+        : left.log().keysLostAtMillis();
   }
 
   @Override

@@ -40,9 +40,16 @@ public sealed interface WriteOutcome {
    *
    * @param remembered true if this is committed as the answer under its key, so that no other try
    *     was or will be either; else null
+   * @param keysKeptMillis if a recovery has lately given up keys, the served time since. An earlier
+   *     try than that may have been applied.
    */
-  record Refused(Refusal.Code code, String detail, @Nullable Boolean remembered)
+  record Refused(
+      Refusal.Code code, String detail, @Nullable Boolean remembered, @Nullable Long keysKeptMillis)
       implements WriteOutcome {
+    public Refused(Refusal.Code code, String detail, @Nullable Boolean remembered) {
+      this(code, detail, remembered, null);
+    }
+
     public Refused(Refusal.Code code, String detail) {
       this(code, detail, null);
     }
