@@ -429,7 +429,7 @@ public final class Candidate implements RoleState {
         || (quorum.restsOnRestarted()
             && answers.entrySet().stream()
                 .filter(answer -> answer.getKey().name().equals(claim.members().getFirst().name()))
-                .max(Map.Entry.comparingByValue(LogEnd.WORST_FIRST))
+                .max(Comparator.comparing(answer -> answer.getValue().last()))
                 .filter(answer -> answer.getValue().last().compareTo(committed) < 0)
                 .isPresent());
   }
