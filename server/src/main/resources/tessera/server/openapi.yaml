@@ -451,7 +451,7 @@ paths:
               type: object
               properties:
                 fields: {$ref: "#/components/schemas/NewFields"}
-                analysis: {type: integer, minimum: 1, maximum: 4, description: The newest by default.}
+                analysis: {type: integer, minimum: 1, maximum: 5, description: The newest by default.}
                 rank: {type: string, description: "It cannot change, but a whole schema file may be sent."}
       responses:
         "200": {$ref: "#/components/responses/Reconfigured"}

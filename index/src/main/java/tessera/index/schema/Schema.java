@@ -35,7 +35,7 @@ public final class Schema {
              "created": {"type": "time"},
              "popularity": {"type": "number"}},
            "rank": "popularity",
-           "analysis": 4}
+           "analysis": 5}
           """);
 
   private final List<Field> fields;

@@ -28,7 +28,7 @@ import tessera.index.text.RaisedMarks.Reading;
  */
 public record Analysis(int version, List<Language> languages, boolean matchesAsPreviousRelease) {
   public static final int OLDEST_VERSION = 1;
-  public static final int VERSION = 4;
+  public static final int VERSION = 5;
 
   public static final Analysis OLDEST = new Analysis(OLDEST_VERSION, List.of());
 
@@ -79,6 +79,11 @@ public record Analysis(int version, List<Language> languages, boolean matchesAsP
   /** Whether it has the {@link RaisedMarks} of version 4. */
   boolean readsRaisedMarks() {
     return version > 3;
+  }
+
+  /** They are all that version 5 changes. */
+  private GermanCuts germanCuts() {
+    return version > 4 ? GermanCuts.FIFTH : GermanCuts.THIRD;
   }
 
   /** What is left of UTF-8 once any HTML is read. */
@@ -135,7 +140,7 @@ public record Analysis(int version, List<Language> languages, boolean matchesAsP
   private void indexStems(
       String text, Language language, WordLimit wordLimit, Consumer<String> stems) {
     if (isRevised()) {
-      Stems.index(text, language, wordLimit, stems);
+      Stems.index(text, language, germanCuts(), wordLimit, stems);
     } else {
       language.indexStems(text, stems);
     }

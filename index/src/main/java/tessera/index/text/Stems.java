@@ -59,10 +59,15 @@ final class Stems {
   private Stems() {}
 
   /** Those under which a listing's text is found. */
-  static void index(String text, Language language, WordLimit wordLimit, Consumer<String> stems) {
+  static void index(
+      String text,
+      Language language,
+      GermanCuts cuts,
+      WordLimit wordLimit,
+      Consumer<String> stems) {
     ofWholeWords(text, language, stems);
     if (language == Language.GERMAN) {
-      addParts(text, wordLimit, wordLimit.extra(stems));
+      addParts(text, cuts, wordLimit, wordLimit.extra(stems));
     }
   }
 
@@ -77,7 +82,8 @@ final class Stems {
   }
 
   /** The outer parts of all words come first, since they matter most if the allowance ends. */
-  private static void addParts(String text, WordLimit wordLimit, Consumer<String> stems) {
+  private static void addParts(
+      String text, GermanCuts cuts, WordLimit wordLimit, Consumer<String> stems) {
     // Compounds are cut with their umlauts, since "Tastatur" has no "Tür".
     List<String> words =
         WordSplitter.splitByIcu(Folding.keepingAccents(text)).stream()
@@ -94,7 +100,7 @@ final class Stems {
           }
         };
     for (int i = 0; i < words.size() && wordLimit.lasts(); i++) {
-      compounds.add(new GermanCompounds(words.get(i)));
+      compounds.add(new GermanCompounds(words.get(i), cuts));
       add.accept(compounds.getLast().outerParts());
     }
     for (int i = 0; i < compounds.size() && wordLimit.lasts(); i++) {

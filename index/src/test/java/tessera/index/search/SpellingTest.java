@@ -22,7 +22,7 @@ import tessera.index.text.Synonyms;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** What analysis 2 and 3 find, by example. */
+/** What the analyses find, by example. */
 class SpellingTest {
   private static final JsonNode SYNONYMS =
       Json.MAPPER.readTree(
@@ -40,12 +40,58 @@ class SpellingTest {
   void findsWhatAShopperMeans(ArgumentsAccessor row) {
     check(2, row);
     check(3, row);
+    check(5, row);
   }
 
   @ParameterizedTest
   @CsvFileSource(resources = "spellings-3.txt", delimiter = '|', quoteCharacter = '`')
   void findsMoreOfItByTheWordsThatAnalysis3Stores(ArgumentsAccessor row) {
     check(3, row);
+    check(5, row);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Klapp stuhl",
+        "Stopp uhr",
+        "Rutsch matte",
+        "Kubb spiel",
+        "Stretch hose",
+        "Design lampe",
+        "Kiosk regal",
+        "Clown kostüm",
+        "Light box",
+        "Signal splitter",
+        "Unkraut vlies",
+        "Garten whirlpool",
+        "Kinder xylophon",
+        "Segel yacht",
+        "Herren chronograph",
+        "Quietsch ente",
+        "Markt ecke",
+        "Massage tisch",
+        "Laptop tisch",
+        "Tennis tisch"
+      })
+  void analysis5CutsWhereverASyllableMayEnd(String parts) {
+    List<String> shop = List.of(parts.replace(" ", ""));
+    String last = parts.split(" ", -1)[1];
+    assertThat(search(schema(5, "de"), shop, last, "")).isEqualTo(shop);
+    assertThat(search(schema(5, "de"), shop, parts.split(" ", -1)[0], "")).isEqualTo(shop);
+    assertThat(search(schema(4, "de"), shop, last, "")).as("as it was stored").isEmpty();
+  }
+
+  @Test
+  void anAdjectiveHasNoTisch() {
+    String adjectives =
+        """
+        praktisch elastisch fantastisch realistisch akustisch automatisch quadratisch demokratisch \
+        magnetisch synthetisch ästhetisch energetisch kosmetisch hermetisch athletisch optisch \
+        elliptisch kritisch romantisch gigantisch authentisch exotisch probiotisch kinetisch \
+        faseroptisch impressionistisch\
+        """;
+    assertThat(search(schema(5, "de"), List.of(adjectives.split(" ", -1)), "tisch", "")).isEmpty();
   }
 
   private static void check(int analysis, ArgumentsAccessor row) {

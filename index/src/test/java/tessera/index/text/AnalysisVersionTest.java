@@ -28,10 +28,12 @@ class AnalysisVersionTest {
           3,
           1_666_412_415_652_923L,
           4,
+          1_666_344_228_793_386L,
+          5,
           1_666_344_228_793_386L);
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5})
   void everyCharacterGivesTheWordsThatItDidWhenThisVersionWasReleased(int version) {
     Analysis analysis = new Analysis(version, List.of());
     long checksum =

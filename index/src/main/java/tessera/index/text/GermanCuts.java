@@ -1,0 +1,87 @@
+package tessera.index.text;
+
+import java.util.regex.Pattern;
+
+/**
+ * Where German spelling lets one word end and another begin. These decide the stored words, so they
+ * are part of an analysis's version. See journal/bug-compound-not-cut.md.
+ *
+ * @param start consonants that start words, and the commonest starts with a vowel
+ * @param end what will do before a {@code start}
+ * @param endBeforeVowel before any other vowel, the letters must be such as really end words.
+ *     "Wolld" and "Handyh" are not, so a "Wolldecke" has no "Ecke", nor a "Handyhalter" an "Alter".
+ * @param suffix ends of adjectives: "praktisch" has no "Tisch", nor "grafisch" a "Fisch"
+ */
+record GermanCuts(Pattern start, Pattern end, Pattern endBeforeVowel, Pattern suffix) {
+  private static final String VOWEL = "[aeiouyäöü]";
+
+  private static final String VOWEL_START =
+      "a[bnu]|a[gkp][gkp]|adap|al(?:arm|b|u)|ampel|aqua|ar(?:beit|m|ti)|achse|atla"
+          + "|ei[mns]|ele[km]|energ|ersatz|et(?:ag|ik|ui)|ex[pt]"
+          + "|in(?:du|fo|halt|nen|se[lk]|st[ar])|iso|(?:[oö]|oe)[fl]|ob[ejs]|opti|or(?:d|ga|ig)"
+          + "|uhr|un?ter|um|(?:ü|ue)b(?:er|ung)"
+          + "|(?<=tz|ck|ng|pf)[aeiouäöü]|(?<=[ao])[aoäöü]";
+
+  private static final String COMMON_END =
+      "(?:[aeiouyäöü]h?(?:[lmnr]|ll|mm|nn|rr|l[bdfgkmptz]|n[dfgktz]|r[bdfgklmnptz]|[lnr]?s?ch"
+          + "|m[dpt]|m?pf|ck|tz|ss|ff|tt|pp|(?:ch|[fkpsx]|[lnr]s)t|[bdfgkpstvxz])|[eou]h)s?$"
+          + "|[^aeiouäöü][aeioy]$|(?:au|ee|ei|eu|ie)$";
+
+  /** The two letters are one sound, or the vowel starts an ending and no word. */
+  private static final Pattern INSIDE_WORD =
+      Pattern.compile(
+          "(?<=[ae])[iu]|(?<=ä)u|(?:isch|ung|erin|ier|ig|ik|ion|ität|iv|er|el|en|ell|ett|al|or|at|ur)"
+              + "(?:e[mnrs]?|s|nen)?$");
+
+  /** Those of versions 3 and 4. */
+  static final GermanCuts THIRD =
+      of(
+          "sch[lmnrw]?|s[ptkc]r?|pf[lr]?|[bcfgk][lr]|[dptw]r|pl|kn|[zst]w|[cprst]h|s[lmn]|qu"
+              + "|[b-df-hj-np-tvwz]",
+          "h?[lmnr]{0,2}(?:sch|ch|ck|pf|tz|ss|ff|tt|[pts]h|gd|[b-z])?s?[tz]?s?",
+          COMMON_END,
+          "[aeu]k|[ep]las|[tr]as|[^e]is|kus|[mitrpb]a|[nhgml]e|[oy]p|[lr]i|an|uthen|iden"
+              + "|[xiae]o|ero|ly");
+
+  /**
+   * Those of version 5, which go by how a syllable is built, in loanwords too. At its start an l or
+   * r may follow a stop or a fricative, also after an s. At its end any consonant may be doubled,
+   * and the letters of one sound count as one.
+   */
+  static final GermanCuts FIFTH =
+      of(
+          "[dt]?sch[lmnrw]?|(?:s?(?:ph|[ckp])|[ct]h|pf|[bfgv])[lr]?|(?:s?t|sh|[dw])r|[gkp]n|ps"
+              + "|[dstz]w|[grsw]h|s[lmnt]|s?qu|(?<!sc)h|[djl-nr-tw-z]",
+          "(?:[hw]?[lmnr]{0,2}(?:sch|ch|ck|pf|tz|[pts]h|gd|[b-z])?"
+              + "|h?[lmnr]{0,2}(?:ss|ff|tt)|([b-z])\\1|[bt]sch|tch|g[hn]|s[ck])s?[tz]?s?",
+          COMMON_END
+              + "|[aeiouyäöü](?:[bt]sch|tch|[lnr]?(?:[bg]st|[kz]t)|bb|dd|gg|zz|[cd]t|ght|g[dn]"
+              + "|s[ck]|w[ln]|c)s?$|[^aeiouäöüq][uü]$|[aeo]y$|[ei]o$",
+          "[aeu]k|[ep]las|[tr]as|[^en]is|[^n]nis|kus|[mitpb]a|[ckd]ra|[gieor]ne|[pt]he|[ro]ge"
+              + "|[shi]me|[eh]rme|[hb]le|(?<!t)op|[eiy]p|[lr]i|[mgld]an|uthen|iden|[xa]o|[^d]io|idio"
+              + "|ero|ly|eu");
+
+  /**
+   * @param onset the consonants before a word's first vowel
+   * @param coda those after its last
+   * @param beforeTisch what makes an adjective of -tisch
+   */
+  private static GermanCuts of(
+      String onset, String coda, String endBeforeVowel, String beforeTisch) {
+    return new GermanCuts(
+        Pattern.compile("(?:" + onset + ")" + VOWEL + "|" + VOWEL_START),
+        Pattern.compile(VOWEL + coda + "$"),
+        Pattern.compile(endBeforeVowel),
+        Pattern.compile("(?:lich|(?<=gra|zi|so)fisch|(?<=" + beforeTisch + ")tisch)(?:e[mnrs]?)?"));
+  }
+
+  boolean mayStartWithVowel(String word, int cut) {
+    return "aeiouäöü".indexOf(word.charAt(cut)) >= 0
+        && endBeforeVowel.matcher(word).region(0, cut).find()
+        && !INSIDE_WORD
+            .matcher(word)
+            .useTransparentBounds(true)
+            .region(cut, word.length())
+            .lookingAt();
+  }
+}
