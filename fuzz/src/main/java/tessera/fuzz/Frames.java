@@ -65,6 +65,8 @@ final class Frames implements Target {
       return plain;
     } else if (kind == Group.class) {
       return new Group((Member) sample(Member.class), List.of((Member) sample(Member.class)));
+    } else if (kind == Message.class) {
+      return sample(Message.Confirm.class);
     } else if (kind == int[].class) {
       return new int[] {1, 2, 3};
     } else if (kind.isEnum()) {
