@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -69,11 +70,12 @@ public record TextPattern(
   public static TextPattern ofGuessedPhrase(String text, Analysis analysis) {
     TextPattern phrase = ofPhrase(text, Presence.GUESSED, analysis.version());
     String shown = new Value(text, null).shownBy(analysis);
-    String letters = String.join("", Tokens.of(shown));
+    List<String> wanted = lettersOf(shown).toList();
     Predicate<Value> hasAsPart =
         value ->
             value.language() == Language.GERMAN
-                && String.join("", Tokens.of(value.shownBy(analysis))).contains(letters);
+                && lettersOf(value.shownBy(analysis))
+                    .anyMatch(letters -> wanted.stream().anyMatch(letters::contains));
     ParsedQuery query = analysis.parse(shown, false);
     return new TextPattern(
         analysis, spellingsOf(query), inAny(hasAsPart).or(phrase::passesCheck), query);
@@ -126,6 +128,14 @@ public record TextPattern(
       }
     }
     return spellings.values().stream().map(List::copyOf).toList();
+  }
+
+  /** A text's words run together, with its umlauts and its plurals written either way. */
+  private static Stream<String> lettersOf(String shown) {
+    return Stream.concat(Stream.of(shown), Folding.withUmlautsSpeltOut(shown).stream())
+        .map(Tokens::of)
+        .flatMap(words -> Stream.of(words, words.stream().map(Plurals::fold).toList()))
+        .map(words -> String.join("", words));
   }
 
   private static Predicate<List<Value>> inAny(Predicate<Value> test) {

@@ -44,6 +44,12 @@ class GuessesTest extends ShopFixture {
           title | slip on shoe  | Slipon shoes               | GUESS
           title | barstool      | Stool for the bar          | NO
           title | red bar stool | Barstool, red              | NO
+          de    | sofas         | Ecksofa                    | GUESS
+          de    | body          | Babybodies                 | GUESS
+          de    | kopfhoerer    | Funkkopfhörer              | GUESS
+          de    | kopfhörer     | Funkkopfhoerer             | GUESS
+          de    | sofa grau     | Ecksofas, grau             | GUESS
+          de    | sofas grau    | Ecksofa in Grau            | NO
           title | backpack      | Zip at the back. Pack of 2 | NO
           title | wifi router   | Wi-Fi router               | YES
           title | usb-c         | USB-A cable, up to 80 °C   | NO
