@@ -191,6 +191,28 @@ class PartitionedReadsTest extends CatalogueFixture {
   }
 
   @Test
+  void aFewHitsWithManyValuesDoNotSlowTheRest() {
+    catalogue.apply(
+        IntStream.range(0, 2000)
+            .mapToObj(
+                id -> {
+                  ObjectNode listing = Json.object().put("id", id).put("price", id);
+                  IntStream.range(0, id < 12 ? 1000 : 1)
+                      .mapToObj(tag -> (id < 12 ? "%0300d" : "%d").formatted(id * 1000 + tag))
+                      .forEach(listing.putArray("tags")::add);
+                  return RandomChanges.operation("put", listing);
+                }));
+    Snapshot snapshot = catalogue.snapshot();
+    List<Partitions> divisions = divisionsOf(snapshot.index());
+    ObjectNode body = Json.object().put("distinct", "tags").put("sort", "price:asc");
+    body.put("count_distinct", true).putArray("fields");
+
+    comparePages(snapshot, divisions, body);
+
+    divisions.forEach(each -> assertThat(each.searchesByRounds.keySet()).allMatch(n -> n < 40));
+  }
+
+  @Test
   void largeListingsComeInSeveralRoundsOrAreRefusedAsByOneIndex() {
     for (int id = 0; id < 80; id++) {
       ObjectNode listing = Json.object().put("id", id).put("title", "lamp");

@@ -50,6 +50,9 @@ final class MergedHits implements HitSource<RemoteHit> {
     /** How many of its hits the present merge has taken. */
     int taken;
 
+    /** The hits of its last reply, if that had no room for all that were asked for. */
+    int mostAtOnce = Integer.MAX_VALUE;
+
     SearchAfter next() {
       return hits.get(taken).place();
     }
@@ -59,9 +62,6 @@ final class MergedHits implements HitSource<RemoteHit> {
   private final Share share;
   private final Lane[] lanes;
   private @Nullable SearchAfter start;
-
-  /** The hits of the last reply that had no room for all that were asked for. */
-  private int mostAtOnce = Integer.MAX_VALUE;
 
   MergedHits(SearchRequest request, Share share) {
     this.request = request;
@@ -81,9 +81,8 @@ final class MergedHits implements HitSource<RemoteHit> {
     Lane lane = lanes[partition];
     lane.mayHaveMore = reply.flag() && !hits.isEmpty();
     lane.hits.addAll(hits);
-    if (lane.mayHaveMore && hits.size() < ask.count()) {
-      mostAtOnce = hits.size();
-    }
+    lane.mostAtOnce =
+        lane.mayHaveMore && hits.size() < ask.count() ? hits.size() : Integer.MAX_VALUE;
     lane.ask = SearchAsk.Hits.NONE;
   }
 
@@ -153,7 +152,7 @@ final class MergedHits implements HitSource<RemoteHit> {
 
   @Override
   public int mostAtOnce() {
-    return mostAtOnce;
+    return Arrays.stream(lanes).mapToInt(lane -> lane.mostAtOnce).min().orElseThrow();
   }
 
   @Override
