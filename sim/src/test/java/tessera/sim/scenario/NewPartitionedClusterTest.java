@@ -21,6 +21,7 @@ import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.store.config.Formats;
 import tessera.store.id.Token;
+import tessera.store.read.Snapshot;
 import tessera.store.read.StorageReport;
 import tessera.store.write.WriteOutcome.Refused;
 import tessera.store.write.WriteOutcome.Saved;
@@ -134,6 +135,29 @@ class NewPartitionedClusterTest extends PartitionScenario {
     recover();
     assertStocks(1, 1);
     assertAllHaveTheNewSchema();
+  }
+
+  @Test
+  void servedTimeDoesNotGoBackWithThePrimarysGroup() {
+    start();
+    List<Backup> images = imagesOf(cluster.primaryGroup());
+    cluster.runFor(ofSeconds(90));
+    save(put(A, 5), put(B, 5));
+    long servedMillis = servedMillis();
+    goBackTo(cluster.primaryGroup(), images);
+
+    found(p, "last-keys");
+    recover();
+    save(put(A, 6));
+
+    assertThat(servedMillis()).isGreaterThan(servedMillis);
+  }
+
+  private long servedMillis() {
+    cluster.runFor(ofSeconds(1));
+    try (Snapshot newest = p.store().snapshots().newest()) {
+      return newest.manifest().orElseThrow().servedMillis();
+    }
   }
 
   @Test

@@ -17,6 +17,7 @@ import tessera.store.read.SnapshotRegistry;
 import tessera.store.round.Builders;
 import tessera.store.round.PartitionReport;
 import tessera.store.round.ReindexReport;
+import tessera.store.round.SharedState;
 
 /** The primary's writer. It admits requests, and gives each its turn at the log. */
 public final class EpochWriter extends LogWriter {
@@ -180,6 +181,12 @@ public final class EpochWriter extends LogWriter {
     answers.release();
     reconfigurer.release();
     settlements.release();
+  }
+
+  @Override
+  public void align(SharedState first) {
+    super.align(first);
+    servedMillis = Math.max(servedMillis, tail.staged().servedMillis());
   }
 
   @Override
