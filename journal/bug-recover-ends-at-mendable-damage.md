@@ -9,3 +9,7 @@
 **Test.** `RepairTest.aForcedRecoveryOutlastsDamageThatItsNodeFindsAfterTheClaim`.
 
 **Not chosen.** Letting the simulated operator try again would have eased the rule that a refusal changes nothing.
+
+## It came back
+
+The request looked every 25 ms for whether its node stood aside. After other changes the repair in that test took 8 ms, and fell between two looks. It now also compares the count of reported damage with that at its claim.

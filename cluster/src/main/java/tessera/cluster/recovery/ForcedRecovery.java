@@ -77,6 +77,7 @@ public final class ForcedRecovery {
   private boolean salvaged;
   private int tries;
   private int repairs;
+  private long damageReportsAtClaim;
 
   /** What to do if the claim fails, as it does when the best log does not continue this one. */
   private String retry = "try again";
@@ -384,6 +385,7 @@ public final class ForcedRecovery {
                 salvage(silentNodes, unchanged.get(), asked);
                 return;
               }
+              damageReportsAtClaim = self.store().repairs().reports();
               context
                   .transitions()
                   .claim(unchanged.get(), new ElectionReason(/* forced= */ true, witnesses));
@@ -433,7 +435,7 @@ public final class ForcedRecovery {
     } else if (salvaged && context.fallback().isKept() && roleState.get() instanceof Repairing) {
       // Undoing the salvage would hide this damage again, and the operator could never name it.
       callRollAgain(silentNodes);
-    } else if (!salvaged && roleState.get() instanceof Repairing && ++repairs <= MOST_REPAIRS) {
+    } else if (!salvaged && hasStoodAside() && ++repairs <= MOST_REPAIRS) {
       // Copying to a standby reads files that were at rest. A peer may mend what it finds there.
       callRollAgain(silentNodes);
     } else {
@@ -441,6 +443,12 @@ public final class ForcedRecovery {
           Code.UNAVAILABLE,
           "the takeover was given up, and the log of " + self.name() + " says why; " + retry);
     }
+  }
+
+  /** A repair may be over before the next look. */
+  private boolean hasStoodAside() {
+    return roleState.get() instanceof Repairing
+        || self.store().repairs().reports() != damageReportsAtClaim;
   }
 
   private boolean isTakingOver() {

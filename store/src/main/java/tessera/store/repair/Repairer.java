@@ -67,6 +67,7 @@ public final class Repairer implements Blobs {
   private @Nullable Blob lostOwnFile;
   private long damagedCopies;
   private boolean writing;
+  private long reports;
   private boolean examiningAgain;
 
   private static final class Copy {
@@ -93,6 +94,7 @@ public final class Repairer implements Blobs {
 
   /** Verifies, off the loop, every piece that the report could be about. */
   public void examine(CorruptDataException report) {
+    reports++;
     String source = report.source();
     if (examining.add(source)) {
       List<RepairUnit> suspects = suspects(source);
@@ -256,6 +258,11 @@ public final class Repairer implements Blobs {
       }
     }
     return Optional.empty();
+  }
+
+  /** How often damage has been reported, whether or not it has been repaired since. */
+  public long reports() {
+    return reports;
   }
 
   /** See {@link ExpectedData#doWithout}. The pieces leave {@link #wanted} a little later. */
