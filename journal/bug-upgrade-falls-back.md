@@ -6,7 +6,7 @@
 
 **Cause.** The task's class was renamed to keep old workers out, but an old connector names the old class again. Its writes were stale, and its commits erased the checkpoints.
 
-**Fix.** Before its first write, every 10 s and at its end, a task copies its checkpoints to a second consumer group. If an offset with no checkpoint is ahead of the copy, it goes on from the copy. After a rewind, the copy keeps unread records newer than all others.
+**Fix.** Before its first write, every 10 s and at its end, a task copies its checkpoints to a second consumer group, for which [a topic](bug-expired-offsets-hide-gap.md) now stands. If an offset with no checkpoint is ahead of the copy, it goes on from the copy. After a rewind, the copy keeps unread records newer than all others.
 
 **Test.** `KafkaTopicIT.nothingIsLostWhenTheCheckpointIsOverwritten`.
 

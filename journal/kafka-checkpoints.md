@@ -9,7 +9,7 @@ The options that are marked *not built* were judged by reasoning alone.
 | --- | --- |
 | In the task | Misses a recovery while the worker is down. Not built. |
 | In the index, with each batch | Would go back with a restore, and survive a reset of the offsets. But a listing shows in searches, and a held patch is forgotten by the floor, refused by a full disk, and read only by scanning all deletes. It also misses a segment that was given up. Not built. |
-| In a topic of its own | Survives a reset, but needs new rights and its own fencing. Not built. |
+| In a topic of its own | Survives a reset, but needs new rights and its own fencing. Built only for [copies](bug-expired-offsets-hide-gap.md). |
 | **In the metadata of the committed offsets** | Changes at once with the offset, and the group fences it. Chosen. |
 
 Connect lets a task write that metadata but not read it, and does not tell it the brokers. A required setting would have stopped every existing connector, and could name the wrong brokers. So `ConnectInternals` reads private fields. That ties the sink to Connect's
@@ -42,9 +42,6 @@ Each poll takes two more requests to the brokers and one `fresh` read, and so do
 
 ## What is left
 
-- A key's records in two partitions that were both unread at the move, or are replayed, go by the partitions' clocks. So one record that is stamped up to five minutes ahead can outrank moved keys for that long (`one-fast-clock-drops-moved-keys`).
-  Raising a record only above its own key's would mend that, but the keys do not fit in a checkpoint, and a record's version would then depend on which task had read it. Not built.
-- A topic that was replaced while no task kept its checkpoint goes by its timestamps, since Kafka deletes the offsets with the topic.
+- [Some orders between partitions](kafka-moved-keys.md#what-is-left).
 - If compaction removes a record that the index has, and the sink goes back to before it after a restore or a kill, a later record of that key with an older timestamp is stale. 0.4.0 did not have this one. It is known only from reading.
-- Kafka drops the offsets of a group that has been stopped for `offsets.retention.minutes`. The sink then looks like a new one on a loaded index, which is ordinary use, so records that expired meanwhile go unnoticed (`expired-offsets-hide-gap`). A topic of its own would tell them apart.
 - A `--clone` has no ancestor, so after a reset of the offsets it counts as a cluster that never went back.

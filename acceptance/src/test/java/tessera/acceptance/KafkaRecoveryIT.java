@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.client.Tessera;
 
 /** The manual's sink, beside a cluster that loses writes. */
 @Timeout(900)
@@ -60,6 +61,27 @@ class KafkaRecoveryIT {
     restore();
     assertThat(sink.indexedTitles()).hasSize(200);
     sink.kafka.startWorker();
+    sink.awaitRightIndex();
+  }
+
+  @Test
+  void aFloorAboveWhatARestoreLostStopsTheSinkUntilTheNextRestore() throws Exception {
+    feedAndBackUp(Map.of());
+    sink.send(200, 210, "after the backup");
+    sink.awaitRightIndex();
+    sink.stop();
+    restore();
+    try (Tessera client = sink.connect()) {
+      client.raiseVersionFloor(System.currentTimeMillis() * 1_000_000);
+    }
+    sink.ask("PUT", "resume", "");
+    sink.awaitFailure("restore again");
+    assertThat(sink.read(Sink.DEAD_LETTERS)).isEmpty();
+
+    sink.ask("PUT", "stop", "");
+    restore();
+    tessera(0, "set", "--to", cluster.http(1), "--version-unit", "none");
+    sink.ask("PUT", "resume", "");
     sink.awaitRightIndex();
   }
 

@@ -1,7 +1,6 @@
 package tessera.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import static tessera.acceptance.Sink.DEAD_LETTERS;
 import static tessera.acceptance.Sink.FIRST_PARTITION;
@@ -87,6 +86,41 @@ class KafkaTopicIT {
   }
 
   @Test
+  void aFastClockDropsNoMovedKeyAndRevivesNothingInAReplay() throws Exception {
+    long dueMillis = System.currentTimeMillis() + 15_000;
+    sink.send(0, 1, "ahead", _ -> dueMillis + 300_000);
+    sink.send(1, 2, "to be deleted");
+    sink.start();
+    sink.awaitRightIndex();
+    try (Tessera client = sink.connect()) {
+      client.delete("a1");
+    }
+    sink.titles.remove("a1");
+    Sink.await(() -> assertThat(System.currentTimeMillis()).isGreaterThan(dueMillis));
+    sink.followManual("Starting over");
+    sink.awaitRightIndex();
+
+    sink.stop();
+    sink.send(50, 51, "further ahead", _ -> dueMillis + 400_000);
+    sink.send(2, 50, "unread");
+    sink.growTopic(2);
+    sink.send(2, 25, null);
+    sink.send(25, 50, "moved");
+    sink.ask("PUT", "resume", "");
+    sink.awaitRightIndex();
+
+    // This producer learns of the new partition only after the sink has.
+    sink.send(
+        List.of(
+            new ProducerRecord<>(TOPIC, 0, dueMillis + 600_000, "absent", (String) null),
+            new ProducerRecord<>(TOPIC, 0, "late", "{}")));
+    sink.titles.put("late", "");
+    sink.awaitRightIndex();
+    sink.send(List.of(new ProducerRecord<>(TOPIC, 1, "late", null)));
+    Sink.await(() -> assertThat(sink.read(DEAD_LETTERS)).map(ConsumerRecord::key).contains("late"));
+  }
+
+  @Test
   void aReplacedTopicIsReadFromItsStart() throws Exception {
     sink.send(0, 100, "first");
     sink.start();
@@ -148,6 +182,9 @@ class KafkaTopicIT {
     sink.expireBefore(11);
     sink.kafka.startWorker();
     sink.awaitFailure("retention has removed records");
+    // Offsets that expire are gone just as these are.
+    sink.followManual("Starting over");
+    sink.awaitFailure("retention has removed records");
     sink.set("accept.gaps.until", "2200-01-01T00:00:00Z");
     sink.send(0, 10, "last");
     sink.awaitRightIndex();
@@ -167,19 +204,15 @@ class KafkaTopicIT {
     sink.awaitRightIndex();
 
     sink.stop();
-    Sink.await(
-        () ->
-            assertThat(sink.committed("connect-tessera-checkpoints").get(FIRST_PARTITION).offset())
-                .isEqualTo(2));
+    Sink.await(() -> assertThat(sink.copiedOffset()).isEqualTo(2));
     sink.expireBefore(2);
     sink.send(0, 1, "with an older timestamp", _ -> nowMillis - 3_600_000);
     sink.followManual("Starting over");
     sink.awaitRightIndex();
   }
 
-  /** A known issue, so the check is expected to fail. See journal/kafka-checkpoints.md. */
   @Test
-  void expectedToFail_aTopicOfOlderTimestampsReplacesOneWhileTheWorkerIsDown() throws Exception {
+  void aTopicOfOlderTimestampsReplacesOneWhileTheWorkerIsDown() throws Exception {
     long nowMillis = System.currentTimeMillis();
     sink.send(0, 1, "first", _ -> nowMillis);
     sink.start();
@@ -190,10 +223,6 @@ class KafkaTopicIT {
     Sink.await(() -> assertThat(sink.committed()).isEmpty());
     sink.send(0, 2, "last", _ -> nowMillis - 3_600_000);
     sink.kafka.startWorker();
-    Sink.await(() -> assertThat(sink.indexedTitles()).containsKey("a1"));
-
-    Map<String, String> found = sink.indexedTitles();
-    assertThatThrownBy(() -> assertThat(found).isEqualTo(sink.titles))
-        .isInstanceOf(AssertionError.class);
+    sink.awaitRightIndex();
   }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,28 @@ class KafkaVersionsIT {
   }
 
   @Test
+  void aTombstoneLosesATieWithALaterPutInAnotherPartition() throws Exception {
+    startStopped(2, Map.of());
+    List<String> ids = IntStream.range(0, 20).mapToObj(i -> "a" + i).toList();
+    sink.send(ids.stream().map(id -> record(id, 7, null)).toList());
+    sink.send(List.of(record("gone", 7, null)));
+    Thread.sleep(1100);
+    sink.growTopic(2);
+    sink.send(ids.stream().map(id -> record(id, 7, "new")).toList());
+    ids.forEach(id -> sink.titles.put(id, "new"));
+    // As if the new partition's task had come first.
+    try (Tessera client = sink.connect()) {
+      for (var moved : sink.read(new TopicPartition(TOPIC, 1))) {
+        client.write(List.of(Operation.put(Map.of("id", moved.key(), "title", "new")).version(7)));
+      }
+      client.write(List.of(Operation.put(Map.of("id", "gone")).version(7)));
+    }
+    sink.ask("PUT", "resume", "");
+
+    sink.awaitRightIndex();
+  }
+
+  @Test
   void aPatchThatFindsNoListingGetsADeadLetter() throws Exception {
     startStopped(1, Map.of("operation", "patch"));
     try (Tessera client = sink.connect()) {
@@ -109,15 +132,22 @@ class KafkaVersionsIT {
               record("a", 1, "found"),
               record("a", 2, null),
               record("a", 3, "gone"),
+              record("b", 2, "tied"),
               record("b", 2, "early")));
       sink.ask("PUT", "resume", "");
       sink.awaitRightIndex();
       assertThat(sink.read(DEAD_LETTERS))
           .map(ConsumerRecord::value)
-          .containsOnly(value("gone"), value("early"));
+          .containsOnly(value("gone"), value("tied"), value("early"));
 
       client.write(List.of(Operation.put(Map.of("id", "b")).version(1)));
       assertThat(sink.indexedTitles()).isEqualTo(Map.of("b", "early"));
+
+      client.write(List.of(Operation.patch("b", Map.of("title", "first")).version(3)));
+      String halfTied = "{\"title\":\"second\",\"rev\":3}";
+      sink.send(List.of(new ProducerRecord<>(TOPIC, "b", halfTied)));
+      Sink.await(
+          () -> assertThat(sink.read(DEAD_LETTERS)).map(ConsumerRecord::value).contains(halfTied));
     }
   }
 

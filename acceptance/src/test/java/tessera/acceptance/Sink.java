@@ -202,11 +202,15 @@ final class Sink implements AutoCloseable {
   }
 
   Map<TopicPartition, OffsetAndMetadata> committed() throws Exception {
-    return committed("connect-tessera");
+    return admin.listConsumerGroupOffsets("connect-tessera").partitionsToOffsetAndMetadata().get();
   }
 
-  Map<TopicPartition, OffsetAndMetadata> committed(String group) throws Exception {
-    return admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get();
+  /** Where the newest copy of a checkpoint stands. */
+  long copiedOffset() {
+    String copy = read(new TopicPartition("connect-tessera-checkpoints", 0)).getLast().value();
+    JsonNode checkpoint = Json.parse(copy.substring(copy.indexOf('[')));
+    JsonNode positions = checkpoint.get(checkpoint.size() - 1);
+    return positions.get(positions.size() - 1).get(0).asLong();
   }
 
   void awaitTasks(String state) throws Exception {

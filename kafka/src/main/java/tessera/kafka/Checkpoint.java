@@ -1,6 +1,7 @@
 package tessera.kafka;
 
 import static java.util.Comparator.comparingDouble;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import java.time.Duration;
@@ -8,8 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -19,6 +22,7 @@ import tools.jackson.databind.json.JsonMapper;
  * changes the offset.
  *
  * @param endOffset where the partition was last seen to end under this layout
+ * @param lostUpTo the greatest offset from which it has gone back, since the cluster lost writes
  * @param deleteRetentionMillis the setting that failed a task, since raising it brings nothing back
  * @param positions oldest first. The last is the present one, and the others are to go back to.
  */
@@ -26,6 +30,7 @@ import tools.jackson.databind.json.JsonMapper;
 record Checkpoint(
     Layout layout,
     long endOffset,
+    long lostUpTo,
     Move move,
     long deleteRetentionMillis,
     List<Position> positions) {
@@ -40,6 +45,12 @@ record Checkpoint(
   /** Keys move when this changes. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   record Layout(String topicId, int partitions) {
+    Set<TopicPartition> partitionsOf(String topic) {
+      return IntStream.range(0, partitions)
+          .mapToObj(number -> new TopicPartition(topic, number))
+          .collect(toSet());
+    }
+
     /** How many partitions of the current topic there were. */
     int partitionsIn(Layout current) {
       return topicId.equals(current.topicId) ? partitions : 0;
@@ -67,21 +78,39 @@ record Checkpoint(
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   record Position(
-      long offset, long version, long caughtUpAtMillis, long reachedAtMillis, String token) {}
+      long offset, long version, long caughtUpAtMillis, long reachedAtMillis, String token) {
+    Position asFarBehindAs(Position other) {
+      return new Position(
+          offset,
+          version,
+          Math.min(caughtUpAtMillis, other.caughtUpAtMillis),
+          reachedAtMillis,
+          token);
+    }
+  }
 
   Checkpoint(Layout layout, long endOffset, Move move, List<Position> positions) {
-    this(layout, endOffset, move, Long.MAX_VALUE, positions);
+    this(layout, endOffset, 0, move, Long.MAX_VALUE, positions);
   }
 
   static Optional<Checkpoint> in(@Nullable OffsetAndMetadata committed) {
     return Optional.ofNullable(committed)
         .map(OffsetAndMetadata::metadata)
+        .flatMap(Checkpoint::parse);
+  }
+
+  static Optional<Checkpoint> parse(String saved) {
+    return Optional.of(saved)
         .filter(text -> text.startsWith(PREFIX))
         .map(text -> JSON.readValue(text.substring(PREFIX.length()), Checkpoint.class));
   }
 
   OffsetAndMetadata committedAt(long offset) {
-    return new OffsetAndMetadata(offset, PREFIX + JSON.writeValueAsString(this));
+    return new OffsetAndMetadata(offset, text());
+  }
+
+  String text() {
+    return PREFIX + JSON.writeValueAsString(this);
   }
 
   Position position() {
@@ -96,11 +125,20 @@ record Checkpoint(
     return move.partitions <= partitions ? OptionalLong.of(move.version) : OptionalLong.empty();
   }
 
+  /** The records before this offset were there before the topic had that layout. */
+  long offsetAtMoveTo(Layout current) {
+    if (layout.equals(current)) {
+      return move.offset;
+    }
+    return layout.partitionsIn(current) == 0 ? 0 : Math.max(endOffset, position().offset);
+  }
+
   Checkpoint movedTo(Layout grown, long versionBefore) {
-    long end = Math.max(endOffset, position().offset);
+    long end = offsetAtMoveTo(grown);
     return new Checkpoint(
         grown,
         end,
+        lostUpTo,
         new Move(end, versionBefore, layout.partitions),
         deleteRetentionMillis,
         positions);
@@ -110,17 +148,24 @@ record Checkpoint(
   Checkpoint resetTo(Position first) {
     var unread =
         new Move(Math.max(move.offset, position().offset), greatestVersion(), Move.NONE.partitions);
-    return new Checkpoint(layout, endOffset, unread, deleteRetentionMillis, List.of(first));
+    return new Checkpoint(
+        layout,
+        endOffset,
+        lostUpTo > position().offset ? lostUpTo : 0,
+        unread,
+        deleteRetentionMillis,
+        List.of(first));
   }
 
   Checkpoint withDeleteRetention(long millis) {
-    return new Checkpoint(layout, endOffset, move, millis, positions);
+    return new Checkpoint(layout, endOffset, lostUpTo, move, millis, positions);
   }
 
   Checkpoint rewoundTo(Position earlier) {
     return new Checkpoint(
         layout,
         endOffset,
+        Math.max(lostUpTo, position().offset),
         move,
         deleteRetentionMillis,
         List.copyOf(positions.subList(0, positions.indexOf(earlier) + 1)));
@@ -135,7 +180,7 @@ record Checkpoint(
     if (kept.size() > MAX_POSITIONS) {
       kept.remove(leastNeeded(kept, next.reachedAtMillis));
     }
-    return new Checkpoint(layout, end, move, deleteRetentionMillis, List.copyOf(kept));
+    return new Checkpoint(layout, end, lostUpTo, move, deleteRetentionMillis, List.copyOf(kept));
   }
 
   private long greatestVersion() {

@@ -1,19 +1,27 @@
 package tessera.kafka;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.sink.SinkRecord;
 import tessera.client.RefusedException;
 import tessera.client.Written;
 import tessera.kafka.Change.Revision;
@@ -31,10 +39,14 @@ final class Delivery {
   private static final String LOST_TIE =
       "the listing has this version and differs. If this record is no repeat, send it with a higher version";
 
+  private static final String UNORDERED =
+      "a producer's clock is ahead, and another partition has this key. Unless the listing has this record or a later one, send it again once that clock's time has come";
+
   private final SinkConfig config;
   private final RecordConverter converter;
   private final Index index;
   private final Ties ties;
+  private final IdentityHashMap<SinkRecord, Stamped> sources = new IdentityHashMap<>();
   private final List<BadRecord> bad = new ArrayList<>();
   private final List<BadRecord> unapplied = new ArrayList<>();
   private final List<String> tokens = new ArrayList<>();
@@ -83,6 +95,7 @@ final class Delivery {
         Stamped source = records.get(taken);
         Change change = converter.convert(source.record(), source.version());
         batch.add(change);
+        sources.put(source.record(), source);
         bytes += change.unversioned().sizeBytes();
       } catch (DataException why) {
         unreadable.add(new BadRecord(records.get(taken).record(), why));
@@ -102,6 +115,13 @@ final class Delivery {
         mostRecords = taken / 2;
         return 0;
       }
+      if (sourceOf(batch.get(0)).wasLost()
+          && refusal.isBelowVersionFloor()
+          && !config.acceptsGapsAt(Instant.now())) {
+        throw new ConnectException(
+            "the version floor keeps out records that the cluster has lost. Stop the connector, restore again, run `tessera set --version-unit none`, and resume it. Set the unit again once it has caught up. To send them to the dead letters, set %s to a time by which it will have."
+                .formatted(SinkConfig.ACCEPT_GAPS_UNTIL));
+      }
       bad.add(fault(batch.get(0), refusal.detail()));
     }
     bad.addAll(unreadable);
@@ -113,22 +133,27 @@ final class Delivery {
       writeBreakingTies(batch);
     } else {
       List<Change> stale = apply(batch);
+      Stream.concat(
+              stale.stream().filter(change -> sourceOf(change).isSuperseded()),
+              select(stale, MovedKeys::outranked).stream())
+          .forEach(change -> unapplied.add(fault(change, UNORDERED)));
       if (config.orEqual()) {
         repeatWithFirstVersions(stale);
       }
     }
   }
 
-  /** A record that ties waits for the answer to the earlier one. A delete always wins. */
+  /** A record that ties waits for the answer to the other one. */
   private void writeBreakingTies(List<Change> batch) {
     Map<Revision, Change> lasts = new LinkedHashMap<>();
+    batch.forEach(change -> lasts.put(change.revision(), change));
+    Set<Revision> seen = new HashSet<>();
     List<Change> firsts = new ArrayList<>();
     List<Change> tied = new ArrayList<>();
-    for (Change change : batch) {
-      boolean isTied =
-          lasts.put(change.revision(), change) != null || ties.hasApplied(change.revision());
-      (isTied ? tied : firsts)
-          .add(change.isDelete() ? change.winningTiesAt(change.version()) : change);
+    for (Change change :
+        config.patches() && !config.orEqual() ? ties.lastPatchesFirst(batch) : batch) {
+      boolean isTied = !seen.add(change.revision()) || ties.hasApplied(change.revision());
+      (isTied ? tied : firsts).add(isTied ? change : winningIfDelete(change));
     }
     Set<String> stale = idsOf(apply(firsts, ties::noteApplied));
     Map<Revision, Change> winners = new LinkedHashMap<>();
@@ -137,11 +162,68 @@ final class Delivery {
             ties.wins(change)
                 ? winners.compute(
                     change.revision(), (it, old) -> change.winningTiesAt(it.version()))
-                : change);
+                : winningIfDelete(change));
     Set<String> staleAgain = idsOf(apply(tied));
     undoTiedDeletes(putsOf(winners.values(), staleAgain));
     stale.addAll(staleAgain);
-    noteLostTies(putsOf(lasts.values(), stale));
+    // A patch is not stale if it loses in only some of its fields.
+    noteLostTies(putsOf(lasts.values(), config.patches() ? idsOf(batch) : stale));
+    deleteUnlessFollowed(
+        lasts.values().stream()
+            .filter(
+                change ->
+                    stale.contains(change.id()) && isLatestDelete(change) && mayHaveMoved(change))
+            .toList());
+  }
+
+  /** The put that one of these ties with may be a later record, which another task has written. */
+  private void deleteUnlessFollowed(List<Change> stale) {
+    Map<String, StoredListing> stored = index.stored(List.copyOf(idsOf(stale)));
+    List<Change> tied = new ArrayList<>();
+    for (Change change : stale) {
+      StoredListing listing = stored.get(change.id());
+      if (listing != null && listing.allVersions().anyMatch(it -> it == change.version())) {
+        tied.add(change.winningTiesAt(change.version()));
+      }
+    }
+    List<Change> followed = select(tied, MovedKeys::followedElsewhere);
+    followed.forEach(change -> unapplied.add(fault(change, LOST_TIE)));
+    Set<String> kept = idsOf(followed);
+    tied.removeIf(change -> kept.contains(change.id()));
+    apply(tied, ties::noteApplied);
+  }
+
+  private Change winningIfDelete(Change change) {
+    return isLatestDelete(change) && !mayHaveMoved(change)
+        ? change.winningTiesAt(change.version())
+        : change;
+  }
+
+  private boolean isLatestDelete(Change change) {
+    return change.isDelete() && !ties.hasAppliedALaterOne(change);
+  }
+
+  private boolean mayHaveMoved(Change change) {
+    return sourceOf(change).moved().mayHaveMovedSince(change.record());
+  }
+
+  private List<Change> select(
+      List<Change> changes, BiFunction<MovedKeys, List<SinkRecord>, Set<Long>> question) {
+    List<Change> selected = new ArrayList<>();
+    changes.stream()
+        .collect(groupingBy(change -> sourceOf(change).moved()))
+        .forEach(
+            (moved, some) -> {
+              Set<Long> offsets = question.apply(moved, some.stream().map(Change::record).toList());
+              some.stream()
+                  .filter(it -> offsets.contains(it.record().originalKafkaOffset()))
+                  .forEach(selected::add);
+            });
+    return selected;
+  }
+
+  private Stamped sourceOf(Change change) {
+    return requireNonNull(sources.get(change.record()));
   }
 
   private List<Change> apply(List<Change> batch) {
@@ -185,7 +267,8 @@ final class Delivery {
       if (found.merge(change.id(), -1, Integer::sum) < 0 && !change.isDelete()) {
         unapplied.add(
             fault(
-                change, "a patch creates no listing, so it applies only if an older put arrives"));
+                change,
+                "a patch creates no listing, so it applies only if an older put arrives, and loses to a held patch of its version. To be sure of it, send it after the put with a higher version"));
       }
     }
   }

@@ -3,7 +3,6 @@ package tessera.kafka;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
-import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,11 +20,10 @@ import tessera.kafka.PartitionProgress.Step;
 
 /** Keeps the index in step with a task's Kafka partitions. */
 final class Feed {
-  private static final Duration COPY_EVERY = Duration.ofSeconds(10);
-
   private final SinkTaskContext context;
   private final SinkConfig config;
   private final Brokers brokers;
+  private final CheckpointCopies copies;
   private final Index index;
   private final DeadLetters deadLetters;
   private final Ties ties = new Ties();
@@ -41,12 +39,19 @@ final class Feed {
   /** Nothing is written to a cluster before it has shown that it is the one that was fed. */
   private boolean clusterIsProven;
 
-  private long copyDueNanos = System.nanoTime();
+  /** Nothing is written before each checkpoint has a copy. */
+  private boolean allAreCopied;
 
-  Feed(SinkTaskContext context, SinkConfig config, Brokers brokers, Index index) {
+  Feed(
+      SinkTaskContext context,
+      SinkConfig config,
+      Brokers brokers,
+      CheckpointCopies copies,
+      Index index) {
     this.context = context;
     this.config = config;
     this.brokers = brokers;
+    this.copies = copies;
     this.index = index;
     this.deadLetters = new DeadLetters(context.errantRecordReporter(), config.toleratesErrors());
   }
@@ -65,8 +70,8 @@ final class Feed {
   void saveCopies() {
     Map<TopicPartition, Checkpoint> checkpoints = new HashMap<>();
     partitions.forEach((each, progress) -> checkpoints.put(each, progress.checkpoint()));
-    brokers.saveCopies(checkpoints);
-    copyDueNanos = System.nanoTime() + COPY_EVERY.toNanos();
+    copies.save(checkpoints);
+    allAreCopied = true;
   }
 
   boolean hasNewPartitions() {
@@ -77,7 +82,7 @@ final class Feed {
    * Writes a poll's records, if any, and checks what earlier writes rest on. If it throws, the same
    * records must come again.
    */
-  void put(Collection<SinkRecord> records, long polledAtMillis) {
+  void put(Collection<SinkRecord> records) {
     try {
       loadCheckpoints();
       long nowMillis = System.currentTimeMillis();
@@ -88,10 +93,10 @@ final class Feed {
         rewindAll(honoured());
         clusterIsProven = true;
       }
-      if (System.nanoTime() - copyDueNanos >= 0) {
+      if (!allAreCopied) {
         saveCopies();
       }
-      write(plan(records, polledAtMillis), ends, nowMillis);
+      write(plan(records), ends, nowMillis);
     } catch (TesseraException failure) {
       // A client keeps to its cluster, which may have given way to a restored one.
       index.close();
@@ -118,14 +123,16 @@ final class Feed {
   }
 
   private void loadCheckpoints() {
+    Map<TopicPartition, Checkpoint> copied = opened.isEmpty() ? Map.of() : copies.load();
     Map.copyOf(opened)
         .forEach(
             (each, offset) -> {
-              partitions.put(each, new PartitionProgress(each, offset, brokers, index, config));
+              partitions.put(
+                  each, new PartitionProgress(each, offset, copied, brokers, index, config));
               opened.remove(each);
               misplaced.add(each);
               clusterIsProven = false;
-              copyDueNanos = System.nanoTime();
+              allAreCopied = false;
             });
   }
 
@@ -134,6 +141,7 @@ final class Feed {
     partitions.forEach(
         (partition, progress) -> {
           if (progress.follow(layouts.computeIfAbsent(partition.topic(), brokers::layout))) {
+            ties.forget();
             misplaced.add(partition);
           }
         });
@@ -143,12 +151,13 @@ final class Feed {
     partitions.forEach(
         (partition, progress) -> {
           if (progress.rewind(honoured)) {
+            ties.forget();
             misplaced.add(partition);
           }
         });
   }
 
-  private Map<TopicPartition, Step> plan(Collection<SinkRecord> records, long polledAtMillis) {
+  private Map<TopicPartition, Step> plan(Collection<SinkRecord> records) {
     Map<TopicPartition, List<SinkRecord>> polled =
         records.stream()
             .collect(
@@ -159,7 +168,7 @@ final class Feed {
     partitions.forEach(
         (each, progress) -> {
           if (!misplaced.contains(each)) {
-            steps.put(each, progress.plan(polled.getOrDefault(each, List.of()), polledAtMillis));
+            steps.put(each, progress.plan(polled.getOrDefault(each, List.of())));
           }
         });
     return steps;

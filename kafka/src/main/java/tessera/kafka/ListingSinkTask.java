@@ -11,6 +11,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
@@ -39,16 +40,12 @@ public final class ListingSinkTask extends SinkTask {
       Set.of("snapshot_expired", "write_lost", "precondition_failed");
 
   private @Nullable Brokers brokers;
+  private @Nullable CheckpointCopies copies;
   private @Nullable Index index;
   private @Nullable Feed feed;
   private long fedAtNanos;
   private long commitAskedAtNanos;
   private boolean uncommitted;
-
-  /**
-   * From before the poll, so a task that stood still takes no timestamp that its heir would not.
-   */
-  private long polledAtMillis;
 
   @Override
   public String version() {
@@ -60,8 +57,8 @@ public final class ListingSinkTask extends SinkTask {
     var config = new SinkConfig(settings);
     index = new Index(config);
     brokers = new Brokers(context, config);
-    feed = new Feed(context, config, brokers, index);
-    polledAtMillis = System.currentTimeMillis();
+    copies = new CheckpointCopies(brokers);
+    feed = new Feed(context, config, brokers, copies, index);
     fedAtNanos = System.nanoTime();
     commitAskedAtNanos = fedAtNanos;
     context.timeout(PERIOD.toMillis());
@@ -78,7 +75,7 @@ public final class ListingSinkTask extends SinkTask {
     try {
       if (!records.isEmpty() || requireNonNull(feed).hasNewPartitions() || isDue(fedAtNanos)) {
         fedAtNanos = System.nanoTime();
-        requireNonNull(feed).put(records, polledAtMillis);
+        requireNonNull(feed).put(records);
         commitSoon(!records.isEmpty());
       }
     } catch (WakeupException signal) {
@@ -91,27 +88,23 @@ public final class ListingSinkTask extends SinkTask {
       tryAgain(records, refusal);
     } catch (TesseraException
         | org.apache.kafka.common.errors.RetriableException
+        | TopicExistsException
         | CommitFailedException
         | RebalanceInProgressException passing) {
       tryAgain(records, passing);
-    } finally {
-      polledAtMillis = System.currentTimeMillis();
     }
   }
 
   @Override
   public Map<TopicPartition, OffsetAndMetadata> preCommit(
       Map<TopicPartition, OffsetAndMetadata> delivered) {
+    trySaveCopies();
     return requireNonNull(feed).commits(delivered);
   }
 
   @Override
   public void close(Collection<TopicPartition> partitions) {
-    try {
-      requireNonNull(feed).saveCopies();
-    } catch (KafkaException failure) {
-      LOG.warn("The copies of the checkpoints stay a little behind: {}", failure.toString());
-    }
+    trySaveCopies();
     requireNonNull(feed).close(partitions);
   }
 
@@ -120,8 +113,19 @@ public final class ListingSinkTask extends SinkTask {
     if (index != null) {
       index.close();
     }
+    if (copies != null) {
+      copies.close();
+    }
     if (brokers != null) {
       brokers.close();
+    }
+  }
+
+  private void trySaveCopies() {
+    try {
+      requireNonNull(feed).saveCopies();
+    } catch (KafkaException failure) {
+      LOG.warn("The copies of the checkpoints stay a little behind: {}", failure.toString());
     }
   }
 

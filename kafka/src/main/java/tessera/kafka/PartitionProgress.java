@@ -5,9 +5,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -32,15 +34,28 @@ final class PartitionProgress {
   /** What a first reading of a compacted topic may take, beside its delete.retention.ms. */
   private static final Duration FIRST_READ = Duration.ofMinutes(1);
 
-  /** A record with the version that it gets unless it has its own. */
-  record Stamped(SinkRecord record, long version) {}
+  /**
+   * A record with the version that it gets unless it has its own.
+   *
+   * @param isSuperseded another partition has a later record of its key, so it was not raised
+   * @param wasLost it comes again because the cluster has lost writes
+   */
+  record Stamped(
+      SinkRecord record, long version, boolean isSuperseded, boolean wasLost, MovedKeys moved) {}
 
-  /** Some records, and where the partition stands once they are written. */
-  record Step(List<Stamped> records, long offset, long version) {
+  /**
+   * Some records, and where the partition stands once they are written.
+   *
+   * @param clock its reading before them, and after each
+   */
+  record Step(List<Stamped> records, long offset, List<Long> clock) {
     Step first(int count) {
-      Stamped last = records.get(count - 1);
-      return new Step(
-          records.subList(0, count), last.record.originalKafkaOffset() + 1, last.version);
+      long next = records.get(count - 1).record.originalKafkaOffset() + 1;
+      return new Step(records.subList(0, count), next, clock.subList(0, count + 1));
+    }
+
+    long version() {
+      return clock.get(records.size());
     }
   }
 
@@ -54,7 +69,12 @@ final class PartitionProgress {
 
   /** Goes on from the committed checkpoint, or if there is none, from this offset. */
   PartitionProgress(
-      TopicPartition partition, long offset, Brokers brokers, Index index, SinkConfig config) {
+      TopicPartition partition,
+      long offset,
+      Map<TopicPartition, Checkpoint> copies,
+      Brokers brokers,
+      Index index,
+      SinkConfig config) {
     this.partition = partition;
     this.brokers = brokers;
     this.config = config;
@@ -62,7 +82,7 @@ final class PartitionProgress {
     Map<TopicPartition, Checkpoint> committed = brokers.checkpoints(partition.topic(), layout);
     Checkpoint own = committed.get(partition);
     if (own == null) {
-      own = firstCheckpoint(offset, layout, committed.values(), index);
+      own = firstCheckpoint(offset, layout, committed.values(), copies, index);
       brokers.commit(partition, own);
     }
     checkpoint = own;
@@ -118,22 +138,38 @@ final class PartitionProgress {
   }
 
   /** Call it with the partition's records of the last poll, even if there are none. */
-  Step plan(List<SinkRecord> records, long polledAtMillis) {
+  Step plan(List<SinkRecord> records) {
     Position from = checkpoint.position();
     long position = brokers.position(partition);
     requireUnbroken(records, position);
-    var clock =
-        new VersionClock(
-            config.versionBase(), partition.partition(), polledAtMillis, from.version());
-    List<Stamped> stamped = new ArrayList<>();
+    VersionClock clock = clockAt(from.version());
+    List<Long> readings = new ArrayList<>(List.of(clock.last()));
+    Map<Long, Long> clockMillis = new HashMap<>();
     for (SinkRecord record : records) {
       long offset = record.originalKafkaOffset();
       if (config.versionField() == null) {
         clock.next(offset, record.timestamp(), checkpoint.move().floorAt(offset));
+        clockMillis.put(offset, clock.lastMillis());
       }
-      stamped.add(new Stamped(record, clock.last()));
+      readings.add(clock.last());
     }
-    return new Step(stamped, position, clock.last());
+    var moved = new MovedKeys(partition, checkpoint, brokers);
+    Set<Long> superseded =
+        config.versionField() == null
+            ? moved.raisedTooFar(records, clockMillis, config.acceptsGapsAt(Instant.now()))
+            : Set.of();
+    List<Stamped> stamped = new ArrayList<>();
+    for (SinkRecord record : records) {
+      long offset = record.originalKafkaOffset();
+      boolean isSuperseded = superseded.contains(offset);
+      long version =
+          isSuperseded
+              ? clockAt(-1).next(offset, record.timestamp(), -1)
+              : readings.get(stamped.size() + 1);
+      stamped.add(
+          new Stamped(record, version, isSuperseded, offset < checkpoint.lostUpTo(), moved));
+    }
+    return new Step(stamped, position, readings);
   }
 
   /** The partition ended at {@code end} no earlier than {@code nowMillis}. */
@@ -149,31 +185,51 @@ final class PartitionProgress {
     }
     checkpoint =
         checkpoint.advancedTo(
-            new Position(step.offset, step.version, caughtUpAtMillis, nowMillis, token), end);
+            new Position(step.offset, step.version(), caughtUpAtMillis, nowMillis, token), end);
+  }
+
+  private VersionClock clockAt(long last) {
+    return new VersionClock(config.versionBase(), partition.partition(), last);
   }
 
   private Checkpoint firstCheckpoint(
-      long offset, Layout layout, Collection<Checkpoint> others, Index index) {
-    Checkpoint copy =
-        brokers
-            .copy(partition)
-            .filter(it -> it.layout().topicId().equals(layout.topicId()))
-            .orElse(null);
-    if (copy != null) {
-      if (offset > copy.position().offset()
-          && brokers.hasCommitted(partition)
-          && !config.acceptsGapsAt(Instant.now())) {
-        LOG.warn("{} was moved ahead, and goes back to {}", partition, copy.position().offset());
-        return copy;
-      }
-      return copy.resetTo(startAt(offset, index));
+      long offset,
+      Layout layout,
+      Collection<Checkpoint> others,
+      Map<TopicPartition, Checkpoint> copies,
+      Index index) {
+    Checkpoint copy = copies.get(partition);
+    if (copy != null && copy.layout().topicId().equals(layout.topicId())) {
+      return resume(copy, offset, index);
     }
     OptionalLong before = versionWith(partition.partition(), layout, others);
     if (offset == 0 && before.isPresent()) {
       var move = new Move(0, before.getAsLong(), partition.partition());
       return new Checkpoint(layout, 0, move, List.of(startOfAdded(others)));
     }
-    return new Checkpoint(layout, offset, Move.NONE, List.of(startAt(offset, index)));
+    List<Checkpoint> ofItsName =
+        copies.entrySet().stream()
+            .filter(each -> each.getKey().topic().equals(partition.topic()))
+            .map(Map.Entry::getValue)
+            .toList();
+    OptionalLong replaced = versionWith(0, layout, ofItsName);
+    Move move = replaced.isPresent() ? new Move(0, replaced.getAsLong(), 0) : Move.NONE;
+    return new Checkpoint(layout, offset, move, List.of(startAt(offset, index)));
+  }
+
+  /** The offset was changed or deleted, or has expired. */
+  private Checkpoint resume(Checkpoint copy, long offset, Index index) {
+    Position reached = copy.position();
+    boolean isSameCluster = index.honours(copy.positions().get(0).token());
+    if (offset > reached.offset()
+        && (isSameCluster || brokers.hasCommitted(partition))
+        && !config.acceptsGapsAt(Instant.now())) {
+      LOG.warn("{} was moved ahead, and goes back to {}", partition, reached.offset());
+      return copy;
+    }
+    Position first = startAt(offset, index);
+    boolean hasUnread = isSameCluster && brokers.endOffset(partition) > reached.offset();
+    return copy.resetTo(hasUnread ? first.asFarBehindAs(reached) : first);
   }
 
   /**
@@ -194,9 +250,8 @@ final class PartitionProgress {
     String token = index.newestToken();
     long nowMillis = System.currentTimeMillis();
     long readUpToMillis =
-        brokers.newestTimestampBefore(
-            partition, offset, nowMillis + VersionClock.MAX_SKEW.toMillis());
-    var clock = new VersionClock(config.versionBase(), partition.partition(), nowMillis, -1);
+        brokers.newestTimestampBefore(partition, offset, VersionClock.LATEST_MILLIS);
+    VersionClock clock = clockAt(-1);
     if (offset > 0 && config.versionField() == null) {
       clock.next(offset - 1, readUpToMillis, -1);
     }
@@ -205,8 +260,7 @@ final class PartitionProgress {
           offset, clock.last(), nowMillis + FIRST_READ.toMillis(), nowMillis, token);
     }
     boolean wasReadToItsEnd =
-        brokers.hasCommitted(partition)
-            && brokers.endOffsets(List.of(partition)).containsValue(offset);
+        brokers.hasCommitted(partition) && brokers.endOffset(partition) == offset;
     if (offset > 0 && offset <= brokers.startOffset(partition) && !wasReadToItsEnd) {
       requireNothingMissedAt(0);
     }

@@ -1,6 +1,7 @@
 package tessera.kafka;
 
 import java.time.Duration;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +12,11 @@ import org.jspecify.annotations.Nullable;
  * one, so a record that is delivered again gets the version that it had.
  */
 final class VersionClock {
-  /** A timestamp further ahead would put its partition before all others until that time. */
-  static final Duration MAX_SKEW = Duration.ofMinutes(5);
+  /** By default, a broker takes no timestamp that is further ahead. */
+  static final Duration MAX_SKEW = Duration.ofHours(1);
+
+  /** A later timestamp is in another unit, and counts as none. */
+  static final long LATEST_MILLIS = Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
 
   private static final long TICKS_PER_MILLI = 1_000_000;
 
@@ -21,19 +25,17 @@ final class VersionClock {
 
   private final long base;
   private final int partition;
-  private final long latestMillis;
   private long last;
 
-  VersionClock(long base, int partition, long nowMillis, long last) {
+  VersionClock(long base, int partition, long last) {
     this.base = base;
     this.partition = partition;
-    this.latestMillis = nowMillis + MAX_SKEW.toMillis();
     this.last = last;
   }
 
   /** The version of the next record, which is also above {@code floor}. */
   long next(long offset, @Nullable Long timestampMillis, long floor) {
-    long millis = timestampMillis == null || timestampMillis > latestMillis ? 0 : timestampMillis;
+    long millis = millisOf(timestampMillis);
     long ticks = (offset + partition * PARTITION_STRIDE) % TICKS_PER_MILLI;
     // 0.4.0 wrote the offset itself.
     long own = Math.addExact(base, Math.max(offset, millis * TICKS_PER_MILLI + ticks));
@@ -44,6 +46,14 @@ final class VersionClock {
 
   long last() {
     return last;
+  }
+
+  long lastMillis() {
+    return (last - base) / TICKS_PER_MILLI;
+  }
+
+  static long millisOf(@Nullable Long timestamp) {
+    return timestamp == null || timestamp < 0 || timestamp > LATEST_MILLIS ? 0 : timestamp;
   }
 
   /** Whether a record had the stored version while it followed one that has since been removed. */

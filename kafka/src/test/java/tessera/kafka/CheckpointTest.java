@@ -31,9 +31,14 @@ class CheckpointTest {
   void theCommittedFormIsStable() {
     var checkpoint =
         new Checkpoint(
-            new Layout("id", 2), 3, new Move(4, 5, 1), 10, List.of(new Position(6, 7, 8, 9, "t")));
+            new Layout("id", 2),
+            3,
+            0,
+            new Move(4, 5, 1),
+            10,
+            List.of(new Position(6, 7, 8, 9, "t")));
     assertThat(checkpoint.committedAt(6).metadata())
-        .isEqualTo("tessera-1 [[\"id\",2],3,[4,5,1],10,[[6,7,8,9,\"t\"]]]");
+        .isEqualTo("tessera-1 [[\"id\",2],3,0,[4,5,1],10,[[6,7,8,9,\"t\"]]]");
     assertThat(Checkpoint.in(new OffsetAndMetadata(6))).isEmpty();
   }
 

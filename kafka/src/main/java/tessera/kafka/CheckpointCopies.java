@@ -1,0 +1,98 @@
+package tessera.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.connect.errors.ConnectException;
+
+/**
+ * A compacted topic with each partition's checkpoint. The committed ones go when they expire, when
+ * their topic is deleted, and when an operator or 0.4.0's sink changes the offsets.
+ */
+final class CheckpointCopies implements AutoCloseable {
+  /** A task reads all of the topic, and its newest segment is never compacted. */
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          TopicConfig.CLEANUP_POLICY_CONFIG,
+          TopicConfig.CLEANUP_POLICY_COMPACT,
+          TopicConfig.SEGMENT_BYTES_CONFIG,
+          Integer.toString(16 << 20));
+
+  private final Brokers brokers;
+  private final TopicPartition log;
+  private final Producer<String, String> producer;
+
+  CheckpointCopies(Brokers brokers) {
+    this.brokers = brokers;
+    this.log = new TopicPartition(topicOf(brokers.group()), 0);
+    this.producer = brokers.newProducer();
+  }
+
+  /** A group's name may have any characters, and a topic's may not. */
+  static String topicOf(String group) {
+    String legal = group.replaceAll("[^a-zA-Z0-9._-]", "_");
+    legal = legal.substring(0, Math.min(legal.length(), 200));
+    return (legal.equals(group) ? group : legal + Integer.toHexString(group.hashCode()))
+        + "-checkpoints";
+  }
+
+  Map<TopicPartition, Checkpoint> load() {
+    Map<TopicPartition, String> lasts = new HashMap<>();
+    try {
+      brokers.createUnlessPresent(log.topic(), SETTINGS);
+      brokers.read(
+          log,
+          0,
+          brokers.endOffset(log),
+          each -> lasts.put(partitionIn(each.key()), new String(each.value(), UTF_8)));
+    } catch (AuthorizationException refused) {
+      throw needsRights(refused);
+    }
+    Map<TopicPartition, Checkpoint> copies = new HashMap<>();
+    lasts.forEach((each, text) -> Checkpoint.parse(text).ifPresent(it -> copies.put(each, it)));
+    return copies;
+  }
+
+  void save(Map<TopicPartition, Checkpoint> checkpoints) {
+    List<Future<?>> sent = new ArrayList<>();
+    try {
+      checkpoints.forEach(
+          (each, it) ->
+              sent.add(
+                  producer.send(
+                      new ProducerRecord<>(
+                          log.topic(),
+                          log.partition(),
+                          each.topic() + " " + each.partition(),
+                          it.text()))));
+      sent.forEach(Brokers::await);
+    } catch (AuthorizationException refused) {
+      throw needsRights(refused);
+    }
+  }
+
+  @Override
+  public void close() {
+    producer.close(Duration.ZERO);
+  }
+
+  private ConnectException needsRights(AuthorizationException refused) {
+    return new ConnectException(
+        "allow the sink's consumer Create, Read and Write on the topic " + log.topic(), refused);
+  }
+
+  private static TopicPartition partitionIn(byte[] key) {
+    String[] words = new String(key, UTF_8).split(" ", 2);
+    return new TopicPartition(words[0], Integer.parseInt(words[1]));
+  }
+}
