@@ -13,7 +13,9 @@ import tessera.store.id.LogId;
 
 /**
  * A node that missed a takeover in doubt keeps any write that the takeover lacked, and waits for an
- * operator. Within the fault model no such write was committed, so this one empties its disk.
+ * operator. Within the fault model no such write was committed, so this one empties its disk. It
+ * goes by what the checkers have seen, and not by the parent's word: a node that is declined for
+ * any other reason stays as it is, and the cluster then fails to recover.
  */
 final class DoubtedTails {
   private final Cluster cluster;
@@ -42,7 +44,7 @@ final class DoubtedTails {
 
   private void empty(Machine machine, LogId write) {
     if (machine.isRunning()
-        && machine.store().contains(write)
+        && cluster.hasDoubtedTail(machine, write)
         && new FaultModel(cluster).allows(machine, Machine.Loss.EMPTY)) {
       cluster.world().coverage().count("tails kept for an operator");
       machine.wipe();
