@@ -33,6 +33,7 @@ import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
+import tessera.store.identity.CommitMarker;
 import tessera.store.identity.IdentityFile;
 import tessera.store.log.Edit;
 import tessera.store.log.Log;
@@ -85,6 +86,7 @@ public final class Store implements AutoCloseable {
 
   private final StoreContext context;
   private final IdentityFile identity;
+  private final CommitMarker commitMarker;
   private final BlobStore blobs;
   private final SnapshotRegistry kept;
   private final StoreRecovery recovery;
@@ -116,6 +118,7 @@ public final class Store implements AutoCloseable {
       Consumer<CorruptDataException> onDamage) {
     Jobs jobs = new Jobs(loop);
     identity = new IdentityFile(disk);
+    commitMarker = identity.newCommitMarker(jobs);
     context =
         new StoreContext(
             jobs,
@@ -131,7 +134,7 @@ public final class Store implements AutoCloseable {
             tuning.snapshotHeapBytes(),
             new SegmentCache(context.directory().memoryBudget()::newSharedArena));
     blobs = new BlobStore(context, () -> manifestLog().committed().parts(), kept::newestIndex);
-    recovery = new StoreRecovery(context, identity, blobs, kept, random);
+    recovery = new StoreRecovery(context, identity, commitMarker, blobs, kept, random);
     recovery.switchToFallback();
     context.directory().spareNone();
     if (identity.diskId() == 0) {
@@ -393,6 +396,9 @@ public final class Store implements AutoCloseable {
   public void commit(LogPosition position) {
     if (!position.isAfter(committed().position())) {
       return;
+    }
+    if (fallback == null) {
+      commitMarker.note(identity.diskId(), new LogId(epochAt(position), position));
     }
     long mergesBefore = manifestLog().merges();
     try {
@@ -678,6 +684,9 @@ public final class Store implements AutoCloseable {
   /** Durably gives up the fallback, and frees its room. */
   public void dropFallback() {
     identity.dropFallback();
+    if (!isDamaged()) {
+      commitMarker.note(identity.diskId(), committed());
+    }
     context.directory().spareNone();
     fallback = null;
   }

@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.FreshnessProof;
+import tessera.store.id.Epoch;
 
 /**
  * The seq at which this node's clients read, and how far that may be behind. With partitions it is
@@ -23,7 +24,7 @@ public final class CommonSeq implements ReadPoint {
   public CommonSeq(LocalNode self, Freshness ofGroup) {
     this.self = self;
     this.ofGroup = ofGroup;
-    this.ofCluster = new Freshness(self, () -> seq, "reads across partitions");
+    this.ofCluster = new Freshness(self, () -> seq, () -> Epoch.NONE, "reads across partitions");
   }
 
   @Override

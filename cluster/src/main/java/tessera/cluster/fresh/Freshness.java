@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,6 +13,7 @@ import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.FreshnessProof;
 import tessera.index.Refusal;
 import tessera.store.config.Config;
+import tessera.store.id.Epoch;
 import tessera.store.id.Token;
 
 /**
@@ -19,16 +21,21 @@ import tessera.store.id.Token;
  *
  * <p>A freshness proof says that a token names all writes acknowledged before some time. The node
  * is fresh as of that time once it has reached the token.
+ *
+ * <p>A log that goes on to writes which the cluster has lost reaches that token too. So the log
+ * must also have a record of the epoch in which the proof was heard, and thus be a prefix of its
+ * leader's.
  */
 public final class Freshness implements ReadPoint {
   private static final Logger LOG = LoggerFactory.getLogger(Freshness.class);
   private static final int MOST_PENDING = 1024;
 
   /** A time on the loop's elapsed clock, and the token that covers all before it. */
-  private record Mark(Token token, long asOfNanos) {}
+  private record Mark(Token token, long asOfNanos, Epoch heardIn) {}
 
   private final LocalNode self;
   private final LongSupplier readableSeq;
+  private final Supplier<Epoch> epoch;
   private final String served;
   private final Deque<Mark> pending = new ArrayDeque<>();
   private @Nullable Mark heard;
@@ -40,16 +47,18 @@ public final class Freshness implements ReadPoint {
 
   /** By the vouches of its own group's leader. */
   public Freshness(LocalNode self) {
-    this(self, () -> NO_LIMIT, "reads");
+    this(self, () -> NO_LIMIT, self::epoch, "reads");
   }
 
   /**
    * @param readableSeq no later token counts as reached
+   * @param epoch the one that the log must reach for a vouch that is heard now
    * @param served what it serves, for the log
    */
-  Freshness(LocalNode self, LongSupplier readableSeq, String served) {
+  Freshness(LocalNode self, LongSupplier readableSeq, Supplier<Epoch> epoch, String served) {
     this.self = self;
     this.readableSeq = readableSeq;
+    this.epoch = epoch;
     this.served = served;
   }
 
@@ -71,7 +80,8 @@ public final class Freshness implements ReadPoint {
 
   /** Takes a freshness proof whose age is counted up to now. */
   public void vouched(FreshnessProof proof) {
-    take(new Mark(proof.token(), self.loop().elapsedNanos() - proof.ageNanos()), proof.ageNanos());
+    long asOfNanos = self.loop().elapsedNanos() - proof.ageNanos();
+    take(new Mark(proof.token(), asOfNanos, epoch.get()), proof.ageNanos());
   }
 
   void takeVouchOf(Freshness other) {
@@ -143,6 +153,9 @@ public final class Freshness implements ReadPoint {
 
   private void takeReached() {
     while (!pending.isEmpty() && pending.getFirst().token().seq() <= readableSeq.getAsLong()) {
+      if (pending.getFirst().heardIn().isAfter(self.store().last().epoch())) {
+        return;
+      }
       try {
         if (!self.store().snapshots().reached(pending.getFirst().token())) {
           return;

@@ -2,12 +2,18 @@ package tessera.sim.scenario;
 
 import org.junit.jupiter.api.Test;
 import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
 
 /** The same faults in the primary's group, with two partitions. */
 class LastCopyOfARoundTest extends LastCopyScenario {
   @Override
   Layout adapt(Layout layout) {
     return layout.withPartitions(2);
+  }
+
+  @Test
+  void aStandbyThatWasKilledAfterALostRoundKeepsIt() {
+    assertAStandbyKeepsItsLastWriteAfter(Machine::kill);
   }
 
   @Test

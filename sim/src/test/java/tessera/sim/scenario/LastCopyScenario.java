@@ -10,7 +10,9 @@ import static tessera.sim.cluster.Cluster.sentTo;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Chunk;
@@ -25,6 +27,7 @@ import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.Extent;
+import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
 import tessera.store.part.StoredPart;
@@ -223,6 +226,31 @@ abstract class LastCopyScenario extends Scenario {
 
     assertAllRecoverWithTheWrite();
     assertThat(cluster.machines()).allMatch(each -> refusalOf(each, after(saved)).isEmpty());
+  }
+
+  /** The standby is dropped from the group, so the others go on without it, and see no sign. */
+  void assertAStandbyKeepsItsLastWriteAfter(Consumer<Machine> death) {
+    start(3);
+    List<Machine> others = cluster.machines().stream().filter(each -> !each.equals(s2)).toList();
+    List<Backup> old = others.stream().map(Machine::backup).toList();
+    cluster.save(W);
+    LogId write = p.store().last();
+    cluster.await("the standby has applied it", () -> s2.store().committed().equals(write));
+    drop(logTo(s2));
+    death.accept(s2);
+    cluster.heal();
+    cluster.await("it is dropped", () -> !roster().lists(s2.name()));
+    cluster.leaveFaultModel();
+    others.forEach(each -> each.rollBack(old.get(others.indexOf(each))));
+    others.forEach(Machine::start);
+    cluster.awaitHealthy();
+    s2.start();
+    cluster.runFor(A_WHILE);
+
+    assertThat(s2.store().contains(write)).as("the last copy is kept").isTrue();
+    assertThat(s2.isServing()).isFalse();
+    assertThat(cluster.await(s2.call(Service::cluster)).nodes())
+        .anyMatch(node -> "keeps writes that the cluster has lost".equals(node.trouble()));
   }
 
   Token loseBothCopies() {

@@ -1,5 +1,6 @@
 package tessera.sim.scenario;
 
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.sentBy;
@@ -21,6 +22,8 @@ import tessera.store.id.Token;
 
 /** With one partition, and also what follows once a write has been lost. */
 class LastCopyTest extends LastCopyScenario {
+  private static final int COMMIT_MARKER_OFFSET = 2560;
+
   @Test
   void theSeqOfAWriteThatAnEmptyAndAnOldDiskHaveLostIsNotIssuedAgain() {
     assertSeqIsNotIssuedAgain(loseBothCopies());
@@ -131,6 +134,42 @@ class LastCopyTest extends LastCopyScenario {
   }
 
   @Test
+  void aStandbyThatWasKilledAfterALostWriteKeepsItThoughNoTakeoverWasInDoubt() {
+    assertAStandbyKeepsItsLastWriteAfter(Machine::kill);
+  }
+
+  @Test
+  void soDoesOneThatLostItsPowerASecondAfterIt() {
+    assertAStandbyKeepsItsLastWriteAfter(
+        standby -> {
+          cluster.runFor(ofSeconds(1));
+          standby.cutPower();
+        });
+  }
+
+  @Test
+  void itServesNothingBeforeAParentHasJudgedItsLog() {
+    start(5);
+    List<Machine> group = List.of(p, s1, s2, s3);
+    cluster.save("early");
+    List<Backup> old = group.stream().map(Machine::backup).toList();
+    cluster.save(W);
+    cluster.save("later");
+    cluster.awaitHealthy();
+    cluster.machines().forEach(Machine::kill);
+    cluster.leaveFaultModel();
+    group.forEach(each -> each.rollBack(old.get(group.indexOf(each))));
+    boot(p, s1, s2, s3);
+    cluster.awaitHealthy();
+    drop(sentBy(r).and(carrying(Follow.class)));
+    r.start();
+    cluster.runFor(A_WHILE);
+
+    assertThat(cluster.holds(r, W)).isTrue();
+    assertThat(r.isServing()).as("a diverged node serves").isFalse();
+  }
+
+  @Test
   void soDoesOneWhoseLogIsDamaged() {
     startWithoutTheFirstRecords(5);
     leaveTheWriteOnlyOnTheReplica(() -> cluster.save("later"));
@@ -226,6 +265,7 @@ class LastCopyTest extends LastCopyScenario {
     afterIt.run();
     cluster.await("the replica has it", () -> r.store().contains(p.store().last()));
     cluster.machines().forEach(Machine::kill);
+    r.flipByte("identity", COMMIT_MARKER_OFFSET);
     cluster.checkOnlySeqs();
     p.wipe();
     standbys.forEach(each -> each.rollBack(old.get(standbys.indexOf(each))));

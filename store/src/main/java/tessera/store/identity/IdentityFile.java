@@ -6,6 +6,7 @@ import tessera.store.env.Disk;
 import tessera.store.file.BadSectors;
 import tessera.store.file.FileSyncer;
 import tessera.store.file.HeaderFormat;
+import tessera.store.file.Jobs;
 import tessera.store.file.ValueLayouts;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
@@ -93,6 +94,11 @@ public final class IdentityFile {
 
   public LogMarker logMarker() {
     return logMarker;
+  }
+
+  /** A store makes just one. */
+  public CommitMarker newCommitMarker(Jobs jobs) {
+    return new CommitMarker(file, syncer, jobs);
   }
 
   /** A new cluster counts its own epochs, so it starts with no such promise. */

@@ -40,6 +40,7 @@ public final class LogRecovery {
 
   private final long nextFileNumber;
   private final LogMarker note;
+  private final LogId markedCommitted;
   private final boolean lacksNewestFile;
   private LogPosition knownCommitted = LogPosition.START;
   private long knownSynced;
@@ -47,7 +48,8 @@ public final class LogRecovery {
   private boolean hasHole;
   private @Nullable LogGap gap;
 
-  public LogRecovery(StoreContext context, long diskId, LogMarker note) {
+  public LogRecovery(StoreContext context, long diskId, LogMarker note, LogId markedCommitted) {
+    this.markedCommitted = markedCommitted;
     this.note = note;
     this.context = context;
     this.diskId = diskId;
@@ -199,7 +201,7 @@ public final class LogRecovery {
     return Optional.ofNullable(gap);
   }
 
-  /** The greatest position that a recovered record says was committed. */
+  /** The greatest position that a recovered record or the marker says was committed. */
   public LogPosition knownCommitted() {
     return knownCommitted;
   }
@@ -256,7 +258,7 @@ public final class LogRecovery {
         LogRecord record = sound.next();
         if (record.id().position().value() < limit) {
           epochs.put(record.id().position(), record.id().epoch());
-          committed = committed.max(record.knownCommitted());
+          committed = committed.max(committedGiven(record));
         }
       }
     }
@@ -270,6 +272,13 @@ public final class LogRecovery {
   /** The parts that lie in its sound records, which a damaged checkpoint can no longer find. */
   public List<RepairUnit> inlineParts() {
     return chain.stream().flatMap(LogFile::inlineParts).toList();
+  }
+
+  /** The marker speaks for all earlier records of its epoch, since one leader wrote those. */
+  private LogPosition committedGiven(LogRecord record) {
+    return record.id().epoch().equals(markedCommitted.epoch())
+        ? record.knownCommitted().max(markedCommitted.position().min(record.id().position()))
+        : record.knownCommitted();
   }
 
   /** The position at which a file of the chain is superseded. */
@@ -294,7 +303,7 @@ public final class LogRecovery {
         return;
       }
       log.advanceTo(record);
-      knownCommitted = knownCommitted.max(record.knownCommitted());
+      knownCommitted = knownCommitted.max(committedGiven(record));
       file.accept(record);
     }
   }

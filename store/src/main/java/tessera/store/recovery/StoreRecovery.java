@@ -27,6 +27,7 @@ import tessera.store.file.Extent;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
+import tessera.store.identity.CommitMarker;
 import tessera.store.identity.IdentityFile;
 import tessera.store.log.Log;
 import tessera.store.log.LogRecovery;
@@ -50,6 +51,7 @@ public final class StoreRecovery {
 
   private final StoreContext context;
   private final IdentityFile identity;
+  private final CommitMarker commitMarker;
   private final BlobStore blobs;
   private final SnapshotRegistry kept;
   private final RandomGenerator random;
@@ -62,11 +64,13 @@ public final class StoreRecovery {
   public StoreRecovery(
       StoreContext context,
       IdentityFile identity,
+      CommitMarker commitMarker,
       BlobStore blobs,
       SnapshotRegistry kept,
       RandomGenerator random) {
     this.context = context;
     this.identity = identity;
+    this.commitMarker = commitMarker;
     this.blobs = blobs;
     this.kept = kept;
     this.random = random;
@@ -149,7 +153,8 @@ public final class StoreRecovery {
     blobs.forgetAll();
     met.clear();
     checkpointMet = LogId.START;
-    logMet = new LogRecovery(context, identity.diskId(), identity.logMarker());
+    LogId marked = commitMarker.read(identity.diskId()).orElse(LogId.START);
+    logMet = new LogRecovery(context, identity.diskId(), identity.logMarker(), marked);
     return logMet;
   }
 

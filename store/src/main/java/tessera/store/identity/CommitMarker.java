@@ -1,0 +1,86 @@
+package tessera.store.identity;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import tessera.store.env.Disk;
+import tessera.store.env.DiskFullException;
+import tessera.store.env.Loop.Lane;
+import tessera.store.file.BadSectors;
+import tessera.store.file.FileSyncer;
+import tessera.store.file.HeaderFormat;
+import tessera.store.file.Jobs;
+import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+
+/**
+ * Names the last record that is known to be committed, which a log tells only by a later record. So
+ * a restarted node does not take its last write for a tail that may be dropped. It lies in the file
+ * {@code identity}.
+ */
+public final class CommitMarker {
+  private static final HeaderFormat SLOT = new HeaderFormat(0x4d435354, 1, 3); // "TSCM"
+
+  /** In the block of the identity's first slot, so that writing it needs no room. */
+  private static final int OFFSET = 2560;
+
+  /** It is synced once commits pause for this long. Until then the next records say as much. */
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  private final Disk.File file;
+  private final FileSyncer syncer;
+  private final Jobs jobs;
+  private LogId written = LogId.START;
+  private boolean awaitsSync;
+
+  CommitMarker(Disk.File file, FileSyncer syncer, Jobs jobs) {
+    this.file = file;
+    this.syncer = syncer;
+    this.jobs = jobs;
+  }
+
+  /** What it says of this disk id's log, which may not have been synced that far. */
+  public Optional<LogId> read(long diskId) {
+    return SLOT.decodeAt(file, OFFSET)
+        .filter(values -> values[0] == diskId)
+        .map(values -> new LogId(new Epoch(values[1]), new LogPosition(values[2])));
+  }
+
+  /** This outlives the process at once, and a power cut soon. */
+  public void note(long diskId, LogId committed) {
+    try {
+      BadSectors.overwrite(
+          file,
+          OFFSET,
+          SLOT.encode(diskId, committed.epoch().value(), committed.position().value()));
+    } catch (DiskFullException full) {
+      return; // On a file system that copies on write. The mark before it still stands.
+    }
+    written = committed;
+    if (!awaitsSync) {
+      syncAtPause();
+    }
+  }
+
+  private void syncAtPause() {
+    awaitsSync = true;
+    LogId before = written;
+    jobs.after(
+        PAUSE,
+        () -> {
+          if (written.equals(before)) {
+            jobs.runOrDie(Lane.SYNC, List.of(), syncer::run, () -> onSynced(before));
+          } else {
+            syncAtPause();
+          }
+        });
+  }
+
+  private void onSynced(LogId synced) {
+    awaitsSync = false;
+    if (!written.equals(synced)) {
+      syncAtPause();
+    }
+  }
+}
