@@ -424,7 +424,7 @@ public final class Candidate implements RoleState {
    */
   private boolean mayLackAWrite() {
     ElectionQuorum quorum = quorum();
-    LogId committed = self.store().committed();
+    LogId committed = claim.heldByPrimary(self.store().committed());
     return quorum.lacksADisk()
         || (quorum.restsOnRestarted()
             && answers.entrySet().stream()

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
 import tessera.store.log.SeqJump;
 
 /**
@@ -21,6 +22,8 @@ import tessera.store.log.SeqJump;
  *     doubt, if any. Nothing of it or of a later one has been committed. An earlier release drops
  *     it, so rosters are equal without it.
  * @param leased whether the group's primary needs a lease. 0.3.0 drops this too.
+ * @param listedAt a record that a commit set had synced when the group was listed, so that a disk
+ *     of the primary's without it is old. 0.4.0 drops it.
  */
 public record Roster(
     Epoch epoch,
@@ -29,10 +32,11 @@ public record Roster(
     @Nullable Group group,
     Epoch forcedIn,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Epoch forcedSince,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean leased) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean leased,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LogId listedAt) {
   /** What {@code init} writes. */
   public static final Roster INITIAL =
-      new Roster(Epoch.NONE, 0, null, null, Epoch.NONE, null, null);
+      new Roster(Epoch.NONE, 0, null, null, Epoch.NONE, null, null, null);
 
   private static final Member UNKNOWN =
       new Member("the nodes of the lost record", 0, 0, "", "", "");
@@ -42,7 +46,8 @@ public record Roster(
    * so there is no evidence under it, and any roster that the cluster has had comes after it.
    */
   public static final Roster LOST =
-      new Roster(Epoch.NONE, 1, null, new Group(UNKNOWN, List.of(UNKNOWN)), Epoch.NONE, null, null);
+      new Roster(
+          Epoch.NONE, 1, null, new Group(UNKNOWN, List.of(UNKNOWN)), Epoch.NONE, null, null, null);
 
   /**
    * What a restore writes: a group of the one disk that has the data, as its own standby, so that
@@ -50,11 +55,12 @@ public record Roster(
    */
   public static Roster restored(Epoch epoch, String nodeName, long diskId) {
     Member holder = new Member(nodeName, 0, diskId, "", "", "");
-    return new Roster(epoch, 1, null, new Group(holder, List.of(holder)), epoch, null, null);
+    return new Roster(epoch, 1, null, new Group(holder, List.of(holder)), epoch, null, null, null);
   }
 
   public Roster claimedBy(Member node) {
-    return new Roster(epoch.next(), revision + 1, node, group, forcedIn, forcedSince, leased);
+    return new Roster(
+        epoch.next(), revision + 1, node, group, forcedIn, forcedSince, leased, listedAt);
   }
 
   /** A claim that goes on without evidence. */
@@ -67,7 +73,8 @@ public record Roster(
         group,
         forced,
         Objects.requireNonNullElse(forcedSince, forced),
-        leased);
+        leased,
+        listedAt);
   }
 
   /** A claim whose evidence may lack a write. Its epoch leaps as a forced one does. */
@@ -80,7 +87,8 @@ public record Roster(
         group,
         forcedIn,
         Objects.requireNonNullElse(forcedSince, leapt),
-        leased);
+        leased,
+        listedAt);
   }
 
   /** Whether such a claim has been made since the group was listed, and no forced one after it. */
@@ -94,21 +102,31 @@ public record Roster(
   }
 
   public Roster with(Group next) {
-    return new Roster(epoch, revision + 1, null, next, forcedIn, null, null);
+    return new Roster(epoch, revision + 1, null, next, forcedIn, null, null, null);
   }
 
   /** The same, with its primary's word that it works only under a lease. */
   public Roster underLease() {
-    return new Roster(epoch, revision, candidate, group, forcedIn, forcedSince, true);
+    return new Roster(epoch, revision, candidate, group, forcedIn, forcedSince, true, listedAt);
+  }
+
+  /** The same, with a record that the primary and enough of its standbys have synced. */
+  public Roster holding(LogId synced) {
+    return new Roster(epoch, revision, candidate, group, forcedIn, forcedSince, leased, synced);
+  }
+
+  /** How far the listed primary's log must go, given a record that is known to be committed. */
+  public LogId heldByPrimary(LogId committed) {
+    return listedAt != null && listedAt.compareTo(committed) > 0 ? listedAt : committed;
   }
 
   /** The same group under an epoch whose claim was lost, with a stand-in for its candidate. */
   public Roster raisedTo(Epoch later, Member standIn) {
-    return new Roster(later, revision, standIn, group, forcedIn, null, leased);
+    return new Roster(later, revision, standIn, group, forcedIn, null, leased, listedAt);
   }
 
   public Roster inEpoch(Epoch later) {
-    return new Roster(later, revision, candidate, group, forcedIn, forcedSince, leased);
+    return new Roster(later, revision, candidate, group, forcedIn, forcedSince, leased, listedAt);
   }
 
   public boolean isAfter(Roster other) {

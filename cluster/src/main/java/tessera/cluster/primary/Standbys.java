@@ -190,11 +190,15 @@ final class Standbys {
     closed = true;
   }
 
+  /** What a group must have synced before it is listed. */
+  private LogPosition needed() {
+    return opening.max(self.store().committed().position());
+  }
+
   private boolean isReady() {
-    LogPosition needed = opening.max(self.store().committed().position());
     return isProposing()
         && !opening.isAfter(self.store().durable())
-        && (proposed().isEmpty() || proposedHolds(needed));
+        && (proposed().isEmpty() || proposedHolds(needed()));
   }
 
   private boolean isProposing() {
@@ -220,7 +224,8 @@ final class Standbys {
     }
     lease.renew(askedNanos);
     if (sent == null && isReady()) {
-      sent = roster.with(Objects.requireNonNull(proposed)).underLease();
+      LogId synced = new LogId(roster.epoch(), needed());
+      sent = roster.with(Objects.requireNonNull(proposed)).underLease().holding(synced);
     }
     if (sent == null) {
       onOutcome(Optional.empty());

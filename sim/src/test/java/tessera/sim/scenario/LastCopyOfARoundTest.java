@@ -12,8 +12,13 @@ class LastCopyOfARoundTest extends LastCopyScenario {
   }
 
   @Test
-  void aStandbyThatWasKilledAfterALostRoundKeepsIt() {
-    assertAStandbyKeepsItsLastWriteAfter(Machine::kill);
+  void aDroppedStandbyKeepsALostRoundWhoseCommitItNeverHeardOf() {
+    assertADroppedStandbyKeepsAWriteThatItOnlyAcknowledged();
+  }
+
+  @Test
+  void aReplicaThatWasKilledAfterALostRoundKeepsIt() {
+    assertAReplicaKeepsItsLastWriteAfter(Machine::kill);
   }
 
   @Test

@@ -228,28 +228,59 @@ abstract class LastCopyScenario extends Scenario {
     assertThat(cluster.machines()).allMatch(each -> refusalOf(each, after(saved)).isEmpty());
   }
 
-  /** The standby is dropped from the group, so the others go on without it, and see no sign. */
-  void assertAStandbyKeepsItsLastWriteAfter(Consumer<Machine> death) {
-    start(3);
-    List<Machine> others = cluster.machines().stream().filter(each -> !each.equals(s2)).toList();
-    List<Backup> old = others.stream().map(Machine::backup).toList();
+  /** The group does not change, so its takeover sees no sign that its disks are old. */
+  void assertAReplicaKeepsItsLastWriteAfter(Consumer<Machine> death) {
+    start(5);
+    Runnable rollBack = rollBackOfAllBut(r);
     cluster.save(W);
     LogId write = p.store().last();
-    cluster.await("the standby has applied it", () -> s2.store().committed().equals(write));
-    drop(logTo(s2));
-    death.accept(s2);
-    cluster.heal();
+    drop(logTo(r).and(_ -> r.store().committed().equals(write)));
+    cluster.await("the replica has applied it", () -> r.store().committed().equals(write));
+    death.accept(r);
+    rollBack.run();
+
+    assertReturnsAndKeeps(r, write);
+  }
+
+  void assertADroppedStandbyKeepsAWriteThatItOnlyAcknowledged() {
+    start(3);
+    Runnable rollBack = rollBackOfAllBut(s2);
+    LogPosition before = p.store().last().position();
+    drop(
+        sentTo(s2)
+            .and(
+                packet ->
+                    packet.message() instanceof Append sent && sent.committed().isAfter(before)));
+    Token lost = cluster.save(W).token();
+    s2.cutPower();
+    LogId write = new LogId(lost.epoch(), before.next());
     cluster.await("it is dropped", () -> !roster().lists(s2.name()));
-    cluster.leaveFaultModel();
-    others.forEach(each -> each.rollBack(old.get(others.indexOf(each))));
-    others.forEach(Machine::start);
-    cluster.awaitHealthy();
-    s2.start();
+    rollBack.run();
+
+    assertReturnsAndKeeps(s2, write);
+    assertThat(saveNext().seq()).as("the next seq").isGreaterThan(lost.seq());
+  }
+
+  private Runnable rollBackOfAllBut(Machine holder) {
+    List<Machine> others =
+        cluster.machines().stream().filter(each -> !each.equals(holder)).toList();
+    List<Backup> old = others.stream().map(Machine::backup).toList();
+    return () -> {
+      cluster.heal();
+      cluster.leaveFaultModel();
+      others.forEach(each -> each.rollBack(old.get(others.indexOf(each))));
+      others.forEach(Machine::start);
+      cluster.awaitHealthy();
+    };
+  }
+
+  private void assertReturnsAndKeeps(Machine holder, LogId write) {
+    holder.start();
     cluster.runFor(A_WHILE);
 
-    assertThat(s2.store().contains(write)).as("the last copy is kept").isTrue();
-    assertThat(s2.isServing()).isFalse();
-    assertThat(cluster.await(s2.call(Service::cluster)).nodes())
+    assertThat(holder.store().contains(write)).as("the last copy is kept").isTrue();
+    assertThat(holder.isServing()).isFalse();
+    assertThat(cluster.await(holder.call(Service::cluster)).nodes())
         .anyMatch(node -> "keeps writes that the cluster has lost".equals(node.trouble()));
   }
 

@@ -134,16 +134,22 @@ class LastCopyTest extends LastCopyScenario {
   }
 
   @Test
-  void aStandbyThatWasKilledAfterALostWriteKeepsItThoughNoTakeoverWasInDoubt() {
-    assertAStandbyKeepsItsLastWriteAfter(Machine::kill);
+  void aDroppedStandbyKeepsALostWriteWhoseCommitItNeverHeardOf() {
+    assertADroppedStandbyKeepsAWriteThatItOnlyAcknowledged();
+  }
+
+  @Test
+  void aReplicaThatWasKilledAfterALostWriteKeepsItThoughNoTakeoverWasInDoubt() {
+    assertAReplicaKeepsItsLastWriteAfter(Machine::kill);
   }
 
   @Test
   void soDoesOneThatLostItsPowerASecondAfterIt() {
-    assertAStandbyKeepsItsLastWriteAfter(
-        standby -> {
+    assertAReplicaKeepsItsLastWriteAfter(
+        replica -> {
+          replica.loop().execute(replica.store()::syncNow);
           cluster.runFor(ofSeconds(1));
-          standby.cutPower();
+          replica.cutPower();
         });
   }
 

@@ -110,7 +110,14 @@ class LostRecordTest extends GroupOfThreeScenario {
     cluster.coordinator().loseAllToAnEarlierInit();
     var unleased =
         new Roster(
-            stale.epoch(), stale.revision(), null, stale.group(), stale.forcedIn(), null, null);
+            stale.epoch(),
+            stale.revision(),
+            null,
+            stale.group(),
+            stale.forcedIn(),
+            null,
+            null,
+            null);
     cluster
         .coordinator()
         .rollBackTo(new Versioned(cluster.coordinator().current().record().with(unleased), 1));
