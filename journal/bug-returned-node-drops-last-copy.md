@@ -36,6 +36,7 @@ Every disk and the coordinators' record are the same in both. The first must go 
 
 In `LastCopyTest`, and with partitions in `LastCopyOfARoundTest`: `aReplicaThatWasKilled...` and `aDroppedStandbyKeeps...`. The weakenings are `LAST_COMMIT_IS_FORGOTTEN`, `COMMIT_MARKER_IS_NOT_SYNCED` and `NO_DOUBT_FOR_A_DISK_OLDER_THAN_THE_LISTING`.
 The scenarios of a node that never saw its write committed now damage its marker, to stay what they were.
+`whenTheWholeGroupIsOldEveryReachableNodeIsAsked` now waits for the takeover too: a restarted node knows its last commit, and so may serve by a vouch that is still within the lag limit.
 
 A reviewer, also a model, found that the simulator's operator, `DoubtedTails`, emptied any node that was declined while it named a write. That could hide a needless decline. It now acts only if the checkers themselves have seen
 that the write was never committed, that the rest of the log is the cluster's, and that a claim in doubt took its place.

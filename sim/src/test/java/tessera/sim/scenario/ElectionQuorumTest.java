@@ -183,7 +183,9 @@ class ElectionQuorumTest extends GroupOfThreeScenario {
     start(4);
     rollBackTheGroupBehindAWrite();
     List<Packet> answers = watch(sentBy(r).and(carrying(Fenced.class)));
+    Epoch old = roster().epoch();
     boot(p, s1, s2);
+    cluster.await("a takeover commits", () -> p.store().committed().epoch().isAfter(old));
     cluster.await("the group serves", () -> Stream.of(p, s1, s2).allMatch(Machine::isServing));
 
     assertThat(answers).isNotEmpty();
