@@ -117,6 +117,9 @@ public record Roster(
 
   /** How far the listed primary's log must go, given a record that is known to be committed. */
   public LogId heldByPrimary(LogId committed) {
+    if (members().stream().noneMatch(Member::hasAddress)) {
+      return LogId.START; // A new cluster's first roster names a disk, which has committed nothing.
+    }
     return listedAt != null && listedAt.compareTo(committed) > 0 ? listedAt : committed;
   }
 
