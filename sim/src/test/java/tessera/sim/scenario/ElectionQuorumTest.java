@@ -229,6 +229,7 @@ class ElectionQuorumTest extends GroupOfThreeScenario {
     cluster.runFor(A_WHILE);
 
     assertThat(refusals).isNotEmpty();
+    assertThat(r.store().hasFallback()).as("the last copy is kept in use").isFalse();
     assertThat(cluster.holds(r, W)).as("the last copy is kept").isTrue();
     assertThat(r.isServing()).as("a diverged node serves").isFalse();
   }

@@ -231,6 +231,8 @@ abstract class LastCopyScenario extends Scenario {
   /** The group does not change, so its takeover sees no sign that its disks are old. */
   void assertAReplicaKeepsItsLastWriteAfter(Consumer<Machine> death) {
     start(5);
+    // The first sync of a log file syncs the identity too, and would take the marker along.
+    r.loop().execute(r.store()::syncNow);
     Runnable rollBack = rollBackOfAllBut(r);
     cluster.save(W);
     LogId write = p.store().last();
