@@ -133,6 +133,19 @@ class IsolationTest {
   }
 
   @Test
+  void aSearchCanBeCancelledAtEachFacet() {
+    IndexView view = loaded(Stream.of("{\"id\":1,\"title\":\"x\",\"brand\":\"b\"}"));
+    var ofOne = new AtomicInteger();
+    var ofThree = new AtomicInteger();
+    String body = "{\"q\":\"x\",\"facets\":[\"brand\"%s]}";
+
+    total(searcher, view, body.formatted(""), ofOne::incrementAndGet);
+    total(searcher, view, body.formatted(",\"tags\",\"seller\""), ofThree::incrementAndGet);
+
+    assertThat(ofThree).hasValueGreaterThanOrEqualTo(ofOne.get() + 2);
+  }
+
+  @Test
   void aPhraseThatIsRepeatedSharesItsSynonymsAndCanBeCancelled() {
     String phrases =
         IntStream.range(0, 100)

@@ -197,7 +197,7 @@ public final class FacetCounter {
     }
 
     private void countRuns() {
-      runCounter.count(runs, facets, met, table);
+      runCounter.count(runs, facets, met, table, scope.context());
       runs.clear();
     }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchContext;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.schema.Field;
 import tessera.index.search.request.Facet;
@@ -31,11 +32,17 @@ final class RunCounter {
   }
 
   /** Takes, for each facet, the ids that it has met. */
-  void count(DocRuns runs, List<Facet> facets, List<IntsRefBuilder> met, ValueTable table) {
+  void count(
+      DocRuns runs,
+      List<Facet> facets,
+      List<IntsRefBuilder> met,
+      ValueTable table,
+      SearchContext context) {
     try {
       findRows(runs, facets, table);
       for (int i = 0; i < facets.size(); i++) {
         if (facets.get(i).ranges().isEmpty()) {
+          context.check();
           count(runs, facets.get(i).field(), met.get(i), table);
         }
       }
