@@ -15,6 +15,7 @@ import tessera.cluster.env.NodePoller;
 import tessera.cluster.env.Reachability;
 import tessera.cluster.group.Leader;
 import tessera.cluster.group.Member;
+import tessera.store.id.GroupId;
 
 /**
  * Asks for a handover, as an operator would, when a leader's own machine loses large packets. No
@@ -57,12 +58,14 @@ public final class LinkHandovers {
   }
 
   private void replaceOneEnd(Leader other) {
+    GroupId group = other.member().group();
     List<Member> sound =
         links.soundRelaysTo(other.member()).stream()
-            .filter(node -> node.group().equals(other.member().group()))
+            .filter(node -> node.group().equals(group))
             .toList();
-    // A successor needs a standby that can take its log, which may be this node.
-    if (sound.size() >= (other.member().group().equals(self.group()) ? 1 : 2)) {
+    long unsound = links.badlyLinked().stream().filter(node -> node.group().equals(group)).count();
+    // If this node's side is no larger than the leader's, the fault may as well be here.
+    if (sound.size() + (group.equals(self.group()) ? 1 : 0) > unsound) {
       ask(other, sound.get(Math.floorMod(turn++, sound.size())), "large packets do not reach it");
     } else if (self.primary().filter(self.member()::equals).isPresent()
         && self.roster().standbys().size() >= 2

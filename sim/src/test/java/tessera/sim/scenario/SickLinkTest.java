@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Service;
+import tessera.cluster.env.Message.AskHandOver;
 import tessera.cluster.env.Message.Ping;
 import tessera.cluster.env.Message.Via;
 import tessera.sim.cluster.Layout;
@@ -120,6 +121,16 @@ class SickLinkTest extends PartitionScenario {
     cluster.network().loseLarge(sentTo(p));
     loadFor(A_WHILE);
     assertAllWork(allBut(p));
+  }
+
+  @Test
+  void twoNodesWhoseLargePacketsReachOnlyEachOtherLeaveThePrimaryBe() {
+    start(4);
+    cluster.network().loseLarge(sentBy(s2).or(sentBy(s3)).and(sentTo(p).or(sentTo(s1))));
+    var asks = watch(carrying(AskHandOver.class));
+    loadFor(ofSeconds(30));
+    assertThat(asks).isEmpty();
+    assertAllWork(List.of(p, s1));
   }
 
   @Test
