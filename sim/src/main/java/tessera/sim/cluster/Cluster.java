@@ -137,6 +137,7 @@ public final class Cluster {
     invariants.add(new FailedSyncIsFatal(this));
     groups.forEach(group -> invariants.add(within(group, new Milestones(this, group.id()))));
     coordinator.observe(this::afterRoster);
+    coordinator.observeShelved(this::afterShelvedRecord);
   }
 
   private void addMachine(GroupId group) {
@@ -194,6 +195,18 @@ public final class Cluster {
       }
     }
     check(clusterId, primaryGroup(), invariant -> invariant.afterRoster(roster));
+  }
+
+  /** A partition goes on until it hears that its cluster has been replaced. */
+  private void afterShelvedRecord(ClusterRecord record) {
+    check(
+        record.clusterId(),
+        partition(record.group().partition()),
+        invariant -> {
+          if (watchedClusters.containsKey(invariant)) {
+            invariant.afterRoster(record.roster());
+          }
+        });
   }
 
   /** A node that has joined no cluster yet counts as one of the newest. */

@@ -87,6 +87,7 @@ public final class SimulatedCoordinator {
   private final Map<String, Registration> registry = new TreeMap<>();
   private final List<Rule> rules = new ArrayList<>();
   private Consumer<ClusterRecord> observer = _ -> {};
+  private Consumer<ClusterRecord> shelfObserver = _ -> {};
   private Placements placements = Placements.NONE;
 
   public SimulatedCoordinator(World world, ClusterRecord initial) {
@@ -153,6 +154,11 @@ public final class SimulatedCoordinator {
             });
   }
 
+  /** Shows it each change to a partition's record in a cluster that has been replaced. */
+  public void observeShelved(Consumer<ClusterRecord> next) {
+    shelfObserver = next;
+  }
+
   /** Returns to an earlier record, as an ensemble restored from a backup would. */
   public void rollBackTo(Versioned earlier) {
     world.note(() -> "the coordinator rolls back to " + describe(earlier.record().roster()));
@@ -194,7 +200,11 @@ public final class SimulatedCoordinator {
     GroupId group = next.group();
     var written = new Versioned(next, expected.version() + 1);
     if (!current(group).equals(expected)) {
-      return Optional.of(written).filter(_ -> shelved.replace(Path.of(next), expected, written));
+      if (!shelved.replace(Path.of(next), expected, written)) {
+        return Optional.empty();
+      }
+      shelfObserver.accept(next);
+      return Optional.of(written);
     }
     List<GroupId> switched =
         next.clusterId() != expected.record().clusterId() && group.isPartitioned()
