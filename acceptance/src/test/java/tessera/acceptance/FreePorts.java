@@ -10,15 +10,26 @@ import java.util.stream.IntStream;
 
 /** Ports below those that outgoing connections take, and above those that clusters choose. */
 final class FreePorts {
+  private static final int FIRST = 32_000;
+  private static final int END = 32_768;
+
+  /** They are given out in turn, since those of a server that a test has stopped look free. */
+  private static int next = FIRST + ThreadLocalRandom.current().nextInt(500);
+
   private FreePorts() {}
 
-  static List<Integer> inARow(int count) {
-    return IntStream.range(32_000 + ThreadLocalRandom.current().nextInt(500), 32_768)
+  static synchronized List<Integer> inARow(int count) {
+    List<Integer> found = firstFrom(next, count).or(() -> firstFrom(FIRST, count)).orElseThrow();
+    next = found.getLast() + 1;
+    return found;
+  }
+
+  private static Optional<List<Integer>> firstFrom(int start, int count) {
+    return IntStream.range(start, END)
         .boxed()
         .gather(Gatherers.windowSliding(count))
         .filter(ports -> ports.stream().allMatch(FreePorts::isFree))
-        .findFirst()
-        .orElseThrow();
+        .findFirst();
   }
 
   private static boolean isFree(int port) {
