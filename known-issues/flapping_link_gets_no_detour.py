@@ -6,7 +6,7 @@ from rig import CONTROL, main, puts
 
 
 def test(c):
-    c.partitioned(3)
+    c.up(2, size=3, heap="320m")
     primary, builder = c.role("primary")[0], c.role("builder")[0]
     end = time.time() + 50
 
