@@ -92,6 +92,10 @@ record FoundingGroup(
         .orElseThrow();
   }
 
+  boolean hasEpochAsIn(Map<GroupId, Roster> rosters) {
+    return recorded.epoch().equals(Objects.requireNonNull(rosters.get(id)).epoch());
+  }
+
   /** With partitions: whether it has a leader or can elect one, and that has no complaint. */
   boolean needsNoOperator() {
     List<Member> witnesses = NodeReport.witnesses(nodeReports);

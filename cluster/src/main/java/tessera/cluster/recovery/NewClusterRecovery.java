@@ -148,7 +148,8 @@ public final class NewClusterRecovery {
       fail(Code.UNAVAILABLE, "another recovery or a takeover has begun");
     } else {
       caller.confirm(
-          () -> self.loop().execute(() -> found(old, groups)), result::completeExceptionally);
+          () -> self.loop().execute(() -> foundUnlessOvertaken(old, groups)),
+          result::completeExceptionally);
     }
   }
 
@@ -195,6 +196,26 @@ public final class NewClusterRecovery {
     return self.group().isPartitioned()
         ? new GroupLosses(groups, mayGiveUp).objection()
         : Optional.empty();
+  }
+
+  /**
+   * A poll takes seconds if a node is silent, and the compare-and-set guards only the primary's
+   * group. A partition that has had a takeover meanwhile would be left behind.
+   */
+  private void foundUnlessOvertaken(Versioned old, List<FoundingGroup> groups) {
+    List<FoundingGroup> partitions = groups.subList(1, groups.size());
+    context
+        .coordination()
+        .readRosters(
+            partitions.stream().map(FoundingGroup::id).toList(),
+            rosters -> {
+              if (rosters.isPresent()
+                  && partitions.stream().allMatch(each -> each.hasEpochAsIn(rosters.get()))) {
+                found(old, groups);
+              } else {
+                fail(Code.UNAVAILABLE, "the coordinators did not answer, or a takeover has begun");
+              }
+            });
   }
 
   private void found(Versioned old, List<FoundingGroup> groups) {
