@@ -125,6 +125,7 @@ public final class Clients {
   public void checkUnfinished() {
     stop();
     cluster.await("every export ends", () -> exporters.stream().allMatch(Exporter::isDone));
+    sellers.forEach(Seller::recordOpenTry);
     var broken =
         check().violations().stream().filter(each -> each.promise() != Promise.RESOLVED).toList();
     if (!broken.isEmpty()) {

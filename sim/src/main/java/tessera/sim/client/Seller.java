@@ -72,6 +72,13 @@ final class Seller {
     batch = mayBeApplied ? unanswered.poll() : doubtful.poll();
   }
 
+  /** A try that is still on its way may have taken a seq that a reader has seen. */
+  void recordOpenTry() {
+    if (batch != null && awaited != null) {
+      market.history.add(new Write(awaited.call(), batch, Answer.NONE, settling.contains(awaited)));
+    }
+  }
+
   private void goOn() {
     awaited = null;
     market.world.after(market.dice.millis(maxPauseMillis / 10, maxPauseMillis), this::send);
