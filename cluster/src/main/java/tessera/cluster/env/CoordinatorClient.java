@@ -46,9 +46,6 @@ public final class CoordinatorClient {
   /** A primary whose lag is less than this has vouched since the record was found lost. */
   private static final Duration BEFORE_ASKING = Duration.ofSeconds(1);
 
-  /** Stands where the names of nodes would, when no node's return can help. */
-  private static final String OPERATOR = "tessera recover --new-cluster";
-
   private final LocalNode self;
   private final Coordinator coordinator;
   private final NodePoller poller;
@@ -254,7 +251,7 @@ public final class CoordinatorClient {
   /** Whether a takeover can be had, under the newest known roster, if these nodes answer. */
   public ElectionQuorum weigh(Collection<Member> answered) {
     return lost
-        ? ofBeingNewest(answered).orElseGet(() -> ElectionQuorum.lacking(List.of(OPERATOR)))
+        ? ofBeingNewest(answered).orElseGet(ElectionQuorum::lackingAnOperator)
         : new ElectionQuorum(self.roster(), answered);
   }
 

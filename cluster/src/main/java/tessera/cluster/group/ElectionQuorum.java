@@ -29,6 +29,9 @@ public final class ElectionQuorum {
     UNBROKEN
   }
 
+  /** Stands among the names of nodes, when it may be that no node's return can help. */
+  private static final String OPERATOR = "tessera recover --new-cluster";
+
   private final Set<String> waitingFor = new TreeSet<>();
 
   /** The record that some log must reach, if that alone is wanting. */
@@ -70,11 +73,23 @@ public final class ElectionQuorum {
             .filter(listed -> answered.stream().noneMatch(run -> run.speaksFor(listed)))
             .map(Member::name)
             .toList();
-    return roster.primary().filter(Member::hasAddress).map(_ -> lacking(missing));
+    ElectionQuorum quorum = lacking(missing);
+    // What looks like a copy may be the member in a new container, so that no other will answer.
+    if (roster.witnesses().stream()
+        .filter(listed -> missing.contains(listed.name()))
+        .anyMatch(listed -> answered.stream().anyMatch(run -> run.continues(listed)))) {
+      quorum.waitingFor.add(OPERATOR);
+    }
+    return roster.primary().filter(Member::hasAddress).map(_ -> quorum);
+  }
+
+  /** Evidence that no node can complete. */
+  public static ElectionQuorum lackingAnOperator() {
+    return lacking(List.of(OPERATOR));
   }
 
   /** Evidence that suffices only if no node is named. */
-  public static ElectionQuorum lacking(Collection<String> names) {
+  private static ElectionQuorum lacking(Collection<String> names) {
     ElectionQuorum quorum = new ElectionQuorum(Roster.INITIAL, List.of());
     quorum.waitingFor.addAll(names);
     return quorum;

@@ -253,7 +253,7 @@ public final class ForcedRecovery {
             .collect(Collectors.joining(", "));
     return Optional.of(
         why.formatted(group)
-            + ", with the same data and address, on the same machine"
+            + ", with the same data and address, on the same machine (after a reboot, a new hardware address counts as another machine)"
             + OR_NEW_CLUSTER);
   }
 

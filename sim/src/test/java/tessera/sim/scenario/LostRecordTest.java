@@ -294,7 +294,33 @@ class LostRecordTest extends GroupOfThreeScenario {
     boot(andS3(p, s1));
 
     assertNobodyLeads();
-    assertThat(waitingFor(s1)).containsExactly(s2.name());
+    assertThat(waitingFor(s1)).containsExactly(s2.name(), "tessera recover --new-cluster");
+  }
+
+  @InBothGroups
+  void aGroupThatCannotBeToldFromItsCopyNamesTheWayOnAndLosesNothing() {
+    start(3);
+    cluster.save(W);
+    cluster.machines().forEach(Machine::kill);
+    cluster.coordinator().loseAll();
+
+    List.of(andS3(p, s1, s2)).forEach(Machine::moveToOtherHardware);
+
+    assertNobodyLeads();
+    assertThat(waitingFor(s1)).contains("tessera recover --new-cluster");
+    assertRecoversWith(W);
+  }
+
+  @InBothGroups
+  void withItsRecordSuchAGroupNeedsNoOperator() {
+    start(3);
+    Token before = cluster.save(W).token();
+    cluster.machines().forEach(Machine::kill);
+
+    List.of(andS3(p, s1, s2)).forEach(Machine::moveToOtherHardware);
+
+    cluster.awaitHealthy();
+    assertThat(cluster.save(W).token().clusterId()).isEqualTo(before.clusterId());
   }
 
   @InBothGroups
