@@ -10,6 +10,19 @@ Each fix had passed its own tests. Together they failed five tests of the simula
 - Three weakenings went uncaught or changed their symptom, and one scenario's faked answers outlived their purpose.
 - Deleting the gates for 0.3.0 took one that was still needed: the tests of earlier releases waited for a third standby, which those never have.
 
+## What the second whole run found
+
+- The fuzzer's seeds recursed for ever on the new message that holds another.
+- A doubt about old primaries also struck a new cluster's first disk, and `recover` [missed a quick repair](bug-recover-ends-at-mendable-damage.md#it-came-back).
+- `KafkaRecoveryIT` once got HTML from a node's port. By reading, a test could be given the ports of a Kafka worker that was stopped. Ports now go out in turn.
+- Seed 2660 of `partitions` showed [a real race](bug-founding-leaves-partition-behind.md). In seed 3681 of `cluster` the checker ran while a write was on its way, and did not know of it. Nobody else has reviewed those two changes to the checkers.
+- `FullLinkTest.aLinkWithRoomForAThirdOfTheCopiesCarriesEachFileOnce` failed, and passes again only because later changes moved its timing. It failed 2 of 94 other seeds before any of them: a standby may never begin to share merges' files. Commit `7d58c0bf` has a fix and its entry, and is in the history but not in the tree.
+
+## The sink
+
+Three rounds of fixes to ties and to moved keys each gave a tester new finds, eight in the last. They stay, since what they replaced revived deleted listings after any killed worker, and dropped changes after any added partition.
+But the sink is guessing at what only the index could know: which record wrote a listing. More rules in the sink are unlikely to end this. What is left to try is a tie-breaker that is stored beside the version, or going back to 0.4.0's rule that the first of equal versions wins, with a dead letter for each that differs.
+
 ## Tests that a reviewer found less strict
 
 | test | state |
@@ -22,7 +35,9 @@ Each fix had passed its own tests. Together they failed five tests of the simula
 
 - A whole partition restarts on old disks while no primary answers. A node that returns later may drop records that it does not know to be committed.
 - With partitions, a plain `recover` cannot give up one damaged record. A stopped cluster can be backed up only after `--new-cluster`.
-- `experiments/recovery.pml` lacks old disks, a lost record and a re-index. The checkers of real processes do not know the new jump in seq.
+- `experiments/recovery.pml` now has old disks, and finds [a counterexample](evidence-between-groups.md) that is not mended: a builder returns on an old disk within one poll. No model has a re-index. The checkers of real processes do not know the new jump in seq.
+- Backups in an object store: if `tessera.run` or a description cannot be read for a moment, a run may forget the abandoned ones, or take a sound backup of a killed run for abandoned. A name may be used again while an abandoned description's delete is on its way. No tester has run that design, nor the dashboard's fixes.
+- The dashboard may say "Serving" while a group's only standby is full. Sick nodes can keep displacing a sound standby. `$not` of the phrase `dr. martens` selects "DrMartens".
 - The Kafka sink: a task that stands still can reorder tied records, and timestamps that go back can drop one after compaction and a rewind.
 - An earlier release's `take --keep` removes the backup of writes that a recovery gave up.
 - `import` reads `31/01/2026 09:30-10:30` as a time with an offset. `$stored` ignores attributes' names, which was seen once.
