@@ -203,7 +203,10 @@ public final class SimulatedCoordinator {
       if (!shelved.replace(Path.of(next), expected, written)) {
         return Optional.empty();
       }
-      shelfObserver.accept(next);
+      // A late restore of a lost record may come from a node that has moved on.
+      if (!expected.record().roster().isLost()) {
+        shelfObserver.accept(next);
+      }
       return Optional.of(written);
     }
     List<GroupId> switched =

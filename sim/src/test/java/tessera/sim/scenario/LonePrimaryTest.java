@@ -91,7 +91,14 @@ class LonePrimaryTest extends Scenario {
 
   @Test
   void soASealedPrimaryAloneCannotKnowThatItsLostRecordWasTheNewest() {
-    replaceTheSealedPrimary();
+    sealWithAWriteThatThePrimaryLost();
+    // So it proposes no group, which would warn it too.
+    cutFromCoordinator(s1);
+    p.start();
+    cluster.await(p + " has its log", () -> p.store().last().equals(s1.store().last()));
+    cluster.runFor(ofSeconds(1));
+    s1.cutPower();
+    awaitPrimary(p);
     boot(cluster.machine("n3"));
     cluster.awaitHealthy();
     cluster.save("later");

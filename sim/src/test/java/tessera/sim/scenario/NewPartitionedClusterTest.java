@@ -227,8 +227,9 @@ class NewPartitionedClusterTest extends PartitionScenario {
     assertThatThrownBy(() -> found(p)).hasMessageContaining("is founded");
     restartOn(groupOf(A).machines(), images);
     cluster.heal();
+    var founded = cluster.coordinator().current(groupOf(A).id()).record().roster();
     groupOf(A).machines().stream()
-        .filter(each -> !each.equals(builder))
+        .filter(each -> !founded.lists(each.name()))
         .forEach(
             each -> {
               each.wipe();
