@@ -61,3 +61,15 @@ Both gaps are about 60 ms longer, and within their targets of 1 and 2.5 s. No ot
 None of 11,502 checked answers was wrong. The worst run also missed 0.15% of its searches.
 The rate still rose in the last 10 s of every warm-up, so the compiler had not settled, and these figures show only the direction.
 The guesses cost [8% of the engine's time on `market`, and 55% on real queries](bug-joined-words-lose-hits.md). Why there are more segments in all three runs was not traced.
+
+## The fixes of 0.5.0 so far
+
+The first two commands above, by turns on a quiet machine. The first run of `b0401fef` passed its limit of 170 s and gave no figures. No listing that the first command read back was wrong. The second's verdicts were not kept.
+
+| | `b0401fef` | `9b4f867e` |
+| --- | --- | --- |
+| Top rate, thousands of updates a second | 208, 184 | 165, 187, 157 |
+| Searches a second per core, flat out under 60,000 updates a second | 4,380, 3,710 | 4,480, 3,830, 4,140 |
+| Acknowledgement p99 there, ms | 67, 69 | 71, 73, 74 |
+
+The top rate seems to have fallen by about a sixth. The cause was not traced. Each commit now also writes a marker.
