@@ -14,3 +14,5 @@ That needs nothing of the reader's log, so an empty node sees it too. An old nod
 **Tests.** `LostRecordTest.aRecordThatAStaleNodeOfAnEarlierReleaseHasWrittenIsNotBelieved`, which fails under `REWRITTEN_RECORD_IS_BELIEVED`, and `ClusterRecordTest`. In the tester's script the cluster now waits. Those releases had no partitions.
 
 **Cost.** A cluster that comes straight from a release before 0.4.0, and has ever had its record written again, needs `recover --new-cluster` once. Nothing shows whether that roster was the newest.
+
+So does one whose znodes were copied to another ensemble without their versions. `ReleasedDataIT` loaded its fixtures that way, and four of them no longer opened. It now gives the record its version too.

@@ -28,6 +28,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.bench.cluster.Await;
+import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.net.FrameCodec;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 
@@ -135,6 +137,13 @@ class ReleasedDataIT {
     tessera(SMALL_HEAPS, 0, "cluster", "up", "--dir", cluster());
   }
 
+  /** A fixture lacks its record's version, which rose with each revision of the roster. */
+  private static long changesOf(String fixture, String path, byte[] bytes) {
+    return path.equals("/tessera/record") && !fixture.endsWith("partitioned")
+        ? new FrameCodec<>(ClusterRecord.class).decode(bytes).roster().revision()
+        : 0;
+  }
+
   private JsonNode layout() throws IOException {
     return Json.parse(Files.readAllBytes(cluster().resolve("cluster.json")));
   }
@@ -158,6 +167,9 @@ class ReleasedDataIT {
           byte[] bytes = Base64.getDecoder().decode(pathAndBytes[1]);
           zooKeeper.create(
               pathAndBytes[0], bytes, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+          for (int version = 0; version < changesOf(fixture, pathAndBytes[0], bytes); version++) {
+            zooKeeper.setData(pathAndBytes[0], bytes, version);
+          }
         }
       }
     }
