@@ -104,9 +104,15 @@ class OtherClusterTest {
                 ? problem(400, "invalid_request")
                 : answersOf(1).answer(request);
     try (Tessera tessera = own.client().connect()) {
-      assertThatThrownBy(() -> tessera.search(Query.of("kettle")))
-          .isInstanceOf(RefusedException.class);
-      assertThat(own.seen).filteredOn(request -> request.body().contains("kettle")).hasSize(1);
+      int searches = 20;
+      for (int i = 0; i < searches; i++) {
+        assertThatThrownBy(() -> tessera.search(Query.of("kettle")))
+            .isInstanceOf(RefusedException.class);
+      }
+      // A slow answer is hedged. A refusal that is doubted would double every search.
+      assertThat(own.seen)
+          .filteredOn(request -> request.body().contains("kettle"))
+          .hasSizeBetween(searches, 2 * searches - 1);
     }
   }
 
