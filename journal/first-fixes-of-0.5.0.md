@@ -19,6 +19,7 @@ Each fix had passed its own tests. Together they failed five tests of the simula
 - Three weakenings went uncaught. A detour now stood in for the relay, a noted proposal covered for the witnesses, and one scenario had assumed which node holds the best log. Each scenario again needs just its own rule. The reviewer found them as strict as before.
 - Watching a replaced cluster's records showed that a slow restore of a lost record can write the new cluster's roster there. No harm was seen, and the checker passes over every such restore. The reviewer objects: the restore should be dropped once its node has moved, and only a foreign roster be excused. That is not done. Two cases of `BackupDownloadTest` should also compare whole descriptions again.
 - `OtherClusterTest.theRefusalOfAListedNodeOfItsOwnIsFinalAtOnce` once saw two requests on a busy machine. By reading, the first was hedged. It now counts over 20 searches, which nobody else has reviewed.
+- `GatheredExportTest.passingRefusalsChangeNoLine` once counted an ask too many. A share also ends after 50 ms, so the count depends on load. It now requires that no ask is repeated, which nobody else has reviewed.
 - `FullLinkTest.aLinkWithRoomForAThirdOfTheCopiesCarriesEachFileOnce` failed, and passes again only because later changes moved its timing. It failed 2 of 94 other seeds before any of them: a standby may never begin to share merges' files. Commit `7d58c0bf` has a fix and its entry, and is in the history but not in the tree.
 
 ## The sink

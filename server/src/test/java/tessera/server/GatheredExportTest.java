@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
@@ -29,7 +31,7 @@ class GatheredExportTest extends ServerFixture {
   private static final String DONE = "\"done\":true,\"count\":300";
 
   private final AtomicInteger waves = new AtomicInteger();
-  private final AtomicInteger asksOfSound = new AtomicInteger();
+  private final List<ByteBuffer> asksOfSound = new CopyOnWriteArrayList<>();
   private volatile int refusing;
   private volatile IntFunction<Optional<Code>> refusalOfWave = _ -> Optional.empty();
 
@@ -46,14 +48,17 @@ class GatheredExportTest extends ServerFixture {
     refusing = partition;
     List<String> undisturbed = export();
     assertThat(undisturbed.getLast()).contains(DONE);
-    int needed = asksOfSound.getAndSet(0);
     for (Code code : List.of(Code.OVERLOADED, Code.LAGGING)) {
       waves.set(0);
+      asksOfSound.clear();
       refusalOfWave = wave -> Optional.of(code).filter(_ -> wave % 3 != 0);
       List<String> lines = export();
       assertThat(lines.getLast()).contains(DONE);
       assertThat(lines).isEqualTo(undisturbed);
-      assertThat(asksOfSound.getAndSet(0)).as("asks of the sound partition").isEqualTo(needed);
+      assertThat(asksOfSound)
+          .as("asks of the sound partition")
+          .hasSizeGreaterThan(1)
+          .doesNotHaveDuplicates();
     }
   }
 
@@ -120,7 +125,9 @@ class GatheredExportTest extends ServerFixture {
     @Override
     public CompletableFuture<byte[][]> ask(
         Ask.Kind kind, Token snapshot, boolean isNamedByClient, byte[][] bodies) {
-      asksOfSound.addAndGet(bodies[1 - refusing] == null ? 0 : 1);
+      if (bodies[1 - refusing] != null) {
+        asksOfSound.add(ByteBuffer.wrap(bodies[1 - refusing]));
+      }
       Optional<Code> refusal =
           bodies[refusing] == null
               ? Optional.empty()
