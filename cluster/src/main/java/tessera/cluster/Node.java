@@ -335,7 +335,10 @@ public final class Node implements Network.Listener, AutoCloseable {
           leader.onMessage(from, envelope.message());
         }
       }
-      case AskChunk ask -> files.onAskChunk(from, ask);
+      case AskChunk ask -> {
+        context.fetcher().noteAsk(from, ask);
+        files.onAskChunk(from, ask);
+      }
       case AskFileList ask -> files.onAskFileList(from, ask);
       case AskImage ask -> files.onAskImage(from, ask);
       case Message.AskBackup ask -> backups.onAsk(from, ask);

@@ -163,6 +163,13 @@ public final class BlobFetcher {
     transfers.clear();
   }
 
+  /** A standby that asks another for a merge's file has found the primary's link full. */
+  public void noteAsk(Member from, AskChunk ask) {
+    if (ask.byDelta() && self.roster().standbys().containsAll(List.of(from, self.member()))) {
+      siblings.noteAskedBySibling();
+    }
+  }
+
   public void onChunk(Member from, Chunk chunk) {
     Transfer transfer = transfers.get(chunk.blob());
     if (transfer == null || !transfer.peer.equals(from)) {

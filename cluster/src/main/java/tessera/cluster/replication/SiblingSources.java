@@ -28,6 +28,12 @@ final class SiblingSources {
   private static final Duration PROMPT = Duration.ofMillis(250);
   private static final long PROMPT_BYTES_PER_MILLI = 32 << 10;
 
+  /**
+   * The first to share shortens the queue for the rest, though the link may stay full, so they go
+   * by a shorter wait. They do need one, since that sibling may be slow itself.
+   */
+  private static final Duration PROMPT_ONCE_SHARED = Duration.ofMillis(100);
+
   // A sibling has this time to fetch a file and pass it on, and the file's time at this rate.
   private static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final long SLOW_BYTES_PER_MILLI = 8 << 10;
@@ -40,6 +46,7 @@ final class SiblingSources {
   private final Map<Member, Long> failedAt = new HashMap<>();
   private final Map<Member, Long> deliveredAt = new HashMap<>();
   private OptionalLong backlogAt = OptionalLong.empty();
+  private OptionalLong askedAt = OptionalLong.empty();
   private long parentLateAt;
   private List<Member> sharers = List.of();
 
@@ -56,12 +63,13 @@ final class SiblingSources {
     }
     deliveredAt.values().removeIf(at -> self.passed(IDLE_PATIENCE, at));
     lacking.forEach(blob -> awaitedSince.putIfAbsent(blob, self.now()));
-    if (lacking.stream().anyMatch(blob -> isOverdue(blob, PROMPT, PROMPT_BYTES_PER_MILLI))) {
+    // A second hop takes time too, which must not keep the sharing going.
+    Duration prompt = !wasSharing && isRecent(askedAt) ? PROMPT_ONCE_SHARED : PROMPT;
+    if (lacking.stream().anyMatch(blob -> isOverdue(blob, prompt, PROMPT_BYTES_PER_MILLI))) {
       backlogAt = OptionalLong.of(self.now());
     }
     boolean shares =
-        backlogAt.isPresent()
-            && !self.passed(SHARING, backlogAt.getAsLong())
+        isRecent(backlogAt)
             && self.primary().filter(parent::equals).isPresent()
             && self.roster().standbys().size() > 1;
     sharers = shares ? self.roster().standbys() : List.of();
@@ -95,6 +103,10 @@ final class SiblingSources {
     return owner;
   }
 
+  private boolean isRecent(OptionalLong at) {
+    return at.isPresent() && !self.passed(SHARING, at.getAsLong());
+  }
+
   private void restartWaits() {
     awaitedSince.replaceAll((_, _) -> self.now());
   }
@@ -103,6 +115,10 @@ final class SiblingSources {
     return self.passed(
         least.plusMillis(blob.lengthBytes() / bytesPerMilli),
         awaitedSince.getOrDefault(blob, self.now()));
+  }
+
+  void noteAskedBySibling() {
+    askedAt = OptionalLong.of(self.now());
   }
 
   void noteChunkFrom(Member sibling) {

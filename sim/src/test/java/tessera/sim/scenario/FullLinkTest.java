@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.env.Message.AskChunk;
 import tessera.cluster.env.Message.Chunk;
 import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.SimulatedNetwork.Rule;
 import tessera.store.config.Tuning;
@@ -38,6 +40,23 @@ class FullLinkTest extends Scenario {
 
     assertThat(bytesOf(fromPrimary)).isLessThan(bytesOf(toOne) * 5 / 4);
     assertRecoversWith("k0");
+  }
+
+  @Test
+  void aStandbyJoinsASiblingThatSharesOnceItsOwnFilesWaitALittle() {
+    startWithSmallMerges();
+    List<Packet> asksOfS3 = watch(sentBy(s3).and(asksASibling()));
+    List<Packet> asksToS3 = watch(sentTo(s3).and(asksASibling()));
+    delayAFileTo(s3, ofMillis(140));
+    assertThat(asksOfS3).isEmpty();
+
+    delayAFileTo(s1, ofMillis(300));
+    floodUntilAnyOf(asksToS3);
+    flood(ofSeconds(1));
+    assertThat(asksOfS3).isEmpty();
+
+    delayAFileTo(s3, ofMillis(140));
+    floodUntilAnyOf(asksOfS3);
   }
 
   @Test
@@ -63,9 +82,34 @@ class FullLinkTest extends Scenario {
     assertRecoversWith("k0");
   }
 
-  private Rule fillTheLink() {
+  private void startWithSmallMerges() {
     start(Layout.of(4).with(new Tuning(ofMillis(10), 32 << 10, 1 << 10, 4, 32 << 10)));
     flood(ofSeconds(1));
+  }
+
+  private void delayAFileTo(Machine standby, Duration time) {
+    Predicate<Packet> files = filesFromPrimary().and(sentTo(standby));
+    List<Packet> seen = watch(files);
+    Rule late = hold(files);
+    floodUntilAnyOf(seen);
+    cluster.runFor(time);
+    late.lift();
+    flood(ofSeconds(1));
+  }
+
+  private void floodUntilAnyOf(List<Packet> watched) {
+    for (int batch = 0; batch < 1500 && watched.isEmpty(); batch++) {
+      flood(ofMillis(20));
+    }
+    assertThat(watched).isNotEmpty();
+  }
+
+  private Predicate<Packet> asksASibling() {
+    return carrying(AskChunk.class).and(sentTo(p).negate());
+  }
+
+  private Rule fillTheLink() {
+    startWithSmallMerges();
     List<Packet> seen = watch(filesFromPrimary());
     flood(ofSeconds(2));
     Rule narrow = cluster.network().throttle(filesFromPrimary(), bytesOf(seen) / 2 / 3);
