@@ -6,7 +6,7 @@
 
 **Cause.** Both copies of the proposed revision lay in the first block. The second block gave the node its disk id back, so it passed for a member that had forgotten nothing. A partition's promise to take no rounds from earlier primaries lay the same way.
 
-**Open.** Commit `638f1556` has this fix and its test. It is in the history but not in the tree, since it came too late for a run of all seeds. Each has one copy in either block, and a start mends the other. Both blocks exist already, so a write still needs no room. No release has had the old offsets.
+**Fix.** Each has one copy in either block, and a start mends the other. Both blocks exist already, so a write still needs no room. No release has had the old offsets.
 
 **Test.** `IdentityFileTest.itsCountersOutlastTheLossOfEachBlockInTurn` read 0 in place of 9 without the fix.
 

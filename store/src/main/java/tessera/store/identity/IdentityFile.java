@@ -31,9 +31,9 @@ public final class IdentityFile {
   private static final HeaderFormat PRIMARY_FENCE = new HeaderFormat(0x46505354, 1, 2); // "TSPF"
   private static final HeaderFormat REVISION = new HeaderFormat(0x56525354, 1, 2); // "TSRV"
 
-  // In the block of the first slot, so that writing them needs no room.
-  private static final List<Integer> PRIMARY_FENCE_OFFSETS = List.of(384, 1024);
-  private static final List<Integer> REVISION_OFFSETS = List.of(1536, 2048);
+  // One in the block of each slot, so they outlast what a slot does, and writing needs no room.
+  private static final List<Integer> PRIMARY_FENCE_OFFSETS = List.of(384, 4608);
+  private static final List<Integer> REVISION_OFFSETS = List.of(1536, 5120);
 
   private static final int SPARE_BYTE = 192;
   private static final int ANCESTOR_OFFSET = 320;

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.store.env.FileDisk;
+import tessera.store.file.BadSectors;
 import tessera.store.file.HeaderFormat;
 import tessera.store.file.UnknownFormatException;
 import tessera.store.id.Epoch;
@@ -45,6 +47,27 @@ class IdentityFileTest {
           identity -> {
             assertThat(identity.groupId()).isEqualTo(GROUP);
             assertThat(identity.promised()).isEqualTo(new Epoch(5));
+          });
+    }
+  }
+
+  @Test
+  void itsCountersOutlastTheLossOfEachBlockInTurn() throws IOException {
+    open(
+        identity -> {
+          identity.noteProposal(new Epoch(5), 9);
+          identity.fencePrimariesBefore(new Epoch(3));
+        });
+    Path file = directory.resolve(IdentityFile.NAME);
+    for (int start : new int[] {0, BadSectors.BYTES, 0}) {
+      byte[] bytes = Files.readAllBytes(file);
+      Arrays.fill(bytes, start, Math.min(start + BadSectors.BYTES, bytes.length), (byte) 0);
+      Files.write(file, bytes);
+
+      open(
+          identity -> {
+            assertThat(identity.proposedRevision()).isEqualTo(9);
+            assertThat(identity.oldestPrimary()).isEqualTo(new Epoch(3));
           });
     }
   }
