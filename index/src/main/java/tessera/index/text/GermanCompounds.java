@@ -90,7 +90,7 @@ final class GermanCompounds {
           && isLongEnough(last)
           && (isLikely || rules.mayStartWithVowel(word, cut))
           && !suffix.region(cut, word.length()).matches()
-          && end.region(0, cut).find()) {
+          && (end.region(0, cut).find() || rules.isInOddCluster(word, cut))) {
         cuts.add(new Cut(cut, !isLikely));
       }
     }

@@ -1,6 +1,7 @@
 package tessera.index.text;
 
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Where German spelling lets one word end and another begin. These decide the stored words, so they
@@ -11,9 +12,18 @@ import java.util.regex.Pattern;
  * @param endBeforeVowel before any other vowel, the letters must be such as really end words.
  *     "Wolld" and "Handyh" are not, so a "Wolldecke" has no "Ecke", nor a "Handyhalter" an "Alter".
  * @param suffix ends of adjectives: "praktisch" has no "Tisch", nor "grafisch" a "Fisch"
+ * @param insideWord the two letters are one sound, or the vowel starts an ending and no word
+ * @param cutsAnyCluster whether consonants that no two syllables could share hold a seam
  */
-record GermanCuts(Pattern start, Pattern end, Pattern endBeforeVowel, Pattern suffix) {
-  private static final String VOWEL = "[aeiouyäöü]";
+record GermanCuts(
+    Pattern start,
+    Pattern end,
+    Pattern endBeforeVowel,
+    Pattern suffix,
+    Pattern insideWord,
+    boolean cutsAnyCluster) {
+  private static final String VOWELS = "aeiouyäöü";
+  private static final String VOWELS_OF_LOANWORDS = VOWELS + "àáâèéêëíîïóôúû";
 
   private static final String VOWEL_START =
       "a[bnu]|a[gkp][gkp]|adap|al(?:arm|b|u)|ampel|aqua|ar(?:beit|m|ti)|achse|atla"
@@ -27,15 +37,10 @@ record GermanCuts(Pattern start, Pattern end, Pattern endBeforeVowel, Pattern su
           + "|m[dpt]|m?pf|ck|tz|ss|ff|tt|pp|(?:ch|[fkpsx]|[lnr]s)t|[bdfgkpstvxz])|[eou]h)s?$"
           + "|[^aeiouäöü][aeioy]$|(?:au|ee|ei|eu|ie)$";
 
-  /** The two letters are one sound, or the vowel starts an ending and no word. */
-  private static final Pattern INSIDE_WORD =
-      Pattern.compile(
-          "(?<=[ae])[iu]|(?<=ä)u|(?:isch|ung|erin|ier|ig|ik|ion|ität|iv|er|el|en|ell|ett|al|or|at|ur)"
-              + "(?:e[mnrs]?|s|nen)?$");
-
   /** Those of versions 3 and 4. */
   static final GermanCuts THIRD =
       of(
+          /* takesLoanwords= */ false,
           "sch[lmnrw]?|s[ptkc]r?|pf[lr]?|[bcfgk][lr]|[dptw]r|pl|kn|[zst]w|[cprst]h|s[lmn]|qu"
               + "|[b-df-hj-np-tvwz]",
           "h?[lmnr]{0,2}(?:sch|ch|ck|pf|tz|ss|ff|tt|[pts]h|gd|[b-z])?s?[tz]?s?",
@@ -50,6 +55,7 @@ record GermanCuts(Pattern start, Pattern end, Pattern endBeforeVowel, Pattern su
    */
   static final GermanCuts FIFTH =
       of(
+          /* takesLoanwords= */ true,
           "[dt]?sch[lmnrw]?|(?:s?(?:ph|[ckp])|[ct]h|pf|[bfgv])[lr]?|(?:s?t|sh|[dw])r|[gkp]n|ps"
               + "|[dstz]w|[grsw]h|s[lmnt]|s?qu|(?<!sc)h|[djl-nr-tw-z]",
           "(?:[hw]?[lmnr]{0,2}(?:sch|ch|ck|pf|tz|[pts]h|gd|[b-z])?"
@@ -67,18 +73,49 @@ record GermanCuts(Pattern start, Pattern end, Pattern endBeforeVowel, Pattern su
    * @param beforeTisch what makes an adjective of -tisch
    */
   private static GermanCuts of(
-      String onset, String coda, String endBeforeVowel, String beforeTisch) {
+      boolean takesLoanwords,
+      String onset,
+      String coda,
+      String endBeforeVowel,
+      String beforeTisch) {
+    String vowel = "[" + (takesLoanwords ? VOWELS_OF_LOANWORDS : VOWELS) + "]";
     return new GermanCuts(
-        Pattern.compile("(?:" + onset + ")" + VOWEL + "|" + VOWEL_START),
-        Pattern.compile(VOWEL + coda + "$"),
+        Pattern.compile("(?:" + onset + ")" + vowel + "|" + VOWEL_START),
+        Pattern.compile(vowel + coda + "$"),
         Pattern.compile(endBeforeVowel),
-        Pattern.compile("(?:lich|(?<=gra|zi|so)fisch|(?<=" + beforeTisch + ")tisch)(?:e[mnrs]?)?"));
+        Pattern.compile("(?:lich|(?<=gra|zi|so)fisch|(?<=" + beforeTisch + ")tisch)(?:e[mnrs]?)?"),
+        Pattern.compile(
+            "(?<=[ae])[iu]|(?<=ä)u|(?:isch|ung|erin|ier|ig|ik|ion|ität|iv|er|el|en|ell|ett|al|or|at|ur)"
+                + (takesLoanwords ? "(?:e[mnrs]?|s|(?<!ur)nen)?$" : "(?:e[mnrs]?|s|nen)?$")),
+        takesLoanwords);
+  }
+
+  /**
+   * Whether the place is among consonants that are not one syllable's end and the next one's start,
+   * as in "Dirndlbluse" and "LKWplane". The first part is then no ordinary word.
+   */
+  boolean isInOddCluster(String word, int place) {
+    int from = place;
+    int to = place;
+    while (from > 0 && VOWELS_OF_LOANWORDS.indexOf(word.charAt(from - 1)) < 0) {
+      from--;
+    }
+    while (to < word.length() && VOWELS_OF_LOANWORDS.indexOf(word.charAt(to)) < 0) {
+      to++;
+    }
+    int vowel = to;
+    return cutsAnyCluster
+        && IntStream.rangeClosed(from, to)
+            .noneMatch(
+                seam ->
+                    (seam == vowel || start.matcher(word).region(seam, word.length()).lookingAt())
+                        && (seam == 0 || end.matcher(word).region(0, seam).find()));
   }
 
   boolean mayStartWithVowel(String word, int cut) {
     return "aeiouäöü".indexOf(word.charAt(cut)) >= 0
         && endBeforeVowel.matcher(word).region(0, cut).find()
-        && !INSIDE_WORD
+        && !insideWord
             .matcher(word)
             .useTransparentBounds(true)
             .region(cut, word.length())

@@ -72,7 +72,16 @@ class SpellingTest {
         "Markt ecke",
         "Massage tisch",
         "Laptop tisch",
-        "Tennis tisch"
+        "Tennis tisch",
+        "Dirndl bluse",
+        "Kastl griff",
+        "Plössl fassung",
+        "DSLR tasche",
+        "RDKS ventil",
+        "GNSS modul",
+        "Café tisch",
+        "Elektro crêpepfanne",
+        "Holz urnen"
       })
   void analysis5CutsWhereverASyllableMayEnd(String parts) {
     List<String> shop = List.of(parts.replace(" ", ""));
