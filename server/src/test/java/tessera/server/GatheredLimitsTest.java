@@ -1,7 +1,9 @@
 package tessera.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Collections.nCopies;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,10 +14,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Ask;
 import tessera.index.memory.HeapBudget;
+import tessera.index.memory.HeapPool;
 import tessera.index.schema.Schema;
 import tessera.index.text.Synonyms;
 import tessera.server.http.HttpLimits;
@@ -28,6 +32,7 @@ class GatheredLimitsTest extends ServerFixture {
   private static final Duration AMPLE = Duration.ofSeconds(60);
 
   private final List<Ask> asked = new CopyOnWriteArrayList<>();
+  private final List<Long> pooledAtEachAsk = new CopyOnWriteArrayList<>();
 
   @Test
   void aLargeAnswerIsNoLoanAndIsMergedOffTheLoop() throws IOException {
@@ -39,6 +44,17 @@ class GatheredLimitsTest extends ServerFixture {
     service.onRevocationCheck = () -> threads.add(Thread.currentThread().getName());
     assertThat(ok(client.search("{\"limit\":24}")).path("hits")).hasSize(24);
     assertThat(threads).anyMatch(name -> name.startsWith("long-searches"));
+  }
+
+  @Test
+  void aRequestLetsGoOfTheRepliesToItsFinishedSearches() throws IOException {
+    String put = "{\"put\":{\"id\":\"k%d\",\"seller\":\"%<01000d\"}}\n";
+    service.commit(IntStream.range(0, 500).mapToObj(put::formatted).collect(joining()));
+    long replyBytes = partition().count() * 500L * 1000;
+    String searches = String.join(",", nCopies(25, "{\"limit\":0,\"facets\":[\"seller\"]}"));
+    assertThat(ok(call("POST /v1/searches", "{\"searches\":[" + searches + "]}")).path("results"))
+        .hasSize(25);
+    assertThat(pooledAtEachAsk.getLast() - pooledAtEachAsk.getFirst()).isLessThan(12 * replyBytes);
   }
 
   @Test
@@ -103,6 +119,7 @@ class GatheredLimitsTest extends ServerFixture {
           public CompletableFuture<byte[][]> ask(
               Ask.Kind kind, Token snapshot, boolean isNamedByClient, byte[][] bodies) {
             asked.add(new Ask(kind, 0, snapshot, bodies[bodies[0] == null ? 1 : 0]));
+            pooledAtEachAsk.add(HeapPool.OF_THIS_JVM.takenBytes());
             return super.ask(kind, snapshot, isNamedByClient, bodies);
           }
         };

@@ -63,6 +63,10 @@ final class GatheredRead implements SearchContext {
   private List<Wave> waves = List.of();
   private int begun = -1;
   private long replyBytes;
+
+  /** Of the replies that the unwritten parts keep. */
+  private long keptBytes;
+
   private long meteredNanos = System.nanoTime();
   private @Nullable HeavyWorkTurns turns;
   private GatherAdmission.@Nullable Turn place;
@@ -102,7 +106,7 @@ final class GatheredRead implements SearchContext {
       return;
     }
     GatherAdmission admission = work.mayBeCostly() && !isTrial ? shared.costly : shared.shoppers;
-    place = admission.join(Math.clamp(work.count(), 1, PARTS_AT_ONCE));
+    place = admission.join(partsAtOnce());
     if (place.begun.state() == Future.State.SUCCESS) {
       proceed();
     } else {
@@ -172,6 +176,8 @@ final class GatheredRead implements SearchContext {
         while (!unwritten.isEmpty()) {
           unwritten.remove().write().accept(answer);
         }
+        var _ = heldReplies.add(-keptBytes);
+        keptBytes = 0;
         beginParts();
       }
       coverMemory();
@@ -183,9 +189,13 @@ final class GatheredRead implements SearchContext {
     }
   }
 
-  /** A few light parts are gathered side by side, and heavy ones in turn. */
+  /** A few are gathered side by side, unless only their matches bound their replies. */
+  private int partsAtOnce() {
+    return work.mayBeCostly() ? 1 : Math.clamp(work.count(), 1, PARTS_AT_ONCE);
+  }
+
   private void beginParts() {
-    while (begun < work.count() && unwritten.size() < (work.isHeavy() ? 1 : PARTS_AT_ONCE)) {
+    while (begun < work.count() && unwritten.size() < partsAtOnce()) {
       unwritten.add(work.part(begun++, read, this));
       ask(unwritten.getLast().gather(), Ask.Kind.SEARCH);
     }
@@ -195,13 +205,14 @@ final class GatheredRead implements SearchContext {
     byte[][] replies = wave.replies.resultNow();
     for (int partition = 0; partition < replies.length; partition++) {
       if (replies[partition] != null) {
-
         wave.gather.accept(partition, replies[partition]);
       }
     }
     boolean areKept = wave.gather.keepsReplies();
     ask(wave.gather, Ask.Kind.FOLLOW_UP);
-    if (!areKept) {
+    if (areKept) {
+      keptBytes += sizeOf(replies);
+    } else {
       var _ = heldReplies.add(-sizeOf(replies));
     }
   }
