@@ -31,7 +31,6 @@ final class Wave {
   /** What all the waves of a node share. */
   record Shared(Loop loop, AskNetwork network, Row row, HedgePolicy hedges) {}
 
-  private static final int MOST_TRIES = 4;
   private static final long UNCOUNTED_BYTES = 16 << 10;
   private static final long LONGEST_CHECK_NANOS = MILLISECONDS.toNanos(100);
   private static final long SHORTEST_CHECK_NANOS = MILLISECONDS.toNanos(1);
@@ -187,7 +186,7 @@ final class Wave {
 
     private boolean tryFirst(Predicate<Peer> isSuitable) {
       for (Peer peer : shared.row.nodesOf(ask.partition(), draw)) {
-        if (tried.size() < MOST_TRIES && !tried.contains(peer) && isSuitable.test(peer)) {
+        if (!tried.contains(peer) && isSuitable.test(peer)) {
           var sent = new Try(peer, shared.loop.nanos(), peer.ask(ask));
           tried.add(peer);
           open.add(sent);

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -167,6 +168,22 @@ class GathererTest extends Scenario {
             .isIn(node.equals(copied) ? List.of(ABSENT, "too_stale") : List.of(ABSENT));
       }
     }
+  }
+
+  @Test
+  void everyNodeOfAPartitionIsAskedUntilOneHasTheSnapshot() {
+    int rows = 7;
+    start(Layout.of(rows).withPartitions(PARTITIONS).with(LIMITS));
+    cluster.runFor(ofSeconds(3));
+    var lacking = new AtomicInteger(rows - 1);
+    List<Machine> asked =
+        answerInPartitionOne(
+            _ ->
+                lacking.getAndDecrement() > 0
+                    ? failedFuture(Code.TOO_STALE.because("it has just been copied"))
+                    : completedFuture(new byte[0]));
+    askAll(cluster.partition(0).standbys().getFirst(), Ask.Kind.HEAVY_SEARCH);
+    assertThat(asked).hasSize(rows).doesNotHaveDuplicates();
   }
 
   @Test
