@@ -12,6 +12,7 @@ import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.search.request.Scopes;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -55,6 +56,7 @@ final class KeyRestriction {
 
   /** The search that is run in its place. Throws {@code invalid_request} if there is none. */
   static Search apply(@Nullable ApiKey key, Search search, Schema schema) {
+    Scopes.requireNoPair(search.members());
     if (key == null || !key.limits().onlySearches()) {
       return search;
     }
@@ -71,8 +73,7 @@ final class KeyRestriction {
     }
     ObjectNode scope = key.limits().scope();
     if (scope != null && members.hasNonNull("scope")) {
-      JsonNode own = members.get("scope");
-      members.putObject("scope").putArray("$and").add(scope).add(own);
+      members.set("scope", Scopes.join(scope, members.get("scope"), schema));
     } else if (scope != null) {
       members.set("scope", scope);
     }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +16,8 @@ import tessera.cluster.secrets.KeyLimits;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.schema.Schema;
+import tessera.index.search.request.ExportRequest;
+import tessera.index.search.request.SearchRequest;
 import tools.jackson.databind.JsonNode;
 
 class KeyRestrictionTest {
@@ -49,9 +53,39 @@ class KeyRestrictionTest {
 
   @Test
   void aSearchsOwnScopeOnlyNarrowsTheKeys() {
-    assertThat(restricted("{'scope':{'price':1},'fields':null}", "price", "popularity"))
-        .isEqualTo(
-            json("{'scope':{'$and':[{'stock':1},{'price':1}]},'fields':['price','popularity']}"));
+    JsonNode search = restricted("{'scope':{'price':1},'fields':null}", "price", "popularity");
+    assertThat(search.path("fields")).isEqualTo(json("['price','popularity']"));
+    assertThat(parsed(search).fingerprint())
+        .isEqualTo(parsed(json("{'scope':{'$and':[{'stock':1},{'price':1}]}}")).fingerprint())
+        .isNotEqualTo(parsed(json("{'scope':{'price':1}}")).fingerprint());
+  }
+
+  @Test
+  void theKeysScopeTakesNothingFromTheLimitsOfTheSearchsOwn() {
+    assertLimit(10_000, count -> "{'price':[" + "1,".repeat(count - 1) + "1]}");
+    assertLimit(500, count -> "{'$or':[" + "{'price':1},".repeat(count - 1) + "{'price':1}]}");
+    assertLimit(16, depth -> "{'$not':".repeat(depth) + "{'price':1}" + "}".repeat(depth));
+  }
+
+  @Test
+  void noClientCanSendTwoScopes() {
+    JsonNode two = json("{'scope':[{'stock':1},{'price':1}]}");
+    assertThatThrownBy(
+            () -> KeyRestriction.apply(null, new Search(null, false, two), Schema.listings()))
+        .hasMessageContaining("scope: must be an object");
+    assertThatThrownBy(() -> ExportRequest.parse(two, Schema.listings()))
+        .hasMessageContaining("scope: must be an object");
+  }
+
+  private static void assertLimit(int limit, IntFunction<String> scope) {
+    IntConsumer read =
+        size -> parsed(restricted("{'scope':" + scope.apply(size) + "}", "price", "popularity"));
+    read.accept(limit);
+    assertThatThrownBy(() -> read.accept(limit + 1)).hasMessageContaining("up to " + limit);
+  }
+
+  private static SearchRequest parsed(JsonNode search) {
+    return SearchRequest.parse(search, Schema.listings());
   }
 
   private static JsonNode restricted(String search, String... fields) {

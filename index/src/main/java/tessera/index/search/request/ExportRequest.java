@@ -42,6 +42,7 @@ public final class ExportRequest {
    * @throws Refusal naming the member and the cause
    */
   public static ExportRequest parse(JsonNode body, Schema schema) {
+    Scopes.requireNoPair(body);
     return new ExportRequest(new RequestBody(body, MEMBERS), schema);
   }
 

@@ -16,6 +16,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Reads one {@code filter} or {@code exclude}, and holds it to the limits. Used once. */
 final class FilterReader {
+  static final String MUST_BE_AN_OBJECT = "must be an object that maps fields to values";
+
   private static final int MAX_VALUES = 10_000;
   private static final int MAX_CONDITIONS = 500;
   private static final int MAX_DEPTH = 16;
@@ -54,8 +56,17 @@ final class FilterReader {
     return new FilterReader(schema, effect).entries(filter, 0);
   }
 
+  /** As an {@code $and} of the list, but with the limits for each of its filters. */
+  static Entry readEach(JsonNode list, Schema schema) {
+    List<Condition> filters = new ArrayList<>();
+    for (JsonNode filter : list) {
+      filters.add(all(read(filter, schema).stream().map(Entry::condition).toList()));
+    }
+    return new Entry(Integer.MAX_VALUE, "$and", all(filters));
+  }
+
   private List<Entry> entries(JsonNode filter, int depth) {
-    RequestBody.require(filter.isObject(), "must be an object that maps fields to values");
+    RequestBody.require(filter.isObject(), MUST_BE_AN_OBJECT);
     if (depth > MAX_DEPTH) {
       throw TOO_LARGE.because("$and, $or and $not may nest up to " + MAX_DEPTH + " deep");
     }

@@ -68,8 +68,7 @@ public final class Query {
     filter =
         new Filter(
             operators.within(
-                body.read("scope", entries -> FilterReader.read(entries, schema))
-                    .orElse(List.of())),
+                body.read("scope", scope -> Scopes.read(scope, schema)).orElse(List.of())),
             body.read("filter", entries -> FilterReader.read(entries, schema)).orElse(List.of()),
             body.read("exclude", entries -> FilterReader.read(entries, schema, Effect.HIDES))
                 .orElse(List.of()));

@@ -1,0 +1,34 @@
+package tessera.index.search.request;
+
+import java.util.List;
+import tessera.index.Json;
+import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A request's {@code scope}. With an API key's it becomes a pair of filters that must both hold,
+ * and that each have a filter's limits to themselves. Only a node makes such a pair.
+ */
+public final class Scopes {
+  private Scopes() {}
+
+  /** Takes the members that a client has sent. */
+  public static void requireNoPair(JsonNode members) {
+    RequestBody.require(
+        !members.path("scope").isArray(), "scope: " + FilterReader.MUST_BE_AN_OBJECT);
+  }
+
+  /** A partition that runs the previous release reads no pair. */
+  public static JsonNode join(JsonNode ofKey, JsonNode own, Schema schema) {
+    JsonNode pair = Json.MAPPER.createArrayNode().add(ofKey).add(own);
+    return schema.matchesAsPreviousRelease()
+        ? Json.MAPPER.createObjectNode().set("$and", pair)
+        : pair;
+  }
+
+  static List<FilterReader.Entry> read(JsonNode scope, Schema schema) {
+    return scope.isArray() && scope.size() == 2
+        ? List.of(FilterReader.readEach(scope, schema))
+        : FilterReader.read(scope, schema);
+  }
+}
