@@ -6,6 +6,8 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.text.TextPattern.Value;
@@ -19,7 +21,22 @@ public final class CertainWords {
   private record AsWritten(int from, int to, PhraseMatcher phrase) {}
 
   /** A range that it has if it is indexed by a word, which is not just a part of one of its own. */
-  private record Respelt(int from, int to, String word, PhraseMatcher phrase) {}
+  private record Respelt(int from, int to, String word, PhraseMatcher phrase) {
+    boolean mayBePartIn(List<String> foldings) {
+      Presence found = phrase.in(foldings, (_, _) -> false);
+      if (found != Presence.ABSENT || !QUANTITY.matcher(word).matches()) {
+        return found.isInDoubt();
+      }
+      // The text spells it otherwise, and its number may be a piece. A size's sides may have units.
+      List<String> numbers = NUMBER.matcher(word).results().map(MatchResult::group).toList();
+      return numbers.stream()
+          .map(number -> new PhraseMatcher(number).in(foldings, (_, _) -> false))
+          .anyMatch(own -> numbers.size() == 1 ? own.isInDoubt() : own == Presence.LIKELY);
+    }
+  }
+
+  private static final Pattern QUANTITY = Pattern.compile("\\d[\\p{L}\\d./]*");
+  private static final Pattern NUMBER = Pattern.compile("\\d[\\d./]*");
 
   private final Analysis analysis;
   private final int count;
@@ -42,7 +59,7 @@ public final class CertainWords {
     }
     Set<String> ofParts = new HashSet<>();
     for (Language language : analysis.languages()) {
-      pieces.forEach(piece -> ofParts.addAll(Stems.ofOtherNumber(piece, language)));
+      pieces.forEach(piece -> ofParts.addAll(guessedStemsOf(piece, language)));
     }
     for (Alternative other : analysis.parseEveryWord(text).alternatives()) {
       String word = other.words().getFirst();
@@ -56,6 +73,16 @@ public final class CertainWords {
         addSpelling(other.from(), other.to(), word);
       }
     }
+  }
+
+  /** Turkish ends a word at its apostrophe, and so gives "L'Oréal" the stem of "L". */
+  private Set<String> guessedStemsOf(TextPiece piece, Language language) {
+    Set<String> stems = new HashSet<>(Stems.ofOtherNumber(piece, language));
+    if (piece.text().contains("'") && !piece.isPossessive()) {
+      Stems.of(piece, language, stems::add);
+      stems.removeAll(stemsOf(piece.text(), language));
+    }
+    return stems;
   }
 
   /** Takes a range of linked pieces, or one piece. */
@@ -92,8 +119,7 @@ public final class CertainWords {
   }
 
   private void addSpelling(int from, int to, String word) {
-    boolean mayBePart = !Language.isStem(word) && !Symbols.hasSymbol(word);
-    respelt.add(new Respelt(from, to, word, new PhraseMatcher(mayBePart ? word : "")));
+    respelt.add(new Respelt(from, to, word, new PhraseMatcher(Language.isStem(word) ? "" : word)));
   }
 
   public boolean areIn(List<Value> values) {
@@ -113,7 +139,7 @@ public final class CertainWords {
       Set<String> indexed = wordsOf(values);
       List<String> all = foldings.stream().flatMap(List::stream).toList();
       for (Respelt range : respelt) {
-        if (indexed.contains(range.word) && !range.phrase.in(all, (_, _) -> false).isInDoubt()) {
+        if (indexed.contains(range.word) && !range.mayBePartIn(all)) {
           held.set(range.from, range.to);
         }
       }
@@ -139,9 +165,16 @@ public final class CertainWords {
   private Set<String> stemsOf(String text, @Nullable Language language) {
     Set<String> stems = new HashSet<>();
     if (language != null && analysis.isRevised()) {
-      Stems.ofWholeWords(text, language, stems::add);
+      Stems.ofWholeWords(String.join(" ", Tokens.wholeWordsOf(text)), language, stems::add);
     } else if (language != null) {
-      language.stem(text, (_, stem) -> stems.add(stem));
+      Set<String> whole = Set.copyOf(Tokens.wholeWordsOf(text));
+      language.stem(
+          text,
+          (word, stem) -> {
+            if (whole.containsAll(Tokens.wholeWordsOf(word))) {
+              stems.add(stem);
+            }
+          });
     }
     return stems;
   }

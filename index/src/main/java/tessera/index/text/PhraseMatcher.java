@@ -35,7 +35,8 @@ public final class PhraseMatcher {
     }
   }
 
-  static List<String> foldingsOf(String shown) {
+  static List<String> foldingsOf(String text) {
+    String shown = Tokens.withGroupsMarked(text);
     String folded = Analysis.foldByNewestRules(shown);
     return Folding.withUmlautsSpeltOut(shown)
         .map(speltOut -> List.of(folded, Analysis.foldByNewestRules(speltOut)))

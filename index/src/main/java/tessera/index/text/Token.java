@@ -30,8 +30,8 @@ record Token(String text, Kind kind, Seam seam) {
     /** Also nothing, where a word need not end in a space. */
     SPACE(CERTAIN, CERTAIN),
     PUNCTUATION(CERTAIN, CERTAIN),
-    /** The space between a whole number and a fraction. */
-    MIXED_NUMBER(LIKELY, LIKELY),
+    /** The space between a whole number and a fraction, or between its thousands. */
+    IN_NUMBER(LIKELY, LIKELY),
     /** One mark, as in Wi-Fi. */
     LINK(CERTAIN, CERTAIN),
     /** One that seldom parts two words: H&amp;M, you're, 1-1/2. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.text.Token.Kind;
 import tessera.index.text.Token.Seam;
@@ -23,6 +24,14 @@ public final class Tokens {
   private static final Pattern WHOLE = Pattern.compile("(?:[^/]*x)?\\d+");
   private static final Pattern FRACTION = Pattern.compile("\\d++/");
 
+  /** Thousands as number formats part them. A plain space may part two numbers: "13 128 GB". */
+  private static final Pattern GROUP_SEPARATOR =
+      Pattern.compile(
+          "[\\u00a0\\u2007\\u2009\\u202f'’](?<=(?<![\\w.,])\\d{1,3}.)(?=\\d{3}(?!\\d))");
+
+  /** White space that folding leaves as it is. */
+  private static final String GROUP_MARK = "\f";
+
   private final List<Token> tokens = new ArrayList<>();
   private Seam seam = Seam.SPACE;
 
@@ -39,6 +48,22 @@ public final class Tokens {
       }
     }
     return words;
+  }
+
+  /** Those of letters that are surely whole words, as the M of "H&amp;M" is not. */
+  static List<String> wholeWordsOf(String shown) {
+    List<Token> all = ofFolded(Analysis.foldByNewestRules(shown));
+    return IntStream.range(0, all.size())
+        .filter(at -> at + 1 == all.size() || all.get(at + 1).seam().endOfWord == Presence.CERTAIN)
+        .mapToObj(all::get)
+        .filter(token -> token.isLetters() && token.seam().startOfWord == Presence.CERTAIN)
+        .map(Token::text)
+        .toList();
+  }
+
+  /** Call it before folding, which makes all spaces alike. */
+  static String withGroupsMarked(String shown) {
+    return GROUP_SEPARATOR.matcher(shown).replaceAll(GROUP_MARK);
   }
 
   static List<Token> ofFolded(String folded) {
@@ -144,10 +169,13 @@ public final class Tokens {
     if (next == null) {
       return Seam.SPACE;
     }
+    if (gap.equals(GROUP_MARK) && piece.endsWithDigit() && next.startsWithDigit()) {
+      return Seam.IN_NUMBER;
+    }
     if (gap.isBlank()) {
       boolean isWhole =
           piece.endsWithDigit() && piece.gap().isBlank() && WHOLE.matcher(piece.text()).matches();
-      return isWhole && FRACTION.matcher(next.text()).lookingAt() ? Seam.MIXED_NUMBER : Seam.SPACE;
+      return isWhole && FRACTION.matcher(next.text()).lookingAt() ? Seam.IN_NUMBER : Seam.SPACE;
     }
     if (!piece.isLinked()) {
       return Seam.PUNCTUATION;

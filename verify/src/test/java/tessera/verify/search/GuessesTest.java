@@ -25,7 +25,8 @@ class GuessesTest extends ShopFixture {
   Schema schema() {
     return Schema.listings()
         .with(
-            json("'de':{'type':'text','language':'de'},'en':{'type':'text','language':'en'}")
+            json("'de':{'type':'text','language':'de'},'en':{'type':'text','language':'en'},"
+                    + "'tr':{'type':'text','language':'tr'}")
                 .toString());
   }
 
@@ -64,6 +65,13 @@ class GuessesTest extends ShopFixture {
           title | 1/2 inch      | 1½ inch                    | LIKELY
           title | size 10       | Size 10½                   | LIKELY
           title | 1 1/2 inch    | 1½ inch                    | YES
+          title | 500 W         | 1\u202f500 W               | LIKELY
+          title | 500 W         | 1&nbsp;500 W               | LIKELY
+          title | 500 W         | 1'500 W                    | LIKELY
+          title | lot de 2      | Lot de 2\u2009000          | LIKELY
+          title | 1 500 W       | 1\u00a0500 W               | YES
+          title | 1’500 W       | 1’500 W                    | YES
+          title | 128 GB        | iPhone 13 128 GB           | YES
           de    | kopfhoerer    | Kopfhörer                  | YES
           title | 5 mm          | 2.5 mm, 5 pack             | NO
           title | 5 mm          | 2,5 mm, 5 pack             | NO
@@ -143,6 +151,20 @@ class GuessesTest extends ShopFixture {
           de    | jacke         | Damenlederjacke            | GUESS
           de    | Handtücher    | Handtuch                   | YES
           de    | LED-Lampen    | LED-Lampe                  | YES
+          de    | Hemd Größe M  | H&M Hemd Größe XL          | GUESS
+          de    | Klasse A      | Klasse A+++                | GUESS
+          en    | C             | C++ primer                 | GUESS
+          tr    | L'Oréal       | Beden L                    | GUESS
+          title | valve 1/2 inch | 1½ inch valve             | GUESS
+          title | valve 1/2 inch | 2-1/2" valve              | GUESS
+          title | valve 1/2"    | 2 1/2" valve               | GUESS
+          title | valve 1/2"    | ½ inch valve               | YES
+          title | valve 1/2 in  | 1/2" valve                 | YES
+          title | 1 inch        | 1" pipe, 2-1/2" long       | YES
+          title | 30x40         | 30*40 1/2                  | GUESS
+          title | 2x3m          | 2m x 3m                    | YES
+          title | 500 watt      | 1\u00a0500 W               | GUESS
+          title | 1500 watt     | 1\u00a0500 W               | YES
           """)
   void wordsTakeAGuessOnlyToShowOrSpare(String field, String words, String text, Has has) {
     ObjectNode filter = filter(field, "words", words);
