@@ -61,6 +61,11 @@ final class JointBackups {
     final NavigableMap<Integer, Started> images = new TreeMap<>();
 
     long usedAt;
+
+    boolean isOfOneSnapshotWith(Started image) {
+      return images.values().stream()
+          .allMatch(own -> own.contents().snapshot().equals(image.contents().snapshot()));
+    }
   }
 
   JointBackups(LocalNode self, BackupService holders) {
@@ -120,6 +125,10 @@ final class JointBackups {
         // A node of 0.4.0 answers whatever reaches it.
         holders.end(image.id());
         askNext(ask, from.name() + " of another group has answered in its place");
+      } else if (!ask.joint.isOfOneSnapshotWith(image)) {
+        // A history that the cluster has lost has rounds of the same numbers.
+        holders.end(image.id());
+        askNext(ask, from.name() + " has another history");
       } else {
         add(ask.joint, ask.group, image);
       }

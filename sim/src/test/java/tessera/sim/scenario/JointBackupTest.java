@@ -1,6 +1,7 @@
 package tessera.sim.scenario;
 
 import static java.time.Duration.ofSeconds;
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.sim.cluster.Cluster.carrying;
@@ -106,6 +107,32 @@ class JointBackupTest extends PartitionScenario {
     for (int i = 0; i < 7; i++) {
       assertThatThrownBy(this::begin).hasMessageContaining("no node of partition 0");
     }
+  }
+
+  @Test
+  void aNodeThatKeepsALostHistoryIsPassedOver() {
+    start();
+    Machine diverged = cluster.partition(0).standbys().getFirst();
+    List<Machine> others = cluster.machines().stream().filter(not(diverged::equals)).toList();
+    cluster.runFor(ofSeconds(1));
+    var oldDisks = others.stream().map(Machine::backup).toList();
+    for (int stock = 0; stock < 20; stock++) {
+      save(put(A2, stock));
+    }
+    diverged.kill();
+    cluster.await("it is dropped", () -> !cluster.partition(0).roster().lists(diverged.name()));
+    cluster.leaveFaultModel();
+    restartOn(others, oldDisks);
+    cluster.awaitHealthy();
+    Token saved = save(put(B, 1));
+    diverged.start();
+    cluster.runFor(A_WHILE);
+    assertThat(cluster.holds(diverged, A2)).isTrue();
+
+    var backup = cluster.await(diverged.call(service -> service.backups().start())).contents();
+
+    assertThat(backup.snapshot()).isEqualTo(saved);
+    assertThat(backup.listings()).as("the backup's listings").isEqualTo(2);
   }
 
   @Test
