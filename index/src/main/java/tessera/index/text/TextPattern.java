@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Words that some texts must be indexed by between them, and what else only the texts can show.
  *
- * @param words for each, its spellings, of which each is some words that are needed together
+ * @param words for each, its spellings, of which each is some words that are needed together. The
+ *     first is the word itself.
  * @param check null if the words suffice
  * @param guessedAt the query, if its words may also be joined or split
  */
@@ -147,15 +148,18 @@ public record TextPattern(
   }
 
   private boolean hasWords(List<Value> values) {
-    Set<BytesRef> lacked = new HashSet<>();
-    List<List<List<String>>> all = allSpellings();
-    all.forEach(
-        word -> word.forEach(parts -> parts.forEach(part -> lacked.add(new BytesRef(part)))));
+    Set<String> held = new HashSet<>();
     for (Value value : values) {
-      analysis.indexWordsDespiteFaults(new BytesRef(value.text), value.language, lacked::remove);
+      analysis.indexWordsDespiteFaults(
+          new BytesRef(value.text), value.language, word -> held.add(word.utf8ToString()));
     }
-    Predicate<List<String>> isHeld =
-        parts -> parts.stream().map(BytesRef::new).noneMatch(lacked::contains);
-    return !all.isEmpty() && all.stream().allMatch(word -> word.stream().anyMatch(isHeld));
+    Predicate<String> isGuessed =
+        guessedAt == null ? _ -> false : WordGuesses.areHeld(guessedAt, analysis, held);
+    return !words.isEmpty()
+        && words.stream()
+            .allMatch(
+                word ->
+                    word.stream().anyMatch(held::containsAll)
+                        || isGuessed.test(word.getFirst().getFirst()));
   }
 }

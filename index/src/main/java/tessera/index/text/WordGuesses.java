@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * What else the words of a query may stand for: two of them as one, one as two, or one with another
@@ -99,6 +101,28 @@ public final class WordGuesses {
         joinsAndSplits(query.typed(), analysis.languages().isEmpty() ? sieve : Sieve.NONE);
     all.addAll(query.fallbacks());
     return all.isEmpty() ? all : inEachForm(all, analysis, sieve);
+  }
+
+  /**
+   * Tells for a word of the query whether some of {@link #joinedOrSplit} that stand for it are
+   * among a text's words. It stems only the cuts of the words that it is asked about.
+   */
+  static Predicate<String> areHeld(ParsedQuery query, Analysis analysis, Set<String> held) {
+    List<Alternative> all = joinsAndSplits(query.typed(), Sieve.NONE);
+    all.addAll(query.fallbacks());
+    List<String> forms = query.forms();
+    Sieve sieve =
+        new Sieve() {
+          @Override
+          public Set<String> among(List<String> words) {
+            return words.stream().filter(held::contains).collect(Collectors.toSet());
+          }
+        };
+    return form ->
+        all.stream()
+            .filter(guess -> forms.subList(guess.from(), guess.to()).contains(form))
+            .flatMap(guess -> inEachForm(List.of(guess), analysis, sieve).stream())
+            .anyMatch(guess -> held.containsAll(guess.words()));
   }
 
   private static List<Alternative> withOtherEndings(ParsedQuery query, Sieve sieve) {
