@@ -50,7 +50,12 @@ public final class HeapPool {
 
   /** For work of which other accounts hold the first so many bytes already. */
   public Account open(long prepaidBytes) {
-    return new Account(prepaidBytes);
+    return new Account(prepaidBytes, /* mayWait= */ true);
+  }
+
+  /** For work that those who have the room may be waiting for. It never becomes the senior. */
+  public Account openImpatient() {
+    return new Account(0, /* mayWait= */ false);
   }
 
   private long limitFor(Account account, long accountBytes) {
@@ -79,10 +84,12 @@ public final class HeapPool {
   /** What one piece of work takes. A change for which there is no room leaves it as it was. */
   public final class Account implements AutoCloseable {
     private final long prepaidBytes;
+    private final boolean mayWait;
     private volatile long coveredBytes;
     private boolean isClosed;
 
-    private Account(long prepaidBytes) {
+    private Account(long prepaidBytes, boolean mayWait) {
+      this.mayWait = mayWait;
       this.prepaidBytes = prepaidBytes;
     }
 
@@ -120,7 +127,9 @@ public final class HeapPool {
      * one that others need to end. Call {@link #stopGrowing} afterwards.
      */
     public void await(long bytes) {
-      if (!tryCover(bytes) && (senior.compareAndSet(null, this) || equals(senior.get()))) {
+      if (mayWait
+          && !tryCover(bytes)
+          && (senior.compareAndSet(null, this) || equals(senior.get()))) {
         for (long left = patience.toNanos(); left > 0 && !tryCover(bytes); left -= POLL_NANOS) {
           LockSupport.parkNanos(POLL_NANOS);
         }

@@ -1,6 +1,7 @@
 package tessera.sim.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +13,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Refusal.Code;
 import tessera.index.memory.HeapPool;
+import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
+import tessera.store.env.Loop.Lane;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 
@@ -42,6 +46,30 @@ class HeapPoolTest extends Scenario {
     }
 
     assertThat(write(batch, "key")).isInstanceOf(Saved.class);
+    cluster.runFor(ofSeconds(1));
+    assertThat(pool.takenBytes()).isZero();
+  }
+
+  @Test
+  void batchesThatFitABuildersHeapOnlyOneAtATimeTakeTurns() {
+    start(Layout.of(3).withPartitions(2));
+    Machine builder = cluster.partition(0).leader();
+    HeapPool pool = builder.loop().heap();
+    byte[] batch = lines("put", "description", PROSE.repeat(4)).getBytes(UTF_8);
+    builder.loop().stall(Lane.FLUSH);
+    var first = p.call(node -> node.write(batch, null));
+    cluster.runFor(ofMillis(100));
+    assertThat(pool.takenBytes()).as("what one batch takes").isGreaterThan(4 << 20);
+    try (HeapPool.Account others = pool.open()) {
+      while (others.add(2 << 20)) {}
+      var _ = others.add(-(2 << 20));
+      var later = Stream.generate(() -> p.call(node -> node.write(batch, null))).limit(3).toList();
+      cluster.runFor(ofMillis(100));
+      builder.loop().unstall(Lane.FLUSH);
+
+      assertThat(cluster.await(first)).isInstanceOf(Saved.class);
+      assertThat(later.stream().map(cluster::await).toList()).allMatch(Saved.class::isInstance);
+    }
     cluster.runFor(ofSeconds(1));
     assertThat(pool.takenBytes()).isZero();
   }

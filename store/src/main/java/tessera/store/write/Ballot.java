@@ -65,7 +65,7 @@ final class Ballot {
     return proposal;
   }
 
-  /** Takes a batch for each entry. */
+  /** Takes the batches of the first entries. Any others are deferred. */
   void start(List<Batch> admitted) {
     timing.passed("parsing");
     batches.addAll(admitted);

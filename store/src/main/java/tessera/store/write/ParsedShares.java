@@ -1,5 +1,7 @@
 package tessera.store.write;
 
+import static tessera.index.Refusal.Code.OVERLOADED;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +25,9 @@ import tessera.store.round.Round;
 /**
  * Has each batch's lines for this partition parsed and analysed once, off the loop, however many
  * attempts name them. Belongs to the loop.
+ *
+ * <p>Only a round frees the heap that these shares take, so none waits for room beside another. One
+ * that finds none is left to a later round. The first of a round is then read alone, and may wait.
  */
 final class ParsedShares {
   /** Small shares are parsed together, in jobs of about this size. */
@@ -33,14 +38,33 @@ final class ParsedShares {
   private final class Share {
     final BatchShare lines;
     final Schema schema;
-    final HeapPool.Account heap = jobs.heap().open();
+    final HeapPool.Account heap;
+    final boolean isAlone;
+    boolean isBegun;
     @Nullable Batch batch;
     long lastRound;
     volatile boolean isDropped;
 
-    Share(BatchShare lines, Schema schema) {
+    Share(BatchShare lines, Schema schema, boolean isAlone) {
       this.lines = lines;
       this.schema = schema;
+      this.isAlone = isAlone;
+      heap = isAlone ? jobs.heap().open() : jobs.heap().openImpatient();
+    }
+
+    boolean isCrowdedOut() {
+      return !isAlone
+          && batch != null
+          && batch.refusal != null
+          && batch.refusal.code() == OVERLOADED;
+    }
+
+    /** Drops this, and gives one that has only its lines. */
+    Share unread(boolean alone) {
+      drop();
+      Share again = new Share(lines, schema, alone);
+      again.lastRound = lastRound;
+      return again;
     }
 
     void drop() {
@@ -69,13 +93,15 @@ final class ParsedShares {
     for (LinesAhead ahead : lines) {
       Key key = new Key(ahead.primary(), ahead.batchId());
       if (!shares.containsKey(key)) {
-        Share share = new Share(ahead.lines(), schema);
+        Share share = new Share(ahead.lines(), schema, /* isAlone= */ false);
         share.lastRound = ahead.lastRound();
         shares.put(key, share);
         unread.add(share);
       }
     }
-    startJobs(unread);
+    if (shares.values().stream().noneMatch(share -> share.isAlone)) {
+      startJobs(unread);
+    }
   }
 
   /** Whether it has those that the proposal leaves out. */
@@ -87,14 +113,14 @@ final class ParsedShares {
   }
 
   /**
-   * Gives {@code done} a batch for each entry, perhaps at once, unless any other call comes first.
-   * An entry's own lines replace any others that are kept for its batch.
+   * Gives {@code done} a batch for each of the first entries that have room, perhaps at once,
+   * unless any other call comes first. An entry's own lines replace any others that are kept for
+   * its batch.
    */
   void read(Proposal proposal, Schema schema, Consumer<List<Batch>> done) {
     Epoch primary = proposal.attempt().epoch();
     dropIf((key, share) -> !key.primary.equals(primary) || !share.schema.readsRequestsAs(schema));
     List<Share> wanted = new ArrayList<>();
-    List<Share> unread = new ArrayList<>();
     for (Proposal.Entry entry : proposal.entries()) {
       Key key = new Key(primary, entry.batchId());
       Share share = shares.get(key);
@@ -104,15 +130,20 @@ final class ParsedShares {
         share = null;
       }
       if (share == null) {
-        share = new Share(Objects.requireNonNull(proposed), schema);
-        shares.put(key, share);
-        unread.add(share);
+        share = new Share(Objects.requireNonNull(proposed), schema, /* isAlone= */ false);
+      } else if (share.isCrowdedOut()) {
+        share = share.unread(/* alone= */ false);
       }
+      shares.put(key, share);
       share.lastRound = proposal.round();
       wanted.add(share);
     }
+    await(wanted, done);
+  }
+
+  private void await(List<Share> wanted, Consumer<List<Batch>> done) {
     waiter = new Waiter(wanted, done);
-    startJobs(unread);
+    startJobs(wanted.stream().filter(share -> !share.isBegun).toList());
     answerIfRead();
   }
 
@@ -138,6 +169,7 @@ final class ParsedShares {
   }
 
   private void startJobs(List<Share> unread) {
+    unread.forEach(share -> share.isBegun = true);
     for (int from = 0, to = 0; from < unread.size(); from = to) {
       for (long sizeBytes = 0; to < unread.size() && sizeBytes < JOB_BYTES; to++) {
         sizeBytes += unread.get(to).lines.ndjson().length;
@@ -160,10 +192,20 @@ final class ParsedShares {
 
   private void answerIfRead() {
     Waiter waiting = waiter;
-    if (waiting != null && waiting.shares.stream().allMatch(share -> share.batch != null)) {
-      waiter = null;
+    if (waiting == null || waiting.shares.stream().anyMatch(share -> share.batch == null)) {
+      return;
+    }
+    waiter = null;
+    Share first = waiting.shares.getFirst();
+    if (first.isCrowdedOut()) {
+      shares.replaceAll((_, share) -> share.unread(share.equals(first)));
+      await(shares.values().stream().filter(share -> share.isAlone).toList(), waiting.done);
+    } else {
       waiting.done.accept(
-          waiting.shares.stream().map(share -> Objects.requireNonNull(share.batch)).toList());
+          waiting.shares.stream()
+              .takeWhile(share -> !share.isCrowdedOut())
+              .map(share -> Objects.requireNonNull(share.batch))
+              .toList());
     }
   }
 
