@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.listing.BatchShare;
 import tessera.index.listing.BatchSplitter;
 import tessera.index.listing.Partitioner;
+import tessera.index.schema.Schema;
 import tessera.store.config.Config;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
@@ -57,7 +58,10 @@ final class ScriptedPrimary {
 
   Proposal.Entry entry(String ndjson) {
     BatchShare share =
-        BatchSplitter.split(ndjson.getBytes(UTF_8), 2, _ -> {}).orElseThrow().shares().getFirst();
+        BatchSplitter.split(ndjson.getBytes(UTF_8), 2, Schema.listings(), _ -> {})
+            .orElseThrow()
+            .shares()
+            .getFirst();
     assertThat(share.partition()).isZero();
     return new Proposal.Entry(++batches, share, false);
   }

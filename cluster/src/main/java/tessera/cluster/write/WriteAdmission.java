@@ -1,7 +1,6 @@
 package tessera.cluster.write;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -21,7 +20,6 @@ import tessera.cluster.primary.Primary;
 import tessera.index.Refusal.Code;
 import tessera.index.memory.HeapPool;
 import tessera.index.schema.Schema;
-import tessera.index.segment.LiveSegment;
 import tessera.store.read.Snapshot;
 import tessera.store.write.Batch;
 import tessera.store.write.Requester;
@@ -51,11 +49,13 @@ public final class WriteAdmission {
   private final WriteBudget bulkBudget = new WriteBudget(() -> 1);
 
   private final WriteBacklog backlog;
+  private final RewriteQueue rewrites;
 
   public WriteAdmission(LocalNode self, Supplier<Optional<Primary>> primary) {
     this.self = self;
     this.budget = new WriteBudget(() -> self.group().partitions());
     this.backlog = new WriteBacklog(() -> self.group().partitions());
+    this.rewrites = new RewriteQueue(self);
     this.parser = new BatchParser(self.loop());
     this.lateRequests = new LateRequestFilter(self);
     this.primary = primary;
@@ -89,9 +89,15 @@ public final class WriteAdmission {
     }
     HeapPool.Account lines = self.loop().heap().open();
     WriteBacklog.Entry entry = backlog.add(write.body(), self.now());
+    RewriteQueue.Ticket ticket = rewrites.new Ticket();
+    Runnable uncount =
+        () -> {
+          backlog.remove(entry, self.now());
+          ticket.leave();
+        };
     Consumer<Message> finish =
         message -> {
-          backlog.remove(entry, self.now());
+          uncount.run();
           share.giveBack();
           body.close();
           lines.close();
@@ -101,31 +107,17 @@ public final class WriteAdmission {
         batch -> {
           if (batch.isBulk()) {
             // Its wait says nothing of how far behind the other writes are.
-            backlog.remove(entry, self.now());
+            uncount.run();
             share.giveBack();
             submitBulk(sender, write, batch, finish, reply);
           } else {
             backlog.restore(entry);
+            ticket.resume();
             submit(sender, write, batch, finish, reply);
           }
         };
-    Schema schema;
-    long listingBytes;
-    try (Snapshot newest = self.store().snapshots().newest()) {
-      schema = newest.index().schema();
-      listingBytes = meanListingBytes(newest.index().segments());
-    }
-    int partitions = self.group().partitions();
-    parser.add(
-        write.body().length,
-        () ->
-            Batch.parse(
-                write.body(), write.key(), write.onInvalidOrRefuse(), schema, partitions, lines),
+    Consumer<Batch> startIfWanted =
         batch -> {
-          if (!backlog.takesRewrites(entry, batch.rewrites() * listingBytes, self.now())) {
-            finish.accept(answer(write.id(), MUCH_TO_INDEX));
-            return;
-          }
           lateRequests.admit(
               write.id(),
               write.wantedAt(),
@@ -133,8 +125,24 @@ public final class WriteAdmission {
               () -> start.accept(batch),
               () -> finish.accept(new Bounced(write.id())));
           // Its sender may be dead, and waiting for that is no load.
-          lateRequests.ifSlowToAnswer(write.id(), () -> backlog.remove(entry, self.now()));
-        },
+          lateRequests.ifSlowToAnswer(write.id(), uncount);
+        };
+    Schema schema;
+    long listingBytes = writer().orElseThrow().meanListingBytes();
+    try (Snapshot newest = self.store().snapshots().newest()) {
+      schema = newest.index().schema();
+    }
+    int partitions = self.group().partitions();
+    parser.add(
+        write.body().length,
+        () ->
+            Batch.parse(
+                write.body(), write.key(), write.onInvalidOrRefuse(), schema, partitions, lines),
+        batch ->
+            ticket.join(
+                batch.rewrites() * listingBytes,
+                () -> startIfWanted.accept(batch),
+                () -> finish.accept(answer(write.id(), MUCH_TO_INDEX))),
         failure -> finish.accept(answer(write.id(), refusalFor(failure))));
   }
 
@@ -256,19 +264,8 @@ public final class WriteAdmission {
     return primary.get().flatMap(Primary::writer);
   }
 
-  private static long meanListingBytes(List<LiveSegment> segments) {
-    long bytes = 0;
-    long listings = 0;
-    for (LiveSegment live : segments) {
-      bytes += live.segment().sizeBytes();
-      listings += live.segment().size();
-    }
-    return bytes / Math.max(1, listings);
-  }
-
   /** Nothing is logged yet, so even a bug in parsing costs only this batch. */
   private static WriteOutcome refusalFor(Exception failure) {
-
     LOG.error("A batch could not be read", failure);
     return new WriteOutcome.Refused(
         Code.INVALID_REQUEST, "the batch could not be read: " + failure);

@@ -26,17 +26,10 @@ final class WriteBacklog {
    */
   private static final long ALLOWED_BYTES_PER_PARTITION = 6 << 20;
 
-  // A short patch can have a long listing indexed again, so that work has bounds of its own.
-  private static final long SMALL_REWRITE_BYTES = 256 << 10;
-  private static final long BURST_REWRITE_BYTES = 256 << 20;
-  private static final long STEADY_REWRITE_BYTES = 32 << 20;
-  private static final Duration BURST = Duration.ofSeconds(1);
-
   /** Compared by identity. */
   static final class Entry {
     private final long arrivedNanos;
     private final long costBytes;
-    private long rewriteBytes;
 
     private Entry(long arrivedNanos, long costBytes) {
       this.arrivedNanos = arrivedNanos;
@@ -46,7 +39,6 @@ final class WriteBacklog {
 
   private final SequencedSet<Entry> entries = new LinkedHashSet<>();
   private long costBytes;
-  private long rewriteBytes;
   private final DecayingSum answeredBytes = new DecayingSum(MAX_WAIT);
   private final IntSupplier partitions;
   private long calmNanos = Long.MIN_VALUE;
@@ -81,26 +73,10 @@ final class WriteBacklog {
     return entry;
   }
 
-  /**
-   * Counts the listings that a parsed batch may have indexed again, or returns false if it is to be
-   * refused for them. Only such batches are, so that other writes keep getting in.
-   */
-  boolean takesRewrites(Entry entry, long bytes, long nowNanos) {
-    boolean isBurst = nowNanos - entries.getFirst().arrivedNanos <= BURST.toNanos();
-    if (bytes > SMALL_REWRITE_BYTES
-        && rewriteBytes > (isBurst ? BURST_REWRITE_BYTES : STEADY_REWRITE_BYTES)) {
-      return false;
-    }
-    entry.rewriteBytes = bytes;
-    rewriteBytes += bytes;
-    return true;
-  }
-
   /** Counts a batch again, as the newest, if it has been removed. */
   void restore(Entry entry) {
     if (entries.add(entry)) {
       costBytes += entry.costBytes;
-      rewriteBytes += entry.rewriteBytes;
     }
   }
 
@@ -108,7 +84,6 @@ final class WriteBacklog {
   void remove(Entry entry, long nowNanos) {
     if (entries.remove(entry)) {
       costBytes -= entry.costBytes;
-      rewriteBytes -= entry.rewriteBytes;
       answeredBytes.add(entry.costBytes, nowNanos);
     }
   }

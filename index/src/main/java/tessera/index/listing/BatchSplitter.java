@@ -12,6 +12,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.ByteSearch;
+import tessera.index.schema.Schema;
 
 /**
  * Divides a batch among partitions. Every write of a cluster passes through this on one machine, so
@@ -23,14 +24,17 @@ public final class BatchSplitter {
 
   private final byte[] ndjson;
   private final int partitions;
+  private final Schema schema;
   private final SortedMap<Integer, List<Line>> byPartition = new TreeMap<>();
   private final IntStream.Builder idHashes = IntStream.builder();
   private long sizeBytes;
   private int lineCount;
   private int conditionalBytes;
+  private int rewrites;
   private boolean onlyDeletes = true;
 
-  private BatchSplitter(byte[] ndjson, int partitions) {
+  private BatchSplitter(byte[] ndjson, int partitions, Schema schema) {
+    this.schema = schema;
     this.ndjson = ndjson;
     this.partitions = partitions;
   }
@@ -41,8 +45,8 @@ public final class BatchSplitter {
    * @param beforeCopying hears what the shares will take of the heap, and may throw
    */
   public static Optional<SplitBatch> split(
-      byte[] ndjson, int partitions, LongConsumer beforeCopying) {
-    BatchSplitter splitter = new BatchSplitter(ndjson, partitions);
+      byte[] ndjson, int partitions, Schema schema, LongConsumer beforeCopying) {
+    BatchSplitter splitter = new BatchSplitter(ndjson, partitions, schema);
     if (ndjson.length > OperationReader.MAX_BATCH_BYTES || !splitter.readLines()) {
       return Optional.empty();
     }
@@ -77,6 +81,9 @@ public final class BatchSplitter {
       give(line, Partitioner.partitionOf(hash, partitions));
     }
     onlyDeletes &= target.deletes();
+    if (target.patches() && LineTarget.isRewrite(ndjson, line.from, line.length, schema)) {
+      rewrites++;
+    }
     conditionalBytes += mayBeConditional(line) ? line.length : 0;
   }
 
@@ -95,7 +102,13 @@ public final class BatchSplitter {
     List<BatchShare> shares = new ArrayList<>(byPartition.size());
     byPartition.forEach((partition, lines) -> shares.add(share(partition, lines)));
     return new SplitBatch(
-        shares, idHashes.build().toArray(), lineCount, sizeBytes, conditionalBytes, onlyDeletes);
+        shares,
+        idHashes.build().toArray(),
+        lineCount,
+        sizeBytes,
+        conditionalBytes,
+        rewrites,
+        onlyDeletes);
   }
 
   private BatchShare share(int partition, List<Line> lines) {

@@ -6,6 +6,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.ByteSearch;
 import tessera.index.Json;
+import tessera.index.schema.Schema;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -17,7 +18,7 @@ import tools.jackson.core.ObjectReadContext;
  *
  * @param id null if it selects listings by a filter
  */
-record LineTarget(@Nullable BytesRef id, boolean deletes) {
+record LineTarget(@Nullable BytesRef id, boolean deletes, boolean patches) {
   private static final BytesRef PUT = new BytesRef("put");
   private static final BytesRef PATCH = new BytesRef("patch");
   private static final BytesRef DELETE = new BytesRef("delete");
@@ -32,10 +33,40 @@ record LineTarget(@Nullable BytesRef id, boolean deletes) {
         && ID.equals(opening.stringAfter('{'))) {
       BytesRef id = opening.stringAfter(':');
       if (id != null) {
-        return new LineTarget(id, DELETE.equals(verb));
+        return new LineTarget(id, DELETE.equals(verb), PATCH.equals(verb));
       }
     }
     return parse(new String(bytes, start, end - start, UTF_8));
+  }
+
+  /** Whether a patch names a field that no {@link Overlay} can change. */
+  static boolean isRewrite(byte[] bytes, int start, int length, Schema schema) {
+    String line = new String(bytes, start, length, UTF_8);
+    try (JsonParser parser = Json.FACTORY.createParser(ObjectReadContext.empty(), line)) {
+      parser.nextToken();
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        if (parser.nextToken() == JsonToken.START_OBJECT
+            && (name.equals("patch") || name.equals("set"))) {
+          return namesTerms(parser, schema);
+        }
+        parser.skipChildren();
+      }
+      return false;
+    } catch (JacksonException invalid) {
+      return false;
+    }
+  }
+
+  private static boolean namesTerms(JsonParser changes, Schema schema) {
+    for (String name = changes.nextName(); name != null; name = changes.nextName()) {
+      if (!name.equals("id")
+          && schema.field(name).filter(field -> !Overlay.canChange(field, schema)).isPresent()) {
+        return true;
+      }
+      changes.nextToken();
+      changes.skipChildren();
+    }
+    return false;
   }
 
   private static @Nullable LineTarget parse(String line) {
@@ -44,7 +75,10 @@ record LineTarget(@Nullable BytesRef id, boolean deletes) {
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
         if (parser.nextToken() == JsonToken.START_OBJECT && LineReader.VERBS.contains(name)) {
           boolean deletes = name.startsWith("delete");
-          return name.endsWith("_where") ? new LineTarget(null, deletes) : byId(parser, deletes);
+          boolean patches = name.startsWith("patch");
+          return name.endsWith("_where")
+              ? new LineTarget(null, deletes, patches)
+              : byId(parser, deletes, patches);
         }
         parser.skipChildren();
       }
@@ -54,12 +88,12 @@ record LineTarget(@Nullable BytesRef id, boolean deletes) {
     }
   }
 
-  private static @Nullable LineTarget byId(JsonParser parser, boolean deletes) {
+  private static @Nullable LineTarget byId(JsonParser parser, boolean deletes, boolean patches) {
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       JsonToken value = parser.nextToken();
       if (name.equals("id")
           && (value == JsonToken.VALUE_STRING || value == JsonToken.VALUE_NUMBER_INT)) {
-        return new LineTarget(new BytesRef(parser.getString().getBytes(UTF_8)), deletes);
+        return new LineTarget(new BytesRef(parser.getString().getBytes(UTF_8)), deletes, patches);
       }
       parser.skipChildren();
     }

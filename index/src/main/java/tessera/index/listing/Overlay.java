@@ -59,6 +59,10 @@ public record Overlay(byte[] bytes) {
     return Objects.requireNonNull(of(new BytesRef(StoredMember.encode(List.of(member))), schema));
   }
 
+  static boolean canChange(Field field, Schema schema) {
+    return field.type().isNumeric() && field.ordinal() != schema.rank().ordinal();
+  }
+
   private static @Nullable Overlay between(
       BytesRef packed, byte[] changes, boolean replaces, Schema schema) {
     BytesRefBuilder difference = new BytesRefBuilder();
@@ -71,7 +75,7 @@ public record Overlay(byte[] bytes) {
     for (MemberCursor change = new MemberCursor(changes);
         change.next() && change.tag != StoredMember.NAMED; ) {
       Field field = schema.fields().get(change.tag);
-      if (!field.type().isNumeric() || field.ordinal() == schema.rank().ordinal()) {
+      if (!canChange(field, schema)) {
         return null;
       }
       out.append((byte) change.tag);

@@ -3,14 +3,20 @@ package tessera.sim.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
 import tessera.store.env.Loop.Lane;
+import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 
 /**
@@ -39,26 +45,88 @@ class SheddingTest extends SchemaScenario {
     assertThat(cluster.await(cluster.put(p, W))).isInstanceOf(Saved.class);
   }
 
-  @Test
-  void shortPatchesOfLongListingsAreShedAndSmallWritesAreNot() {
-    start(3);
-    saveLongListings(0);
-    String patches =
-        IntStream.range(0, 500)
-            .mapToObj("{'patch':{'id':'long0-%d','title':'lamp'}}"::formatted)
-            .collect(joining("\n"));
-    p.loop().stall(Lane.FLUSH);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void shortPatchesOfLongListingsAreShedAndSmallWritesAreNot(int partitions) {
+    Machine indexer = startWithLongListings(partitions);
+    String patches = patchesOf(500, "'title':'lamp'");
+    indexer.loop().stall(Lane.FLUSH);
     var burst = IntStream.range(0, 6).mapToObj(n -> send("burst" + n, patches)).toList();
     cluster.runFor(ofMillis(1_500));
 
     var further = send("further", patches);
     var small = send("small", "{'patch':{'id':'long0-0','title':'kettle'}}");
+    var prices = send("prices", patchesOf(500, "'price':1,'note':'sale'"));
     cluster.runFor(ofSeconds(1));
 
     assertThat(further).as("the batch that is shed").isDone();
     assertThat(refusalOf(further.join())).isEqualTo(Code.OVERLOADED);
     assertThat(burst).noneMatch(CompletableFuture::isDone);
-    p.loop().unstall(Lane.FLUSH);
+    indexer.loop().unstall(Lane.FLUSH);
     assertThat(cluster.await(small)).isInstanceOf(Saved.class);
+    assertThat(cluster.await(prices)).isInstanceOf(Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aSmallWritePassesMostOfABurstOfSuchPatches(int partitions) {
+    Machine indexer = startWithLongListings(partitions);
+    indexer.loop().stall(Lane.FLUSH);
+    String patches = patchesOf(100, "'title':'lamp'");
+    var burst = IntStream.range(0, 30).mapToObj(n -> send("burst" + n, patches)).toList();
+    cluster.runFor(ofMillis(500));
+    var small = cluster.put(p, W);
+    cluster.runFor(ofMillis(100));
+    indexer.loop().unstall(Lane.FLUSH);
+
+    assertThat(burst.stream().filter(batch -> seqOf(batch) < seqOf(small)).count())
+        .as("the batches that it waited for")
+        .isBetween(1L, 8L);
+  }
+
+  @Test
+  void thoseThatHaveWaitedLongForTheirTurnAreRefused() {
+    startWithLongListings(1).loop().stall(Lane.FLUSH);
+    String patches = patchesOf(100, "'title':'lamp'");
+    var burst = IntStream.range(0, 30).mapToObj(n -> send("burst" + n, patches)).toList();
+    cluster.runFor(ofSeconds(6));
+    p.loop().unstall(Lane.FLUSH);
+
+    assertThat(burst.stream().map(cluster::await).filter(not(Saved.class::isInstance)).toList())
+        .hasSizeBetween(22, 29)
+        .allMatch(outcome -> refusalOf(outcome) == Code.OVERLOADED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void sixteenWritesByFilterWaitToBeIndexedAhead(int partitions) {
+    Machine indexer = startWithLongListings(partitions);
+    IntStream.range(0, 10).forEach(_ -> saveBatch());
+    cluster.runFor(ofSeconds(5));
+    indexer.loop().stall(Lane.MERGE);
+    String rename = "{'patch_where':{'id':{'exists':true}},'set':{'title':'lamp'}}";
+    var all = IntStream.range(0, 25).mapToObj(n -> send("rename" + n, rename)).toList();
+    cluster.runFor(ofSeconds(15));
+
+    assertThat(all.stream().filter(CompletableFuture::isDone).toList())
+        .hasSize(25 - 1 - 16)
+        .allMatch(shed -> refusalOf(shed.join()) == Code.OVERLOADED);
+  }
+
+  /** Gives a node that indexes some of them. */
+  private Machine startWithLongListings(int partitions) {
+    start(Layout.of(3).withPartitions(partitions));
+    saveLongListings(0);
+    return partitions == 1 ? p : cluster.partition(0).leader();
+  }
+
+  private long seqOf(CompletableFuture<WriteOutcome> write) {
+    return ((Saved) cluster.await(write)).token().seq();
+  }
+
+  private static String patchesOf(int count, String members) {
+    return IntStream.range(0, count)
+        .mapToObj(id -> "{'patch':{'id':'long0-%d',%s}}".formatted(id, members))
+        .collect(joining("\n"));
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param reindex under the configuration of the committed round
  * @param logged names the logged round. A builder of 0.4.0 leaves it out.
  * @param pace a builder of 0.4.0 leaves it out too
+ * @param meanListingBytes and this
  */
 public record PartitionReport(
     long loggedRound,
@@ -24,13 +25,15 @@ public record PartitionReport(
     long wantedFloor,
     ReindexReport reindex,
     @Nullable RoundsEnd logged,
-    @Nullable CommitPace pace) {
+    @Nullable CommitPace pace,
+    @Nullable Long meanListingBytes) {
   public static final PartitionReport NONE =
-      new PartitionReport(0, 0, null, false, false, 0, ReindexReport.NONE, null, null);
+      new PartitionReport(0, 0, null, false, false, 0, ReindexReport.NONE, null, null, null);
 
   /** What can be said of its successor, until that reports. */
   public PartitionReport onlyRoom() {
-    return new PartitionReport(0, 0, null, false, false, 0, reindex.onlyRoom(), null, null);
+    return new PartitionReport(
+        0, 0, null, false, false, 0, reindex.onlyRoom(), null, null, meanListingBytes);
   }
 
   public boolean isStalled() {

@@ -141,7 +141,8 @@ public final class Batch {
         split != null
             ? split.hasFilter()
             : hasRules && read.stream().anyMatch(line -> line.where() != null);
-    this.rewrites = (int) read.stream().filter(Line::isRewrite).count();
+    this.rewrites =
+        split != null ? split.rewrites() : (int) read.stream().filter(Line::isRewrite).count();
     this.refusal = refusal;
     this.refusedLine = refusedLine;
     this.key = source.key;
@@ -213,7 +214,7 @@ public final class Batch {
       }
       if (source.partitions > 1) {
         return new Batch(
-            source, schema, List.of(), split(ndjson, source, reader), 0, rejected, null, 0);
+            source, schema, List.of(), split(ndjson, source, schema, reader), 0, rejected, null, 0);
       }
       List<Line> lines = reader.read(ndjson, source::lineNumber);
       BatchShare share = source.share;
@@ -233,11 +234,14 @@ public final class Batch {
   }
 
   /** Reads the batch whole only if it may break a limit that no one partition can check. */
-  private static SplitBatch split(byte[] ndjson, Source source, BatchReader reader) {
+  private static SplitBatch split(byte[] ndjson, Source source, Schema schema, BatchReader reader) {
     long rejectedBytes = reader.heapBytes();
     SplitBatch split =
         BatchSplitter.split(
-                ndjson, source.partitions, bytes -> source.heap.cover(rejectedBytes + bytes))
+                ndjson,
+                source.partitions,
+                schema,
+                bytes -> source.heap.cover(rejectedBytes + bytes))
             .orElse(null);
     if (split == null
         || split.hasFilter()

@@ -43,8 +43,6 @@ import tessera.store.write.BulkTask.Stage;
  * the batch whole or not at all.
  */
 final class BulkFlusher implements BulkWorker {
-  private static final int MAX_AWAITING_BUILD = 16;
-
   /** A batch whose listings keep changing while it is built is refused after so many builds. */
   private static final int MAX_BUILDS = 3;
 
@@ -58,7 +56,6 @@ final class BulkFlusher implements BulkWorker {
   private final Runnable onGap;
   private final SegmentCache caches = new SegmentCache();
   private final BulkDrafter drafts;
-  private final List<BulkTask> awaitingBuild = new ArrayList<>();
   private @Nullable BulkTask flushing;
 
   /** The one task that has the right to build. */
@@ -125,7 +122,6 @@ final class BulkFlusher implements BulkWorker {
 
   @Override
   public void flush(BulkTask task) {
-    awaitingBuild.remove(task);
     task.stage = Stage.FLUSHING;
     flushing = task;
     new Run(task).start();
@@ -161,11 +157,8 @@ final class BulkFlusher implements BulkWorker {
     } else if (builder == null || builder.equals(task)) {
       builder = task;
       task.stage = Stage.BUILD_DUE;
-    } else if (awaitingBuild.size() < MAX_AWAITING_BUILD) {
-      awaitingBuild.add(task);
-      task.stage = Stage.AWAITING_BUILD;
     } else {
-      task.refuse(OVERLOADED.because("too many large batches with filters are waiting"));
+      task.stage = Stage.AWAITING_BUILD;
     }
   }
 
@@ -254,7 +247,6 @@ final class BulkFlusher implements BulkWorker {
   @Override
   public void end(BulkTask task) {
     task.stage = Stage.ENDED;
-    awaitingBuild.remove(task);
     if (task.equals(flushing)) {
       flushing = null;
     }

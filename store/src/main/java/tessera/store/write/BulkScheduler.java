@@ -21,6 +21,7 @@ import tessera.store.write.BulkTask.Stage;
  */
 final class BulkScheduler {
   private static final int MAX_TRIES = 1_000;
+  private static final int MAX_AWAITING_BUILD = 16;
 
   /** For how long the batches of other senders wait while a client is asked for. */
   private static final Duration GRACE = Duration.ofMillis(250);
@@ -95,8 +96,12 @@ final class BulkScheduler {
     }
   }
 
-  /** Asks the questions that are due. */
+  /** Sheds what waits past the limit, and asks the questions that are due. */
   void advance() {
+    for (BulkTask task :
+        tasks.stream().filter(BulkScheduler::awaitsBuild).skip(MAX_AWAITING_BUILD).toList()) {
+      task.refuse(OVERLOADED.because("too many large batches with filters are waiting"));
+    }
     for (BulkTask task = nextInTurn(); task != null; task = nextInTurn()) {
       enqueueIfWanted(task);
     }
@@ -107,6 +112,11 @@ final class BulkScheduler {
         check(task);
       }
     }
+  }
+
+  private static boolean awaitsBuild(BulkTask task) {
+    return task.stage == Stage.AWAITING_BUILD
+        || (task.stage == Stage.AWAITING_DRAFT && task.batch().rewrites() > 0);
   }
 
   private @Nullable BulkTask nextInTurn() {

@@ -1,5 +1,6 @@
 package tessera.store.write;
 
+import static java.util.Objects.requireNonNullElse;
 import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
@@ -71,6 +72,14 @@ public final class EpochWriter extends LogWriter {
     BulkWorker worker =
         flusher instanceof RoundRunner rounds ? rounds.newBulkWorker() : bulkFlusher;
     this.bulk = new BulkWriter(context.jobs(), tail, queue, answers, worker, this::advance);
+  }
+
+  @Override
+  public long meanListingBytes() {
+    return builders.all().stream()
+        .mapToLong(builder -> requireNonNullElse(builder.report().meanListingBytes(), 0L))
+        .max()
+        .orElseGet(super::meanListingBytes);
   }
 
   @Override

@@ -24,6 +24,7 @@ import tessera.store.part.Blob;
 import tessera.store.part.PartId;
 import tessera.store.read.SnapshotRegistry;
 import tessera.store.round.SharedState;
+import tessera.store.segment.StoredSegment;
 
 /**
  * What the leader of any group logs in its epoch, whoever orders the writes: merges, sweeps of
@@ -87,6 +88,17 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
   abstract void endWork();
 
   abstract long servedMillis();
+
+  @Override
+  public long meanListingBytes() {
+    long bytes = 0;
+    long listings = 0;
+    for (StoredSegment stored : tail.committed().segments()) {
+      bytes += stored.live().segment().sizeBytes();
+      listings += stored.live().segment().size();
+    }
+    return bytes / Math.max(1, listings);
+  }
 
   @Override
   public void start() {

@@ -152,7 +152,8 @@ public final class PartitionWriter extends LogWriter {
         wantedFloor,
         merges.reindexReport(tail.committed()),
         tail.staged().roundsEnd(),
-        pace);
+        pace,
+        meanListingBytes());
   }
 
   /**

@@ -54,6 +54,9 @@ public interface StoreWriter {
    */
   void setReachable(boolean reachable);
 
+  /** About what a listing takes of the index, in whichever partition. */
+  long meanListingBytes();
+
   /** Whether no batch or change is queued, being flushed or uncommitted. */
   boolean isDrained();
 
