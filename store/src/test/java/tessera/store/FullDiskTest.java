@@ -289,6 +289,46 @@ class FullDiskTest {
     primary.save(put("a", 1));
   }
 
+  /** The margin is 256 KiB, so these disks have between one margin and two. */
+  @ParameterizedTest
+  @CsvSource({"400, false", "400, true", "500, false", "500, true"})
+  void aDiskThatIsNotShortHasRoomToMerge(int freeKibibytes, boolean hasKeys) {
+    primary.tuning = new Tuning(Duration.ofMillis(25), 2 << 20, 16 << 10, 4, 32 << 10);
+    primary.restart();
+    primary.lead().rest();
+    primary.quota.leaveFree(freeKibibytes << 10);
+    primary.rest();
+
+    for (int n = 0; n < 50; n++) {
+      assertThat(primary.write(put("k" + n, 1), hasKeys ? "key" + n : null))
+          .isInstanceOf(WriteOutcome.Saved.class);
+      primary.logMerges();
+    }
+
+    assertThat(primary.store.stats().segments()).isLessThan(20);
+    primary.save(Rig.delete("k0"));
+  }
+
+  @Test
+  void mergesThatCannotStartKeepNoDeleteOut() {
+    primary.tuning = new Tuning(Duration.ofMillis(25), 2 << 20, 16 << 10, 4, 32 << 10);
+    primary.restart();
+    primary.lead();
+    Random random = new Random(1);
+    primary.save(
+        IntStream.range(0, 50).mapToObj(n -> withNoise("put", "k" + n, random)).collect(joining()));
+    primary.rest();
+    primary.quota.leaveFree(60 << 10);
+    primary.rest();
+
+    for (int n = 0; n < 50; n++) {
+      assertThat(primary.write("{\"delete\":{\"id\":\"k%d\"},\"version\":1}".formatted(n), null))
+          .isInstanceOf(WriteOutcome.Saved.class);
+    }
+
+    assertThat(primary.stock()).isEmpty();
+  }
+
   @Test
   void aPromiseNeedsNoRoom() {
     replica.quota.leaveFree(0);

@@ -118,7 +118,7 @@ public final class MergeScheduler {
         List.of(
             new MergeBackpressure.Family(ofSegments, plan(ofListings, committed.segments(), idle)),
             new MergeBackpressure.Family(ofSegments, plan(inForce, committed.versions(), idle)),
-            new MergeBackpressure.Family(ofKeys, planKeys(ofKeys, youngKeys, idle))),
+            new MergeBackpressure.Family(ofKeys, plan(ofKeys, youngKeys, idle))),
         bulk);
     planEditions(inForce, committed);
     if (context.space().takesOnlyDeletes() && context.jobs().nanos() - resumeNanos >= 0) {
@@ -345,11 +345,13 @@ public final class MergeScheduler {
 
   /**
    * Starts the merges that are due among these parts, and returns them as candidates. It leaves out
-   * the inputs of merges that are held, which no refusal of writes would hasten.
+   * those that no refusal of writes would hasten: the inputs of merges that are held, and all parts
+   * if none has room to be merged. They must not keep out the deletes that would make room.
    */
   private List<Candidate> plan(MergePolicy policy, List<? extends StoredPart> parts, boolean idle) {
     List<Candidate> candidates = candidates(parts);
-    if (context.jobs().nanos() - resumeNanos >= 0) {
+    boolean isPaused = context.jobs().nanos() - resumeNanos < 0;
+    if (!isPaused) {
       List<List<Candidate>> chosen = policy.choose(candidates);
       if (chosen.isEmpty() && idle && merges.isEmpty()) {
         Predicate<Candidate> isSmall =
@@ -358,24 +360,17 @@ public final class MergeScheduler {
       }
       chosen.forEach(inputs -> start(policy, inputs));
     }
+    if ((!isPaused || context.space().takesOnlyDeletes())
+        && parts.stream().map(StoredPart::id).noneMatch(inputs()::contains)
+        && candidates.stream().noneMatch(Candidate::busy)) {
+      return List.of();
+    }
     Set<PartId> waiting =
         merges.stream()
             .filter(this::isHeld)
             .flatMap(merge -> merge.inputs().stream())
             .collect(toSet());
     return candidates.stream().filter(part -> !waiting.contains(part.id())).toList();
-  }
-
-  /**
-   * As {@link #plan}. Keys are settled even on a short disk, and if no merge of them can start
-   * there, they must not keep out the deletes that would make room for one.
-   */
-  private List<Candidate> planKeys(MergePolicy policy, List<KeyRun> runs, boolean idle) {
-    List<Candidate> candidates = plan(policy, runs, idle);
-    boolean isStuck =
-        context.space().takesOnlyDeletes()
-            && inputs().stream().noneMatch(id -> id.kind() == PartId.Kind.KEYS);
-    return isStuck ? List.of() : candidates;
   }
 
   /**

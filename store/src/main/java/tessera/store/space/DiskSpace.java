@@ -268,7 +268,7 @@ public final class DiskSpace {
 
   /** The largest output for which there is room once merges have ended and their inputs gone. */
   public long mergeableLaterBytes() {
-    return Math.max(0, usableBytes() + passingBytes - 2L * marginBytes);
+    return Math.max(0, usableBytes() + passingBytes - marginBytes);
   }
 
   /** How much more must be free for the disk not to be short. */
@@ -316,7 +316,7 @@ public final class DiskSpace {
 
   /**
    * The largest output for which a further merge has room. While writes are taken it leaves them
-   * their margin, and as much again for those that come meanwhile, so that it does not stop them.
+   * their margin and no more, as {@link #neededBytes} does, so a disk that is not short can merge.
    * Once they have stopped, it takes the margin only if no room is about to come back, since
    * deletes and checkpoints need it.
    */
@@ -325,7 +325,7 @@ public final class DiskSpace {
     long leftBytes =
         takesOnlyDeletes()
             ? Math.clamp(returningBytes, leastBytes(), marginBytes)
-            : 2L * marginBytes;
+            : marginBytes;
     // Only a checkpoint frees a merge's inputs.
     leftBytes += Math.max(0, checkpointBytes + patchBytes + leastBytes() - ballastBytes);
     return spent ? 0 : Math.max(0, usableBytes() - unwrittenBytes() - leftBytes);
