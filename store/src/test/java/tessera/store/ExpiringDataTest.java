@@ -29,6 +29,10 @@ class ExpiringDataTest {
   private static final int DISK_BYTES = 400 << 10;
   private static final String PUT = "{'put':{'id':'k%d','stock':1},'version':%d}\n";
 
+  /** Only these can take absent listings past their share of the disk. */
+  private static final String RESTORED_DELETE =
+      "{'restore':{'id':'%s'},'versions':{'deleted':true,'whole':%d}}";
+
   private final Random random = new Random(1);
   private Rig rig;
 
@@ -54,6 +58,7 @@ class ExpiringDataTest {
       })
   void absentListingsMayFillTheDiskAndTheFloorAloneFreesIt(String absent) {
     fill(n -> write(lines(4, i -> absent.formatted("k" + (4 * n + i), noise(1000))), null));
+    fill(_ -> write(lines(4, _ -> RESTORED_DELETE.formatted(noise(100), 3)), null));
     assertThat(rig.store.stats().shortOfDisk()).isTrue();
     assertThat(rig.store.stats().diskBytes()).isGreaterThan(DISK_BYTES / 2);
 
@@ -64,6 +69,46 @@ class ExpiringDataTest {
     assertThat(((Refused) write(PUT.formatted(0, 2), null)).code())
         .isEqualTo(Refusal.Code.PRECONDITION_FAILED);
     assertThat(write(PUT.formatted(0, 4), null)).isInstanceOf(Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'delete':{'id':'%s%.200s'},'version':3}",
+        "{'patch':{'id':'%s','details':'%s'},'version':3}",
+        "{'put':{'id':'%1$s%2$.200s'},'version':2}\n{'delete':{'id':'%1$s%2$.200s'}}",
+        "{'put':{'id':'%s%.200s','stock':5}}\n{'delete_where':{'stock':5},'version':3}"
+      })
+  void absentListingsStopAtTheirShareOfTheDiskUntilTheFloorRises(String absent) {
+    rig.save(json(PUT.formatted(-1, 1) + "{'delete':{'id':'k-2'},'version':3}"));
+    IntFunction<WriteOutcome> batch =
+        n -> write(lines(4, i -> absent.formatted("k" + (4 * n + i), noise(1000))), null);
+
+    int saved = fill(batch);
+
+    assertThat(((Refused) batch.apply(saved)).detail()).contains("--version-floor");
+    assertThat(rig.store.stats().versionBytes()).isBetween(DISK_BYTES / 4L, DISK_BYTES * 3 / 5L);
+    assertThat(((Saved) write(PUT.formatted(-2, 2) + PUT.formatted(-3, 2), null)).stale())
+        .containsExactly("k-2");
+    rig.save(json("{'delete':{'id':'k-2'},'version':9}\n{'delete':{'id':'k-1'},'forget':true}"));
+
+    rig.raiseFloor(4);
+    rig.rest();
+    rig.save(json("{'delete':{'id':'another'},'version':4}"));
+  }
+
+  @Test
+  void theVersionsOfListingsThatExistTakeNoneOfThatShare() {
+    fill(
+        n ->
+            write(
+                PUT.formatted(n, 1)
+                    + "{'patch':{'%s':null,'id':'k%d'},'version':2}"
+                        .formatted(noise(500), n),
+                null));
+    assertThat(rig.store.stats().versionBytes()).isGreaterThan(DISK_BYTES / 2);
+
+    rig.save(json(lines(10, n -> "{'delete':{'id':'k%d'},'version':3}".formatted(n))));
   }
 
   @Test
@@ -89,7 +134,7 @@ class ExpiringDataTest {
     fill(
         _ ->
             write(
-                lines(10, i -> "{'delete':{'id':'%s'},'version':%d}".formatted(noise(50), i)),
+                lines(10, i -> RESTORED_DELETE.formatted(noise(50), i)),
                 null));
     assertThat(rig.store.stats().shortOfDisk()).isTrue();
 

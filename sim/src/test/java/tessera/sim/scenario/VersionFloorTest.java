@@ -124,12 +124,9 @@ class VersionFloorTest extends Scenario {
   private void fillAndFree(List<Machine> small, Runnable onceRaised) {
     small.forEach(machine -> machine.disk().fill(2 << 20));
     write(line("delete", W, 5));
-    for (int refusals = 0; refusals < 25; ) {
-      String batch =
-          Stream.generate(() -> line("delete", noise(), 5)).limit(100).collect(joining());
-      refusals = write(batch) instanceof Saved ? 0 : refusals + 1;
-      cluster.runFor(ofMillis(200));
-    }
+    fill("{'delete':{'id':'%s'},'version':5}\n");
+    assertThat(write(line("put", "beside", 10))).as("a put at the share").isInstanceOf(Saved.class);
+    fill("{'restore':{'id':'%s'},'versions':{'deleted':true,'whole':5}}\n");
     assertThat(refusalOf(write(line("put", "new", 10)))).isEqualTo(Code.UNAVAILABLE);
 
     change(SetLimits.ofFloor(10L, null));
@@ -140,6 +137,14 @@ class VersionFloorTest extends Scenario {
     assertThat(refusalOf(putLate(4))).isEqualTo(Code.PRECONDITION_FAILED);
     small.forEach(machine -> machine.disk().makeRoom());
     assertRecoversWithout(W);
+  }
+
+  private void fill(String line) {
+    for (int refusals = 0; refusals < 25; ) {
+      String batch = Stream.generate(() -> line.formatted(noise())).limit(100).collect(joining());
+      refusals = write(batch) instanceof Saved ? 0 : refusals + 1;
+      cluster.runFor(ofMillis(200));
+    }
   }
 
   private WriteOutcome putLate(long version) {

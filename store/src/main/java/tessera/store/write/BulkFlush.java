@@ -82,6 +82,7 @@ final class BulkFlush {
   private final @Nullable PrebuiltSegment prebuilt;
   private final Tuning tuning;
   private final long servedMillis;
+  private final long diskBytes;
 
   /** How much of the heap the jobs may take between them to index listings, and have taken. */
   private final long mostIndexingBytes;
@@ -93,7 +94,9 @@ final class BulkFlush {
       Batch batch,
       @Nullable PrebuiltSegment prebuilt,
       Tuning tuning,
-      long servedMillis) {
+      long servedMillis,
+ long diskBytes) {
+    this.diskBytes = diskBytes;
     this.base = base;
     this.batch = batch;
     this.prebuilt = prebuilt;
@@ -106,7 +109,7 @@ final class BulkFlush {
   /** The jobs that apply the batch, which may overlap. Each may throw a refusal of it. */
   List<Callable<Made>> jobs(Targets targets, Function<PartId.Kind, PartId> newId) {
     List<Callable<Made>> jobs = new ArrayList<>();
-    for (BulkShare share : BulkShare.of(targets, Flush.MAX_JOBS, tuning)) {
+    for (BulkShare share : BulkShare.of(targets, Flush.MAX_JOBS, tuning, diskBytes)) {
       PartId segmentId = newId.apply(PartId.Kind.SEGMENT);
       PartId versionsId = newId.apply(PartId.Kind.VERSIONS);
       jobs.add(
@@ -126,7 +129,7 @@ final class BulkFlush {
   /** The same for a {@link BulkDraft}. They index nothing. */
   List<Callable<BulkDraft.Piece>> draftJobs(Targets targets, Function<PartId.Kind, PartId> newId) {
     List<Callable<BulkDraft.Piece>> jobs = new ArrayList<>();
-    for (BulkShare share : BulkShare.of(targets, BulkSegmentBuilder.MAX_JOBS, tuning)) {
+    for (BulkShare share : BulkShare.of(targets, BulkSegmentBuilder.MAX_JOBS, tuning, diskBytes)) {
       PartId versionsId = newId.apply(PartId.Kind.VERSIONS);
       jobs.add(
           () -> {

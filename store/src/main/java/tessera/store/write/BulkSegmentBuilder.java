@@ -125,7 +125,8 @@ final class BulkSegmentBuilder {
     FileOutput output;
     try {
       output = outputTo(context.directory().create(outputId.name()), room.get());
-      for (BulkShare share : BulkShare.of(targets, MAX_JOBS, context.tuning())) {
+      long diskBytes = context.space().sharedCapacityBytes();
+      for (BulkShare share : BulkShare.of(targets, MAX_JOBS, context.tuning(), diskBytes)) {
         FileOutput spill = outputTo(context.directory().createScratch(), room.get());
         Reindexer again =
             next == null

@@ -102,10 +102,10 @@ final class Flush {
   private long effortSpent;
 
   /** A batch that {@code isWithheld}, by its index, is judged but changes nothing. */
-  Flush(Manifest base, List<Batch> batches, IntPredicate isWithheld, HeapPool.Account heap) {
+  Flush(Manifest base, List<Batch> batches, IntPredicate isWithheld, HeapPool.Account heap, long diskBytes) {
     this.memory = new FlushMemory(heap);
     this.isWithheld = isWithheld;
-    this.versioning = new Versioning(base);
+    this.versioning = new Versioning(base, diskBytes);
     this.base = base;
     this.batches = batches;
     this.seq = base.seq();

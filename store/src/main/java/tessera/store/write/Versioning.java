@@ -44,6 +44,7 @@ final class Versioning {
   private record Written(Entry entry, byte[] bytes) {}
 
   private final VersionTable table;
+  private final TombstoneLimit limit;
   private final Schema schema;
   private final int format;
 
@@ -54,7 +55,12 @@ final class Versioning {
   private final Map<ListingId, Written> changes = new LinkedHashMap<>();
   private long acceptedBytes;
 
-  Versioning(Manifest base) {
+  /** What the accepted batches add for absent listings. */
+  private long acceptedAbsentBytes;
+
+  /** {@code diskBytes} is what the store may take in all. */
+  Versioning(Manifest base, long diskBytes) {
+    limit = new TombstoneLimit(base, diskBytes);
     table = new VersionTable(base);
     schema = base.schema();
     format = base.config().formats().segment();
@@ -156,6 +162,7 @@ final class Versioning {
     private final Map<ListingId, Written> own = new LinkedHashMap<>();
     private long sizeBytes;
     private long rowBytes;
+    private long absentBytes;
 
     /**
      * What the operation comes to, or null if it is newer in no field.
@@ -173,6 +180,23 @@ final class Versioning {
       if (restored != null) {
         return restore(line, FieldVersions.decode(new BytesRef(restored), schema), now, listing);
       }
+      long bytesBefore = sizeBytes;
+      Operation admitted = judge(line, now, listing);
+      boolean mayRememberMore =
+          operation instanceof Operation.Delete
+              ? now.deleteRank() == NOT_DELETED
+              : operation instanceof Operation.Patch && listing == null;
+      Written row = mayRememberMore && admitted != null ? own.get(line.id()) : null;
+      if (row != null && row.entry.deleteRank() != NOT_DELETED) {
+        absentBytes += sizeBytes - bytesBefore + line.id().bytes().length;
+        limit.require(operation.line(), acceptedAbsentBytes + absentBytes, listing != null);
+      }
+      return admitted;
+    }
+
+    private @Nullable Operation judge(
+        Batch.Line line, Entry now, @Nullable Supplier<Listing> listing) {
+      Operation operation = line.operation();
       if (operation.version() == UNVERSIONED) {
         if (!now.versions().equals(FieldVersions.NONE)) {
           noteUnversioned(line, now, listing);
@@ -222,6 +246,7 @@ final class Versioning {
     void accept() {
       changes.putAll(own);
       acceptedBytes += sizeBytes;
+      acceptedAbsentBytes += absentBytes;
     }
 
     /** Does at once what its put or delete, and then a patch for each of its fields, would do. */

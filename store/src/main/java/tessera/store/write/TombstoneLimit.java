@@ -1,0 +1,81 @@
+package tessera.store.write;
+
+import java.util.List;
+import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.Refusal;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Segment;
+import tessera.index.segment.SegmentAccess;
+import tessera.store.manifest.Manifest;
+import tessera.store.segment.StoredSegment;
+
+/**
+ * Bounds the share of the disk that absent listings take, with their deletes and held patches. Only
+ * the version floor frees that room, so past the share more are refused. Belongs to one job.
+ */
+final class TombstoneLimit {
+  /** A part is weighed in so many ranges of rows, each judged by its first. */
+  private static final int RANGES = 256;
+
+  /** What a row takes beside its id and its versions. */
+  private static final int ROW_OVERHEAD_BYTES = 16;
+
+  private static final long UNWEIGHED = -1;
+
+  private final Manifest base;
+  private final long diskBytes;
+  private final long versionBytes;
+  private long absentBytes = UNWEIGHED;
+
+  /** {@code diskBytes} is what the store may take in all. */
+  TombstoneLimit(Manifest base, long diskBytes) {
+    this.base = base;
+    this.diskBytes = diskBytes;
+    this.versionBytes = base.versionBytes();
+  }
+
+  /**
+   * Refuses the line with which a flush has added so much, if that passes the share.
+   *
+   * @param removesListing such a line has a larger share, so that the others cannot keep it out
+   */
+  void require(int line, long addedBytes, boolean removesListing) {
+    long leftBytes = diskBytes / (removesListing ? 2 : 3) - addedBytes;
+    if (versionBytes > leftBytes && absentBytes() > leftBytes) {
+      throw Refusal.Code.UNAVAILABLE.because(
+          "line %d: remembered deletes take their share of the disk; free it with `tessera set --version-floor` or `--version-unit`, or add space. A delete with \"forget\": true needs none"
+              .formatted(line));
+    }
+  }
+
+  private long absentBytes() {
+    if (absentBytes == UNWEIGHED) {
+      absentBytes = base.versions().stream().mapToLong(TombstoneLimit::absentBytesOf).sum();
+    }
+    return absentBytes;
+  }
+
+  private static long absentBytesOf(StoredSegment part) {
+    double share = SegmentAccess.briefly(List.of(part.live()), read -> absentShare(read.getFirst()));
+    return (long) (share * (double) part.part().lengthBytes());
+  }
+
+  private static double absentShare(LiveSegment rows) {
+    Segment segment = rows.segment();
+    int step = Math.ceilDiv(segment.size(), RANGES);
+    var id = new BytesRefBuilder();
+    long allBytes = 0;
+    long absentBytes = 0;
+    for (int from = 0; from < segment.size(); from += step) {
+      int to = Math.min(segment.size(), from + step);
+      segment.id(from, id);
+      long sizeBytes =
+          segment.storedBytes(from, to) + (long) (to - from) * (id.length() + ROW_OVERHEAD_BYTES);
+      allBytes += sizeBytes;
+      if (rows.isLive(from) && segment.rank(from) != VersionTable.NOT_DELETED) {
+        absentBytes += sizeBytes;
+      }
+    }
+    return (double) absentBytes / (double) Math.max(1, allBytes);
+  }
+}
