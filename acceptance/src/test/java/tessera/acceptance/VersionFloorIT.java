@@ -184,6 +184,11 @@ class VersionFloorIT {
       save(node, "{'delete':{'id':'a'},'version':3000}\n{'put':{'id':'b'},'version':5000}");
       assertThat(tessera(1, "set", "--version-floor", 40_000, "--to", node.address()))
           .contains("newest version found (5000)");
+      for (long odd : List.of(Long.MAX_VALUE, 5_000_000L, 50_000L)) {
+        save(node, "{'delete':{'id':%1$d},'version':%1$d}".formatted(odd));
+        assertThat(tessera(1, "set", "--version-floor", 49_000, "--to", node.address()))
+            .contains("add force");
+      }
       tessera(0, "set", "--version-floor", 5001, "--to", node.address());
       assertThat(write(node, "{'put':{'id':'c'},'version':5001}").code()).isEmpty();
 

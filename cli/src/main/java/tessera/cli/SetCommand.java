@@ -42,7 +42,7 @@ final class SetCommand implements Callable<Integer> {
           "Versions are times since 1970, in s, ms, us or ns, and the floor is to follow the clock at --keep-deletes. A new cluster has none.")
   VersionFloor.@Nullable Unit versionUnit;
 
-  @Option(names = "--force", description = "Take a --version-floor above the newest version.")
+  @Option(names = "--force", description = "Take a --version-floor that looks mistyped.")
   boolean force;
 
   @Option(names = "--no-wait", description = "Return while a lower --max-lag is still pending.")

@@ -1325,7 +1325,7 @@ components:
           minimum: 0
           description: It only rises. An absent listing whose versions are all below it is forgotten. An operation below it gets `precondition_failed`, unless the version of its listing's last put or delete is known.
         version_unit: {type: string, enum: [none, s, ms, us, ns], description: 'What versions count since 1970, if they are times.'}
-        force: {type: boolean, writeOnly: true, description: Takes a `version_floor` that is above the newest version.}
+        force: {type: boolean, writeOnly: true, description: Takes a `version_floor` that looks mistyped.}
     Field:
       type: object
       required: [type]

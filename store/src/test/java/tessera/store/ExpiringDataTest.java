@@ -103,8 +103,7 @@ class ExpiringDataTest {
         n ->
             write(
                 PUT.formatted(n, 1)
-                    + "{'patch':{'%s':null,'id':'k%d'},'version':2}"
-                        .formatted(noise(500), n),
+                    + "{'patch':{'%s':null,'id':'k%d'},'version':2}".formatted(noise(500), n),
                 null));
     assertThat(rig.store.stats().versionBytes()).isGreaterThan(DISK_BYTES / 2);
 
@@ -131,11 +130,7 @@ class ExpiringDataTest {
 
   @Test
   void aFloorThatForgetsHalfOfEveryPartFreesAFullDiskToo() {
-    fill(
-        _ ->
-            write(
-                lines(10, i -> RESTORED_DELETE.formatted(noise(50), i)),
-                null));
+    fill(_ -> write(lines(10, i -> RESTORED_DELETE.formatted(noise(50), i)), null));
     assertThat(rig.store.stats().shortOfDisk()).isTrue();
 
     rig.raiseFloor(5);

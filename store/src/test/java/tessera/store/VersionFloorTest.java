@@ -251,6 +251,36 @@ class VersionFloorTest {
         .containsExactly("timed");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10, 9_000})
+  void oneOddDeleteDoesNotLetAWrongUnitKeepNewListingsOut(int listings) {
+    long seconds = rig.loop.wallMillis() / 1_000;
+    change(SetLimits.ofFloor(null, Unit.MS));
+    save(
+        IntStream.range(0, listings).mapToObj(n -> op("put", "k" + n, seconds)).collect(joining()));
+
+    save(op("delete", "odd", rig.loop.wallMillis() - ofDays(3).toMillis()));
+    rig.rest();
+
+    assertThat(floor().value()).isZero();
+    save(op("put", "new", seconds));
+  }
+
+  @Test
+  void listingsThatWereLoadedWithoutTimesDelayTheFloorOnlyUntilMostVersionsAreTimes() {
+    change(SetLimits.ofFloor(null, Unit.MS));
+    save(IntStream.range(0, 1_000).mapToObj(n -> op("put", "k" + n, 1)).collect(joining()));
+    long old = rig.loop.wallMillis() - ofDays(3).toMillis();
+
+    save(IntStream.range(0, 1_100).mapToObj(n -> op("delete", "d" + n, old)).collect(joining()));
+    rig.rest();
+
+    assertThat(rows()).isEqualTo(1_000);
+    save(op("delete", "later", old + 1));
+    rig.rest();
+    assertThat(rows()).isEqualTo(1_000);
+  }
+
   @Test
   void aFloorOfTimesCannotBeSetAheadOfTheClock() {
     long seconds = rig.loop.wallMillis() / 1_000;

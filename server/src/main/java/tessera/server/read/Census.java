@@ -18,9 +18,9 @@ import tessera.server.http.Response;
 /**
  * What the configuration says of a snapshot's listings.
  *
- * @param newestVersion of the rows that were read, or {@link #NO_VERSION}
+ * @param versions of the rows that were read
  */
-record Census(long listings, long listingsToIndex, long versionRows, long newestVersion) {
+record Census(long listings, long listingsToIndex, long versionRows, VersionTally versions) {
   static final long NO_VERSION = -1;
 
   /** A larger segment is sampled, so that a gatherer has its reply in time. */
@@ -37,40 +37,41 @@ record Census(long listings, long listingsToIndex, long versionRows, long newest
 
   private static void ofOwn(PinnedRead read, long soughtVersion, Consumer<Census> then) {
     if (soughtVersion <= NO_VERSION) {
-      then.accept(of(read, NO_VERSION));
+      then.accept(of(read, VersionTally.NONE));
       return;
     }
     Consumer<PinnedRead> scan =
         _ -> {
-          long newest =
-              SegmentAccess.of(read.versions(), rows -> newestIn(rows, soughtVersion, read));
-          read.resume(() -> then.accept(of(read, newest)));
+          VersionTally versions =
+              SegmentAccess.of(read.versions(), rows -> tally(rows, soughtVersion, read));
+          read.resume(() -> then.accept(of(read, versions)));
         };
     SCANNER.execute(() -> read.run(scan));
   }
 
-  private static Census of(PinnedRead read, long newestVersion) {
+  private static Census of(PinnedRead read, VersionTally versions) {
     return new Census(
         read.index().segments().stream().mapToLong(LiveSegment::liveCount).sum(),
         read.listingsToIndex(),
         read.versions().stream().mapToLong(LiveSegment::liveCount).sum(),
-        newestVersion);
+        versions);
   }
 
-  private static long newestIn(List<LiveSegment> segments, long sought, PinnedRead read) {
-    long newest = NO_VERSION;
+  private static VersionTally tally(List<LiveSegment> segments, long sought, PinnedRead read) {
+    VersionTally tally = VersionTally.NONE;
     Schema schema = read.index().schema();
     var row = new BytesRefBuilder();
     for (LiveSegment rows : segments.reversed()) {
       int size = rows.segment().size();
       int step = Math.ceilDiv(size, MAX_ROWS_PER_SEGMENT);
-      for (int at = 0; at < size && newest < sought; at += step) {
+      for (int at = 0; at < size && !tally.isSettled(sought); at += step) {
         read.check();
         rows.segment().stored(at, row);
-        newest = Math.max(newest, FieldVersions.decode(row.get(), schema).newest());
+        long version = FieldVersions.decode(row.get(), schema).newest();
+        tally = tally.plus(VersionTally.of(version, rows.isLive(at) ? 1 : 0, sought));
       }
     }
-    return newest;
+    return tally;
   }
 
   /**
@@ -91,20 +92,22 @@ record Census(long listings, long listingsToIndex, long versionRows, long newest
         () ->
             then.accept(
                 Stream.of(replies.resultNow())
-                    .map(Census::decode)
+                    .map(reply -> decode(reply, soughtVersion))
                     .reduce(Census::plus)
                     .orElseThrow()));
   }
 
   Response toReply() {
-    ByteBuffer out = ByteBuffer.allocate(4 * Long.BYTES);
-    out.putLong(listings).putLong(listingsToIndex).putLong(versionRows).putLong(newestVersion);
+    ByteBuffer out = ByteBuffer.allocate(3 * Long.BYTES + VersionTally.BYTES);
+    out.putLong(listings).putLong(listingsToIndex).putLong(versionRows);
+    versions.write(out);
     return Response.of("application/octet-stream", out.array(), out.position());
   }
 
-  private static Census decode(byte[] reply) {
+  private static Census decode(byte[] reply, long soughtVersion) {
     ByteBuffer in = ByteBuffer.wrap(reply);
-    return new Census(in.getLong(), in.getLong(), in.getLong(), in.getLong());
+    return new Census(
+        in.getLong(), in.getLong(), in.getLong(), VersionTally.read(in, soughtVersion));
   }
 
   private Census plus(Census other) {
@@ -112,6 +115,6 @@ record Census(long listings, long listingsToIndex, long versionRows, long newest
         listings + other.listings,
         listingsToIndex + other.listingsToIndex,
         versionRows + other.versionRows,
-        Math.max(newestVersion, other.newestVersion));
+        versions.plus(other.versions));
   }
 }

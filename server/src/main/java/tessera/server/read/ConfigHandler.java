@@ -87,10 +87,7 @@ public final class ConfigHandler {
         });
   }
 
-  /**
-   * Runs the change unless its floor would pass every version, as a mistyped one would. The primary
-   * judges a floor that has a unit by its clock instead.
-   */
+  /** Runs the change unless its floor would pass the feed's versions, as a mistyped one would. */
   public void ifFloorIsPlausible(
       Exchange exchange, long floor, VersionFloor.@Nullable Unit unit, Runnable change) {
     var terms =
@@ -105,17 +102,30 @@ public final class ConfigHandler {
                 floor - 1,
                 census -> {
                   VersionFloor old = read.config().limits().floor();
-                  if (Objects.requireNonNullElse(unit, old.unit()) == VersionFloor.Unit.NONE
-                      && floor > old.value()
-                      && floor - 1 > census.newestVersion()) {
-                    throw Refusal.Code.INVALID_REQUEST.because(
-                        "version_floor: is above the newest version found (%s), so it may refuse new listings, and it can never be lowered. If it is meant, add force"
-                            .formatted(
-                                census.newestVersion() < 0 ? "none" : census.newestVersion()));
+                  if (floor > old.value()) {
+                    requirePlausible(
+                        floor, Objects.requireNonNullElse(unit, old.unit()), census.versions());
                   }
                   read.release();
                   change.run();
                 }));
+  }
+
+  /** With a unit, the primary's clock says how far the feed can have got. */
+  private static void requirePlausible(long floor, VersionFloor.Unit unit, VersionTally versions) {
+    String doubt;
+    if (unit == VersionFloor.Unit.NONE && !versions.reaches(floor - 1)) {
+      doubt =
+          "above the newest version found (%s), odd ones apart"
+              .formatted(versions.newest() < 0 ? "none" : versions.newest());
+    } else if (versions.areMostFarBelow()) {
+      doubt = "far above the usual versions";
+    } else {
+      return;
+    }
+    throw Refusal.Code.INVALID_REQUEST.because(
+        "version_floor: is %s, so it may refuse new listings, and it can never be lowered. If it is meant, add force"
+            .formatted(doubt));
   }
 
   private void pin(

@@ -339,6 +339,21 @@ class BuilderTest extends PartitionScenario {
     assertThat(floors()).containsOnly(version + 1);
   }
 
+  @Test
+  void anOddDeleteThatIsAloneInItsPartitionRaisesNoFloor() {
+    start();
+    long millis = p.loop().wallMillis();
+    save(
+        "{'delete':{'id':'%s'},'version':%d}".formatted(A, millis - Duration.ofDays(3).toMillis()),
+        "{'put':{'id':'%s'},'version':%d}".formatted(B, millis / 1_000));
+
+    var wrongUnit = ConfigChange.SetLimits.ofFloor(null, VersionFloor.Unit.MS);
+    cluster.await(p.call(service -> service.reconfigure(wrongUnit)));
+    cluster.runFor(A_WHILE);
+
+    assertThat(floors()).containsOnly(0L);
+  }
+
   private Stream<Long> floors() {
     return cluster.machines().stream()
         .map(each -> each.store().config().orElseThrow().limits().floor().value());

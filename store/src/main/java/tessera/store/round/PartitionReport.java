@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param attempt the one that it is working on or has voted on
  * @param mergesBehind whether so many parts await merging that it should be sent no lines
  * @param preparesBulk whether it is selecting or indexing for a batch with a filter
- * @param wantedFloor the version floor that its clock and its versions call for, or 0
+ * @param wantedFloor the version floor that its clock and its versions call for, or 0, or {@link
+ *     #NO_RISE}
  * @param reindex under the configuration of the committed round
  * @param logged names the logged round. A builder of 0.4.0 leaves it out.
  * @param pace a builder of 0.4.0 leaves it out too
@@ -27,13 +28,16 @@ public record PartitionReport(
     @Nullable RoundsEnd logged,
     @Nullable CommitPace pace,
     @Nullable Long meanListingBytes) {
+  /** The floor must not follow the clock, whatever other partitions want. */
+  public static final long NO_RISE = -1;
+
   public static final PartitionReport NONE =
-      new PartitionReport(0, 0, null, false, false, 0, ReindexReport.NONE, null, null, null);
+      new PartitionReport(0, 0, null, false, false, NO_RISE, ReindexReport.NONE, null, null, null);
 
   /** What can be said of its successor, until that reports. */
   public PartitionReport onlyRoom() {
     return new PartitionReport(
-        0, 0, null, false, false, 0, reindex.onlyRoom(), null, null, meanListingBytes);
+        0, 0, null, false, false, NO_RISE, reindex.onlyRoom(), null, null, meanListingBytes);
   }
 
   public boolean isStalled() {

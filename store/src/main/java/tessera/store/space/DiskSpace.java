@@ -323,9 +323,7 @@ public final class DiskSpace {
   public long mergeableBytes() {
     long returningBytes = unwrittenBytes() + passingBytes - checkpointBytes;
     long leftBytes =
-        takesOnlyDeletes()
-            ? Math.clamp(returningBytes, leastBytes(), marginBytes)
-            : marginBytes;
+        takesOnlyDeletes() ? Math.clamp(returningBytes, leastBytes(), marginBytes) : marginBytes;
     // Only a checkpoint frees a merge's inputs.
     leftBytes += Math.max(0, checkpointBytes + patchBytes + leastBytes() - ballastBytes);
     return spent ? 0 : Math.max(0, usableBytes() - unwrittenBytes() - leftBytes);

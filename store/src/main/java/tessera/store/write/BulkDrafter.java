@@ -193,7 +193,12 @@ final class BulkDrafter {
     Manifest base = targets.base();
     var flush =
         new BulkFlush(
-            base, task.batch(), task.prebuilt, context.tuning(), targets.base().servedMillis(), context.space().sharedCapacityBytes());
+            base,
+            task.batch(),
+            task.prebuilt,
+            context.tuning(),
+            targets.base().servedMillis(),
+            context.space().sharedCapacityBytes());
     context
         .jobs()
         .runAll(

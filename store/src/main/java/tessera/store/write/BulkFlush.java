@@ -95,7 +95,7 @@ final class BulkFlush {
       @Nullable PrebuiltSegment prebuilt,
       Tuning tuning,
       long servedMillis,
- long diskBytes) {
+      long diskBytes) {
     this.diskBytes = diskBytes;
     this.base = base;
     this.batch = batch;

@@ -299,7 +299,14 @@ final class BulkFlusher implements BulkWorker {
       if (draft != null) {
         uses.addAll(draft.selection().base.files());
       }
-      flush = new BulkFlush(base, batch, task.prebuilt, context.tuning(), servedMillis.getAsLong(), context.space().sharedCapacityBytes());
+      flush =
+          new BulkFlush(
+              base,
+              batch,
+              task.prebuilt,
+              context.tuning(),
+              servedMillis.getAsLong(),
+              context.space().sharedCapacityBytes());
     }
 
     void start() {

@@ -290,6 +290,10 @@ public final class EpochWriter extends LogWriter {
     }
     committedSinceTick = false;
     betweenFlushesSinceTick = false;
+    if (builders.all().stream()
+        .anyMatch(builder -> builder.report().wantedFloor() == PartitionReport.NO_RISE)) {
+      return;
+    }
     builders.all().stream()
         .mapToLong(builder -> builder.report().wantedFloor())
         .filter(

@@ -102,7 +102,12 @@ final class Flush {
   private long effortSpent;
 
   /** A batch that {@code isWithheld}, by its index, is judged but changes nothing. */
-  Flush(Manifest base, List<Batch> batches, IntPredicate isWithheld, HeapPool.Account heap, long diskBytes) {
+  Flush(
+      Manifest base,
+      List<Batch> batches,
+      IntPredicate isWithheld,
+      HeapPool.Account heap,
+      long diskBytes) {
     this.memory = new FlushMemory(heap);
     this.isWithheld = isWithheld;
     this.versioning = new Versioning(base, diskBytes);

@@ -37,7 +37,8 @@ final class FlushRun {
     this.files = tail.staged().files();
     this.heap =
         context.jobs().heap().open(batches.stream().mapToLong(each -> each.heapBytes).sum());
-    this.flush = new Flush(tail.staged(), batches, isWithheld, heap, context.space().sharedCapacityBytes());
+    this.flush =
+        new Flush(tail.staged(), batches, isWithheld, heap, context.space().sharedCapacityBytes());
   }
 
   /** Goes on once the flush has its verdicts. */

@@ -49,11 +49,11 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
   final LogTail tail;
   final MergeScheduler merges;
   final VersionSweeper sweeper;
+  final VersionFloorKeeper floorKeeper;
   final BulkFlusher bulkFlusher;
   Phase phase = Phase.WAITING;
   private final SnapshotRegistry kept;
   private final BlobStore blobs;
-  private final VersionFloorKeeper floorKeeper;
   private boolean forcingReclaims;
   private Edit.@Nullable Group unloggedGroup;
   private long lastRequestNanos;

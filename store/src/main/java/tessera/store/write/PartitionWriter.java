@@ -63,7 +63,7 @@ public final class PartitionWriter extends LogWriter {
   private @Nullable Ballot ballot;
 
   private long proposedNanos;
-  private long wantedFloor;
+  private long wantedFloor = PartitionReport.NO_RISE;
   private boolean isOutrunningAStandby;
   private @Nullable String loss;
 
@@ -232,7 +232,8 @@ public final class PartitionWriter extends LogWriter {
 
   @Override
   void onTick() {
-    wantedFloor = 0;
+    boolean objects = !tail.committed().isReadable() || floorKeeper.objectsToClock(tail.staged());
+    wantedFloor = objects ? PartitionReport.NO_RISE : 0;
     if (ballot == null && context.jobs().nanos() - proposedNanos > KEEP_PARSED.toNanos()) {
       shares.clear();
     }

@@ -56,7 +56,8 @@ final class TombstoneLimit {
   }
 
   private static long absentBytesOf(StoredSegment part) {
-    double share = SegmentAccess.briefly(List.of(part.live()), read -> absentShare(read.getFirst()));
+    double share =
+        SegmentAccess.briefly(List.of(part.live()), read -> absentShare(read.getFirst()));
     return (long) (share * (double) part.part().lengthBytes());
   }
 

@@ -64,7 +64,23 @@ final class VersionFloorKeeper {
           sizeBytes >> 20);
     }
     hasWarned = takesMuch;
-    return followClock(staged.config().limits());
+    return objectsToClock(staged) ? OptionalLong.empty() : followClock(staged.config().limits());
+  }
+
+  /**
+   * Whether a rise by the clock could pass this group's usual versions. Under a wrong unit only odd
+   * ones read as times, and a floor that forgot those would refuse every new listing.
+   */
+  boolean objectsToClock(Manifest state) {
+    VersionFloor floor = state.config().limits().floor();
+    long earliest = earliestTimeIn(floor.unit());
+    return state.versions().stream().anyMatch(part -> part.live().liveCount() > 0)
+        && (floor.unit() == VersionFloor.Unit.NONE
+            || (floor.value() <= earliest && !sweeper.areMostFrom(earliest)));
+  }
+
+  private static long earliestTimeIn(VersionFloor.Unit unit) {
+    return unit.versionAt(EARLIEST_TIME.toEpochMilli());
   }
 
   private OptionalLong followClock(Limits limits) {
@@ -78,7 +94,7 @@ final class VersionFloorKeeper {
     if (sweeper.rememberedFrom(floor.value()).anyMatch(sample -> sample.least() < overdue)) {
       long due = floor.unit().versionAt(dueMillis);
       long next = newestBelow(due, floor) + 1;
-      if (next > floor.unit().versionAt(EARLIEST_TIME.toEpochMilli())) {
+      if (next > earliestTimeIn(floor.unit())) {
         return OptionalLong.of(next);
       }
     }

@@ -41,6 +41,8 @@ final class VersionSweeper {
   /** A removal takes about a byte of the log, so this bounds a record. */
   private static final int MOST_ROWS_AT_ONCE = 16 * BLOCK_ROWS;
 
+  private static final int SAMPLED_ROWS_PER_PART = 128;
+
   /** It lies below every floor, so its block is due. */
   private static final VersionSample UNREAD = VersionSample.of(LongStream.of(Long.MIN_VALUE));
 
@@ -58,10 +60,16 @@ final class VersionSweeper {
   private record Scan(
       PartId part, int block, int[] forgotten, VersionSample remembered, boolean isLast) {}
 
+  private record Findings(List<Scan> scans, Map<PartId, long[]> surveys) {}
+
   private final StoreContext context;
   private final LogTail tail;
   private final Runnable onReady;
   private final Map<PartId, VersionSample[]> samples = new HashMap<>();
+
+  /** The versions of evenly spaced rows of each part, whether or not their listings exist. */
+  private final Map<PartId, long[]> surveys = new HashMap<>();
+
   private List<Scan> unlogged = List.of();
   private boolean scanning;
 
@@ -85,6 +93,7 @@ final class VersionSweeper {
       return;
     }
     samples.keySet().retainAll(state.versions().stream().map(StoredSegment::id).collect(toSet()));
+    surveys.keySet().retainAll(samples.keySet());
     List<Block> due = dueBlocks(state);
     if (due.isEmpty()) {
       return;
@@ -95,10 +104,11 @@ final class VersionSweeper {
         .run(
             Lane.MERGE,
             due.stream().map(block -> block.part.extent().file()).distinct().toList(),
-            () -> due.stream().map(block -> scan(block, state)).toList(),
-            scans -> {
+            () -> read(due, state),
+            found -> {
               scanning = false;
-              unlogged = scans;
+              unlogged = found.scans;
+              surveys.putAll(found.surveys);
               onReady.run();
             },
             failure -> {
@@ -147,6 +157,20 @@ final class VersionSweeper {
         .filter(sample -> sample.least() >= floor);
   }
 
+  /** Whether over half of all rows are known to have this version or a later one. */
+  boolean areMostFrom(long version) {
+    double margin = 0;
+    for (StoredSegment part : tail.committed().versions()) {
+      double share =
+          LongStream.of(surveys.getOrDefault(part.id(), new long[0]))
+              .map(each -> each >= version ? 1 : 0)
+              .average()
+              .orElse(0);
+      margin += (share - 0.5) * part.live().liveCount();
+    }
+    return margin > 0;
+  }
+
   private List<Block> dueBlocks(Manifest state) {
     long floor = VersionRetention.of(state).floor();
     List<Block> due = new ArrayList<>();
@@ -184,6 +208,30 @@ final class VersionSweeper {
       }
     }
     return removals.edits().toList();
+  }
+
+  private static Findings read(List<Block> due, Manifest state) {
+    Map<PartId, long[]> surveys = new HashMap<>();
+    for (Block block : due) {
+      surveys.computeIfAbsent(
+          block.part.id(),
+          _ ->
+              SegmentAccess.of(List.of(block.part.live()), read -> survey(read.getFirst(), state)));
+    }
+    return new Findings(due.stream().map(block -> scan(block, state)).toList(), surveys);
+  }
+
+  private static long[] survey(LiveSegment rows, Manifest state) {
+    int step = Math.ceilDiv(rows.liveCount(), SAMPLED_ROWS_PER_PART);
+    LongStream.Builder versions = LongStream.builder();
+    BytesRefBuilder row = new BytesRefBuilder();
+    for (int at = 0, live = 0; at < rows.segment().size(); at++) {
+      if (rows.isLive(at) && live++ % step == step / 2) {
+        rows.segment().stored(at, row);
+        versions.add(FieldVersions.decode(row.get(), state.schema()).newest());
+      }
+    }
+    return versions.build().toArray();
   }
 
   private static Scan scan(Block block, Manifest state) {

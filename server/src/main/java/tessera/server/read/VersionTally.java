@@ -1,0 +1,65 @@
+package tessera.server.read;
+
+import java.nio.ByteBuffer;
+
+/**
+ * Where versions lie in relation to a floor that an operator asks for. A few odd versions, such as
+ * a delete for all time or one in another unit, must not make a mistyped floor look right.
+ *
+ * @param newest of those that are not far above it, or {@link Census#NO_VERSION}
+ */
+record VersionTally(long newest, long farBelow, long near, long farAbove) {
+  static final VersionTally NONE = new VersionTally(Census.NO_VERSION, 0, 0, 0);
+  static final int BYTES = 4 * Long.BYTES;
+
+  /** Somewhat less than a digit too many makes. */
+  private static final int FAR_FACTOR = 8;
+
+  /** So many versions of one size are not odd, however many others there are. */
+  private static final int MANY = 100;
+
+  /** Of so many rows with one version. {@code sought} is the last version below the floor. */
+  static VersionTally of(long version, long rows, long sought) {
+    if (version / FAR_FACTOR > sought) {
+      return new VersionTally(Census.NO_VERSION, 0, 0, rows);
+    }
+    return version < sought / FAR_FACTOR
+        ? new VersionTally(version, rows, 0, 0)
+        : new VersionTally(version, 0, rows, 0);
+  }
+
+  /** A node of 0.4.0 gives only the newest version that it has read. */
+  static VersionTally read(ByteBuffer in, long sought) {
+    long newest = in.getLong();
+    if (in.hasRemaining()) {
+      return new VersionTally(newest, in.getLong(), in.getLong(), in.getLong());
+    }
+    return newest == Census.NO_VERSION ? NONE : of(newest, 1, sought);
+  }
+
+  void write(ByteBuffer out) {
+    out.putLong(newest).putLong(farBelow).putLong(near).putLong(farAbove);
+  }
+
+  VersionTally plus(VersionTally other) {
+    return new VersionTally(
+        Math.max(newest, other.newest),
+        farBelow + other.farBelow,
+        near + other.near,
+        farAbove + other.farAbove);
+  }
+
+  /** Whether the feed has got as far as the floor. */
+  boolean reaches(long sought) {
+    return newest >= sought || farAbove > farBelow + near;
+  }
+
+  boolean areMostFarBelow() {
+    return near < MANY && farBelow > near;
+  }
+
+  /** Whether no further rows could make the floor look wrong. */
+  boolean isSettled(long sought) {
+    return newest >= sought && near >= MANY;
+  }
+}
