@@ -11,16 +11,19 @@
 | line | refused past |
 | --- | --- |
 | A delete or a patch of an absent listing | A third |
-| A delete of a listing that exists | A half, so that a flood of unknown ids keeps no real delete out |
+| A delete of a listing that exists | A half, so that a flood of unknown ids keeps no real delete out. Never on a short disk, where it makes room. |
+| A put of a new listing | Two thirds, which only filling and emptying the disk by turns reaches |
 | A newer delete of one that is remembered, or one with `forget` | Never; they add nothing |
 | A restore | Never. [A share once kept an export out](bug-export-past-held-share.md) of equal disks. |
 
 | passed over, by reasoning | why |
 | --- | --- |
 | Count all of `version_bytes` | Listings that exist have versions too, and no floor frees those. |
-| Never refuse a delete of a listing that exists, or not on a short disk | Putting and deleting fresh ids would still fill the disk. |
+| Never refuse a delete of a listing that exists | Putting and deleting fresh ids would stop the puts, as before. |
 | A final refusal, such as 412 | Clients drop such a line, and the listing would stay. |
 | Keep an exact count in the manifest | It changes the checkpoint. A flush instead weighs 256 ranges of each part, and only once all versions together pass the share. |
+
+**A failed try.** The first version refused deletes past a half on a short disk too. `VersionsOnSmallDisksTest` showed that this breaks the promise that a short disk takes deletes.
 
 **Tests.** `ExpiringDataTest.absentListingsStopAtTheirShareOfTheDiskUntilTheFloorRises` failed in its four cases with the limit taken out. The tests that fill a disk with deletes and free it by the floor now get there with restores, and assert what they did.
 

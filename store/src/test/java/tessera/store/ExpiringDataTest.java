@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HexFormat;
 import java.util.Random;
 import java.util.function.IntFunction;
@@ -95,6 +97,36 @@ class ExpiringDataTest {
     rig.raiseFloor(4);
     rig.rest();
     rig.save(json("{'delete':{'id':'another'},'version':4}"));
+  }
+
+  @Test
+  void aDiskThatIsFilledAndEmptiedByTurnsDoesNotFillWithDeletes() {
+    Deque<String> ids = new ArrayDeque<>();
+    IntFunction<WriteOutcome> puts =
+        _ -> {
+          String id = noise(100);
+          var outcome = write("{'put':{'id':'%s','details':'%s'}}".formatted(id, noise(300)), null);
+          if (outcome instanceof Saved) {
+            ids.add(id);
+          }
+          return outcome;
+        };
+    IntFunction<WriteOutcome> deletes =
+        _ -> {
+          var outcome = write("{'delete':{'id':'%s'},'version':3}".formatted(ids.element()), null);
+          if (outcome instanceof Saved) {
+            ids.remove();
+          }
+          return outcome;
+        };
+    while (fill(puts) > 0) {
+      fill(n -> ids.isEmpty() ? null : deletes.apply(n));
+    }
+
+    assertThat(((Refused) puts.apply(0)).detail())
+        .as("on %s", rig.store.stats())
+        .contains("--version-floor");
+    assertThat(rig.store.stats().shortOfDisk()).isFalse();
   }
 
   @Test

@@ -44,6 +44,11 @@ class VersionsOnSmallDisksTest extends Scenario {
         isFullOfAbsentListings
             ? "{'patch':{'id':'early%d','details':'%s'},'version':1}"
             : "{'put':{'id':'filler%d','details':'%s'}}");
+    if (isFullOfAbsentListings) {
+      // Only restores can take them past their share.
+      fill(
+          "{'restore':{'id':'gone%d','details':'%s'},'versions':{'deleted':true,'fields':{'details':1}}}");
+    }
     assertThat(p.store().stats().shortOfDisk() || s1.store().stats().shortOfDisk()).isTrue();
     for (int id = 0; id < IDS; id++) {
       boolean hasVersion = id % 3 == 0;

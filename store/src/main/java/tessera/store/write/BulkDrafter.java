@@ -198,7 +198,7 @@ final class BulkDrafter {
             task.prebuilt,
             context.tuning(),
             targets.base().servedMillis(),
-            context.space().sharedCapacityBytes());
+            DiskState.of(context.space()));
     context
         .jobs()
         .runAll(

@@ -82,7 +82,7 @@ final class BulkFlush {
   private final @Nullable PrebuiltSegment prebuilt;
   private final Tuning tuning;
   private final long servedMillis;
-  private final long diskBytes;
+  private final DiskState disk;
 
   /** How much of the heap the jobs may take between them to index listings, and have taken. */
   private final long mostIndexingBytes;
@@ -95,8 +95,8 @@ final class BulkFlush {
       @Nullable PrebuiltSegment prebuilt,
       Tuning tuning,
       long servedMillis,
-      long diskBytes) {
-    this.diskBytes = diskBytes;
+      DiskState disk) {
+    this.disk = disk;
     this.base = base;
     this.batch = batch;
     this.prebuilt = prebuilt;
@@ -109,7 +109,7 @@ final class BulkFlush {
   /** The jobs that apply the batch, which may overlap. Each may throw a refusal of it. */
   List<Callable<Made>> jobs(Targets targets, Function<PartId.Kind, PartId> newId) {
     List<Callable<Made>> jobs = new ArrayList<>();
-    for (BulkShare share : BulkShare.of(targets, Flush.MAX_JOBS, tuning, diskBytes)) {
+    for (BulkShare share : BulkShare.of(targets, Flush.MAX_JOBS, tuning, disk)) {
       PartId segmentId = newId.apply(PartId.Kind.SEGMENT);
       PartId versionsId = newId.apply(PartId.Kind.VERSIONS);
       jobs.add(
@@ -129,7 +129,7 @@ final class BulkFlush {
   /** The same for a {@link BulkDraft}. They index nothing. */
   List<Callable<BulkDraft.Piece>> draftJobs(Targets targets, Function<PartId.Kind, PartId> newId) {
     List<Callable<BulkDraft.Piece>> jobs = new ArrayList<>();
-    for (BulkShare share : BulkShare.of(targets, BulkSegmentBuilder.MAX_JOBS, tuning, diskBytes)) {
+    for (BulkShare share : BulkShare.of(targets, BulkSegmentBuilder.MAX_JOBS, tuning, disk)) {
       PartId versionsId = newId.apply(PartId.Kind.VERSIONS);
       jobs.add(
           () -> {

@@ -306,7 +306,7 @@ final class BulkFlusher implements BulkWorker {
               task.prebuilt,
               context.tuning(),
               servedMillis.getAsLong(),
-              context.space().sharedCapacityBytes());
+              DiskState.of(context.space()));
     }
 
     void start() {

@@ -125,8 +125,8 @@ final class BulkSegmentBuilder {
     FileOutput output;
     try {
       output = outputTo(context.directory().create(outputId.name()), room.get());
-      long diskBytes = context.space().sharedCapacityBytes();
-      for (BulkShare share : BulkShare.of(targets, MAX_JOBS, context.tuning(), diskBytes)) {
+      var disk = DiskState.of(context.space());
+      for (BulkShare share : BulkShare.of(targets, MAX_JOBS, context.tuning(), disk)) {
         FileOutput spill = outputTo(context.directory().createScratch(), room.get());
         Reindexer again =
             next == null

@@ -83,12 +83,12 @@ final class BulkShare {
   private final int to;
   private final int stepSize;
   private final long maxRowBytes;
-  private final long diskBytes;
+  private final DiskState disk;
   private final WorkLimit work = new WorkLimit();
   private long rowBytes;
 
-  private BulkShare(Targets targets, int index, int count, int stepSize, long diskBytes) {
-    this.diskBytes = diskBytes;
+  private BulkShare(Targets targets, int index, int count, int stepSize, DiskState disk) {
+    this.disk = disk;
     this.targets = targets;
     this.stepSize = stepSize;
     base = targets.base();
@@ -102,11 +102,11 @@ final class BulkShare {
   }
 
   /** At least one share, and no more than so many. */
-  static List<BulkShare> of(Targets targets, int most, Tuning tuning, long diskBytes) {
+  static List<BulkShare> of(Targets targets, int most, Tuning tuning, DiskState disk) {
     int stepSize = tuning.bulkStepListings();
     int count = Math.clamp(targets.size() / stepSize, 1, most);
     return IntStream.range(0, count)
-        .mapToObj(index -> new BulkShare(targets, index, count, stepSize, diskBytes))
+        .mapToObj(index -> new BulkShare(targets, index, count, stepSize, disk))
         .toList();
   }
 
@@ -153,7 +153,7 @@ final class BulkShare {
               .toList();
       this.readers = readers;
       updater = new Updater(base, readers);
-      versioning = new Versioning(base, diskBytes);
+      versioning = new Versioning(base, disk);
       versions = versioning.new Pending();
     }
 

@@ -24,8 +24,7 @@ public final class DryRun {
   private static Optional<Edit.Commit> of(byte[] ndjson, Manifest base) {
     try (HeapPool.Account heap = HeapPool.OF_THIS_JVM.open()) {
       Batch batch = Batch.parse(ndjson, null, base.schema());
-      var flush =
-          new Flush(base, List.of(batch), _ -> false, heap, /* diskBytes= */ Long.MAX_VALUE);
+      var flush = new Flush(base, List.of(batch), _ -> false, heap, DiskState.BOUNDLESS);
       if (!flush.resolve(FlushRun.callAll(flush.lookUps())).hasCommit()) {
         return Optional.empty();
       }

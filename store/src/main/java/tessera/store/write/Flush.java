@@ -107,10 +107,10 @@ final class Flush {
       List<Batch> batches,
       IntPredicate isWithheld,
       HeapPool.Account heap,
-      long diskBytes) {
+      DiskState disk) {
     this.memory = new FlushMemory(heap);
     this.isWithheld = isWithheld;
-    this.versioning = new Versioning(base, diskBytes);
+    this.versioning = new Versioning(base, disk);
     this.base = base;
     this.batches = batches;
     this.seq = base.seq();

@@ -37,8 +37,7 @@ final class FlushRun {
     this.files = tail.staged().files();
     this.heap =
         context.jobs().heap().open(batches.stream().mapToLong(each -> each.heapBytes).sum());
-    this.flush =
-        new Flush(tail.staged(), batches, isWithheld, heap, context.space().sharedCapacityBytes());
+    this.flush = new Flush(tail.staged(), batches, isWithheld, heap, DiskState.of(context.space()));
   }
 
   /** Goes on once the flush has its verdicts. */

@@ -23,27 +23,40 @@ final class TombstoneLimit {
   private static final long UNWEIGHED = -1;
 
   private final Manifest base;
-  private final long diskBytes;
+  private final DiskState disk;
   private final long versionBytes;
   private long absentBytes = UNWEIGHED;
 
-  /** {@code diskBytes} is what the store may take in all. */
-  TombstoneLimit(Manifest base, long diskBytes) {
+  TombstoneLimit(Manifest base, DiskState disk) {
     this.base = base;
-    this.diskBytes = diskBytes;
+    this.disk = disk;
     this.versionBytes = base.versionBytes();
   }
 
+  /** For a delete or a patch of an absent listing, with which a flush has added so much. */
+  void admitAbsent(int line, long addedBytes) {
+    requireAtMost(disk.capacityBytes() / 3 - addedBytes, line);
+  }
+
   /**
-   * Refuses the line with which a flush has added so much, if that passes the share.
-   *
-   * @param removesListing such a line has a larger share, so that the others cannot keep it out
+   * The same for a listing that exists. Its share is larger, so that the others cannot keep it out,
+   * and on a short disk it is what makes room.
    */
-  void require(int line, long addedBytes, boolean removesListing) {
-    long leftBytes = diskBytes / (removesListing ? 2 : 3) - addedBytes;
-    if (versionBytes > leftBytes && absentBytes() > leftBytes) {
+  void admitDelete(int line, long addedBytes) {
+    if (!disk.takesOnlyDeletes()) {
+      requireAtMost(disk.capacityBytes() / 2 - addedBytes, line);
+    }
+  }
+
+  /** Or new listings could make the disk short again and again, until their deletes filled it. */
+  void admitNewListing(int line) {
+    requireAtMost(disk.capacityBytes() / 3 * 2, line);
+  }
+
+  private void requireAtMost(long sizeBytes, int line) {
+    if (versionBytes > sizeBytes && absentBytes() > sizeBytes) {
       throw Refusal.Code.UNAVAILABLE.because(
-          "line %d: remembered deletes take their share of the disk; free it with `tessera set --version-floor` or `--version-unit`, or add space. A delete with \"forget\": true needs none"
+          "line %d: remembered deletes take their share of the disk; free it with `tessera set --version-floor` or `--version-unit`, or add space"
               .formatted(line));
     }
   }

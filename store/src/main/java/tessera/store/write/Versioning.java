@@ -58,9 +58,8 @@ final class Versioning {
   /** What the accepted batches add for absent listings. */
   private long acceptedAbsentBytes;
 
-  /** {@code diskBytes} is what the store may take in all. */
-  Versioning(Manifest base, long diskBytes) {
-    limit = new TombstoneLimit(base, diskBytes);
+  Versioning(Manifest base, DiskState disk) {
+    limit = new TombstoneLimit(base, disk);
     table = new VersionTable(base);
     schema = base.schema();
     format = base.config().formats().segment();
@@ -182,16 +181,29 @@ final class Versioning {
       }
       long bytesBefore = sizeBytes;
       Operation admitted = judge(line, now, listing);
-      boolean mayRememberMore =
-          operation instanceof Operation.Delete
-              ? now.deleteRank() == NOT_DELETED
-              : operation instanceof Operation.Patch && listing == null;
-      Written row = mayRememberMore && admitted != null ? own.get(line.id()) : null;
-      if (row != null && row.entry.deleteRank() != NOT_DELETED) {
-        absentBytes += sizeBytes - bytesBefore + line.id().bytes().length;
-        limit.require(operation.line(), acceptedAbsentBytes + absentBytes, listing != null);
+      if (admitted == null) {
+        return null;
+      } else if (operation instanceof Operation.Put && listing == null) {
+        limit.admitNewListing(operation.line());
+      } else if (operation instanceof Operation.Delete
+          ? now.deleteRank() == NOT_DELETED
+          : listing == null) {
+        countIfRemembered(line, sizeBytes - bytesBefore, listing != null);
       }
       return admitted;
+    }
+
+    private void countIfRemembered(Batch.Line line, long addedBytes, boolean existed) {
+      Written row = own.get(line.id());
+      if (row == null || row.entry.deleteRank() == NOT_DELETED) {
+        return;
+      }
+      absentBytes += addedBytes + line.id().bytes().length;
+      if (existed) {
+        limit.admitDelete(line.operation().line(), acceptedAbsentBytes + absentBytes);
+      } else {
+        limit.admitAbsent(line.operation().line(), acceptedAbsentBytes + absentBytes);
+      }
     }
 
     private @Nullable Operation judge(

@@ -1,0 +1,16 @@
+package tessera.store.write;
+
+import tessera.store.space.DiskSpace;
+
+/**
+ * What a job knows of the disk, as of when it began.
+ *
+ * @param capacityBytes what the store may take in all, here and on a standby
+ */
+record DiskState(long capacityBytes, boolean takesOnlyDeletes) {
+  static final DiskState BOUNDLESS = new DiskState(Long.MAX_VALUE, false);
+
+  static DiskState of(DiskSpace space) {
+    return new DiskState(space.sharedCapacityBytes(), space.takesOnlyDeletes());
+  }
+}
