@@ -248,9 +248,12 @@ class VersionFloorIT {
 
   /** Only restores can take deletes past their share of the disk. */
   private void fillWithDeletes(NodeClient node, long version) throws Exception {
-    String line = "{'restore':{'id':'%s'},'versions':{'deleted':true,'whole':%d}}";
+    IntFunction<String> line =
+        _ ->
+            "{'restore':{'id':'%s'},'versions':{'deleted':true,'whole':%d}}"
+                .formatted(noise(180), version);
     for (int refusals = 0; refusals < 25; ) {
-      String code = write(node, lines(1000, _ -> line.formatted(noise(180), version))).code();
+      String code = write(node, lines(1000, line)).code();
       refusals = code.equals("unavailable") ? refusals + 1 : 0;
       Thread.sleep(code.isEmpty() ? 0 : 300);
     }
