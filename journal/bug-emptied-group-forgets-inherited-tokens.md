@@ -1,7 +1,16 @@
-# A restored cluster whose primary's group was emptied calls inherited writes lost
+# emptied-group-forgets-inherited-tokens
 
-**Open, with no attempt yet.** Found by a model that tested the fixes of recovery, in three runs of three. Nothing is lost.
+**Found by** a model that tested the fixes of recovery, in three runs of three.
 
-**How it shows.** After `recover --new-cluster --give-up last-keys`, the token of an intact write from before the restore gets `write_lost` in the primary's group, and 200 elsewhere.
+**How it showed.** A cluster was restored into partitions, and its primary's group later lost its disks. After `recover --new-cluster --give-up last-keys`, the token of an intact write from before the restore got `write_lost` in that group, and 200 elsewhere.
 
-**Cause, by reading.** A log has the epochs of inherited seqs among its own terms, and an alignment carries only the terms of the rounds. It should carry both.
+**Cause.** A log has the epochs of inherited seqs among its own terms, and an alignment carried only the terms of the rounds.
+
+**Fix.** `ALIGN` carries the inherited terms too, with their jumps. Every group takes them, and keeps its own terms only for its records.
+Putting them among the terms of the rounds was the first idea. But those are compared between logs, and the restored clusters of 0.4.0 do not have them there.
+
+**The same mistake the other way,** found by reading. A partition that gave up a piece was taken to share all seqs before the first round. So the other groups honoured the token of an inherited write whose listing was gone. It now shares none.
+
+**Tests.** `InheritedEpochsTest`.
+
+**Cost.** A list in a record of log 5.

@@ -51,7 +51,8 @@ import tessera.store.round.SharedState;
  * PREPARE = 11 number attempt commit:part part... patchBytes
  * PUBLISH = 12 round appliesPrepared:i8
  * ROUND   = 13 round keys:part? trimmedThrough
- * ALIGN   = 15 number seq servedMillis (epoch firstSeq)... (clusterId:i64 lastSeq)... CONFIG
+ * ALIGN   = 15 number seq servedMillis (epoch seqBefore openingSeq)...
+ *             (epoch firstSeq)... (clusterId:i64 lastSeq)... CONFIG
  *
  * round     = number attempt firstSeq lastSeq servedMillis partition... CONFIG?
  * attempt   = epoch number
@@ -218,6 +219,7 @@ public final class EditCodec {
     out.writeVLong(state.round());
     out.writeVLong(state.seq());
     out.writeVLong(state.servedMillis());
+    HistoryCodec.writeInheritedTerms(out, state.inherited());
     HistoryCodec.writeRoundTerms(out, state.terms());
     HistoryCodec.writeAncestors(out, state.ancestors());
     writeConfig(out, state.config());
@@ -229,6 +231,7 @@ public final class EditCodec {
             in.readVLong(),
             in.readVLong(),
             in.readVLong(),
+            HistoryCodec.readInheritedTerms(in),
             HistoryCodec.readRoundTerms(in),
             HistoryCodec.readAncestors(in),
             readConfig(in, in.readByte() != CONFIG)));

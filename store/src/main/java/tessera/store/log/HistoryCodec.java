@@ -7,6 +7,7 @@ import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import tessera.store.config.AncestorCluster;
 import tessera.store.id.Epoch;
+import tessera.store.round.InheritedTerm;
 import tessera.store.round.RoundTerm;
 
 /** The encoding of the lists that both checkpoints and records hold. */
@@ -28,6 +29,23 @@ public final class HistoryCodec {
       ancestors.add(new AncestorCluster(in.readLong(), in.readVLong()));
     }
     return List.copyOf(ancestors);
+  }
+
+  static void writeInheritedTerms(DataOutput out, List<InheritedTerm> terms) throws IOException {
+    out.writeVInt(terms.size());
+    for (InheritedTerm term : terms) {
+      out.writeVLong(term.epoch().value());
+      out.writeVLong(term.seqBefore());
+      out.writeVLong(term.openingSeq());
+    }
+  }
+
+  static List<InheritedTerm> readInheritedTerms(DataInput in) throws IOException {
+    List<InheritedTerm> terms = new ArrayList<>();
+    for (int left = in.readVInt(); left > 0; left--) {
+      terms.add(new InheritedTerm(new Epoch(in.readVLong()), in.readVLong(), in.readVLong()));
+    }
+    return List.copyOf(terms);
   }
 
   public static void writeRoundTerms(DataOutput out, List<RoundTerm> terms) throws IOException {

@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import tessera.store.id.Epoch;
+import tessera.store.round.InheritedTerm;
 
 /**
  * How seq moves when an epoch opens.
@@ -58,6 +59,14 @@ public enum SeqJump {
       case FIXED -> seqBefore + FIXED_SEQS;
       case BY_EPOCH -> Math.max(epoch.value() * SEQS_PER_EPOCH, seqBefore + 1);
     };
+  }
+
+  /** The one that a term opened with. */
+  public static SeqJump of(InheritedTerm term) {
+    return Stream.of(values())
+        .filter(jump -> jump.openingSeq(term.epoch(), term.seqBefore()) == term.openingSeq())
+        .findFirst()
+        .orElseThrow();
   }
 
   /** The first version of the log that has it. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import tessera.store.config.AncestorCluster;
 import tessera.store.config.Formats;
@@ -12,6 +13,7 @@ import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
 import tessera.store.log.SeqJump;
+import tessera.store.round.InheritedTerm;
 import tessera.store.round.Round;
 import tessera.store.round.RoundTerm;
 import tessera.store.round.SharedState;
@@ -126,8 +128,30 @@ public record EpochHistory(
     return new EpochHistory(List.copyOf(folded), ancestors, next);
   }
 
+  /** The terms of the seqs before the first round. */
+  List<InheritedTerm> inherited() {
+    return terms.stream()
+        .filter(term -> !roundTerms.isEmpty() && term.firstSeq() < roundTerms.getFirst().firstSeq())
+        .map(term -> new InheritedTerm(term.start.epoch(), term.seqBefore, term.openingSeq()))
+        .toList();
+  }
+
+  /** With that state's epochs for all seqs, and its own for its records. */
   EpochHistory alignedTo(SharedState state) {
-    return new EpochHistory(terms, state.ancestors(), state.terms());
+    List<Term> aligned = new ArrayList<>();
+    for (InheritedTerm term : state.inherited()) {
+      LogId withoutRecords = new LogId(term.epoch(), LogPosition.START.next());
+      aligned.add(new Term(withoutRecords, term.seqBefore(), SeqJump.of(term)));
+    }
+    terms.stream()
+        .filter(term -> epochAt(term.start.position()).equals(term.start.epoch()))
+        .map(term -> new Term(term.start, state.seq(), SeqJump.NONE))
+        .distinct()
+        .forEach(aligned::add);
+    return new EpochHistory(
+        state.inherited().isEmpty() ? terms : List.copyOf(aligned),
+        state.ancestors(),
+        state.terms());
   }
 
   /**
@@ -190,6 +214,14 @@ public record EpochHistory(
         && terms.getFirst().jump != SeqJump.NONE
         && 0 < seq
         && seq <= terms.getFirst().seqBefore;
+  }
+
+  /**
+   * The latest served time at which keys may have been given up, for a state of this served time
+   * whose formats do not record that. Only a salvage gives up keys under those.
+   */
+  public OptionalLong keysLostByMillis(long servedMillis) {
+    return isSalvaged(1) ? OptionalLong.of(servedMillis) : OptionalLong.empty();
   }
 
   /** The epoch in which a seq up to the newest was logged, unless a jump passed over it. */

@@ -34,6 +34,7 @@ public final class RoundReader {
         committed.round(),
         committed.seq(),
         committed.servedMillis(),
+        committed.history().inherited(),
         committed.history().roundTerms(),
         committed.history().ancestors(),
         committed.config());

@@ -39,9 +39,14 @@ public record Alignment(Map<GroupId, RoundHistory> histories) {
     return histories.keySet().stream().filter(group -> !lacksNothing(group, best)).toList();
   }
 
-  /** Up to here a group has all that the furthest has. */
+  /**
+   * Up to here a group has all that the furthest has. A salvage leaves a partition no terms, and
+   * may have cost it listings from before the first round too.
+   */
   public long lastSeqKeptBy(GroupId group) {
-    return of(furthest()).lastSeqSharedWith(of(group));
+    return group.holdsListings() && of(group).terms().isEmpty()
+        ? 0
+        : of(furthest()).lastSeqSharedWith(of(group));
   }
 
   /**
@@ -71,6 +76,7 @@ public record Alignment(Map<GroupId, RoundHistory> histories) {
         best.round(),
         firstSeq,
         best.servedMillis(),
+        best.inherited(),
         List.copyOf(terms),
         ancestors,
         best.config().raisedTo(Formats.Range.THIS_RELEASE.newest()));

@@ -9,6 +9,7 @@ public record SharedState(
     long round,
     long seq,
     long servedMillis,
+    List<InheritedTerm> inherited,
     List<RoundTerm> terms,
     List<AncestorCluster> ancestors,
     Config config) {
