@@ -12,4 +12,4 @@ Refusing every settle for ten minutes would have been simpler, but a client must
 
 **Tests.** `NewPartitionedClusterTest.aKeyThatWasGivenUpIsNotCalledUnused`, which fails under `LOST_KEYS_PASS_FOR_UNUSED`, and `RecoveryTest.aKeyWhoseRunWasGivenUpIsNotCalledUnused`. `WritesTest` and `UnsettledWritesTest` have the answers. The tester's script holds.
 
-**Cost.** One optional number in a checkpoint of log 5. A salvage before the formats have risen cannot note it, and keeps the bug.
+**Cost.** One optional number in a checkpoint of log 5. Before the formats have risen, [a bound takes its place](bug-salvaged-keys-mid-upgrade.md).

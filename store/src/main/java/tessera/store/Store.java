@@ -301,6 +301,11 @@ public final class Store implements AutoCloseable {
     return manifestLog().committed().log().untrimmed();
   }
 
+  /** See {@link tessera.store.manifest.LogState#keysKeptMillis}. Any thread. */
+  public OptionalLong keysKeptMillis() {
+    return manifestLog().committed().log().keysKeptMillis();
+  }
+
   public RoundReader rounds() {
     return new RoundReader(manifestLog(), this::read);
   }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.store.config.ConfigChange;
 import tessera.store.config.Formats;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.Checksums;
@@ -415,6 +416,50 @@ class RecoveryTest {
 
   @Test
   void aKeyWhoseRunWasGivenUpIsNotCalledUnused() throws IOException {
+    giveUpARunOfKeys();
+
+    assertThat(keysKeptMillis()).isNotNull();
+  }
+
+  @Test
+  void norIsItBeforeTheFormatsRiseOrAfterThat(@TempDir Path directory) throws IOException {
+    leadOnThePreviousFormats(directory);
+    giveUpARunOfKeys();
+    assertThat(keysKeptMillis()).as("before the rise").isNotNull();
+
+    raiseFormatsAndRestart();
+    assertThat(keysKeptMillis()).as("after the rise").isNotNull();
+  }
+
+  @Test
+  void anUpgradeWithoutASalvageVouchesForAllKeys(@TempDir Path directory) {
+    leadOnThePreviousFormats(directory);
+    load();
+    rig.restart();
+    rig.lead();
+    assertThat(keysKeptMillis()).isNull();
+
+    raiseFormatsAndRestart();
+    assertThat(keysKeptMillis()).isNull();
+  }
+
+  private void leadOnThePreviousFormats(Path directory) {
+    rig.close();
+    rig = new Rig(directory.resolve("upgraded"));
+    rig.formats = Formats.PREVIOUS;
+    rig.lead();
+  }
+
+  private void raiseFormatsAndRestart() {
+    rig.writer.reconfigure(
+        new ConfigChange.RaiseFormats(Formats.Range.THIS_RELEASE.newest()), _ -> {});
+    load();
+    rig.restart();
+    rig.lead();
+    assertThat(rig.store.config().orElseThrow().formats().mayHavePreviousRelease()).isFalse();
+  }
+
+  private void giveUpARunOfKeys() throws IOException {
     for (int batch = 0; batch < 2000 && rig.files("keys-").isEmpty(); batch++) {
       rig.write(puts(0, 40, batch), "key " + batch);
       rig.logMerges();
@@ -428,12 +473,14 @@ class RecoveryTest {
     assertThat(rig.store.salvage(Set.of(run))).isTrue();
     rig.store.dropFallback();
     rig.restart();
+    rig.lead();
+  }
 
+  private Long keysKeptMillis() {
     List<WriteOutcome> outcomes = new ArrayList<>();
-    rig.lead().writer.settle("key 0", outcomes::add);
+    rig.writer.settle("key 0", outcomes::add);
     rig.rest();
-
-    assertThat(((WriteOutcome.Refused) outcomes.getFirst()).keysKeptMillis()).isNotNull();
+    return ((WriteOutcome.Refused) outcomes.getFirst()).keysKeptMillis();
   }
 
   private void load() {

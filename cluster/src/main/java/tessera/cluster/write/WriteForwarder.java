@@ -187,9 +187,24 @@ public final class WriteForwarder {
               result.complete(
                   outcome.equals(NO_PRIMARY)
                       ? unsettled("there is no primary with a standby")
-                      : outcome));
+                      : mindingLostKeys(outcome)));
     }
     return result;
+  }
+
+  /** A primary of 0.4.0 does not say that a recovery has given up keys. */
+  private WriteOutcome mindingLostKeys(WriteOutcome settled) {
+    if (!(settled instanceof WriteOutcome.Refused refused)
+        || refused.remembered() == null
+        || self.store()
+            .config()
+            .filter(own -> !own.formats().mayHavePreviousRelease())
+            .isPresent()) {
+      return settled;
+    }
+    return self.roster().forcedIn().isAfter(self.store().committed().epoch())
+        ? unsettled("this node has not caught up")
+        : refused.withKeysKept(self.store().keysKeptMillis());
   }
 
   /** Not {@code unavailable}, which would say that the key's batch was not applied. */

@@ -61,7 +61,7 @@ import tessera.store.segment.StoredSegment;
  *           has:i8 GROUP? ancestor...? term...     has: 1 for the GROUP, and 2 for ancestors
  *           (number (epoch firstSeq)... round...)?         has: 4; the rounds that are not trimmed
  *           (PREPARE placed*)?                             has: 8; one placed for each of its parts
- *           keysLostAtMillis?                              has: 16
+ *           keysLostAtMillis?                              has: 16; from log format 5
  *           (placed deletes patches)... placed... footer   segments of both kinds, then runs of keys
  * logId   = epoch position
  * term    = logId seqBefore jump:i8
@@ -134,7 +134,10 @@ public final class CheckpointCodec {
     }
     List<AncestorCluster> ancestors = manifest.history().ancestors();
     Prepared prepared = manifest.prepared();
-    OptionalLong keysLostAtMillis = manifest.log().keysLostAtMillis();
+    OptionalLong keysLostAtMillis =
+        manifest.config().formats().mayHavePreviousRelease()
+            ? OptionalLong.empty()
+            : manifest.log().keysLostAtMillis();
     boolean hasRounds = !CheckpointRounds.of(manifest.log()).equals(CheckpointRounds.NONE);
     out.writeVInt(
         (manifest.group().isPresent() ? HAS_GROUP : 0)
@@ -242,6 +245,9 @@ public final class CheckpointCodec {
     Prepared prepared = (has & HAS_PREPARED) == 0 ? null : readPrepared(in, locator);
     OptionalLong keysLostAtMillis =
         (has & HAS_LOST_KEYS) == 0 ? OptionalLong.empty() : OptionalLong.of(in.readVLong());
+    if (head.settings.config().formats().mayHavePreviousRelease()) {
+      keysLostAtMillis = history.keysLostByMillis(head.servedMillis);
+    }
     List<StoredSegment> segments = new ArrayList<>();
     for (int left = in.readVInt(); left > 0; left--) {
       Part part = Part.read(in);

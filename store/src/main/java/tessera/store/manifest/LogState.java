@@ -20,7 +20,8 @@ import tessera.store.round.RoundList;
  * @param reclaimed the group's reclaim point
  * @param round the number of the last round that was decided or published here, or 0
  * @param untrimmed in the primary's group, the last rounds, which some partition may lack
- * @param keysLostAtMillis the served time when a recovery last kept writes without their keys
+ * @param keysLostAtMillis the served time when a recovery last kept writes without their keys.
+ *     Before log format 5 it may be any later time, and differs between nodes.
  */
 public record LogState(
     LogId id,
@@ -51,6 +52,14 @@ public record LogState(
   public LogState {
     keyRuns = List.copyOf(keyRuns);
     untrimmed = RoundList.copyOf(untrimmed);
+  }
+
+  /** The served time since then, while a key that was given up could still be in use. */
+  public OptionalLong keysKeptMillis() {
+    return keysLostAtMillis.stream()
+        .map(lostAt -> servedMillis - lostAt)
+        .filter(kept -> kept <= KeyRun.LIFETIME.toMillis())
+        .findAny();
   }
 
   /**

@@ -344,6 +344,12 @@ public final class Replay {
     if (settings != null && !next.schema().equals(settings.schema())) {
       segments.replaceAll(segment -> segment.under(next.schema()));
     }
+    if (settings != null
+        && settings.config().formats().mayHavePreviousRelease()
+        && !config.formats().mayHavePreviousRelease()) {
+      // So far each node has had a bound of its own, and from here on images hold it.
+      keysLostAtMillis = history.keysLostByMillis(servedMillis);
+    }
     settings = next;
   }
 

@@ -65,9 +65,8 @@ public final class Salvage implements Replay.Parts {
         left.index());
   }
 
-  /** 0.4.0 cannot read a checkpoint that has it. */
   private OptionalLong keysLostAtMillis(Manifest left) {
-    return lostParts.hasKeys() && !left.config().formats().mayHavePreviousRelease()
+    return lostParts.hasKeys()
         ? OptionalLong.of(left.servedMillis())
         : left.log().keysLostAtMillis();
   }

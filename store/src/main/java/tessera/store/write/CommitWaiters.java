@@ -10,9 +10,7 @@ import tessera.store.context.StoreContext;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
-import tessera.store.keys.KeyRun;
 import tessera.store.keys.Receipt;
-import tessera.store.manifest.LogState;
 import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Manifest;
 
@@ -64,22 +62,11 @@ final class CommitWaiters {
     Refusal refusal = receipt.refusal();
     if (refusal != null) {
       return waiter.isRemembered
-          ? remembered(refusal, tail.committed().log())
+          ? new WriteOutcome.Refused(refusal.code(), refusal.detail(), true)
+              .withKeysKept(tail.committed().log().keysKeptMillis())
           : new WriteOutcome.Refused(refusal.code(), refusal.detail());
     }
     return outcomeOfApplied(receipt, tail.committed(), clusterId);
-  }
-
-  private static WriteOutcome remembered(Refusal refusal, LogState log) {
-    long keptMillis = log.servedMillis() - log.keysLostAtMillis().orElse(0);
-    if (log.keysLostAtMillis().isEmpty() || keptMillis > KeyRun.LIFETIME.toMillis()) {
-      return new WriteOutcome.Refused(refusal.code(), refusal.detail(), true);
-    }
-    String detail =
-        refusal.code() == Refusal.Code.SETTLED
-            ? "this Idempotency-Key was settled, but a recovery has given up keys, so a try before that may have been applied; read its listings"
-            : refusal.detail();
-    return new WriteOutcome.Refused(refusal.code(), detail, true, keptMillis);
   }
 
   static WriteOutcome outcomeOfApplied(Receipt receipt, Manifest committed, long clusterId) {

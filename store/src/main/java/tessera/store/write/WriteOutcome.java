@@ -1,6 +1,7 @@
 package tessera.store.write;
 
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.listing.RejectedLine;
@@ -52,6 +53,18 @@ public sealed interface WriteOutcome {
 
     public Refused(Refusal.Code code, String detail) {
       this(code, detail, null);
+    }
+
+    /** With that time, if it is remembered and has none. */
+    public Refused withKeysKept(OptionalLong millis) {
+      if (remembered == null || keysKeptMillis != null || millis.isEmpty()) {
+        return this;
+      }
+      String warned =
+          code == Refusal.Code.SETTLED
+              ? "this Idempotency-Key was settled, but a recovery may have given up keys, so a try before that may have been applied; read its listings"
+              : detail;
+      return new Refused(code, warned, remembered, millis.getAsLong());
     }
   }
 }
