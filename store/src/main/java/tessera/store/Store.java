@@ -356,6 +356,13 @@ public final class Store implements AutoCloseable {
    * held.
    */
   public void append(LogRecord record) {
+    append(record, /* isCommitted= */ false);
+  }
+
+  /**
+   * The same. If the record is committed, the store knows that for as long as it has the record.
+   */
+  public void append(LogRecord record, boolean isCommitted) {
     requireNoWriter();
     if (fallback != null
         && fallback.since() != null
@@ -366,7 +373,7 @@ public final class Store implements AutoCloseable {
       // It is past the opening of its epoch, and may be acknowledged.
       dropFallback();
     }
-    manifestLog().append(record);
+    manifestLog().append(record, isCommitted);
   }
 
   /**
@@ -402,7 +409,7 @@ public final class Store implements AutoCloseable {
     if (!position.isAfter(committed().position())) {
       return;
     }
-    if (fallback == null) {
+    if (fallback == null && position.isAfter(log().framedAsCommitted())) {
       commitMarker.note(identity.diskId(), new LogId(epochAt(position), position));
     }
     long mergesBefore = manifestLog().merges();

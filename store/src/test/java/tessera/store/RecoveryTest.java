@@ -53,6 +53,30 @@ class RecoveryTest {
     rig.close();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCommitIsRememberedWithoutAWriteToTheIdentitysOwnBlocks(
+      boolean comesCommitted, @TempDir Path directory) throws IOException {
+    try (Rig replica = new Rig(directory.resolve("replica"))) {
+      replica.follow(rig);
+      Path identity = replica.path.resolve("identity");
+      byte[] before = Files.readAllBytes(identity);
+      rig.save(put("a", 1));
+      LogId write = rig.store.last();
+      replica.store.append(rig.store.read(write.position()), comesCommitted);
+      replica.store.commit(write.position());
+
+      int firstChange = Arrays.mismatch(before, Files.readAllBytes(identity));
+      if (comesCommitted) {
+        assertThat(firstChange).isNegative();
+      } else {
+        assertThat(firstChange).isGreaterThanOrEqualTo(8192);
+      }
+      replica.restart();
+      assertThat(replica.store.committed()).isEqualTo(write);
+    }
+  }
+
   @Test
   void onlyRecordsKnownToBeCommittedAreApplied() {
     rig.save(put("a", 1));

@@ -297,11 +297,12 @@ public final class Subscription {
         store.truncateAfter(matched);
       }
       LogPosition position = record.id().position();
-      if (position.isAfter(committedAbove)) {
+      boolean isCommitted = !position.isAfter(committedAbove);
+      if (!isCommitted) {
         // A takeover can drop this one. There is no way round one that is committed.
         store.requireRoomUnderQuota(record);
       }
-      store.append(record);
+      store.append(record, isCommitted);
       if (store.prepare(record, () -> prepared(position))) {
         preparing.add(position);
       }

@@ -18,6 +18,7 @@ class LastCopyOfARoundTest extends LastCopyScenario {
 
   @Test
   void aReplicaThatWasKilledAfterALostRoundKeepsIt() {
+    start(5);
     assertAReplicaKeepsItsLastWriteAfter(Machine::kill);
   }
 

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.Ack;
@@ -25,6 +26,7 @@ import tessera.sim.cluster.Machine;
 import tessera.sim.cluster.SimulatedGroup;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.sim.world.Tear;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.Extent;
 import tessera.store.id.LogId;
@@ -102,7 +104,7 @@ abstract class LastCopyScenario extends Scenario {
     LogPosition damaged = p.store().last().position().next();
     saveBatch();
     saveBatch();
-    Runnable flip = flipperOf(p, damaged);
+    Runnable flip = flipperOf(p, damaged, length -> length / 2);
     cutPower();
     s1.rollBack(old);
     flip.run();
@@ -228,9 +230,20 @@ abstract class LastCopyScenario extends Scenario {
     assertThat(cluster.machines()).allMatch(each -> refusalOf(each, after(saved)).isEmpty());
   }
 
+  @Test
+  void aReplicaKeepsALostWriteThatReachedItsDiskJustAsItsPowerFailed() {
+    start(5);
+    assertAReplicaKeepsItsLastWriteAfter(
+        replica -> {
+          replica.loop().execute(replica.store()::syncNow);
+          cluster.await(
+              "it is on the disk", () -> hasSynced(replica, replica.store().last().position()));
+          replica.cutPower(Tear.NOTHING_KEPT);
+        });
+  }
+
   /** The group does not change, so its takeover sees no sign that its disks are old. */
   void assertAReplicaKeepsItsLastWriteAfter(Consumer<Machine> death) {
-    start(5);
     // The first sync of a log file syncs the identity too, and would take the marker along.
     r.loop().execute(r.store()::syncNow);
     Runnable rollBack = rollBackOfAllBut(r);
@@ -367,12 +380,13 @@ abstract class LastCopyScenario extends Scenario {
     return machine.disk().list().stream().filter(name -> name.startsWith("checkpoint-")).toList();
   }
 
-  private static Runnable flipperOf(Machine machine, LogPosition position) {
+  /** {@code offsetIn} takes the record's length. */
+  static Runnable flipperOf(Machine machine, LogPosition position, IntUnaryOperator offsetIn) {
     var record = new String(machine.store().read(position).bytes(), ISO_8859_1);
     for (String file : machine.disk().list()) {
       int offset = new String(machine.disk().bytes(file), ISO_8859_1).indexOf(record);
       if (offset >= 0) {
-        return () -> machine.flipByte(file, offset + record.length() / 2);
+        return () -> machine.flipByte(file, offset + offsetIn.applyAsInt(record.length()));
       }
     }
     throw new AssertionError("no file has record " + position);

@@ -22,8 +22,6 @@ import tessera.store.id.Token;
 
 /** With one partition, and also what follows once a write has been lost. */
 class LastCopyTest extends LastCopyScenario {
-  private static final int COMMIT_MARKER_OFFSET = 2560;
-
   @Test
   void theSeqOfAWriteThatAnEmptyAndAnOldDiskHaveLostIsNotIssuedAgain() {
     assertSeqIsNotIssuedAgain(loseBothCopies());
@@ -140,11 +138,19 @@ class LastCopyTest extends LastCopyScenario {
 
   @Test
   void aReplicaThatWasKilledAfterALostWriteKeepsItThoughNoTakeoverWasInDoubt() {
+    start(5);
+    assertAReplicaKeepsItsLastWriteAfter(Machine::kill);
+  }
+
+  @Test
+  void soDoesOneOnThePreviousFormats() {
+    startOnThePreviousRelease(5);
     assertAReplicaKeepsItsLastWriteAfter(Machine::kill);
   }
 
   @Test
   void soDoesOneThatLostItsPowerASecondAfterIt() {
+    startOnThePreviousRelease(5);
     assertAReplicaKeepsItsLastWriteAfter(
         replica -> {
           replica.loop().execute(replica.store()::syncNow);
@@ -270,8 +276,9 @@ class LastCopyTest extends LastCopyScenario {
     LogId write = p.store().last();
     afterIt.run();
     cluster.await("the replica has it", () -> r.store().contains(p.store().last()));
+    Runnable flipFrame = flipperOf(r, write.position(), _ -> -1);
     cluster.machines().forEach(Machine::kill);
-    r.flipByte("identity", COMMIT_MARKER_OFFSET);
+    flipFrame.run();
     cluster.checkOnlySeqs();
     p.wipe();
     standbys.forEach(each -> each.rollBack(old.get(standbys.indexOf(each))));

@@ -15,15 +15,15 @@ import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 
 /**
- * Names the last record that is known to be committed, which a log tells only by a later record. So
- * a restarted node does not take its last write for a tail that may be dropped. It lies in the file
- * {@code identity}.
+ * Names the last record that is known to be committed. Of one that came before its commit, a log
+ * tells that only by a later record. So a restarted node does not take its last write for a tail
+ * that may be dropped. It lies in the file {@code identity}.
  */
 public final class CommitMarker {
   private static final HeaderFormat SLOT = new HeaderFormat(0x4d435354, 1, 3); // "TSCM"
 
-  /** In the block of the identity's first slot, so that writing it needs no room. */
-  private static final int OFFSET = 2560;
+  /** In a block of its own. It is written so often that a power cut may well tear that. */
+  private static final int OFFSET = 2 * BadSectors.BYTES;
 
   /** It is synced once commits pause for this long. Until then the next records say as much. */
   private static final Duration PAUSE = Duration.ofMillis(250);
@@ -55,7 +55,7 @@ public final class CommitMarker {
           OFFSET,
           SLOT.encode(diskId, committed.epoch().value(), committed.position().value()));
     } catch (DiskFullException full) {
-      return; // On a file system that copies on write. The mark before it still stands.
+      return; // The first time, or on a file system that copies on write. Any earlier mark stands.
     }
     written = committed;
     if (!awaitsSync) {

@@ -21,7 +21,7 @@ import tessera.store.part.Blob;
 import tessera.store.part.Part;
 import tessera.store.part.RepairUnit;
 
-/** The records after the checkpoint, in a chain of files. It does not know which are committed. */
+/** The records after the checkpoint, in a chain of files. */
 public final class Log {
   /** About half a second of a busy log, which is as far as healthy children trail. */
   public static final long MAX_CACHED_BYTES = 16 << 20;
@@ -46,6 +46,7 @@ public final class Log {
   private LogPosition retainedAfter;
   private LogId last;
   private LogPosition durable;
+  private LogPosition framedAsCommitted = LogPosition.START;
   private List<Runnable> awaitingSync = new ArrayList<>();
   private boolean syncing;
   private long truncations;
@@ -112,7 +113,12 @@ public final class Log {
     return part.at(whole.file(), whole.offset() + record.offsetOf(part));
   }
 
-  public void append(LogRecord record) {
+  /** The last record that it was given as committed, which a recovery that finds it will know. */
+  public LogPosition framedAsCommitted() {
+    return framedAsCommitted;
+  }
+
+  public void append(LogRecord record, boolean isCommitted) {
     if (!record.previous().equals(last) || last.epoch().isAfter(record.id().epoch())) {
       throw new IllegalArgumentException("record " + record.id() + " does not follow " + last);
     }
@@ -120,7 +126,10 @@ public final class Log {
     if (!files.getLast().hasRoomFor(record)) {
       startFile(record.id().position());
     }
-    files.getLast().append(record, context.tuning().logFileBytes());
+    files.getLast().append(record, isCommitted, context.tuning().logFileBytes());
+    if (isCommitted) {
+      framedAsCommitted = record.id().position();
+    }
     advanceTo(record);
     cache.put(record.id().position(), record);
     cachedBytes += record.bytes().length;
@@ -158,6 +167,7 @@ public final class Log {
     files.add(successor);
     last = new LogId(epochAt(position), position);
     durable = position;
+    framedAsCommitted = framedAsCommitted.min(position);
     truncations++;
     epochStarts.tailMap(first).clear();
     needs.tailMap(first).clear();

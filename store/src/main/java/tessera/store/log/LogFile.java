@@ -36,7 +36,9 @@ import tessera.store.part.RepairUnit;
  * </pre>
  *
  * The header tells a torn tail from damage: the log must reach the position that it names. A
- * frame's check depends on its place, so that a record's content cannot pass for a frame.
+ * frame's check depends on its place, so that a record's content cannot pass for a frame. It also
+ * says whether the record was committed when it came, so no power cut leaves the record without
+ * that.
  */
 final class LogFile {
   private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
@@ -45,6 +47,7 @@ final class LogFile {
   static final int FRAME_BYTES = 2 * Integer.BYTES;
   private static final int BLOCK_BYTES = 4096;
   private static final int SEARCH_BYTES = 64 << 10;
+  private static final int COMMITTED_MASK = 0x4d435354; // "TSCM"
   private static final long UNSIZED = -1;
   private static final long SEALED = 0;
 
@@ -155,7 +158,7 @@ final class LogFile {
   }
 
   /** The first record fixes the file's length, so that one mapping serves for all of them. */
-  void append(LogRecord record, long usualBytes) {
+  void append(LogRecord record, boolean isCommitted, long usualBytes) {
     int length = record.bytes().length;
     if (capacityBytes == UNSIZED) {
       long wanted = Math.max(usualBytes, endOffset + FRAME_BYTES + length);
@@ -163,7 +166,7 @@ final class LogFile {
       capacityBytes = wanted;
     }
     try {
-      file.overwrite(endOffset, frame(endOffset, length));
+      file.overwrite(endOffset, frame(endOffset, length, isCommitted));
       file.write(endOffset + FRAME_BYTES, record.bytes());
     } catch (DiskFullException full) {
       if (full.isQuota()) {
@@ -198,8 +201,8 @@ final class LogFile {
   void restoreFraming(List<Extent> ofRecords) {
     for (Extent record : ofRecords) {
       long frameOffset = record.offset() - FRAME_BYTES;
-      restore(
-          frameOffset, frame(frameOffset, (int) record.lengthBytes() + LogRecord.TRAILER_BYTES));
+      int length = (int) record.lengthBytes() + LogRecord.TRAILER_BYTES;
+      restore(frameOffset, frame(frameOffset, length, isFramedAsCommitted(frameOffset, length)));
       restore(record.offset() + record.lengthBytes(), LogRecord.trailer(record.checksum()));
     }
   }
@@ -279,13 +282,13 @@ final class LogFile {
   }
 
   /** Every sound record, those behind damage too. Reads the whole file. */
-  Stream<LogRecord> soundRecords() {
-    return soundRecordsFrom(HEADER.sizeBytes()).map(Found::record);
+  Stream<Found> soundRecords() {
+    return soundRecordsFrom(HEADER.sizeBytes());
   }
 
   /** The parts that lie in those. */
   Stream<RepairUnit> inlineParts() {
-    return soundRecordsFrom(HEADER.sizeBytes()).flatMap(this::inlineParts);
+    return soundRecords().flatMap(this::inlineParts);
   }
 
   private Stream<RepairUnit> inlineParts(Found found) {
@@ -305,7 +308,7 @@ final class LogFile {
         .map(Optional::orElseThrow);
   }
 
-  private record Found(long frameOffset, LogRecord record) {
+  record Found(long frameOffset, LogRecord record, boolean isCommitted) {
     long endOffset() {
       return frameOffset + FRAME_BYTES + record.bytes().length;
     }
@@ -318,7 +321,7 @@ final class LogFile {
           file.salvage(at, (int) Math.min(SEARCH_BYTES + FRAME_BYTES - 1, file.length() - at));
       ByteBuffer words = ValueLayouts.wrap(bytes);
       for (int i = 0; found.isEmpty() && i + FRAME_BYTES <= bytes.length; i++) {
-        if (words.getInt(i + Integer.BYTES) == check(at + i, words.getInt(i))) {
+        if (isCheck(words.getInt(i + Integer.BYTES), at + i, words.getInt(i))) {
           found = soundRecordAt(at + i);
         }
       }
@@ -327,20 +330,23 @@ final class LogFile {
   }
 
   private Optional<Found> soundRecordAt(long frameOffset) {
-    return recordAt(frameOffset, readableFrameLength(frameOffset))
-        .map(record -> new Found(frameOffset, record));
+    return recordAt(frameOffset, readableFrameLength(frameOffset));
   }
 
   /** During recovery: the sound record that follows those accepted so far, if there is one. */
-  Optional<LogRecord> peek() {
+  Optional<Found> peek() {
     return recordAt(endOffset, frameLength(endOffset));
   }
 
-  private Optional<LogRecord> recordAt(long frameOffset, int length) {
+  private Optional<Found> recordAt(long frameOffset, int length) {
     try {
       return length == 0
           ? Optional.empty()
-          : Optional.of(LogRecord.decode(file.read(frameOffset + FRAME_BYTES, length)));
+          : Optional.of(
+              new Found(
+                  frameOffset,
+                  LogRecord.decode(file.read(frameOffset + FRAME_BYTES, length)),
+                  isFramedAsCommitted(frameOffset, length)));
     } catch (CorruptDataException tornOrDamaged) {
       return Optional.empty();
     }
@@ -443,10 +449,15 @@ final class LogFile {
     }
   }
 
-  private byte[] frame(long offset, int length) {
+  private boolean isFramedAsCommitted(long offset, int length) {
+    return Arrays.equals(
+        frame(offset, length, /* isCommitted= */ true), file.salvage(offset, FRAME_BYTES));
+  }
+
+  private byte[] frame(long offset, int length, boolean isCommitted) {
     return ValueLayouts.wrap(new byte[FRAME_BYTES])
         .putInt(length)
-        .putInt(check(offset, length))
+        .putInt(check(offset, length) ^ (isCommitted ? COMMITTED_MASK : 0))
         .array();
   }
 
@@ -455,7 +466,7 @@ final class LogFile {
     int length = framed > 0 ? 0 : lengthOfSoundRecord(offset + FRAME_BYTES);
     if (length > 0) {
       try {
-        file.overwrite(offset, frame(offset, length));
+        file.overwrite(offset, frame(offset, length, /* isCommitted= */ false));
         LOG.warn("Mended the frame at byte {} of {}", offset, file.name());
       } catch (DiskFullException neverWritten) {
         return 0;
@@ -505,9 +516,14 @@ final class LogFile {
     int length = frame.getInt();
     return length > LogRecord.TRAILER_BYTES
             && length <= left
-            && frame.getInt() == check(offset, length)
+            && isCheck(frame.getInt(), offset, length)
         ? length
         : 0;
+  }
+
+  private boolean isCheck(int found, long offset, int length) {
+    int mask = found ^ check(offset, length);
+    return mask == 0 || mask == COMMITTED_MASK;
   }
 
   private int check(long offset, int length) {

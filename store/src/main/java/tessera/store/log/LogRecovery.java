@@ -201,7 +201,7 @@ public final class LogRecovery {
     return Optional.ofNullable(gap);
   }
 
-  /** The greatest position that a recovered record or the marker says was committed. */
+  /** The greatest position that a recovered record, its frame or the marker says was committed. */
   public LogPosition knownCommitted() {
     return knownCommitted;
   }
@@ -254,11 +254,12 @@ public final class LogRecovery {
       LogFile file = chain.get(i);
       long limit = limitOf(i);
       synced = Math.max(synced, Math.min(file.readableSyncedMark(), limit - 1));
-      for (Iterator<LogRecord> sound = file.soundRecords().iterator(); sound.hasNext(); ) {
-        LogRecord record = sound.next();
+      for (Iterator<LogFile.Found> sound = file.soundRecords().iterator(); sound.hasNext(); ) {
+        LogFile.Found found = sound.next();
+        LogRecord record = found.record();
         if (record.id().position().value() < limit) {
           epochs.put(record.id().position(), record.id().epoch());
-          committed = committed.max(committedGiven(record));
+          committed = committed.max(committedGiven(found));
         }
       }
     }
@@ -275,7 +276,11 @@ public final class LogRecovery {
   }
 
   /** The marker speaks for all earlier records of its epoch, since one leader wrote those. */
-  private LogPosition committedGiven(LogRecord record) {
+  private LogPosition committedGiven(LogFile.Found found) {
+    LogRecord record = found.record();
+    if (found.isCommitted()) {
+      return record.id().position();
+    }
     return record.id().epoch().equals(markedCommitted.epoch())
         ? record.knownCommitted().max(markedCommitted.position().min(record.id().position()))
         : record.knownCommitted();
@@ -294,16 +299,16 @@ public final class LogRecovery {
       }
     }
     while (file.end() < limit && !file.nextIsUnshippable()) {
-      Optional<LogRecord> next = file.peek();
+      Optional<LogFile.Found> next = file.peek();
       if (next.isEmpty()) {
         return;
       }
-      LogRecord record = next.get();
+      LogRecord record = next.get().record();
       if (!record.previous().equals(log.last())) {
         return;
       }
       log.advanceTo(record);
-      knownCommitted = knownCommitted.max(committedGiven(record));
+      knownCommitted = knownCommitted.max(committedGiven(next.get()));
       file.accept(record);
     }
   }

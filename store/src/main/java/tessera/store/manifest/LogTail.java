@@ -247,7 +247,7 @@ public final class LogTail {
     LogRecord record =
         LogRecord.of(manifestLog.log().last(), epoch, committed().position(), edit, parts);
     RecordTooLargeException.check(record.bytes().length);
-    manifestLog.append(record);
+    manifestLog.append(record, /* isCommitted= */ false);
     try {
       manifestLog.stage();
     } catch (CorruptDataException damage) {

@@ -118,21 +118,28 @@ public final class ManifestLog {
         : context.space().fitsListings(partsBytes, edit.patchBytes());
   }
 
-  public void append(LogRecord record) {
+  public void append(LogRecord record, boolean isCommitted) {
     if (!record.needs().stream().allMatch(blobs::holds)) {
       throw new IllegalStateException("record " + record.id() + " needs " + record.needs());
     }
+    // 0.4.0 would take such a frame for a damaged one.
+    boolean asCommitted =
+        isCommitted
+            && committed.isReadable()
+            && !committed.config().formats().mayHavePreviousRelease();
     long patchBytes = record.edit().patchBytes();
     try {
       if (record.edit() instanceof Edit.Commit commit && commit.onlyFrees()) {
         // It may be the way to get spent ballast back. There can be many, so it spends none.
-        log.append(record);
+        log.append(record, asCommitted);
       } else if (record.carriesData()) {
         context.space().requireBallast("the log");
         context.space().holdForPatches(patchBytes, record.bytes().length);
-        log.append(record);
+        log.append(record, asCommitted);
       } else {
-        context.space().writeEvenIfFull(record.bytes().length, () -> log.append(record));
+        context
+            .space()
+            .writeEvenIfFull(record.bytes().length, () -> log.append(record, asCommitted));
       }
     } catch (DiskFullException full) {
       context.absorb(full);
