@@ -401,7 +401,7 @@ public final class CoordinatorClient {
             complaints.postpone(OUT_OF_TOUCH);
           }
           placer.place(
-              first.get().record().group().partitions(),
+              first.get().record(),
               group ->
                   group.ifPresentOrElse(
                       placed -> enter(first.get(), placed, done),
@@ -499,6 +499,7 @@ public final class CoordinatorClient {
       reachedAt = self.now();
       hasRegistry = true;
       self.setRegistry(members.get());
+      placer.keepPlace();
 
     } else if (!reading && self.roster().lists(self.name())) {
       // The registry's one session may be stuck at a frozen server, and a read asks all of them.

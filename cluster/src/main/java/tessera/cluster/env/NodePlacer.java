@@ -1,13 +1,20 @@
 package tessera.cluster.env;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Coordinator;
+import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Placements;
+import tessera.cluster.group.Roster;
 import tessera.store.Store;
 import tessera.store.id.GroupId;
 
@@ -20,8 +27,14 @@ public final class NodePlacer {
 
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
 
+  private static final Duration KEEP = Duration.ofSeconds(3);
+
+  /** All the nodes together look at their places less than ten times a second. */
+  private static final Duration KEEP_PER_NODE = Duration.ofMillis(100);
+
   private final LocalNode self;
   private final Coordinator coordinator;
+  private final IntervalTimer keeping;
   private Placements seen = Placements.NONE;
   private long firstSeenAt;
   private long changedAt;
@@ -29,6 +42,7 @@ public final class NodePlacer {
   NodePlacer(LocalNode self, Coordinator coordinator) {
     this.self = self;
     this.coordinator = coordinator;
+    this.keeping = new IntervalTimer(self, KEEP);
   }
 
   /** Throws if the disk has joined another group than the operator has chosen. */
@@ -43,7 +57,8 @@ public final class NodePlacer {
   }
 
   /** One try. It gives nothing if it must be repeated, or if the node has been stood aside. */
-  void place(int partitions, Consumer<Optional<GroupId>> done) {
+  void place(ClusterRecord cluster, Consumer<Optional<GroupId>> done) {
+    int partitions = cluster.group().partitions();
     OptionalInt chosen =
         self.store().clusterId() == 0
             ? self.chosenPartition()
@@ -63,11 +78,66 @@ public final class NodePlacer {
       done.accept(Optional.of(GroupId.SOLE));
     } else {
       var entry = new Placements.Entry(self.name(), self.member().zone(), wanted.orElse(null));
-      boolean isTime = hasWaited();
-      coordinator.place(
-          found -> isTime ? found.with(entry).withAllPlaced(partitions) : found.with(entry),
-          result -> done.accept(result.flatMap(placements -> groupIn(placements, wanted))));
+      Consumer<UnaryOperator<Placements>> enterAnd =
+          change ->
+              coordinator.place(
+                  found -> change.apply(found.with(entry)),
+                  result -> done.accept(result.flatMap(placements -> groupIn(placements, wanted))));
+      if (wanted.isEmpty() && hasWaited()) {
+        glanceAtRosters(
+            cluster, new HashMap<>(), rosters -> enterAnd.accept(placing(partitions, rosters)));
+      } else {
+        enterAnd.accept(UnaryOperator.identity());
+      }
     }
+  }
+
+  /** Once the node has joined: enters its place again if the coordinators have lost it. */
+  void keepPlace() {
+    if (!self.group().isPartitioned() || !keeping.isDue()) {
+      return;
+    }
+    keeping.postpone(KEEP.plus(KEEP_PER_NODE.multipliedBy(self.directory().registeredNodes())));
+    var entry = new Placements.Entry(self.name(), self.member().zone(), self.group());
+    coordinator.glance(
+        self.store().clusterId(),
+        self.group().primaryGroup(),
+        read ->
+            read.map(Versioned::record)
+                .filter(record -> record.clusterId() == self.store().clusterId())
+                .filter(record -> record.group().equals(self.group().primaryGroup()))
+                .ifPresent(_ -> coordinator.place(found -> found.with(entry), _ -> {})));
+  }
+
+  /** One by one, so that each has its full time. It stops at the first that cannot be read. */
+  private void glanceAtRosters(
+      ClusterRecord cluster, Map<GroupId, Roster> found, Consumer<Map<GroupId, Roster>> done) {
+    List<GroupId> groups = cluster.group().allGroups();
+    GroupId next = groups.get(found.size());
+    coordinator.glance(
+        cluster.clusterId(),
+        next,
+        read -> {
+          read.ifPresent(each -> found.put(next, each.record().roster()));
+          if (read.isPresent() && found.size() < groups.size()) {
+            glanceAtRosters(cluster, found, done);
+          } else {
+            done.accept(found);
+          }
+        });
+  }
+
+  /** The places were lost with the records, so the other nodes get time to enter theirs again. */
+  private UnaryOperator<Placements> placing(int partitions, Map<GroupId, Roster> rosters) {
+    if (rosters.size() <= partitions
+        || (rosters.values().stream().anyMatch(Roster::isLost)
+            && !self.passed(LONGEST_WAIT, firstSeenAt))) {
+      return UnaryOperator.identity();
+    }
+    Map<String, GroupId> listed = new HashMap<>();
+    rosters.forEach(
+        (group, roster) -> roster.members().forEach(member -> listed.put(member.name(), group)));
+    return found -> found.withAllPlaced(partitions, listed);
   }
 
   private boolean hasWaited() {

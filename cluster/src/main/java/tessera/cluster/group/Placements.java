@@ -50,19 +50,29 @@ public record Placements(List<Entry> nodes) {
   /**
    * Places all the nodes that wait. Each step gives a smallest group a node of the zone that it has
    * least of. Placing them together spreads the zones whatever the order in which they came.
+   *
+   * @param listed the groups of the nodes that the rosters name. Those count even if they have not
+   *     come yet, as after a restore.
    */
-  public Placements withAllPlaced(int partitions) {
+  public Placements withAllPlaced(int partitions, Map<String, GroupId> listed) {
     List<Entry> placed = new ArrayList<>();
     Map<String, Queue<Entry>> waitingByZone = new TreeMap<>();
     Map<GroupId, Integer> sizes = new HashMap<>();
     Map<Seat, Integer> taken = new HashMap<>();
+    listed.forEach(
+        (name, group) -> {
+          if (nodes.stream().noneMatch(node -> node.name.equals(name))) {
+            sizes.merge(group, 1, Integer::sum);
+          }
+        });
     for (Entry node : nodes) {
-      if (node.group == null) {
+      GroupId group = node.group != null ? node.group : listed.get(node.name);
+      if (group == null) {
         waitingByZone.computeIfAbsent(node.zone, _ -> new ArrayDeque<>()).add(node);
       } else {
-        placed.add(node);
-        sizes.merge(node.group, 1, Integer::sum);
-        taken.merge(new Seat(node.group, node.zone), 1, Integer::sum);
+        placed.add(new Entry(node.name, node.zone, group));
+        sizes.merge(group, 1, Integer::sum);
+        taken.merge(new Seat(group, node.zone), 1, Integer::sum);
       }
     }
     Comparator<Seat> bestFirst =

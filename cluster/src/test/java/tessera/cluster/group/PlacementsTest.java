@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +19,8 @@ class PlacementsTest {
   void groupsAreEqualAndSpreadOverTheZonesInWhateverOrderNodesCome(
       int partitions, int rows, int zones) {
     for (int seed = 0; seed < 20; seed++) {
-      Placements placed = waiting((partitions + 1) * rows, zones, seed).withAllPlaced(partitions);
+      Placements placed =
+          waiting((partitions + 1) * rows, zones, seed).withAllPlaced(partitions, Map.of());
 
       for (GroupId group : GroupId.primaryOf(partitions).allGroups()) {
         List<String> own = zonesIn(placed, group);
@@ -31,7 +33,7 @@ class PlacementsTest {
 
   @Test
   void furtherRowsGoOnlyToThePartitions() {
-    Placements placed = waiting(4 + 16 * 12, 3, 1).withAllPlaced(16);
+    Placements placed = waiting(4 + 16 * 12, 3, 1).withAllPlaced(16, Map.of());
 
     assertThat(zonesIn(placed, GroupId.primaryOf(16))).hasSize(4).contains("z0", "z1", "z2");
     assertThat(GroupId.primaryOf(16).partitionGroups())
@@ -40,15 +42,27 @@ class PlacementsTest {
 
   @Test
   void aPlacedNodeStaysWhereItIsAndItsReplacementTakesItsPlace() {
-    Placements placed = waiting(12, 3, 1).withAllPlaced(3);
+    Placements placed = waiting(12, 3, 1).withAllPlaced(3, Map.of());
     GroupId held = placed.groupOf("n5").orElseThrow();
     GroupId other = held.withPartition((held.partition() + 1) % 3);
 
     assertThat(placed.with(new Entry("n5", "z0", null))).isEqualTo(placed);
     assertThat(placed.with(new Entry("n5", "z0", other))).isEqualTo(placed);
     assertThat(
-            placed.without("n5").with(new Entry("new", "z0", null)).withAllPlaced(3).groupOf("new"))
+            placed
+                .without("n5")
+                .with(new Entry("new", "z0", null))
+                .withAllPlaced(3, Map.of())
+                .groupOf("new"))
         .contains(held);
+  }
+
+  @Test
+  void aNodeThatARosterNamesGoesToThatGroup() {
+    GroupId group = GroupId.primaryOf(2);
+
+    assertThat(waiting(2, 1, 1).withAllPlaced(2, Map.of("n1", group)).groupOf("n1"))
+        .contains(group);
   }
 
   private static Placements waiting(int nodes, int zones, int seed) {

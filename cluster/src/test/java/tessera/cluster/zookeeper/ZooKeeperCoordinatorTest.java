@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -260,7 +261,7 @@ class ZooKeeperCoordinatorTest {
           name + " is placed",
           () -> {
             var answer = new CompletableFuture<Optional<Placements>>();
-            client.place(found -> found.with(entry).withAllPlaced(7), answer::complete);
+            client.place(found -> found.with(entry).withAllPlaced(7, Map.of()), answer::complete);
             answer.get().flatMap(placements -> placements.groupOf(name)).ifPresent(given::add);
             return !given.isEmpty();
           });

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.sentBy;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -17,7 +18,9 @@ import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.api.Service;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
@@ -50,6 +53,67 @@ class GroupsTest extends Scenario {
     cluster.awaitHealthy();
 
     assertThat(row).map(each -> each.store().groupId()).isEqualTo(GroupId.primaryOf(2).allGroups());
+  }
+
+  @Test
+  void placingCountsRestoredNodesThatHaveYetToStart() {
+    cluster = new Cluster(world, TWO_PARTITIONS);
+    List<GroupId> groups = GroupId.primaryOf(2).allGroups();
+    for (GroupId group : groups.subList(0, 2)) {
+      Roster restored = Roster.restored(new Epoch(1), "restored" + group.partition(), 1);
+      cluster
+          .coordinator()
+          .rollBackTo(
+              new Versioned(cluster.coordinator().current(group).record().with(restored), 0));
+    }
+    List<Machine> empty = cluster.machines().subList(0, 3);
+    Machine early = cluster.machines().getLast();
+    early.choosePartition(OptionalInt.of(1));
+    early.start();
+    empty.forEach(Machine::leavePlacementToTheCluster);
+    empty.forEach(Machine::start);
+    cluster.await(
+        "they are placed", () -> empty.stream().allMatch(each -> each.store().clusterId() != 0));
+
+    assertThat(empty)
+        .map(each -> each.store().groupId())
+        .as("their groups")
+        .containsExactlyInAnyOrderElementsOf(groups);
+  }
+
+  @Test
+  void nodesKeepTheirPlacesWhenTheCoordinatorsLoseThem() {
+    assertEmptiedNodesReturnToTheirPlacesAfterALoss(A_WHILE, 2);
+  }
+
+  @Test
+  void soDoesOneThatIsEmptiedAtThatMoment() {
+    assertEmptiedNodesReturnToTheirPlacesAfterALoss(Duration.ZERO, 1);
+  }
+
+  /** They are replicas, which no roster names. */
+  private void assertEmptiedNodesReturnToTheirPlacesAfterALoss(Duration after, int nodes) {
+    start(Layout.of(5).withPartitions(2));
+    List<SimulatedGroup> groups = cluster.groups().reversed().subList(0, nodes);
+    List<Machine> emptied =
+        groups.stream()
+            .flatMap(
+                group ->
+                    group.machines().stream().filter(each -> !group.roster().lists(each.name())))
+            .toList();
+    cluster.coordinator().loseAll();
+    cluster.runFor(after);
+    emptied.forEach(Machine::wipe);
+    for (Machine node : emptied) {
+      node.leavePlacementToTheCluster();
+      node.start();
+      cluster.await("it is placed", () -> node.store().clusterId() != 0);
+    }
+
+    assertThat(emptied)
+        .map(each -> each.store().groupId())
+        .as("their groups")
+        .isEqualTo(groups.stream().map(SimulatedGroup::id).toList());
   }
 
   @Test
