@@ -93,6 +93,7 @@ public final class Candidate implements RoleState {
 
   private long movedAt;
   private boolean askAll;
+  private LogId notedCommit = LogId.START;
 
   /** Why the other groups have not agreed, when they were last asked. */
   private @Nullable String objection;
@@ -337,8 +338,27 @@ public final class Candidate implements RoleState {
     boolean heardEnough = !askAll || (heardThosePresent && heardTheRest);
     if ((quorum.suffices() || forced) && heardEnough) {
       moveTo(new Asking());
-      ifClaimStands(this::chooseLog);
+      ifClaimStands(
+          quorum.restsOnRestarted() && !forced && self.group().ordersWrites()
+              ? this::readNotedCommit
+              : this::chooseLog);
     }
+  }
+
+  private void readNotedCommit(Versioned record) {
+    context
+        .coordination()
+        .coordinator()
+        .notedCommit(
+            self.store().clusterId(),
+            noted -> {
+              if (noted.isEmpty()) {
+                ifClaimStands(this::readNotedCommit);
+              } else if (stage instanceof Asking) {
+                notedCommit = noted.get();
+                chooseLog(record);
+              }
+            });
   }
 
   private List<Member> unheard() {
@@ -424,7 +444,8 @@ public final class Candidate implements RoleState {
    */
   private boolean mayLackAWrite() {
     ElectionQuorum quorum = quorum();
-    LogId committed = claim.heldByPrimary(self.store().committed());
+    LogId committed =
+        claim.heldByPrimary(Collections.max(List.of(self.store().committed(), notedCommit)));
     return quorum.lacksADisk()
         || (quorum.restsOnRestarted()
             && answers.entrySet().stream()

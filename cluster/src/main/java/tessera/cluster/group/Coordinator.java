@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import tessera.store.id.GroupId;
+import tessera.store.id.LogId;
 
 /**
  * Each group's record, and the registry of all the cluster's nodes. Called on the loop, and never
@@ -54,6 +55,12 @@ public interface Coordinator {
    * failed. The change may be run several times, on any thread.
    */
   void place(UnaryOperator<Placements> change, Consumer<Optional<Placements>> done);
+
+  /** Notes a record that the primary has committed. False if that may have failed. */
+  void noteCommit(long clusterId, LogId committed, Consumer<Boolean> done);
+
+  /** One that was so noted, as a rule the last, or {@link LogId#START}. Empty on failure. */
+  void notedCommit(long clusterId, Consumer<Optional<LogId>> done);
 
   /** Keeps this node in the registry while it runs, in place of any earlier entry with its name. */
   void register(Member self);

@@ -83,6 +83,7 @@ public final class Primary implements RoleState {
   private final FarZoneDetector farZoneDetector;
   private final SentTimes confirmations;
   private final RecordConfirmations recordConfirmations;
+  private final CommitReporter commitReporter;
   private final IntervalTimer confirming;
   private final IntervalTimer inviting;
   private final IntervalTimer reclaiming;
@@ -107,6 +108,7 @@ public final class Primary implements RoleState {
     this.farZoneDetector = new FarZoneDetector(self, context.poller());
     this.confirmations = new SentTimes(self.loop());
     this.recordConfirmations = new RecordConfirmations(context, roster.epoch(), this::vouch);
+    this.commitReporter = new CommitReporter(self, context.coordination().coordinator());
     this.confirming = new IntervalTimer(self, Duration.ofMillis(50));
     this.inviting = new IntervalTimer(self, Duration.ofMillis(200));
     this.reclaiming = new IntervalTimer(self, Duration.ofMillis(250));
@@ -274,6 +276,7 @@ public final class Primary implements RoleState {
       voter.tick(countedStandbys());
     }
     vouchLink.tick();
+    commitReporter.tick();
     formats.tick();
     farZoneDetector.tick();
   }

@@ -23,6 +23,7 @@ import tessera.cluster.net.FrameCodec;
 import tessera.store.config.Config;
 import tessera.store.config.Limits;
 import tessera.store.id.GroupId;
+import tessera.store.id.LogId;
 
 /**
  * The records of the cluster's groups. Any thread may call it. A call blocks for a second at most,
@@ -70,6 +71,10 @@ public final class ClusterRecordStore {
 
   Optional<Versioned> readAt(String path) throws IOException {
     return sessions.race(session -> readIn(session, path));
+  }
+
+  LogId readNotedCommit(long clusterId) throws IOException {
+    return sessions.race(session -> CommitNote.read(session, clusterId));
   }
 
   /** With the cluster id in its path, what an unfinished {@code init} has left is never read. */

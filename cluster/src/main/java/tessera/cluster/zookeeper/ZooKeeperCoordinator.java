@@ -27,6 +27,7 @@ import tessera.cluster.group.Member;
 import tessera.cluster.group.Placements;
 import tessera.cluster.net.Address;
 import tessera.store.id.GroupId;
+import tessera.store.id.LogId;
 
 /** A node's {@link Coordinator}: it moves the blocking calls off the loop, and their answers on. */
 public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
@@ -41,8 +42,8 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
    */
   private static final Duration MAINTENANCE_AFTER = Duration.ofSeconds(3);
 
-  private interface RecordCall {
-    Optional<Versioned> run() throws IOException;
+  private interface RecordCall<T> {
+    Optional<T> run() throws IOException;
   }
 
   private final Executor loop;
@@ -119,15 +120,15 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
         created -> done.accept(created.isPresent()));
   }
 
-  private void offload(RecordCall call, Consumer<Optional<Versioned>> done) {
+  private <T> void offload(RecordCall<T> call, Consumer<Optional<T>> done) {
     Thread.startVirtualThread(
         () -> {
-          Optional<Versioned> answer = attempt(call);
+          Optional<T> answer = attempt(call);
           loop.execute(() -> done.accept(answer));
         });
   }
 
-  private Optional<Versioned> attempt(RecordCall call) {
+  private <T> Optional<T> attempt(RecordCall<T> call) {
     try {
       return call.run();
     } catch (IOException e) {
@@ -144,6 +145,22 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
         "Could not place a node",
         () -> PlacementStore.change(registry.session(), acl, change),
         done);
+  }
+
+  @Override
+  public void noteCommit(long clusterId, LogId committed, Consumer<Boolean> done) {
+    askSoon(
+        "Could not note a commit",
+        () -> {
+          CommitNote.write(registry.session(), acl, clusterId, committed);
+          return committed;
+        },
+        noted -> done.accept(noted.isPresent()));
+  }
+
+  @Override
+  public void notedCommit(long clusterId, Consumer<Optional<LogId>> done) {
+    offload(() -> Optional.of(record.readNotedCommit(clusterId)), done);
   }
 
   @Override

@@ -31,7 +31,10 @@ import tessera.cluster.net.Address;
 import tessera.cluster.net.CuttableLink;
 import tessera.store.config.Config;
 import tessera.store.config.Limits;
+import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
 
 @Timeout(120)
 class ZooKeeperCoordinatorTest {
@@ -77,6 +80,33 @@ class ZooKeeperCoordinatorTest {
   private void awaitMembers(Member... expected) throws Exception {
     eventually(
         "members " + List.of(expected), () -> members().equals(Optional.of(List.of(expected))));
+  }
+
+  @Test
+  void eachClusterHasItsLastNotedCommit() throws Exception {
+    createPartitionedCluster();
+    for (int position = 1; position <= 2; position++) {
+      var committed = new LogId(new Epoch(3), new LogPosition(position));
+      eventually(
+          "it is noted",
+          () -> {
+            var isNoted = new CompletableFuture<Boolean>();
+            observer.noteCommit(1, committed, isNoted::complete);
+            return isNoted.get();
+          });
+      awaitNotedCommit(1, committed);
+    }
+    awaitNotedCommit(2, LogId.START);
+  }
+
+  private void awaitNotedCommit(long clusterId, LogId expected) throws Exception {
+    eventually(
+        "the noted commit is " + expected,
+        () -> {
+          var noted = new CompletableFuture<Optional<LogId>>();
+          observer.notedCommit(clusterId, noted::complete);
+          return noted.get().equals(Optional.of(expected));
+        });
   }
 
   @Test

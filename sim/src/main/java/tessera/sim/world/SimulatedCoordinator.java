@@ -25,6 +25,7 @@ import tessera.cluster.group.Roster;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
 import tessera.store.id.GroupId;
+import tessera.store.id.LogId;
 
 /**
  * The groups' records and the registry. Where no group is named, it is the one that orders writes.
@@ -45,7 +46,8 @@ public final class SimulatedCoordinator {
     /** Reads or changes the list of all the nodes that have ever registered. */
     KNOWN,
     /** Keeps the node in the registry. */
-    HEARTBEAT
+    HEARTBEAT,
+    NOTE_COMMIT
   }
 
   /** One call. Only a compare-and-set has a {@code proposed} roster. */
@@ -85,6 +87,7 @@ public final class SimulatedCoordinator {
 
   private final List<ClusterRecord> proposed = new ArrayList<>();
   private final Map<String, Registration> registry = new TreeMap<>();
+  private final Map<Long, LogId> notedCommits = new HashMap<>();
   private final List<Rule> rules = new ArrayList<>();
   private Consumer<ClusterRecord> observer = _ -> {};
   private Consumer<ClusterRecord> shelfObserver = _ -> {};
@@ -172,6 +175,7 @@ public final class SimulatedCoordinator {
     initialise(new ClusterRecord(lost.clusterId(), lost.config(), Roster.LOST));
     registry.clear();
     shelved.clear();
+    notedCommits.clear();
     placements = Placements.NONE;
   }
 
@@ -375,6 +379,25 @@ public final class SimulatedCoordinator {
             placements = change.apply(placements);
             return Optional.of(placements);
           },
+          done);
+    }
+
+    @Override
+    public void noteCommit(long clusterId, LogId committed, Consumer<Boolean> done) {
+      call(
+          new Call(node, Kind.NOTE_COMMIT, null),
+          () -> {
+            notedCommits.put(clusterId, committed);
+            return Optional.of(committed);
+          },
+          answer -> done.accept(answer.isPresent()));
+    }
+
+    @Override
+    public void notedCommit(long clusterId, Consumer<Optional<LogId>> done) {
+      call(
+          new Call(node, Kind.READ, null),
+          () -> Optional.of(notedCommits.getOrDefault(clusterId, LogId.START)),
           done);
     }
 

@@ -26,4 +26,9 @@ class LastCopyOfARoundTest extends LastCopyScenario {
   void theSeqOfARoundThatNoPartitionHadIsNotIssuedAgain() {
     assertSeqIsNotIssuedAgain(loseBothCopies());
   }
+
+  @Test
+  void norIfEveryDiskIsOld() {
+    assertSeqIsNotIssuedAgain(loseAWriteOnEveryDisk());
+  }
 }

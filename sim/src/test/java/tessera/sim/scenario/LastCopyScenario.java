@@ -24,6 +24,8 @@ import tessera.index.Refusal.Code;
 import tessera.index.listing.Partitioner;
 import tessera.sim.cluster.Machine;
 import tessera.sim.cluster.SimulatedGroup;
+import tessera.sim.world.SimulatedCoordinator.Fate;
+import tessera.sim.world.SimulatedCoordinator.Kind;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.Tear;
@@ -242,8 +244,9 @@ abstract class LastCopyScenario extends Scenario {
         });
   }
 
-  /** The group does not change, so its takeover sees no sign that its disks are old. */
+  /** The group does not change or note a commit, so its takeover sees no sign of old disks. */
   void assertAReplicaKeepsItsLastWriteAfter(Consumer<Machine> death) {
+    impose(Fate.REFUSED, Kind.NOTE_COMMIT, cluster.primary());
     // The first sync of a log file syncs the identity too, and would take the marker along.
     r.loop().execute(r.store()::syncNow);
     Runnable rollBack = rollBackOfAllBut(r);
@@ -259,6 +262,7 @@ abstract class LastCopyScenario extends Scenario {
 
   void assertADroppedStandbyKeepsAWriteThatItOnlyAcknowledged() {
     start(3);
+    impose(Fate.REFUSED, Kind.NOTE_COMMIT, cluster.primary());
     Runnable rollBack = rollBackOfAllBut(s2);
     LogPosition before = p.store().last().position();
     drop(
@@ -297,6 +301,20 @@ abstract class LastCopyScenario extends Scenario {
     assertThat(holder.isServing()).isFalse();
     assertThat(cluster.await(holder.call(Service::cluster)).nodes())
         .anyMatch(node -> "keeps writes that the cluster has lost".equals(node.trouble()));
+  }
+
+  /** Every node goes back to the same moment, so no disk shows that it is old. */
+  Token loseAWriteOnEveryDisk() {
+    start(3);
+    List<Machine> all = cluster.machines();
+    List<Backup> old = all.stream().map(Machine::backup).toList();
+    Token lost = cluster.save(W).token();
+    cluster.runFor(ofSeconds(2));
+    all.forEach(Machine::cutPower);
+    cluster.checkOnlySeqs();
+    all.forEach(each -> each.rollBack(old.get(all.indexOf(each))));
+    all.forEach(Machine::start);
+    return lost;
   }
 
   Token loseBothCopies() {

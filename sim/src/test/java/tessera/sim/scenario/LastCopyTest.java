@@ -28,6 +28,11 @@ class LastCopyTest extends LastCopyScenario {
   }
 
   @Test
+  void norIfEveryDiskIsOld() {
+    assertSeqIsNotIssuedAgain(loseAWriteOnEveryDisk());
+  }
+
+  @Test
   void norIfThePrimaryIsOldAndTheStandbyEmpty() {
     start(3);
     Backup old = p.backup();
