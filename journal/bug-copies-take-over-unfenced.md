@@ -31,4 +31,11 @@ These were reasoned, and none was built.
 
 Runs 1 and 2 are ordinary faults. Run 3 needs a node that is started from a disk image, which the manual forbids, while its original works on.
 
+## A second review
+
+Another model found no flaw in the argument: each side sees exactly what it sees in a run where it must write.
+
+One part could be mended. Both sides gave out the same seqs. Now a takeover is in doubt if the primary's copy lacks [the commit that the coordinators last heard of](commits-at-the-coordinators.md), so its seq jumps past all that the originals will give.
+That leaves copies which were made after that commit. Jumping whenever no member is provably the original would cover those, but every run 2 would then leave a gap, and use up one of 900 jumps.
+
 **Test.** `known-issues/run copies-take-over-unfenced` is run 3, and is expected to fail. Its control stops the originals, and the same copies then rightly take over.

@@ -44,7 +44,8 @@ each time that it began to lead. I had seen that filter, and wrongly guessed tha
 
 ## What is left
 
-If every disk of a commit set is an older copy, and the primary's lacks nothing that another knows, it looks just like a plain restart. The lost seqs are then issued again. Tokens still get `write_lost`.
+A second review, by another model, agreed that the write cannot be saved: its bytes are nowhere. It did not agree that old disks must look like a plain restart, since the coordinators can [keep a recent commit](commits-at-the-coordinators.md).
+Seqs are now issued again only if all the lost writes came after the last commit that they were told of: in the last second, or while they were out of reach. Tokens still get `write_lost`.
 
 **Tests.** `LastCopyScenario.anOldPrimaryAndAnOldStandbyWaitForTheThirdHolder` loses the write under `RESTARTED_PRIMARY_AND_STANDBY_SUFFICE`, the old rule. `LastCopyTest` and `LastCopyOfARoundTest` have the seqs and the returning node, with
 the weakenings `NO_DOUBT_FOR_A_LOST_DISK`, `NO_DOUBT_FOR_AN_OLD_PRIMARY`, `DOUBT_AFTER_EVERY_RESTART` and `DOUBTED_TAIL_IS_DROPPED`. The random runs have `OLD_GROUP`, and now leave a commit set just one intact disk, whoever's it is.

@@ -22,8 +22,8 @@
 
 ## What is left
 
-A node outside the group can have the record and no marker: its power failed within about half a second, and the kernel happened to have written the log's page. Or it was killed between appending the record and applying it, as while it was being made a standby.
-If the whole group then returns with disks from after its last change and before that write, the node drops the write. This is the known issue `power-cut-forgets-last-commit`.
+A replica that lost power could have the record and no marker, which [is fixed](bug-power-cut-forgets-last-commit.md). A node that is being made a standby can still die between appending a record and hearing of its commit.
+If the whole group then returns with disks from before that write, and [no noted commit](commits-at-the-coordinators.md) shows it, the node drops the write.
 
 No rule can tell that from a plain power cut. Take a node that is being made a standby, and so is sent a record W before its commit. It syncs W, and loses power.
 

@@ -41,7 +41,6 @@ But the sink is guessing at what only the index could know: which record wrote a
 - With partitions, a plain `recover` cannot give up one damaged record. A stopped cluster can be backed up only after `--new-cluster`.
 - `experiments/recovery.pml` now has old disks, and finds [a counterexample](evidence-between-groups.md) that is not mended: a builder returns on an old disk within one poll. No model has a re-index. The checkers of real processes do not know the new jump in seq.
 - Backups in an object store: if `tessera.run` or a description cannot be read for a moment, a run may forget the abandoned ones, or take a sound backup of a killed run for abandoned. A name may be used again while an abandoned description's delete is on its way. No tester has run that design, nor the dashboard's fixes.
-- No tester has run the commit marker or `listedAt`. One that read them suspects that a sync with no room ends the node, that a slow write of the marker stalls the loop, that a power cut can tear the identity's first block, and that a restored cluster's old disk raises no doubt.
 - The dashboard may say "Serving" while a group's only standby is full. Sick nodes can keep displacing a sound standby. `$not` of the phrase `dr. martens` selects "DrMartens".
 - The Kafka sink: a task that stands still can reorder tied records, and timestamps that go back can drop one after compaction and a rewind.
 - An earlier release's `take --keep` removes the backup of writes that a recovery gave up.

@@ -25,6 +25,8 @@ public final class CommitMarker {
   /** In a block of its own. It is written so often that a power cut may well tear that. */
   private static final int OFFSET = 2 * BadSectors.BYTES;
 
+  static final int END = OFFSET + SLOT.sizeBytes();
+
   /** It is synced once commits pause for this long. Until then the next records say as much. */
   private static final Duration PAUSE = Duration.ofMillis(250);
 

@@ -202,7 +202,7 @@ public final class IdentityFile {
   }
 
   public long sizeBytes() {
-    return (long) SECOND_SLOT + SLOT.sizeBytes() + (group.isPartitioned() ? GROUP.sizeBytes() : 0);
+    return CommitMarker.END;
   }
 
   public void close() {
