@@ -197,6 +197,10 @@ final class FileSurvey {
         .keySet()
         .forEach(name -> draft.locate(name, schema, (_, _) -> split.add(name)));
     evidence.forEach((field, found) -> found.see(field, draft.toRead(field)));
+    if (!draft.was().isEmpty()) {
+      // An export of misfits leaves out the values that fit, which are bare numbers.
+      evidence.values().forEach(found -> found.seeCurrency(""));
+    }
     if (!draft.isVerbatim()) {
       wrappers.see(line, row);
       if (!row.has(MetadataMembers.VERSIONS)) { // Only an export has them.

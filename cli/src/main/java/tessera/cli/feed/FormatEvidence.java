@@ -80,7 +80,7 @@ final class FormatEvidence {
     }
   }
 
-  private void seeCurrency(String currency) {
+  void seeCurrency(String currency) {
     if (currencies.size() < 2) {
       currencies.add(currency);
     }

@@ -135,6 +135,17 @@ class ErasuresTest {
         .hasToString(json("{'patch':{'id':'a','stock':3},'if':{'$stored':{'stock':'3'}}}"));
   }
 
+  @Test
+  void misfitsProveNoCurrencyForTheirField() throws IOException {
+    String row = json("{'id':'a','price':'1500 JPY','tessera:was':{'price':'1500 JPY'}}");
+    run.of("a.ndjson", row, "--patch");
+    assertThat(run.operations).isEmpty();
+    assertThat(run.said()).contains("--currency");
+
+    run.of("a.ndjson", row, "--patch", "--currency", "JPY");
+    assertThat(run.operations).singleElement().asString().contains("\"price\":1500");
+  }
+
   private static String json(String text) {
     return text.replace('\'', '"').replace("\\n", "\n");
   }
