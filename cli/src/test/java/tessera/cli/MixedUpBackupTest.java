@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.cli.backup.BackupDescription;
 import tessera.cli.backup.BackupRepository;
+import tessera.cli.backup.PartitionCheck;
 import tessera.store.id.GroupId;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -43,6 +44,27 @@ class MixedUpBackupTest {
     mixUp();
     assertThat(verify()).isOne();
     assertThat(printed.toString()).contains("lacks partition 0, and has the files of partition 1");
+  }
+
+  @Test
+  void aPartitionThatIsOfAnotherSnapshotIsNamed() throws IOException {
+    BackupDescription real = new BackupRepository(shelf).backups().getFirst();
+    var later =
+        new BackupDescription(
+            real.format(),
+            real.taken(),
+            real.snapshot() + 1,
+            real.token(),
+            real.listings(),
+            real.epoch(),
+            real.position(),
+            real.files(),
+            real.ancestors(),
+            real.generation(),
+            real.run());
+
+    assertThat(PartitionCheck.objection(new BackupRepository(shelf), later))
+        .hasValueSatisfying(why -> assertThat(why).contains("partition 0 as of another snapshot"));
   }
 
   @Test

@@ -8,12 +8,13 @@ import java.util.Optional;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.RosterCodec;
 import tessera.store.checkpoint.CheckpointCodec;
+import tessera.store.checkpoint.CheckpointCodec.Head;
 import tessera.store.checkpoint.GroupImages;
 import tessera.store.id.GroupId;
 
 /**
  * Whether a backup has each partition's own image. A node of 0.4.0 may give one partition's in
- * place of another's. The roster that an image holds says whose it is.
+ * place of another's, or one of a lost history. The roster that an image holds says whose it is.
  */
 public final class PartitionCheck {
   private PartitionCheck() {}
@@ -23,11 +24,15 @@ public final class PartitionCheck {
       throws IOException {
     int partitions = backup.partitions();
     for (int partition = 0; partitions > 1 && partition < partitions; partition++) {
-      Optional<GroupId> owner = ownerOf(imageOf(partition, backup.files()), repository);
+      Optional<Head> head = headOf(imageOf(partition, backup.files()), repository);
+      Optional<GroupId> owner = head.flatMap(PartitionCheck::ownerOf);
       if (owner.isPresent() && owner.get().partition() != partition) {
         return Optional.of(
             "lacks partition %d, and has the files of %s in its place"
                 .formatted(partition, owner.get()));
+      } else if (head.isPresent() && head.get().seq() != backup.snapshot()) {
+        return Optional.of(
+            "has partition %d as of another snapshot, %d".formatted(partition, head.get().seq()));
       }
     }
     return Optional.empty();
@@ -40,12 +45,17 @@ public final class PartitionCheck {
         .getLast();
   }
 
-  private static Optional<GroupId> ownerOf(
-      BackupDescription.File image, BackupRepository repository) throws IOException {
+  private static Optional<GroupId> ownerOf(Head image) {
+    return image
+        .group()
+        .flatMap(logged -> RosterCodec.decode(logged.group()).members().stream().findFirst())
+        .map(Member::group);
+  }
+
+  private static Optional<Head> headOf(BackupDescription.File image, BackupRepository repository)
+      throws IOException {
     try (InputStream in = repository.storage().open(image.nameInRepository())) {
-      return CheckpointCodec.groupIn(new BufferedInputStream(in))
-          .flatMap(logged -> RosterCodec.decode(logged.group()).members().stream().findFirst())
-          .map(Member::group);
+      return Optional.of(CheckpointCodec.headOf(new BufferedInputStream(in)));
     } catch (IOException | RuntimeException unreadable) {
       if (repository.isSound(image)) {
         throw unreadable;

@@ -105,7 +105,7 @@ public final class CheckpointCodec {
   }
 
   /** A file's fields up to its {@code GROUP}. */
-  private record Head(
+  public record Head(
       LogId id,
       long seq,
       long turnoverBytes,
@@ -214,8 +214,8 @@ public final class CheckpointCodec {
   }
 
   /** Reads only the start of a file, and so cannot tell whether that is damaged. */
-  public static Optional<Edit.Group> groupIn(InputStream file) throws IOException {
-    return readHead(new InputStreamDataInput(file)).group;
+  public static Head headOf(InputStream file) throws IOException {
+    return readHead(new InputStreamDataInput(file));
   }
 
   private static HeaderFormat footer(int logFormat) {
