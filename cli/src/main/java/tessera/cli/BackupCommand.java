@@ -149,7 +149,7 @@ final class BackupCommand {
                 + ": "
                 + verdict.objection().orElse("sound"));
       }
-      report.damaged().forEach(name -> out.println(name + ": damaged, or describes no backup"));
+      report.damaged().forEach((name, why) -> out.println(name + ": " + why));
       if (!report.damaged().isEmpty() || !report.unsound().isEmpty()) {
         throw new CommandFailure("not every backup in " + repository + " can be restored");
       }

@@ -4,9 +4,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Finds which of a repository's backups can be restored. It takes no lock. */
 public final class BackupCheck {
@@ -17,9 +20,18 @@ public final class BackupCheck {
    * What was found.
    *
    * @param verdicts oldest first
-   * @param damaged the names of the descriptions that cannot be read
+   * @param damaged by name, why each of some descriptions cannot be read
    */
-  public record Report(List<Verdict> verdicts, List<String> damaged) {
+  public record Report(List<Verdict> verdicts, Map<String, String> damaged) {
+    /** One for each backup that cannot be restored, after the name of its description. */
+    List<String> objections() {
+      return Stream.concat(
+              unsound().stream()
+                  .map(each -> each.entry.name() + ": " + each.objection.orElseThrow()),
+              damaged.entrySet().stream().map(each -> each.getKey() + ": " + each.getValue()))
+          .toList();
+    }
+
     public List<Verdict> unsound() {
       return verdicts.stream().filter(verdict -> verdict.objection.isPresent()).toList();
     }
@@ -49,7 +61,9 @@ public final class BackupCheck {
       for (BackupRepository.Entry entry : contents.readable()) {
         verdicts.add(new Verdict(entry, objectionTo(entry.backup())));
       }
-      var report = new Report(verdicts, contents.damaged());
+      Map<String, String> damaged = new LinkedHashMap<>();
+      contents.damaged().forEach(name -> damaged.put(name, repository.faultOfDescription(name)));
+      var report = new Report(verdicts, damaged);
       List<BackupRepository.Entry> faulted = report.unsound().stream().map(Verdict::entry).toList();
       if (faulted.isEmpty() || repository.contents().readable().containsAll(faulted)) {
         return report;
@@ -70,6 +84,6 @@ public final class BackupCheck {
             .toList();
     return damaged.isEmpty()
         ? PartitionCheck.objection(repository, backup)
-        : Optional.of("missing or damaged " + damaged);
+        : Optional.of(repository.faultOfFiles(damaged));
   }
 }

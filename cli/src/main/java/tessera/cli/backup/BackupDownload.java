@@ -11,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import tessera.client.Reply;
 import tessera.store.checkpoint.GroupImages;
 import tessera.store.id.GroupId;
@@ -55,8 +54,8 @@ public final class BackupDownload implements AutoCloseable {
 
   /** Checks what files it can before and after the node holds them, since that costs it disk. */
   public BackupDescription take() throws IOException {
-    List<BackupDescription> earlier = repository.backups();
-    Optional<BackupDescription> last = earlier.reversed().stream().findFirst();
+    BackupRepository.Contents earlier = repository.contents();
+    Optional<BackupDescription> last = earlier.backups().reversed().stream().findFirst();
     for (BackupDescription.File file : last.map(BackupDescription::files).orElse(List.of())) {
       if (files.has(file, () -> {})) {
         sound.add(file);
@@ -109,16 +108,10 @@ public final class BackupDownload implements AutoCloseable {
 
   /** Fails if any of the other backups that are kept cannot be restored. */
   public void requireOthersSound(BackupDescription taken) throws IOException {
-    BackupCheck.Report report = BackupCheck.of(repository, sound);
-    List<String> objections =
-        Stream.concat(
-                report.unsound().stream()
-                    .map(each -> each.entry().name() + ": " + each.objection().orElseThrow()),
-                report.damaged().stream().map(name -> name + ": damaged, or describes no backup"))
-            .toList();
+    List<String> objections = BackupCheck.of(repository, sound).objections();
     if (!objections.isEmpty()) {
       throw new IOException(
-          "the backup of snapshot %d is sound, but others in %s cannot be restored; put back their files, or delete their descriptions: %s"
+          "the backup of snapshot %d is sound, but others in %s cannot be restored: %s. Put back the files that are lost for good, or delete the descriptions that need them"
               .formatted(taken.snapshot(), repository, String.join("; ", objections)));
     }
   }

@@ -60,7 +60,11 @@ public record BackupRepository(BackupStorage storage) {
    * @param damaged the names of the descriptions that cannot be read
    * @param abandoned the names of those that a killed run wrote too late
    */
-  public record Contents(List<Entry> readable, List<String> damaged, List<String> abandoned) {}
+  public record Contents(List<Entry> readable, List<String> damaged, List<String> abandoned) {
+    List<BackupDescription> backups() {
+      return readable.stream().map(Entry::backup).toList();
+    }
+  }
 
   public BackupRepository(Path directory) {
     this(new DirectoryStorage(directory));
@@ -135,7 +139,7 @@ public record BackupRepository(BackupStorage storage) {
 
   /** Those that can be read, oldest first. */
   public List<BackupDescription> backups() throws IOException {
-    return contents().readable().stream().map(Entry::backup).toList();
+    return contents().backups();
   }
 
   /** All that it may have written, among other names. */
@@ -194,16 +198,29 @@ public record BackupRepository(BackupStorage storage) {
       if (contents.damaged().contains(file.name())
           && (snapshot == null || file.snapshot() == snapshot)) {
         throw new IOException(
-            storage
-                + "/"
-                + file.name()
-                + " is damaged or describes no backup; move it away, or give another --snapshot");
+            "%s/%s: %s. To do without it, move it away, or give another --snapshot"
+                .formatted(storage, file.name(), faultOfDescription(file.name())));
       }
     }
     String wanted =
         (snapshot == null ? "" : " of snapshot " + snapshot)
             + (clusterId == null ? "" : " of cluster " + clusterId);
     return found.orElseThrow(() -> new IOException(storage + " holds no backup" + wanted)).backup();
+  }
+
+  /** Takes one that could not be read. */
+  String faultOfDescription(String name) {
+    return storage.failedToSend(name)
+        ? faultOfFiles(List.of(name))
+        : "damaged, or describes no backup";
+  }
+
+  /** Takes some that are not sound. A store answers alike while it is down, and after a loss. */
+  String faultOfFiles(List<String> names) {
+    List<String> damaged = names.stream().filter(name -> !storage.failedToSend(name)).toList();
+    return damaged.isEmpty()
+        ? "the store fails to send " + names + "; it may be down, so try again"
+        : "missing or damaged " + damaged;
   }
 
   /** Whether a file is here, whole and unchanged. */

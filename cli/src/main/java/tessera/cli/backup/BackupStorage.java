@@ -19,17 +19,18 @@ public sealed interface BackupStorage permits DirectoryStorage, S3Storage {
   /** Throws {@link java.nio.file.NoSuchFileException} if there is none. */
   InputStream open(String name) throws IOException;
 
+  /** Whether the last read of a file that is here ended with an error of the store. */
+  default boolean failedToSend(String name) {
+    return false;
+  }
+
   /** Holds it against other writers until that is closed. */
   Writer lock() throws IOException;
 
   /** The one that may change it. */
   interface Writer extends Closeable {
-    /**
-     * Gives the backup's files their places. Nothing is copied or deleted before.
-     *
-     * @param earlier the repository's backups, oldest first
-     */
-    BackupDescription begin(BackupDescription backup, List<BackupDescription> earlier)
+    /** Gives the backup's files their places. Nothing is copied or deleted before. */
+    BackupDescription begin(BackupDescription backup, BackupRepository.Contents earlier)
         throws IOException;
 
     /** Whether a whole file of this name, length and checksum is here. */

@@ -49,7 +49,7 @@ record DirectoryStorage(Path directory) implements BackupStorage {
 
   private record Locked(DirectoryStorage storage, FileDisk files) implements BackupStorage.Writer {
     @Override
-    public BackupDescription begin(BackupDescription backup, List<BackupDescription> earlier) {
+    public BackupDescription begin(BackupDescription backup, BackupRepository.Contents earlier) {
       return backup;
     }
 

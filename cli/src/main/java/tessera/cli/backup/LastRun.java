@@ -15,8 +15,8 @@ import tools.jackson.core.JacksonException;
  * one run has left out, and may have deleted, is ever used again.
  *
  * @param awaited the files of its backup, until that has a description
- * @param abandoned the newest runs that were not known to have one when the next began. Their files
- *     may be gone, so a description of theirs is no backup.
+ * @param abandoned the newest runs that were seen to have none when the next began. Their files may
+ *     be gone, so a description of theirs is no backup.
  */
 record LastRun(
     String id, long clusterId, List<BackupDescription.File> awaited, List<String> abandoned) {
@@ -42,13 +42,17 @@ record LastRun(
     return cluster == clusterId ? awaited : List.of();
   }
 
-  LastRun followedBy(String nextId, BackupDescription next, List<BackupDescription> backups) {
-    boolean isDone = awaited.isEmpty() || backups.stream().anyMatch(each -> each.run().equals(id));
+  /** A description that cannot be read just now may be this run's. */
+  LastRun followedBy(String nextId, BackupDescription next, BackupRepository.Contents found) {
+    boolean mayBeDone =
+        awaited.isEmpty()
+            || !found.damaged().isEmpty()
+            || found.backups().stream().anyMatch(each -> each.run().equals(id));
     return new LastRun(
         nextId,
         next.clusterId(),
         next.files().stream().filter(file -> !file.folder().isEmpty()).toList(),
-        isDone
+        mayBeDone
             ? abandoned
             : Stream.concat(Stream.of(id), abandoned.stream()).limit(MAX_ABANDONED).toList());
   }

@@ -14,7 +14,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * One object's bytes. Where a connection breaks, it goes on through another. A store that checks
- * its data serves no wrong byte, so an object that it describes and will not send is damaged.
+ * its data serves no wrong byte, so an object that it describes and will not send may be damaged.
  */
 final class S3Input extends InputStream {
   private static final int MAX_TRIES_WITHOUT_PROGRESS = 3;
@@ -58,6 +58,7 @@ final class S3Input extends InputStream {
       } catch (IOException | SdkException broken) {
         close();
         if (tries == MAX_TRIES_WITHOUT_PROGRESS) {
+          storage.unsent.add(name);
           throw storage.head(name).isPresent()
               ? new IOException(storage + "/" + name + " cannot be read", broken)
               : gone();

@@ -10,6 +10,8 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -39,6 +41,9 @@ final class S3Storage implements BackupStorage {
 
   /** Empty, or ends in a slash. */
   final String prefix;
+
+  /** See {@link #failedToSend}. */
+  final Set<String> unsent = ConcurrentHashMap.newKeySet();
 
   private final String url;
   private final Consumer<S3ClientBuilder> settings;
@@ -72,8 +77,14 @@ final class S3Storage implements BackupStorage {
 
   @Override
   public InputStream open(String name) throws IOException {
+    unsent.remove(name);
     return new S3Input(
         this, name, head(name).orElseThrow(() -> new NoSuchFileException(url + "/" + name)));
+  }
+
+  @Override
+  public boolean failedToSend(String name) {
+    return unsent.contains(name);
   }
 
   @Override

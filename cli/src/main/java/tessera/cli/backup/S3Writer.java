@@ -43,12 +43,12 @@ record S3Writer(S3Storage storage, S3Lock lock) implements BackupStorage.Writer 
   private static final int PARTS_IN_FLIGHT = 4;
 
   @Override
-  public BackupDescription begin(BackupDescription backup, List<BackupDescription> earlier)
+  public BackupDescription begin(BackupDescription backup, BackupRepository.Contents earlier)
       throws IOException {
     String tag = tagOf(LastRun.NAME);
     LastRun last = LastRun.in(storage);
     String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
-    Optional<BackupDescription> newest = earlier.reversed().stream().findFirst();
+    Optional<BackupDescription> newest = earlier.backups().reversed().stream().findFirst();
     List<BackupDescription.File> reusable = new ArrayList<>(last.leftFor(backup.clusterId()));
     newest.ifPresent(it -> reusable.addAll(it.files()));
     BackupDescription placed = backup.placedBy(id, reusable);

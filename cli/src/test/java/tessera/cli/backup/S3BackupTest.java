@@ -124,6 +124,44 @@ class S3BackupTest {
   }
 
   @Test
+  void aKilledRunsBackupIsKeptThoughTheNextCannotReadItAtFirst() throws IOException {
+    BackupDescription first = node.take(repository, 1, 10, 5, "kettle", ALL);
+    store.network =
+        request ->
+            store.objects.containsKey("backup-6.json") && request.is("PUT", LastRun.NAME)
+                ? Answer.error(403, "AccessDenied")
+                : store.apply(request);
+    assertThatIOException().isThrownBy(() -> node.take(repository, 2, 20, 6, "lamp", ALL));
+    BackupDescription ofKilled = repository.backups().getLast();
+    assertThat(ofKilled.snapshot()).isEqualTo(6);
+    var isDown = new AtomicBoolean(true);
+    store.network =
+        request -> {
+          isDown.compareAndSet(request.is("PUT", LastRun.NAME), false);
+          return isDown.get() && request.is("GET", "backup-6.json")
+              ? Answer.error(500, "InternalError")
+              : store.apply(request);
+        };
+
+    assertHoldsSoundly(repository, first, ofKilled, node.take(repository, 3, 30, 7, "sofa", ALL));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"backup-5.json", "files/"})
+  void whatTheStoreFailsToSendIsNotCalledDamaged(String name) throws IOException {
+    node.take(repository, 1, 10, 5, "kettle", ALL);
+    store.network =
+        request ->
+            request.is("GET", name) ? Answer.error(500, "InternalError") : store.apply(request);
+
+    assertThat(BackupCheck.of(repository, List.of()).objections())
+        .singleElement()
+        .asString()
+        .contains("try again")
+        .doesNotContain("damaged");
+  }
+
+  @Test
   void whatAnInterruptedRunLeftGoesBeforeMoreIsCopied() throws IOException {
     for (int epoch : List.of(1, 2)) {
       once(request -> request.is("PUT", "image-"), _ -> Answer.error(403, "QuotaExceeded"));
