@@ -284,6 +284,20 @@ class DashboardIT {
                   toMap(
                       node -> node.path("role").asString(), node -> node.path("name").asString()));
 
+      assertThat(
+              browser.executeScript(
+                  """
+                  const { judge } = await import(new URL("health.js", document.querySelector("script[src]").src));
+                  const cluster = await (await fetch("/v1/cluster")).json();
+                  cluster.nodes.find((node) => node.name === arguments[0]).trouble = "cannot commit: no standby takes its log";
+                  return judge(cluster, { serving: true }, 1);
+                  """,
+                  namesByRole.get("builder")))
+          .isEqualTo(
+              List.of(
+                  "Writes have stopped: partition 1 cannot commit: no standby takes its log",
+                  "bad"));
+
       cluster.node(namesByRole.get("standby")).kill();
       await("#health.bad", List.of("Writes have stopped: partition 1 has no standby")::equals);
       await("#troubles li", lines -> lines.toString().contains("of partition 1 does not answer"));

@@ -20,6 +20,9 @@ function barToWrites(cluster, group) {
     return `Writes have stopped: ${name} has no standby`;
   }
   const leader = present.find((node) => node.name === group.leader);
+  if (leader?.trouble?.startsWith("cannot commit")) {
+    return `Writes have stopped: ${name} ${leader.trouble}`;
+  }
   return leader?.trouble === "is short of disk" ? `Only deletes are taken: ${name} is short of disk` : undefined;
 }
 
