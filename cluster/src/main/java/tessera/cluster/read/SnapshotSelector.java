@@ -133,8 +133,18 @@ public final class SnapshotSelector {
       return;
     }
     // However far behind this node is, a snapshot that it knows reclaimed is gone everywhere.
-    terms.at().ifPresent(self.store().snapshots()::requireUnreclaimed);
+    if (terms.at().isPresent() && isOfOwnHistory(terms)) {
+      self.store().snapshots().requireUnreclaimed(terms.at().getAsLong());
+    }
     throw lagging();
+  }
+
+  private boolean isOfOwnHistory(ReadConsistency terms) {
+    try {
+      return terms.tokens().stream().allMatch(self.store().snapshots()::reached);
+    } catch (Refusal ofAnother) {
+      return false;
+    }
   }
 
   private Refusal lagging() {

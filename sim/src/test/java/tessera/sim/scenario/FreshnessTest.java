@@ -39,6 +39,29 @@ class FreshnessTest extends Scenario {
       new ReadConsistency(List.of(), OptionalLong.empty(), true, ofSeconds(1));
 
   @Test
+  void aNodeOfALostHistoryCallsNoSnapshotOfTheClusterExpired() {
+    start(5);
+    List<Machine> group = List.of(p, s1, s2, s3);
+    var old = group.stream().map(Machine::backup).toList();
+    long lost = cluster.save(W).token().seq();
+    cluster.save("later");
+    cluster.await("it is reclaimed", () -> r.store().stats().oldestSnapshot() > lost);
+    cluster.runFor(A_WHILE);
+    cluster.machines().forEach(Machine::kill);
+    cluster.leaveFaultModel();
+    group.forEach(each -> each.rollBack(old.get(group.indexOf(each))));
+    boot(p, s1, s2, s3);
+    cluster.awaitHealthy();
+    Token again = cluster.save("again").token();
+    assertThat(again.seq()).isEqualTo(lost);
+    r.start();
+    cluster.runFor(A_WHILE);
+
+    var cursor = new ReadConsistency(List.of(again), OptionalLong.of(lost), false, Duration.ZERO);
+    assertThat(refusalOf(r, cursor)).contains(Code.LAGGING);
+  }
+
+  @Test
   void aReplicaThatHearsRepliesButNoRecordsStopsServing() {
     start(5);
     drop(logTo(r));
