@@ -17,6 +17,8 @@ import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.schema.Schema;
 import tessera.index.search.request.ExportRequest;
+import tessera.index.search.request.Order;
+import tessera.index.search.request.Scopes;
 import tessera.index.search.request.SearchRequest;
 import tools.jackson.databind.JsonNode;
 
@@ -65,6 +67,21 @@ class KeyRestrictionTest {
     assertLimit(10_000, count -> "{'price':[" + "1,".repeat(count - 1) + "1]}");
     assertLimit(500, count -> "{'$or':[" + "{'price':1},".repeat(count - 1) + "{'price':1}]}");
     assertLimit(16, depth -> "{'$not':".repeat(depth) + "{'price':1}" + "}".repeat(depth));
+  }
+
+  @Test
+  void theKeysCircleIsNoSecondCentre() {
+    Schema schema = Schema.listings().with("{\"place\":{\"type\":\"point\"}}");
+    JsonNode ofKey = json("{'place':{'near':[48,11],'km':100}}");
+    var search = json("{'sort':'place:asc'}").asObject();
+    search.set("scope", Scopes.join(ofKey, json("{'place':{'near':[49,12],'km':5}}"), schema));
+    JsonNode alone = json("{'sort':'place:asc','scope':{'place':{'near':[49,12],'km':5}}}");
+
+    assertThat(centreOf(search, schema)).isEqualTo(centreOf(alone, schema));
+  }
+
+  private static long centreOf(JsonNode search, Schema schema) {
+    return ((Order.ByValue) SearchRequest.parse(search, schema).sort.getFirst()).around().centre;
   }
 
   @Test

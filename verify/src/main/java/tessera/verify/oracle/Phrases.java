@@ -25,6 +25,7 @@ record Phrases(Schema schema) {
   /** The member by which the oracle notes that a request's {@code q} is a listing's id. */
   static final String IS_ID = "q is an id";
 
+  private static final String JOINING_WORDS = "und|u[.]|oder|sowie|bzw[.]?|en|och|og|eller|ja|tai";
   private static final int MAX_OPERATORS = 16;
   private static final int MAX_CHARS = 200;
 
@@ -86,7 +87,9 @@ record Phrases(Schema schema) {
       if (end < 0
           || (isOrdinaryHyphen(q, at)
               && !(lastMinusEnd > 0
-                  && q.substring(lastMinusEnd, at).strip().matches("(?i)|&|,|und|oder")))) {
+                  && q.substring(lastMinusEnd, at)
+                      .strip()
+                      .matches("(?i)|[&,/]|" + JOINING_WORDS)))) {
         words.append(q.charAt(at++));
         continue;
       }
@@ -118,7 +121,7 @@ record Phrases(Schema schema) {
     return !schema.matchesAsPreviousRelease()
         && q.charAt(at) == '-'
         && Character.isLetter(q.codePointAt(at + 1))
-        && q.substring(0, at).strip().matches("(?siU).*([&,]|\\bund|\\boder)");
+        && q.substring(0, at).strip().matches("(?siU).*([&,/]|\\b(" + JOINING_WORDS + "))");
   }
 
   /** -1 if none starts there. */

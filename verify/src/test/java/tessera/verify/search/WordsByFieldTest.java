@@ -86,6 +86,10 @@ class WordsByFieldTest extends ShopFixture {
     for (String link : List.of(",", " &", " und")) {
       assertThat(typed("lamp -oak" + link + " -sofa")).as(link).containsExactly("b");
     }
+    for (String link : "/ u. bzw. sowie en och og eller ja tai".split(" ", -1)) {
+      put("e", "'title':'Tuintafels " + link + " -stoelen'");
+      assertThat(typed("Tuintafels " + link + " -stoelen")).as(link).containsExactly("e");
+    }
     assertThat(typed("Gartentische rund -stühle")).isEmpty();
     assertThat(typed("Gartentische & -stühle -bänke")).isEmpty();
     assertThat(typed("Gartentische" + ", -bänke".repeat(16) + " -stühle")).isEmpty();

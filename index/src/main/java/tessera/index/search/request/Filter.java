@@ -53,6 +53,7 @@ final class Filter {
   Stream<List<Condition>> requiredByEach() {
     return Stream.of(
             new Filter(List.of(), filter, List.of()),
+            new Filter(Scopes.withoutTheKeys(scope), List.of(), List.of()),
             scopeAlone(),
             new Filter(List.of(), List.of(), exclude))
         .map(alone -> alone.required);

@@ -62,7 +62,7 @@ final class FilterReader {
     for (JsonNode filter : list) {
       filters.add(all(read(filter, schema).stream().map(Entry::condition).toList()));
     }
-    return new Entry(Integer.MAX_VALUE, "$and", all(filters));
+    return new Entry(Integer.MAX_VALUE, Scopes.PAIR, new Condition.All(filters));
   }
 
   private List<Entry> entries(JsonNode filter, int depth) {

@@ -23,13 +23,15 @@ record QueryOperators(
           "(?U)(?<!\\S)(?:(?<not>-)?[\"“„](?<phrase>(?!\\s)[^\"“”„]{1,%d})[\"”“]|-(?<word>\\p{L}\\S{0,%d}))(?!\\S)"
               .formatted(TextConditions.MAX_CHARS, TextConditions.MAX_CHARS - 1));
 
+  /** "And" and "or" in the languages that leave out the start of a compound. */
+  private static final String JOINER =
+      "(?:[&,/]|\\b(?:und|oder|sowie|u\\.|bzw\\.?|en|och|og|eller|ja|tai))";
+
   /** A hyphen after these stands for the start of a compound: "Gartentische &amp; -stühle". */
-  private static final Pattern CONJUNCTION =
-      Pattern.compile("(?Ui)(?:[&,]|\\b(?:und|oder))\\s++\\z");
+  private static final Pattern CONJUNCTION = Pattern.compile("(?Ui)" + JOINER + "\\s++\\z");
 
   /** Unless they only join two minus signs: "sofa -leather, -velvet". */
-  private static final Pattern LIST_GOES_ON =
-      Pattern.compile("(?Ui)\\s++(?:(?:[&,]|und|oder)\\s++)?");
+  private static final Pattern LIST_GOES_ON = Pattern.compile("(?Ui)\\s++(?:" + JOINER + "\\s++)?");
 
   static QueryOperators none(String text) {
     return new QueryOperators(text, List.of(), List.of());

@@ -10,6 +10,9 @@ import tools.jackson.databind.JsonNode;
  * and that each have a filter's limits to themselves. Only a node makes such a pair.
  */
 public final class Scopes {
+  /** The name of a pair's entry. */
+  static final String PAIR = "$key";
+
   private Scopes() {}
 
   /** Takes the members that a client has sent. */
@@ -24,6 +27,17 @@ public final class Scopes {
     return schema.matchesAsPreviousRelease()
         ? Json.MAPPER.createObjectNode().set("$and", pair)
         : pair;
+  }
+
+  static List<FilterReader.Entry> withoutTheKeys(List<FilterReader.Entry> scope) {
+    return scope.stream()
+        .map(
+            entry ->
+                entry.name().equals(PAIR)
+                    ? new FilterReader.Entry(
+                        entry.order(), "$and", entry.condition().parts().getLast())
+                    : entry)
+        .toList();
   }
 
   static List<FilterReader.Entry> read(JsonNode scope, Schema schema) {
