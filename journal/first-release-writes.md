@@ -5,7 +5,7 @@ These figures are of release 0.1.0 on the `reference` workload. [Performance](..
 Commit `c2455d2`, on a virtual machine with 32 AMD EPYC cores and 125 GiB, on a host with other tenants. The primary has 6 cores and
 starts from 4M listings. **Three clusters ran at once**, on separate cores, with 2 or 3 cores for a replica or a pair and 2 to 4 for a
 driver. At most one used the ext4 disk at a time, and the others' files were in memory. Each run had 1,000 answers checked, and none was wrong.
-[Scale](../docs/scale.md#writes-with-twelve-replicas) has twelve replicas on separate machines.
+[Scale](first-release-scale.md#writes-with-twelve-replicas) has twelve replicas on separate machines.
 
 | | target | measured | |
 | --- | --- | --- | --- |

@@ -1,13 +1,13 @@
 # Growth
 
 What a node costs as the catalogue grows, under 60,000 reference updates a second. Heap and start-up are nearly flat. Failover stays under a second, though it took twice as long at 40M, where
-memory was short. A search costs about three times as much at 80M listings as at 4M. [Sizing](sizing.md) covers larger catalogues.
+memory was short. A search costs about three times as much at 80M listings as at 4M. [Sizing](../docs/sizing.md) covers larger catalogues.
 
-These figures are of release 0.1.0 on the `reference` workload. [Performance](performance.md) has the current ones, on harder traffic.
+These figures are of release 0.1.0 on the `reference` workload. [Performance](../docs/performance.md) has the current ones, on harder traffic.
 
 Each figure is from one run, on 8 cores of a **shared** machine: see [Method](#method).
 
-![Each figure against the number of listings](growth.svg)
+![Each figure against the number of listings](first-release-growth.svg)
 
 ## Figures
 
@@ -29,7 +29,7 @@ Each figure is from one run, on 8 cores of a **shared** machine: see [Method](#m
 | Send to searchable, ms: p99; longest | 37; 70 | 38; 90 | 94; 232 | 80; 216 |
 
 The window starts ten seconds after the load, so it holds the load's last merges. They add to the bytes shipped, and at 80M, where 23 GB
-were rewritten, to the primary's CPU and writes. [Scale](scale.md) has bytes shipped over ten minutes. In those ten seconds, which are not in
+were rewritten, to the primary's CPU and writes. [Scale](first-release-scale.md) has bytes shipped over ten minutes. In those ten seconds, which are not in
 the table, the first patches met cold code and cold pages: freshness reached 3.7 s at 40M and 2.0 s at 80M.
 
 ### CPU for a search
@@ -50,7 +50,7 @@ The shared machine shows: at 4M the classes average 77 by their shares of the mi
 ended; an earlier run with no writes gave 200 for keywords and 237 for the mix.
 
 The 40M column is of the cluster's files, opened afterwards as a single store and driven by a plain client that checked no answers. In the
-cluster's own run other programs had taken the page cache, that build still [read megabytes for each cold hit](../journal/page-faults.md),
+cluster's own run other programs had taken the page cache, that build still [read megabytes for each cold hit](page-faults.md),
 and the mix cost 8,200 µs.
 
 ## Starting and copying
@@ -66,13 +66,13 @@ second, and pinned at most 1.1 GB.
 
 ## Large merges
 
-A merge retires at most 6 GiB, and [less in a small index](formats/store.md#flushes-and-merges). In the 80M run, merges made segments of
+A merge retires at most 6 GiB, and [less in a small index](../docs/formats/store.md#flushes-and-merges). In the 80M run, merges made segments of
 5.7 GB, and the longest wait to be searchable was 216 ms. That store has no replica. The largest segment shipped during a measured window was
 under 3 GB, with a longest wait of 232 ms.
 
 ## With too little memory
 
-See [Memory](memory.md#what-it-costs). Release 0.1.0 answered 304 searches a second in place of 9,820, with the 80M store in a control group of a third of its index.
+See [Memory](../docs/memory.md#what-it-costs). Release 0.1.0 answered 304 searches a second in place of 9,820, with the 80M store in a control group of a third of its index.
 
 ## Method
 
@@ -82,7 +82,7 @@ This loads three nodes, holds the write stream, and then puts one node through i
 from 16 clients, a restart, a wipe, and a kill as primary. Sizes that share an `--out` are plotted together. `--cap COMMAND` adds a last round
 of searches behind a command that limits memory. `--to` and `--coordinators` use two nodes that you have started, as these runs did.
 
-The single store is the real store and HTTP server [with no standby](../journal/one-large-store.md).
+The single store is the real store and HTTP server [with no standby](one-large-store.md).
 
 | | |
 | --- | --- |

@@ -1,12 +1,12 @@
 # Scale
 
-What a cluster does across machines: its top write rate on 13, and up to a thousand nodes. [Growth](growth.md) covers larger
+What a cluster does across machines: its top write rate on 13, and up to a thousand nodes. [Growth](first-release-growth.md) covers larger
 catalogues.
 
 The machines are virtual, with AMD EPYC cores and 4 GiB for each, on hosts with other tenants. Their network is a tunnel that uses
 their own cores, with a round trip of about 1 ms. There was no TLS. **Each figure is from one run.**
 
-These figures are on the `reference` workload, and of release 0.1.0 unless they say otherwise. [Performance](performance.md#thirteen-machines) has 0.2.0 at production rates, through
+These figures are on the `reference` workload, and of release 0.1.0 unless they say otherwise. [Performance](../docs/performance.md#thirteen-machines) has 0.2.0 at production rates, through
 overload and faults.
 
 ## Writes with twelve replicas
@@ -90,10 +90,10 @@ primary was on the same machine in every run.
 
 - The load ran late, so the first rows were measured on colder JVMs than before. For the same reason the comparison before the restart met the last writes, and says nothing.
 - After the failover the new primary had up to 676 sockets, and acknowledgements took up to 12.8 s. The cause is not measured.
-- The driver printed three of the nine. In each, a word that no listing has found one listing, where the driver expected none. That is what the search does [by splitting words](text.md#joined-and-split-words),
+- The driver printed three of the nine. In each, a word that no listing has found one listing, where the driver expected none. That is what the search does [by splitting words](../docs/text.md#joined-and-split-words),
   which the driver's sample of the catalogue could not predict. We have not confirmed that for each of them.
 
 ### Restarting a thousand
 
 **On `59004f0`, restarting all of 1,000 nodes at once failed**: in 75 s no primary was chosen. The 27 s is from the same disks with today's timings, in a run of that step alone. One member
-of the group was still crowded by over a thousand connections for a while; the [journal](../journal/relay-tree.md#a-restart-that-never-ended) has the rest.
+of the group was still crowded by over a thousand connections for a while; the [journal](relay-tree.md#a-restart-that-never-ended) has the rest.
