@@ -44,7 +44,7 @@ The tester's script holds on ext4 with its preloaded library, with about 107 ref
 
 `Opinion` has one more member, which earlier releases ignore and do not send. The first meeting can stop writes for some 20 s. Under a quota the ballast is 1 MiB and twice the checkpoint.
 
-- `restart-before-quota-takeover`. Restarted nodes cannot show that the old primary's last records were not committed, so those must be kept, and they fit no standby. Dropping them on the word of two restarted disks would weaken the evidence that guards acknowledged writes.
+- A restart before the takeover stopped the cluster. That was [mended later](bug-restart-before-quota-takeover.md).
 - A part that is larger than the room which the first meeting leaves is rewritten only once enough has been deleted.
 - A standby that cannot take a committed record falls behind, as the smaller of two does on any disk.
 - A primary that refuses a batch for its standbys' quota does not make them probe, unless they are short.

@@ -33,6 +33,7 @@ import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
+import tessera.store.identity.CommitLimit;
 import tessera.store.identity.CommitMarker;
 import tessera.store.identity.IdentityFile;
 import tessera.store.log.Edit;
@@ -394,6 +395,18 @@ public final class Store implements AutoCloseable {
     manifestLog().truncateAfter(position);
   }
 
+  /**
+   * The last record of which a commit can have counted this copy. Any later ones it logged as their
+   * leader, past its {@link CommitLimit}.
+   */
+  public LogId lastCounted() {
+    return identity
+        .commitLimitIn(last().epoch())
+        .filter(limit -> last().position().isAfter(limit) && !committed().position().isAfter(limit))
+        .map(limit -> new LogId(last().epoch(), limit))
+        .orElse(last());
+  }
+
   /** Syncs, off the loop, at least all that is appended now. Calls that overlap share a sync. */
   public void sync(Runnable done) {
     log().sync(done);
@@ -493,7 +506,14 @@ public final class Store implements AutoCloseable {
         reportingDamage(
             () ->
                 LogTail.open(
-                    context, manifestLog(), promised(), initial, ancestors, jump, onAppend));
+                    context,
+                    manifestLog(),
+                    promised(),
+                    newCommitLimit(),
+                    initial,
+                    ancestors,
+                    jump,
+                    onAppend));
     writer =
         groupId().ordersWrites()
             ? new EpochWriter(context, tail, kept, blobs, clusterId(), builders)
@@ -512,7 +532,15 @@ public final class Store implements AutoCloseable {
     parent.ifPresent(identity::noteAncestor);
     List<Long> ancestors = parent.stream().boxed().toList();
     LogTail tail =
-        LogTail.open(context, manifestLog(), promised(), config, ancestors, SeqJump.NONE, () -> {});
+        LogTail.open(
+            context,
+            manifestLog(),
+            promised(),
+            newCommitLimit(),
+            config,
+            ancestors,
+            SeqJump.NONE,
+            () -> {});
     if (parent.isEmpty()) {
       tail.append(new Edit.Ancestors(List.of()), List.of());
     }
@@ -902,6 +930,10 @@ public final class Store implements AutoCloseable {
     } else {
       context.space().refresh(/* mayGrow= */ false);
     }
+  }
+
+  private CommitLimit newCommitLimit() {
+    return identity.newCommitLimit(context.jobs(), context.space());
   }
 
   private Maintenance maintenance() {

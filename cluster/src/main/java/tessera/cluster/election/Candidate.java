@@ -38,6 +38,7 @@ import tessera.cluster.role.NodeContext;
 import tessera.cluster.role.RoleState;
 import tessera.index.Refusal;
 import tessera.store.Store;
+import tessera.store.env.DiskFullException;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
@@ -307,7 +308,7 @@ public final class Candidate implements RoleState {
       store.truncateAfter(kept);
     }
     store.syncNow();
-    return new LogEnd(store.last(), store.retainedAfter());
+    return new LogEnd(store.lastCounted(), store.retainedAfter());
   }
 
   private ElectionQuorum quorum() {
@@ -470,6 +471,7 @@ public final class Candidate implements RoleState {
                   /* forced= */ false, /* inDoubt= */ true, List.copyOf(answers.keySet())));
       return;
     }
+    dropUncountedRecords();
     if (forced || !askAll || !context.agreement().isNeededForTakeover(record.record())) {
       open(record);
       return;
@@ -489,6 +491,20 @@ public final class Candidate implements RoleState {
                     .ifPresentOrElse(this::askEveryoneAgain, () -> open(record));
               }
             });
+  }
+
+  /** Those that no answer names may fit no standby, and then nothing could commit after them. */
+  private void dropUncountedRecords() {
+    Store store = self.store();
+    LogId best = Objects.requireNonNull(answers.get(holderOfBestLog())).last();
+    if (store.lastCounted().compareTo(best) <= 0 && best.compareTo(store.last()) < 0) {
+      LOG.info("Dropping the records after {}, which this node logged and never committed", best);
+      try {
+        store.truncateAfter(best.position());
+      } catch (DiskFullException evenWithBallast) {
+        LOG.warn("There is no room to drop them", evenWithBallast);
+      }
+    }
   }
 
   /** A partition may pass a primary that has only been silent, since that checks every builder. */

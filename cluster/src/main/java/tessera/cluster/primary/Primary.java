@@ -368,6 +368,7 @@ public final class Primary implements RoleState {
       return;
     }
     LogPosition acknowledged = standbys.reached(Child::durable).orElse(LogPosition.START);
+    acknowledged = writer.allowCommit(acknowledged, this::commit);
     LogPosition safe = acknowledged.min(store.durable());
     if (safe.isAfter(store.committed().position()) && store.epochAt(safe).equals(self.epoch())) {
       commit(safe);

@@ -15,12 +15,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
+import tessera.sim.world.Tear;
 import tessera.store.config.Tuning;
-import tessera.store.id.LogPosition;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** A node learns of a quota only when some write meets it, and the cluster must get out then. */
@@ -63,23 +64,39 @@ class QuotaTest extends Scenario {
     assertDeletesMakeRoom(listings);
   }
 
-  /**
-   * Records that only the primary has must be kept now, so the cluster may wait for a larger quota:
-   * that is the known issue {@code restart-before-quota-takeover}. Nothing else excuses a wait.
-   */
   @ParameterizedTest
   @MethodSource("quotasAndSizes")
   void aRestartInTheMidstLosesNothing(First first, int kibibytes, int lines) {
     startUnder(first, kibibytes);
     int listings = fill(lines);
-    LogPosition last = p.store().last().position();
-    boolean fitNoStandby = first == First.STANDBYS && !hasLogged(s1, last) && !hasLogged(s2, last);
     cluster.machines().forEach(Machine::restart);
 
-    if (fitNoStandby) {
-      cluster.runFor(ofSeconds(90));
-      List.of(s1, s2).forEach(standby -> standby.disk().setQuota(4L * (kibibytes << 10)));
-    }
+    assertGoesOnWithAll(listings);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 10", "true, 400", "true, 2000", "false, 10", "false, 400", "false, 2000"})
+  void soDoesOneOfThePrimaryOrOfItsStandbys(boolean ofPrimary, int lines) {
+    startUnder(First.STANDBYS, 400);
+    int listings = fill(lines);
+    (ofPrimary ? List.of(p) : List.of(s1, s2)).forEach(Machine::restart);
+
+    assertGoesOnWithAll(listings);
+  }
+
+  @Test
+  void aLargeBatchThatWasAcknowledgedIsNotDroppedFromItsLastCopy() {
+    start(Layout.of(3).with(TUNING));
+    drop(logTo(s2));
+    assertThat(saves(100, this::put)).isTrue();
+
+    cluster.machines().forEach(machine -> machine.cutPower(Tear.NOTHING_KEPT));
+    s1.wipe();
+
+    assertRecoversWith("k0");
+  }
+
+  private void assertGoesOnWithAll(int listings) {
     saveInTheEnd(1, _ -> "{\"delete\":{\"id\":\"none\"}}");
 
     assertThat(acknowledged).allMatch(id -> cluster.holds(cluster.primary(), "k" + id));

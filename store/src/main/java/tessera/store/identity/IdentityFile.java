@@ -10,7 +10,9 @@ import tessera.store.file.Jobs;
 import tessera.store.file.ValueLayouts;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
+import tessera.store.id.LogPosition;
 import tessera.store.identity.FallbackMarker.EarlierLog;
+import tessera.store.space.DiskSpace;
 
 /**
  * The file {@code identity}: the cluster id, the group, the disk id and the promised epoch.
@@ -99,6 +101,16 @@ public final class IdentityFile {
   /** A store makes just one. */
   public CommitMarker newCommitMarker(Jobs jobs) {
     return new CommitMarker(file, syncer, jobs);
+  }
+
+  /** For a leader of the promised epoch. */
+  public CommitLimit newCommitLimit(Jobs jobs, DiskSpace space) {
+    return new CommitLimit(file, syncer, jobs, space, diskId, promised);
+  }
+
+  /** The last {@link CommitLimit}, if it was made for this log and as the leader of this epoch. */
+  public Optional<LogPosition> commitLimitIn(Epoch epoch) {
+    return CommitLimit.read(file, diskId, epoch);
   }
 
   /** A new cluster counts its own epochs, so it starts with no such promise. */

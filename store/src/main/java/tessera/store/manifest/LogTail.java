@@ -11,6 +11,7 @@ import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogPosition;
+import tessera.store.identity.CommitLimit;
 import tessera.store.log.Edit;
 import tessera.store.log.EditCodec;
 import tessera.store.log.LogRecord;
@@ -31,14 +32,25 @@ public final class LogTail {
   private final StoreContext context;
   private final ManifestLog manifestLog;
   private final Epoch epoch;
+  private final CommitLimit limit;
   private final Runnable onAppend;
+
+  /** The last of the records that opened the epoch. */
+  private LogPosition opening = LogPosition.START;
+
   private long partsMade;
   private long flushedBytes;
   private long changedListings;
   private boolean announcing;
   private boolean closed;
 
-  private LogTail(StoreContext context, ManifestLog manifestLog, Epoch epoch, Runnable onAppend) {
+  private LogTail(
+      StoreContext context,
+      ManifestLog manifestLog,
+      Epoch epoch,
+      CommitLimit limit,
+      Runnable onAppend) {
+    this.limit = limit;
     this.context = context;
     this.manifestLog = manifestLog;
     this.epoch = epoch;
@@ -53,6 +65,7 @@ public final class LogTail {
       StoreContext context,
       ManifestLog manifestLog,
       Epoch epoch,
+      CommitLimit limit,
       Config initial,
       List<Long> ancestors,
       SeqJump jump,
@@ -61,7 +74,7 @@ public final class LogTail {
       throw new IllegalStateException("epoch " + epoch + " has been led before");
     }
     LogPosition before = manifestLog.log().last().position();
-    LogTail tail = new LogTail(context, manifestLog, epoch, onAppend);
+    LogTail tail = new LogTail(context, manifestLog, epoch, limit, onAppend);
     try {
       manifestLog.stage();
       tail.write(new Edit.Lead(jump), List.of());
@@ -78,6 +91,7 @@ public final class LogTail {
         List<Long> all = Stream.concat(logged.stream(), ancestors.stream()).distinct().toList();
         tail.write(new Edit.Ancestors(all), List.of());
       }
+      tail.opening = manifestLog.log().last().position();
       return tail;
     } catch (DiskFullException | CorruptDataException failure) {
       manifestLog.unstage();
@@ -183,6 +197,23 @@ public final class LogTail {
     return staged().id().equals(manifestLog.log().last());
   }
 
+  public CommitLimit commitLimit() {
+    return limit;
+  }
+
+  /** The records that are under way may have been logged before any node knew of a quota. */
+  public void limitCommitsIfShort() {
+    LogPosition last = manifestLog.log().last().position();
+    if (context.space().takesOnlyDeletes() && last.isAfter(opening) && !isCommitted()) {
+      limitCommitsUntil(last);
+    }
+  }
+
+  /** Earlier leaders may have committed any record before the opening. */
+  private void limitCommitsUntil(LogPosition last) {
+    limit.impose(committed().position().max(opening), last);
+  }
+
   public boolean isCommitted() {
     return committed().id().equals(staged().id());
   }
@@ -247,6 +278,10 @@ public final class LogTail {
     LogRecord record =
         LogRecord.of(manifestLog.log().last(), epoch, committed().position(), edit, parts);
     RecordTooLargeException.check(record.bytes().length);
+    if (record.carriesData()
+        && context.space().mayPassUnmetQuota(manifestLog.stagedBytes() + record.bytes().length)) {
+      limitCommitsUntil(record.id().position());
+    }
     manifestLog.append(record, /* isCommitted= */ false);
     try {
       manifestLog.stage();

@@ -97,7 +97,11 @@ public final class DiskSpace {
     }
     boolean hasRoom = mayGrow && freeBytes >= missingBytes + leastBytes();
     if (hasRoom && missingBytes > 0) {
+      boolean knewQuota = hasQuota();
       grow((int) Math.min(missingBytes, MAX_MARGIN_BYTES));
+      if (hasQuota() && !knewQuota) {
+        refresh(/* mayGrow= */ false); // The free space that it has just measured is not there.
+      }
     }
     spent = ballastBytes < leastBallastBytes() || (spent && !hasRoom);
     if (mayGrow && isCramped()) {
@@ -171,6 +175,14 @@ public final class DiskSpace {
   /** A record of deletes may take all that there is. A small one is always worth a try. */
   public boolean fitsDeletes(long partsBytes) {
     return partsBytes <= Math.max(usableBytes(), leastBytes());
+  }
+
+  /**
+   * Whether records of this size may fit no standby that meets its quota with them, though that
+   * then lends its ballast. Patches take three times their size.
+   */
+  public boolean mayPassUnmetQuota(long recordsBytes) {
+    return 3 * recordsBytes > leastBytes();
   }
 
   /** See {@link DiskCapacity#logBytes}. It counts from the next {@link #refresh}. */

@@ -151,6 +151,11 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
   }
 
   @Override
+  public LogPosition allowCommit(LogPosition acknowledged, Runnable onRaised) {
+    return tail.commitLimit().allow(acknowledged, onRaised);
+  }
+
+  @Override
   public boolean wouldFitIn(long standbyBytes) {
     return context.space().wouldFitIn(standbyBytes);
   }
@@ -247,6 +252,7 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
     onTick();
     logPendingGroup();
     giveUpOffersThatCannotFit();
+    tail.limitCommitsIfShort();
     reviewVersions();
     planMerges();
     advance();

@@ -87,6 +87,9 @@ public interface StoreWriter {
   /** Uses no more of the disk than a standby has, whose store could take this much in all. */
   void fitRoomTo(OptionalLong standbyBytes);
 
+  /** See {@link tessera.store.identity.CommitLimit#allow}. */
+  LogPosition allowCommit(LogPosition acknowledged, Runnable onRaised);
+
   /** Whether it would take all kinds of writes if it kept to such a standby's room. */
   boolean wouldFitIn(long standbyBytes);
 
