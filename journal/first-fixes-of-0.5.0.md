@@ -25,7 +25,7 @@ Each fix had passed its own tests. Together they failed five tests of the simula
 ## The sink
 
 Three rounds of fixes to ties and to moved keys each gave a tester new finds, eight in the last. They stay, since what they replaced revived deleted listings after any killed worker, and dropped changes after any added partition.
-But the sink is guessing at what only the index could know: which record wrote a listing. More rules in the sink are unlikely to end this. What is left to try is a tie-breaker that is stored beside the version, or going back to 0.4.0's rule that the first of equal versions wins, with a dead letter for each that differs.
+But the sink is guessing at what only the index could know: which record wrote a listing. More rules in the sink are unlikely to end this. What is left to try is a tie-breaker that is stored beside the version, or going back to 0.4.0's rule that the first of equal versions wins, with a dead letter for each that differs. [The first was then built](kafka-origins.md).
 
 ## Tests that a reviewer found less strict
 

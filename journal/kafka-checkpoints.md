@@ -22,6 +22,8 @@ A reset of the offsets removes the checkpoints. If the cluster has ever been res
 
 ## The default version
 
+[Origins](kafka-origins.md) have replaced this clock, and the first two points of what is left.
+
 | option | verdict |
 | --- | --- |
 | The offset, with a generation for each number of partitions | Producers switch at different times, keys also move between old partitions, and a replay does not know the boundaries. Not built. |

@@ -1,5 +1,7 @@
 # Ordering a key's records across Kafka partitions
 
+[Origins](kafka-origins.md) have replaced all of this.
+
 Three bugs had one cause: the sink judged a record by what its own partition and its worker knew. The worker's clock went into versions, a fast record raised other keys above their later records elsewhere,
 and a tie went to whichever task wrote last. The options that are marked *not built* were judged by reasoning alone.
 

@@ -63,6 +63,13 @@ class KafkaTopicIT {
     sink.start();
     sink.awaitRightIndex();
 
+    try (Tessera client = sink.connect()) {
+      client.delete("a30");
+    }
+    sink.titles.remove("a30");
+    sink.followManual("Starting over");
+    sink.awaitRightIndex();
+
     sink.growTopic(2);
     sink.send(0, 50, null, _ -> 1000L);
     sink.send(50, 100, "moved");
@@ -117,7 +124,9 @@ class KafkaTopicIT {
     sink.titles.put("late", "");
     sink.awaitRightIndex();
     sink.send(List.of(new ProducerRecord<>(TOPIC, 1, "late", null)));
-    Sink.await(() -> assertThat(sink.read(DEAD_LETTERS)).map(ConsumerRecord::key).contains("late"));
+    sink.titles.remove("late");
+    sink.awaitRightIndex();
+    assertThat(sink.read(DEAD_LETTERS)).isEmpty();
   }
 
   @Test
@@ -223,6 +232,28 @@ class KafkaTopicIT {
     Sink.await(() -> assertThat(sink.committed()).isEmpty());
     sink.send(0, 2, "last", _ -> nowMillis - 3_600_000);
     sink.kafka.startWorker();
+    sink.awaitRightIndex();
+  }
+
+  @Test
+  void aPatternMayMatchTheCheckpointsAndALaterVersionFieldNeedsABase() throws Exception {
+    sink.start();
+    sink.stop();
+    sink.ask("PATCH", "config", "{\"topics\": null, \"topics.regex\": \"listings|.*checkpoints\"}");
+    sink.ask("PUT", "resume", "");
+    for (String title : List.of("first", "second")) {
+      sink.send(0, 1, title);
+      sink.awaitRightIndex();
+    }
+    sink.stop();
+    assertThat(sink.read(DEAD_LETTERS)).isEmpty();
+
+    sink.set("version.field", "rev");
+    sink.send(List.of(new ProducerRecord<>(TOPIC, "a0", "{\"title\":\"last\",\"rev\":1}")));
+    sink.titles.put("a0", "last");
+    sink.ask("PUT", "resume", "");
+    sink.awaitFailure("Set version.base to 4000000000000000000");
+    sink.set("version.base", "4000000000000000000");
     sink.awaitRightIndex();
   }
 }

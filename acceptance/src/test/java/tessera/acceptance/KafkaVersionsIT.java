@@ -41,7 +41,7 @@ class KafkaVersionsIT {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void theLastOfEqualVersionsWinsOrGetsADeadLetter(int partitions) throws Exception {
+  void theLastOfEqualVersionsWins(int partitions) throws Exception {
     startStopped(partitions, Map.of());
     sink.ask("PUT", "resume", "");
     sendFirstOfEachPair("");
@@ -51,14 +51,9 @@ class KafkaVersionsIT {
 
     sink.kafka.killWorker();
     sendSecondOfEachPair(" across a restart");
-    sink.titles.put("changed across a restart", "old");
-    sink.titles.remove("replaced across a restart");
     sink.kafka.startWorker();
     sink.awaitRightIndex();
-    assertThat(sink.read(DEAD_LETTERS))
-        .map(ConsumerRecord::key)
-        .contains("changed across a restart", "replaced across a restart")
-        .noneMatch(id -> id.startsWith("late"));
+    assertThat(sink.read(DEAD_LETTERS)).isEmpty();
 
     sink.send(
         List.of(record("replaced", 4, "late"), record("replaced across a restart", 6, "next")));
@@ -85,7 +80,7 @@ class KafkaVersionsIT {
     sink.ask("PUT", "resume", "");
 
     sink.awaitRightIndex();
-    assertThat(sink.read(DEAD_LETTERS)).map(ConsumerRecord::key).containsOnly("a", "b");
+    assertThat(sink.read(DEAD_LETTERS)).isEmpty();
   }
 
   @Test
@@ -146,8 +141,8 @@ class KafkaVersionsIT {
       client.write(List.of(Operation.patch("b", Map.of("title", "first")).version(3)));
       String halfTied = "{\"title\":\"second\",\"rev\":3}";
       sink.send(List.of(new ProducerRecord<>(TOPIC, "b", halfTied)));
-      Sink.await(
-          () -> assertThat(sink.read(DEAD_LETTERS)).map(ConsumerRecord::value).contains(halfTied));
+      sink.titles.put("b", "second");
+      sink.awaitRightIndex();
     }
   }
 

@@ -207,7 +207,8 @@ final class Sink implements AutoCloseable {
 
   /** Where the newest copy of a checkpoint stands. */
   long copiedOffset() {
-    String copy = read(new TopicPartition("connect-tessera-checkpoints", 0)).getLast().value();
+    String copy =
+        read(new TopicPartition("connect-tessera-tessera-checkpoints", 0)).getLast().value();
     JsonNode checkpoint = Json.parse(copy.substring(copy.indexOf('[')));
     JsonNode positions = checkpoint.get(checkpoint.size() - 1);
     return positions.get(positions.size() - 1).get(0).asLong();

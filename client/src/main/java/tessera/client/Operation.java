@@ -147,6 +147,14 @@ public final class Operation {
   }
 
   /**
+   * This operation, which has a version, with the record of a feed that it came from. That is for
+   * connectors: openapi.yaml gives the members of an {@code Origin}.
+   */
+  public Operation withOrigin(Object origin) {
+    return with(copyOfOthers().set("origin", tree(origin).deepCopy()));
+  }
+
+  /**
    * This patch, which also adds to a decimal, an integer or a number. An absent one counts as 0.
    */
   public Operation andAdd(String field, Number amount) {

@@ -7,7 +7,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** What an export says of one listing's versions, for {@link Operation#restore}. Immutable. */
 public final class Versions {
-  private static final Set<String> MEMBERS = Set.of("deleted", "early", "whole", "fields", "held");
+  private static final Set<String> MEMBERS =
+      Set.of("deleted", "early", "whole", "origin", "fields", "origins", "held");
 
   private final JsonNode json;
 

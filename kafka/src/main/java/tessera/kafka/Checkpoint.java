@@ -8,11 +8,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -21,7 +22,8 @@ import tools.jackson.databind.json.JsonMapper;
  * offset, as {@link #PREFIX} and a JSON array, so it outlives the task and goes when an operator
  * changes the offset.
  *
- * @param endOffset where the partition was last seen to end under this layout
+ * @param end where the partition was last seen to end under this layout
+ * @param moves oldest first
  * @param lostUpTo the greatest offset from which it has gone back, since the cluster lost writes
  * @param deleteRetentionMillis the setting that failed a task, since raising it brings nothing back
  * @param positions oldest first. The last is the present one, and the others are to go back to.
@@ -29,16 +31,20 @@ import tools.jackson.databind.json.JsonMapper;
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 record Checkpoint(
     Layout layout,
-    long endOffset,
+    End end,
+    List<Move> moves,
+    Given given,
     long lostUpTo,
-    Move move,
     long deleteRetentionMillis,
     List<Position> positions) {
-  private static final String PREFIX = "tessera-1 ";
+  private static final String PREFIX = "tessera-2 ";
   private static final JsonMapper JSON = new JsonMapper();
 
   /** A broker takes 4,096 characters of metadata by default. */
   private static final int MAX_POSITIONS = 32;
+
+  /** Timestamps alone order the records of earlier ones. */
+  static final int MAX_MOVES = 8;
 
   private static final Duration RECENT = Duration.ofMinutes(10);
 
@@ -51,46 +57,64 @@ record Checkpoint(
           .collect(toSet());
     }
 
+    /** Its name in an origin. */
+    long epoch() {
+      return logOf(partitions);
+    }
+
+    /** A partition's name in an origin. An added one's is greater, and so wins an equal time. */
+    long logOf(int partition) {
+      Uuid id = Uuid.fromString(topicId);
+      return ((id.getMostSignificantBits() ^ id.getLeastSignificantBits()) >>> 16) + partition;
+    }
+
     /** How many partitions of the current topic there were. */
     int partitionsIn(Layout current) {
       return topicId.equals(current.topicId) ? partitions : 0;
     }
   }
 
+  /** The records from this offset on were sent after this time. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record End(long offset, long seenAtMillis) {}
+
   /**
-   * From this offset on, records are newer than the version, which was given while the topic had so
-   * many partitions.
+   * The records from this offset on were sent after all that was read by this time under a former
+   * layout. That is a fact, so it changes no order that right timestamps give.
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  record Move(long offset, long version, int partitions) {
-    static final Move NONE = new Move(0, -1, Integer.MAX_VALUE);
-
-    long floorAt(long recordOffset) {
-      return recordOffset >= offset ? version : NONE.version;
+  record Move(long offset, Layout from, long readByMillis) {
+    static Move afterAllOf(Layout from, long offset) {
+      return new Move(offset, from, RecordConverter.LATEST_MILLIS);
     }
+  }
+
+  /**
+   * Which versions the cluster was given.
+   *
+   * @param inheritedUpTo the offset from which this sink took over from 0.4.0's
+   * @param greatestDefault of those that came from timestamps, or 0
+   */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Given(long inheritedUpTo, long greatestDefault) {
+    static final Given NONE = new Given(0, 0);
   }
 
   /**
    * A cluster that honours the token has every record before the offset.
    *
-   * @param version the greatest that those records may have
    * @param caughtUpAtMillis the deletes that the index still needs could not be compacted before
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  record Position(
-      long offset, long version, long caughtUpAtMillis, long reachedAtMillis, String token) {
+  record Position(long offset, long caughtUpAtMillis, long reachedAtMillis, String token) {
     Position asFarBehindAs(Position other) {
       return new Position(
-          offset,
-          version,
-          Math.min(caughtUpAtMillis, other.caughtUpAtMillis),
-          reachedAtMillis,
-          token);
+          offset, Math.min(caughtUpAtMillis, other.caughtUpAtMillis), reachedAtMillis, token);
     }
   }
 
-  Checkpoint(Layout layout, long endOffset, Move move, List<Position> positions) {
-    this(layout, endOffset, 0, move, Long.MAX_VALUE, positions);
+  Checkpoint(Layout layout, List<Move> moves, Given given, Position first) {
+    this(layout, new End(first.offset, 0), newest(moves), given, 0, Long.MAX_VALUE, List.of(first));
   }
 
   static Optional<Checkpoint> in(@Nullable OffsetAndMetadata committed) {
@@ -117,61 +141,44 @@ record Checkpoint(
     return positions.get(positions.size() - 1);
   }
 
-  /** The greatest version known here from when the topic had no more than so many partitions. */
-  OptionalLong versionWith(int partitions, Layout current) {
-    if (layout.partitionsIn(current) <= partitions) {
-      return OptionalLong.of(greatestVersion());
-    }
-    return move.partitions <= partitions ? OptionalLong.of(move.version) : OptionalLong.empty();
+  /** The present one, and the former ones that it knows. */
+  Stream<Layout> layouts() {
+    return Stream.concat(moves.stream().map(Move::from), Stream.of(layout));
   }
 
-  /** The records before this offset were there before the topic had that layout. */
-  long offsetAtMoveTo(Layout current) {
-    if (layout.equals(current)) {
-      return move.offset;
-    }
-    return layout.partitionsIn(current) == 0 ? 0 : Math.max(endOffset, position().offset);
-  }
-
-  Checkpoint movedTo(Layout grown, long versionBefore) {
-    long end = offsetAtMoveTo(grown);
+  /** The records since the end that was last seen may have been sent before the growth. */
+  Checkpoint grownTo(Layout grown, List<Move> certain) {
+    List<Move> all = new ArrayList<>(moves);
+    all.add(new Move(end.offset, layout, end.seenAtMillis));
+    certain.stream()
+        .filter(each -> moves.stream().noneMatch(known -> known.from.equals(each.from)))
+        .forEach(all::add);
     return new Checkpoint(
-        grown,
-        end,
-        lostUpTo,
-        new Move(end, versionBefore, layout.partitions),
-        deleteRetentionMillis,
-        positions);
+        grown, end, newest(all), given, lostUpTo, deleteRetentionMillis, positions);
   }
 
-  /** After an operator's rewind. Records that were still unread stay newer than all the others. */
-  Checkpoint resetTo(Position first) {
-    var unread =
-        new Move(Math.max(move.offset, position().offset), greatestVersion(), Move.NONE.partitions);
-    return new Checkpoint(
-        layout,
-        endOffset,
-        lostUpTo > position().offset ? lostUpTo : 0,
-        unread,
-        deleteRetentionMillis,
-        List.of(first));
+  /** After an operator's rewind. */
+  Checkpoint resetTo(Position first, Given known) {
+    long lost = lostUpTo > position().offset ? lostUpTo : 0;
+    return new Checkpoint(layout, end, moves, known, lost, deleteRetentionMillis, List.of(first));
   }
 
   Checkpoint withDeleteRetention(long millis) {
-    return new Checkpoint(layout, endOffset, lostUpTo, move, millis, positions);
+    return new Checkpoint(layout, end, moves, given, lostUpTo, millis, positions);
   }
 
   Checkpoint rewoundTo(Position earlier) {
     return new Checkpoint(
         layout,
-        endOffset,
+        end,
+        moves,
+        given,
         Math.max(lostUpTo, position().offset),
-        move,
         deleteRetentionMillis,
         List.copyOf(positions.subList(0, positions.indexOf(earlier) + 1)));
   }
 
-  Checkpoint advancedTo(Position next, long end) {
+  Checkpoint advancedTo(Position next, End seen, long defaultVersion) {
     List<Position> kept = new ArrayList<>(positions);
     if (position().token.equals(next.token)) {
       kept.remove(kept.size() - 1);
@@ -180,11 +187,18 @@ record Checkpoint(
     if (kept.size() > MAX_POSITIONS) {
       kept.remove(leastNeeded(kept, next.reachedAtMillis));
     }
-    return new Checkpoint(layout, end, lostUpTo, move, deleteRetentionMillis, List.copyOf(kept));
+    return new Checkpoint(
+        layout,
+        new End(Math.max(seen.offset, next.offset), seen.seenAtMillis),
+        moves,
+        new Given(given.inheritedUpTo, Math.max(given.greatestDefault, defaultVersion)),
+        lostUpTo,
+        deleteRetentionMillis,
+        List.copyOf(kept));
   }
 
-  private long greatestVersion() {
-    return Math.max(move.version, position().version);
+  private static List<Move> newest(List<Move> moves) {
+    return List.copyOf(moves.subList(Math.max(0, moves.size() - MAX_MOVES), moves.size()));
   }
 
   /** Spaces them in proportion to their age, so a rewind goes little further than it must. */

@@ -28,6 +28,8 @@ final class CheckpointCopies implements AutoCloseable {
           TopicConfig.SEGMENT_BYTES_CONFIG,
           Integer.toString(16 << 20));
 
+  private static final String SUFFIX = "-tessera-checkpoints";
+
   private final Brokers brokers;
   private final TopicPartition log;
   private final Producer<String, String> producer;
@@ -42,14 +44,19 @@ final class CheckpointCopies implements AutoCloseable {
   static String topicOf(String group) {
     String legal = group.replaceAll("[^a-zA-Z0-9._-]", "_");
     legal = legal.substring(0, Math.min(legal.length(), 200));
-    return (legal.equals(group) ? group : legal + Integer.toHexString(group.hashCode()))
-        + "-checkpoints";
+    return (legal.equals(group) ? group : legal + Integer.toHexString(group.hashCode())) + SUFFIX;
   }
 
-  Map<TopicPartition, Checkpoint> load() {
+  /** Whether it is this sink's topic of copies, or another's. */
+  static boolean areIn(TopicPartition partition) {
+    return partition.topic().endsWith(SUFFIX);
+  }
+
+  /** The first call makes the topic, with as many replicas as this one that the sink reads. */
+  Map<TopicPartition, Checkpoint> load(String source) {
     Map<TopicPartition, String> lasts = new HashMap<>();
     try {
-      brokers.createUnlessPresent(log.topic(), SETTINGS);
+      brokers.createUnlessPresent(log.topic(), source, SETTINGS);
       brokers.read(
           log,
           0,
@@ -75,7 +82,7 @@ final class CheckpointCopies implements AutoCloseable {
                           log.partition(),
                           each.topic() + " " + each.partition(),
                           it.text()))));
-      sent.forEach(Brokers::await);
+      sent.forEach(ConnectedBrokers::await);
     } catch (AuthorizationException refused) {
       throw needsRights(refused);
     }

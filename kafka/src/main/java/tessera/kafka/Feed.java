@@ -15,6 +15,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 import tessera.client.TesseraException;
+import tessera.kafka.Checkpoint.End;
 import tessera.kafka.Checkpoint.Layout;
 import tessera.kafka.PartitionProgress.Step;
 
@@ -26,7 +27,6 @@ final class Feed {
   private final CheckpointCopies copies;
   private final Index index;
   private final DeadLetters deadLetters;
-  private final Ties ties = new Ties();
 
   /** Where the consumer stood in each partition whose checkpoint is yet to be read. */
   private final Map<TopicPartition, Long> opened = new HashMap<>();
@@ -58,7 +58,14 @@ final class Feed {
 
   void open(Collection<TopicPartition> assigned) {
     close(assigned);
-    assigned.forEach(partition -> opened.put(partition, brokers.position(partition)));
+    for (TopicPartition partition : assigned) {
+      if (CheckpointCopies.areIn(partition)) {
+        // A topics.regex has matched it. A converter would fail on its records.
+        context.pause(partition);
+      } else {
+        opened.put(partition, brokers.position(partition));
+      }
+    }
   }
 
   void close(Collection<TopicPartition> revoked) {
@@ -96,7 +103,7 @@ final class Feed {
       if (!allAreCopied) {
         saveCopies();
       }
-      write(plan(records), ends, nowMillis);
+      write(plan(records, nowMillis), ends, nowMillis);
     } catch (TesseraException failure) {
       // A client keeps to its cluster, which may have given way to a restored one.
       index.close();
@@ -111,8 +118,10 @@ final class Feed {
   /** All of them or none, since Connect commits any that is left out with no metadata. */
   Map<TopicPartition, OffsetAndMetadata> commits(Map<TopicPartition, OffsetAndMetadata> delivered) {
     Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
-    if (partitions.keySet().containsAll(delivered.keySet())) {
-      delivered.forEach(
+    Map<TopicPartition, OffsetAndMetadata> fed = new HashMap<>(delivered);
+    fed.keySet().removeIf(CheckpointCopies::areIn);
+    if (partitions.keySet().containsAll(fed.keySet())) {
+      fed.forEach(
           (partition, limit) -> {
             Checkpoint checkpoint = progress(partition).checkpoint();
             long offset = Math.min(limit.offset(), checkpoint.position().offset());
@@ -123,7 +132,8 @@ final class Feed {
   }
 
   private void loadCheckpoints() {
-    Map<TopicPartition, Checkpoint> copied = opened.isEmpty() ? Map.of() : copies.load();
+    Map<TopicPartition, Checkpoint> copied =
+        opened.isEmpty() ? Map.of() : copies.load(opened.keySet().iterator().next().topic());
     Map.copyOf(opened)
         .forEach(
             (each, offset) -> {
@@ -141,7 +151,6 @@ final class Feed {
     partitions.forEach(
         (partition, progress) -> {
           if (progress.follow(layouts.computeIfAbsent(partition.topic(), brokers::layout))) {
-            ties.forget();
             misplaced.add(partition);
           }
         });
@@ -151,13 +160,12 @@ final class Feed {
     partitions.forEach(
         (partition, progress) -> {
           if (progress.rewind(honoured)) {
-            ties.forget();
             misplaced.add(partition);
           }
         });
   }
 
-  private Map<TopicPartition, Step> plan(Collection<SinkRecord> records) {
+  private Map<TopicPartition, Step> plan(Collection<SinkRecord> records, long nowMillis) {
     Map<TopicPartition, List<SinkRecord>> polled =
         records.stream()
             .collect(
@@ -168,7 +176,7 @@ final class Feed {
     partitions.forEach(
         (each, progress) -> {
           if (!misplaced.contains(each)) {
-            steps.put(each, progress.plan(polled.getOrDefault(each, List.of())));
+            steps.put(each, progress.plan(polled.getOrDefault(each, List.of()), nowMillis));
           }
         });
     return steps;
@@ -176,7 +184,7 @@ final class Feed {
 
   private void write(
       Map<TopicPartition, Step> steps, Map<TopicPartition, Long> ends, long nowMillis) {
-    var delivery = new Delivery(config, index, ties);
+    var delivery = new Delivery(config, index);
     int done =
         delivery.send(steps.values().stream().flatMap(step -> step.records().stream()).toList());
     // The last token stands for the earlier writes only if none was lost before it was given.
@@ -199,8 +207,7 @@ final class Feed {
             partition,
             whole ? step : step.first(share),
             tokens,
-            requireNonNull(ends.get(partition)),
-            nowMillis);
+            new End(requireNonNull(ends.get(partition)), nowMillis));
       }
       if (!whole) {
         misplaced.add(partition);
@@ -208,14 +215,12 @@ final class Feed {
     }
   }
 
-  private void advance(
-      TopicPartition partition, Step step, List<String> tokens, long end, long nowMillis) {
+  private void advance(TopicPartition partition, Step step, List<String> tokens, End end) {
     PartitionProgress progress = progress(partition);
     progress.advance(
         step,
         tokens.isEmpty() ? progress.checkpoint().position().token() : tokens.get(tokens.size() - 1),
-        end,
-        nowMillis);
+        end);
   }
 
   /** Asks about each token once. */

@@ -39,7 +39,10 @@ public final class ListingSinkTask extends SinkTask {
   private static final Set<String> RACES =
       Set.of("snapshot_expired", "write_lost", "precondition_failed");
 
-  private @Nullable Brokers brokers;
+  /** The cluster is {@code unavailable} with these words until its floor is raised. */
+  private static final String NEEDS_OPERATOR = "remembered deletes take their share of the disk";
+
+  private @Nullable ConnectedBrokers brokers;
   private @Nullable CheckpointCopies copies;
   private @Nullable Index index;
   private @Nullable Feed feed;
@@ -56,7 +59,7 @@ public final class ListingSinkTask extends SinkTask {
   public void start(Map<String, String> settings) {
     var config = new SinkConfig(settings);
     index = new Index(config);
-    brokers = new Brokers(context, config);
+    brokers = new ConnectedBrokers(context, config);
     copies = new CheckpointCopies(brokers);
     feed = new Feed(context, config, brokers, copies, index);
     fedAtNanos = System.nanoTime();
@@ -129,7 +132,7 @@ public final class ListingSinkTask extends SinkTask {
     }
   }
 
-  /** Other tasks read this one's versions from its commits when partitions are added. */
+  /** If partitions are added after this task is killed, its last commit tells what came before. */
   private void commitSoon(boolean wrote) {
     uncommitted |= wrote;
     if (uncommitted && isDue(commitAskedAtNanos)) {
@@ -144,6 +147,11 @@ public final class ListingSinkTask extends SinkTask {
   }
 
   private static void tryAgain(Collection<SinkRecord> records, RuntimeException failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof RefusedException refusal && refusal.detail().contains(NEEDS_OPERATOR)) {
+        throw new ConnectException(refusal.getMessage(), refusal);
+      }
+    }
     if (!records.isEmpty()) {
       throw new RetriableException(failure.getMessage(), failure);
     }

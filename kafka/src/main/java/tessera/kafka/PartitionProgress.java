@@ -5,11 +5,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -17,6 +15,8 @@ import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.kafka.Checkpoint.End;
+import tessera.kafka.Checkpoint.Given;
 import tessera.kafka.Checkpoint.Layout;
 import tessera.kafka.Checkpoint.Move;
 import tessera.kafka.Checkpoint.Position;
@@ -34,32 +34,16 @@ final class PartitionProgress {
   /** What a first reading of a compacted topic may take, beside its delete.retention.ms. */
   private static final Duration FIRST_READ = Duration.ofMinutes(1);
 
-  /**
-   * A record with the version that it gets unless it has its own.
-   *
-   * @param isSuperseded another partition has a later record of its key, so it was not raised
-   * @param wasLost it comes again because the cluster has lost writes
-   */
-  record Stamped(
-      SinkRecord record, long version, boolean isSuperseded, boolean wasLost, MovedKeys moved) {}
+  /** In nanoseconds, it is in the year 2096, and leaves room to add a time in them. */
+  private static final long AFTER_ANY_TIMESTAMP = 4_000_000_000_000_000_000L;
 
-  /**
-   * Some records, and where the partition stands once they are written.
-   *
-   * @param clock its reading before them, and after each
-   */
-  record Step(List<Stamped> records, long offset, List<Long> clock) {
+  /** Some records, and the offset at which the partition stands once they are written. */
+  record Step(List<Reading> records, long offset) {
     Step first(int count) {
-      long next = records.get(count - 1).record.originalKafkaOffset() + 1;
-      return new Step(records.subList(0, count), next, clock.subList(0, count + 1));
-    }
-
-    long version() {
-      return clock.get(records.size());
+      long next = records.get(count - 1).record().originalKafkaOffset() + 1;
+      return new Step(records.subList(0, count), next);
     }
   }
-
-  private record End(long offset, long seenAtMillis) {}
 
   private final TopicPartition partition;
   private final Brokers brokers;
@@ -86,6 +70,11 @@ final class PartitionProgress {
       brokers.commit(partition, own);
     }
     checkpoint = own;
+    if (config.versionField() != null && config.versionBase() < own.given().greatestDefault()) {
+      throw new ConnectException(
+          "the index has versions that came from timestamps, and would outrank those of version.field. Set version.base to %d. %s"
+              .formatted(Math.max(own.given().greatestDefault(), AFTER_ANY_TIMESTAMP), START_OVER));
+    }
   }
 
   Checkpoint checkpoint() {
@@ -97,21 +86,20 @@ final class PartitionProgress {
     if (layout.equals(checkpoint.layout())) {
       return false;
     }
-    int former = checkpoint.layout().partitionsIn(layout);
     List<Checkpoint> known =
         new ArrayList<>(brokers.checkpoints(partition.topic(), layout).values());
     known.add(checkpoint);
-    long before = versionWith(former, layout, known).orElseThrow();
+    List<Move> moves = movesTo(layout, known);
     boolean replaced = !layout.topicId().equals(checkpoint.layout().topicId());
-    Checkpoint next = checkpoint.movedTo(layout, before);
+    Checkpoint next = checkpoint.grownTo(layout, moves);
     if (replaced) {
       LOG.warn("The topic of {} was replaced, and is read from its start", partition);
       long nowMillis = System.currentTimeMillis();
       long start = brokers.startOffset(partition);
-      var first = new Position(start, before, nowMillis, nowMillis, checkpoint.position().token());
-      next = new Checkpoint(layout, start, new Move(start, before, 0), List.of(first));
+      var first = new Position(start, nowMillis, nowMillis, checkpoint.position().token());
+      next =
+          new Checkpoint(layout, moves, new Given(0, checkpoint.given().greatestDefault()), first);
     }
-    // The next owner must give the same versions.
     brokers.commit(partition, next);
     checkpoint = next;
     goal = null;
@@ -138,58 +126,49 @@ final class PartitionProgress {
   }
 
   /** Call it with the partition's records of the last poll, even if there are none. */
-  Step plan(List<SinkRecord> records) {
-    Position from = checkpoint.position();
+  Step plan(List<SinkRecord> records, long nowMillis) {
     long position = brokers.position(partition);
     requireUnbroken(records, position);
-    VersionClock clock = clockAt(from.version());
-    List<Long> readings = new ArrayList<>(List.of(clock.last()));
-    Map<Long, Long> clockMillis = new HashMap<>();
-    for (SinkRecord record : records) {
-      long offset = record.originalKafkaOffset();
-      if (config.versionField() == null) {
-        clock.next(offset, record.timestamp(), checkpoint.move().floorAt(offset));
-        clockMillis.put(offset, clock.lastMillis());
-      }
-      readings.add(clock.last());
-    }
-    var moved = new MovedKeys(partition, checkpoint, brokers);
-    Set<Long> superseded =
-        config.versionField() == null
-            ? moved.raisedTooFar(records, clockMillis, config.acceptsGapsAt(Instant.now()))
-            : Set.of();
-    List<Stamped> stamped = new ArrayList<>();
-    for (SinkRecord record : records) {
-      long offset = record.originalKafkaOffset();
-      boolean isSuperseded = superseded.contains(offset);
-      long version =
-          isSuperseded
-              ? clockAt(-1).next(offset, record.timestamp(), -1)
-              : readings.get(stamped.size() + 1);
-      stamped.add(
-          new Stamped(record, version, isSuperseded, offset < checkpoint.lostUpTo(), moved));
-    }
-    return new Step(stamped, position, readings);
+    return new Step(
+        records.stream().map(each -> new Reading(each, checkpoint, nowMillis)).toList(), position);
   }
 
-  /** The partition ended at {@code end} no earlier than {@code nowMillis}. */
-  void advance(Step step, String token, long end, long nowMillis) {
+  void advance(Step step, String token, End end) {
     long caughtUpAtMillis = checkpoint.position().caughtUpAtMillis();
-    if (goal == null || step.offset >= end) {
-      goal = new End(end, nowMillis);
+    if (goal == null || step.offset >= end.offset()) {
+      goal = end;
     }
-    if (step.offset >= goal.offset) {
-      caughtUpAtMillis = goal.seenAtMillis;
+    if (step.offset >= goal.offset()) {
+      caughtUpAtMillis = goal.seenAtMillis();
       checkpoint = checkpoint.withDeleteRetention(Long.MAX_VALUE);
       goal = null;
     }
-    checkpoint =
-        checkpoint.advancedTo(
-            new Position(step.offset, step.version(), caughtUpAtMillis, nowMillis, token), end);
+    var next = new Position(step.offset, caughtUpAtMillis, end.seenAtMillis(), token);
+    checkpoint = checkpoint.advancedTo(next, end, greatestDefaultVersion(step));
   }
 
-  private VersionClock clockAt(long last) {
-    return new VersionClock(config.versionBase(), partition.partition(), last);
+  private long greatestDefaultVersion(Step step) {
+    return config.versionField() != null
+        ? 0
+        : step.records.stream()
+            .mapToLong(each -> config.versionBase() + RecordConverter.defaultVersion(each.record()))
+            .reduce(0, Math::max);
+  }
+
+  /** What follows from the topic's having this layout now, after those that the others know. */
+  private List<Move> movesTo(Layout layout, Collection<Checkpoint> known) {
+    long end = brokers.endOffset(partition);
+    return known.stream()
+        .flatMap(Checkpoint::layouts)
+        .distinct()
+        .filter(former -> former.partitionsIn(layout) < layout.partitions())
+        .sorted(Comparator.comparingInt(former -> former.partitionsIn(layout)))
+        .map(former -> Move.afterAllOf(former, wasAddedSince(former, layout) ? 0 : end))
+        .toList();
+  }
+
+  private boolean wasAddedSince(Layout former, Layout layout) {
+    return former.partitionsIn(layout) <= partition.partition();
   }
 
   private Checkpoint firstCheckpoint(
@@ -202,25 +181,35 @@ final class PartitionProgress {
     if (copy != null && copy.layout().topicId().equals(layout.topicId())) {
       return resume(copy, offset, index);
     }
-    OptionalLong before = versionWith(partition.partition(), layout, others);
-    if (offset == 0 && before.isPresent()) {
-      var move = new Move(0, before.getAsLong(), partition.partition());
-      return new Checkpoint(layout, 0, move, List.of(startOfAdded(others)));
-    }
-    List<Checkpoint> ofItsName =
-        copies.entrySet().stream()
-            .filter(each -> each.getKey().topic().equals(partition.topic()))
-            .map(Map.Entry::getValue)
-            .toList();
-    OptionalLong replaced = versionWith(0, layout, ofItsName);
-    Move move = replaced.isPresent() ? new Move(0, replaced.getAsLong(), 0) : Move.NONE;
-    return new Checkpoint(layout, offset, move, List.of(startAt(offset, index)));
+    List<Checkpoint> known = new ArrayList<>();
+    copies.forEach(
+        (each, its) -> {
+          if (each.topic().equals(partition.topic())) {
+            known.add(its);
+          }
+        });
+    known.addAll(others);
+    List<Move> moves = movesTo(layout, known);
+    boolean isAdded =
+        others.stream().flatMap(Checkpoint::layouts).anyMatch(it -> wasAddedSince(it, layout));
+    return offset == 0 && isAdded
+        ? new Checkpoint(layout, moves, Given.NONE, startOfAdded(others))
+        : new Checkpoint(layout, moves, givenBefore(offset, index), startAt(offset, index));
+  }
+
+  /** 0.4.0's sink left listings, and offsets with no checkpoint. */
+  private Given givenBefore(long offset, Index index) {
+    return brokers.hasCommitted(partition) && !index.isEmpty() ? new Given(offset, 0) : Given.NONE;
   }
 
   /** The offset was changed or deleted, or has expired. */
   private Checkpoint resume(Checkpoint copy, long offset, Index index) {
     Position reached = copy.position();
     boolean isSameCluster = index.honours(copy.positions().get(0).token());
+    long end = brokers.endOffset(partition);
+    if (isSameCluster && end < reached.offset()) {
+      throw wentBack(reached.offset(), end);
+    }
     if (offset > reached.offset()
         && (isSameCluster || brokers.hasCommitted(partition))
         && !config.acceptsGapsAt(Instant.now())) {
@@ -228,8 +217,10 @@ final class PartitionProgress {
       return copy;
     }
     Position first = startAt(offset, index);
-    boolean hasUnread = isSameCluster && brokers.endOffset(partition) > reached.offset();
-    return copy.resetTo(hasUnread ? first.asFarBehindAs(reached) : first);
+    boolean hasUnread = isSameCluster && end > reached.offset();
+    return copy.resetTo(
+        hasUnread ? first.asFarBehindAs(reached) : first,
+        isSameCluster ? copy.given() : givenBefore(offset, index));
   }
 
   /**
@@ -242,29 +233,24 @@ final class PartitionProgress {
             .min(Comparator.comparingLong(Position::reachedAtMillis))
             .orElseThrow();
     long nowMillis = System.currentTimeMillis();
-    return new Position(0, -1, nowMillis, nowMillis, oldest.token());
+    return new Position(0, nowMillis, nowMillis, oldest.token());
   }
 
   /** Nothing tells a new sink from one that was rewound to make up for what a cluster has lost. */
   private Position startAt(long offset, Index index) {
     String token = index.newestToken();
     long nowMillis = System.currentTimeMillis();
-    long readUpToMillis =
-        brokers.newestTimestampBefore(partition, offset, VersionClock.LATEST_MILLIS);
-    VersionClock clock = clockAt(-1);
-    if (offset > 0 && config.versionField() == null) {
-      clock.next(offset - 1, readUpToMillis, -1);
-    }
     if (!index.hasGoneBack()) {
-      return new Position(
-          offset, clock.last(), nowMillis + FIRST_READ.toMillis(), nowMillis, token);
+      return new Position(offset, nowMillis + FIRST_READ.toMillis(), nowMillis, token);
     }
     boolean wasReadToItsEnd =
         brokers.hasCommitted(partition) && brokers.endOffset(partition) == offset;
     if (offset > 0 && offset <= brokers.startOffset(partition) && !wasReadToItsEnd) {
       requireNothingMissedAt(0);
     }
-    return new Position(offset, clock.last(), readUpToMillis, nowMillis, token);
+    long readUpToMillis =
+        brokers.newestTimestampBefore(partition, offset, RecordConverter.LATEST_MILLIS);
+    return new Position(offset, readUpToMillis, nowMillis, token);
   }
 
   private void requireUnbroken(List<SinkRecord> records, long position) {
@@ -273,9 +259,7 @@ final class PartitionProgress {
     for (int i = 0; i <= records.size(); i++) {
       long offset = i < records.size() ? records.get(i).originalKafkaOffset() : position;
       if (offset < expected) {
-        throw new ConnectException(
-            "%s went back from offset %d to %d, so the index has records that Kafka has lost. %s"
-                .formatted(partition, expected, offset, START_OVER));
+        throw wentBack(expected, offset);
       }
       if (offset > expected && !gapSeen) {
         gapSeen = true;
@@ -315,10 +299,9 @@ final class PartitionProgress {
             .formatted(partition, offset, cause, START_OVER, SinkConfig.ACCEPT_GAPS_UNTIL));
   }
 
-  private static OptionalLong versionWith(
-      int partitions, Layout layout, Collection<Checkpoint> checkpoints) {
-    return checkpoints.stream()
-        .flatMapToLong(each -> each.versionWith(partitions, layout).stream())
-        .max();
+  private ConnectException wentBack(long from, long to) {
+    return new ConnectException(
+        "%s went back from offset %d to %d, so the index has records that Kafka has lost. %s"
+            .formatted(partition, from, to, START_OVER));
   }
 }

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
@@ -11,6 +14,8 @@ import org.apache.kafka.connect.header.Header;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 import tessera.client.Operation;
+import tessera.kafka.Checkpoint.Layout;
+import tessera.kafka.Checkpoint.Move;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamReadFeature;
@@ -22,7 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Turns records into operations, each with a version. */
+/** Turns records into operations, each with a version and an origin. It keeps no state. */
 final class RecordConverter {
   private static final JsonMapper JSON =
       JsonMapper.builder()
@@ -31,6 +36,9 @@ final class RecordConverter {
           .addModule(new SimpleModule().addSerializer(Struct.class, new StructSerializer()))
           .build();
 
+  /** A later timestamp is in another unit, and counts as none. */
+  static final long LATEST_MILLIS = Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
+
   private final SinkConfig config;
 
   RecordConverter(SinkConfig config) {
@@ -38,19 +46,63 @@ final class RecordConverter {
   }
 
   /** Throws a {@link DataException} that says what is wrong with a bad record. */
-  Change convert(SinkRecord record, long defaultVersion) {
+  Operation convert(Reading reading) {
+    SinkRecord record = reading.record();
     try {
       String id = text(record.key(), "the key");
       ObjectNode listing = record.value() == null ? null : listing(id, record.value());
       String field = config.versionField();
-      long version =
-          field == null
-              ? defaultVersion
-              : Math.addExact(config.versionBase(), version(field, record, listing));
-      return new Change(record, listing, operation(id, listing), version, config.orEqual());
+      // With a base, keys have moved, and the base that 0.4.0 added to an offset is not known.
+      boolean isInherited = reading.isInherited() && (field != null || config.versionBase() == 0);
+      long own =
+          field != null
+              ? version(field, record, listing)
+              : isInherited ? record.originalKafkaOffset() : defaultVersion(record);
+      long version = Math.addExact(config.versionBase(), own);
+      Operation plain = operation(id, listing);
+      Operation versioned =
+          config.orEqual() ? plain.versionOrEqual(version) : plain.version(version);
+      return isInherited ? versioned : versioned.withOrigin(origin(reading, plain));
     } catch (JacksonException | IllegalArgumentException | ArithmeticException bad) {
       throw new DataException(bad.getMessage(), bad);
     }
+  }
+
+  /** It is no lower than the offset, which 0.4.0 wrote. */
+  static long defaultVersion(SinkRecord record) {
+    return Math.max(record.originalKafkaOffset(), TimeUnit.MILLISECONDS.toNanos(millisOf(record)));
+  }
+
+  private static long millisOf(SinkRecord record) {
+    Long timestamp = record.timestamp();
+    return timestamp == null || timestamp < 0 || timestamp > LATEST_MILLIS ? 0 : timestamp;
+  }
+
+  private ObjectNode origin(Reading reading, Operation plain) {
+    SinkRecord record = reading.record();
+    Layout layout = reading.checkpoint().layout();
+    ObjectNode origin =
+        JSON.createObjectNode()
+            .put("log", layout.logOf(record.originalKafkaPartition()))
+            .put("offset", record.originalKafkaOffset())
+            .put("time", millisOf(record))
+            .put("epoch", layout.epoch())
+            .put("read", reading.atMillis());
+    for (Move move : reading.checkpoint().moves()) {
+      if (record.originalKafkaOffset() >= move.offset()) {
+        origin
+            .withArrayProperty("after")
+            .addArray()
+            .add(move.from().epoch())
+            .add(move.readByMillis());
+      }
+    }
+    if (config.versionField() == null) {
+      return origin.put("overrides", true);
+    }
+    var checksum = new CRC32C();
+    checksum.update(plain.toString().getBytes(UTF_8));
+    return origin.put("checksum", checksum.getValue());
   }
 
   private Operation operation(String id, @Nullable ObjectNode listing) {

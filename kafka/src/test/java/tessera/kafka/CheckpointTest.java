@@ -2,9 +2,12 @@ package tessera.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
+import tessera.kafka.Checkpoint.End;
+import tessera.kafka.Checkpoint.Given;
 import tessera.kafka.Checkpoint.Layout;
 import tessera.kafka.Checkpoint.Move;
 import tessera.kafka.Checkpoint.Position;
@@ -14,9 +17,13 @@ class CheckpointTest {
 
   @Test
   void aYearFitsInACommitAndNoRewindGoesThriceAsFarAsItMust() {
-    var checkpoint = new Checkpoint(new Layout("i".repeat(22), 4), 0, Move.NONE, List.of(at(0)));
+    var layout = new Layout("i".repeat(22), 1000);
+    long offset = at(MINUTES).offset();
+    List<Move> moves = Collections.nCopies(100, Move.afterAllOf(layout, offset));
+    var checkpoint = new Checkpoint(layout, moves, new Given(offset, 0), at(0));
     for (int now = 1; now <= MINUTES; now++) {
-      checkpoint = checkpoint.advancedTo(at(now), at(now).offset());
+      checkpoint =
+          checkpoint.advancedTo(at(now), new End(0, at(now).reachedAtMillis()), Long.MAX_VALUE);
     }
     List<Position> kept = checkpoint.positions();
     assertThat(kept).startsWith(at(0)).endsWith(at(MINUTES));
@@ -32,30 +39,20 @@ class CheckpointTest {
     var checkpoint =
         new Checkpoint(
             new Layout("id", 2),
-            3,
+            new End(3, 4),
+            List.of(new Move(1, new Layout("id", 1), 2)),
+            new Given(5, 7),
             0,
-            new Move(4, 5, 1),
             10,
-            List.of(new Position(6, 7, 8, 9, "t")));
+            List.of(new Position(6, 8, 9, "t")));
     assertThat(checkpoint.committedAt(6).metadata())
-        .isEqualTo("tessera-1 [[\"id\",2],3,0,[4,5,1],10,[[6,7,8,9,\"t\"]]]");
+        .isEqualTo("tessera-2 [[\"id\",2],[3,4],[[1,[\"id\",1],2]],[5,7],0,10,[[6,8,9,\"t\"]]]");
     assertThat(Checkpoint.in(new OffsetAndMetadata(6))).isEmpty();
-  }
-
-  @Test
-  void onlyAPartitionThatWasAddedSinceIsRaisedAboveAVersion() {
-    var grown = new Layout("id", 3);
-    Checkpoint moved =
-        new Checkpoint(new Layout("id", 2), 0, Move.NONE, List.of(at(0))).movedTo(grown, 7);
-    assertThat(moved.versionWith(2, grown)).hasValue(7);
-    assertThat(moved.versionWith(1, grown)).isEmpty();
-    assertThat(moved.versionWith(0, new Layout("new", 3))).hasValue(at(0).version());
   }
 
   private static Position at(long minute) {
     long millis = 1_800_000_000_000L + minute * 60_000;
-    return new Position(
-        minute * 6_000_000, millis * 1_000_000, millis, millis, "%39d".formatted(minute));
+    return new Position(minute * 6_000_000, millis, millis, "%39d".formatted(minute));
   }
 
   private static long ageMinutes(Position position) {

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
@@ -88,13 +89,17 @@ class RecordConverterTest {
     return new SinkRecord("listings", 0, null, key, null, value, 7);
   }
 
+  /** Without its origin. */
   private static String line(SinkRecord record, Map<String, String> settings) {
     Map<String, String> all = new HashMap<>(settings);
     all.put("tessera.addresses", "127.0.0.1:7400");
+    var layout = new Checkpoint.Layout(Uuid.ZERO_UUID.toString(), 1);
+    var first = new Checkpoint.Position(0, 0, 0, "token");
+    var checkpoint = new Checkpoint(layout, List.of(), Checkpoint.Given.NONE, first);
     return new RecordConverter(new SinkConfig(all))
-        .convert(record, 7)
-        .operation()
+        .convert(new Reading(record, checkpoint, 0))
         .toString()
+        .replaceFirst(",\"origin\":\\{.*?}", "")
         .replace('"', '\'');
   }
 }

@@ -852,6 +852,23 @@ components:
       format: int64
       minimum: 0
       description: The operation changes only the fields in which this is greater than any before it.
+    Origin:
+      type: object
+      description: For connectors, the record that a versioned operation on one id came from. Among equal versions, the later record wins. While the listing exists, it also wins against a write with no origin.
+      required: [log, offset]
+      properties:
+        log: {type: integer, format: int64, minimum: 0, description: Names the Kafka partition or other log.}
+        offset: {type: integer, format: int64, minimum: 0, description: Orders the records of one log.}
+        time: {type: integer, format: int64, minimum: 0, description: Orders those of two.}
+        checksum: {type: integer, format: int64, minimum: 0, description: "Unless it is 0, a later record with the same version and checksum is stale."}
+        epoch: {type: integer, format: int64, minimum: 0, description: Names the set of logs that the connector had when it read the record.}
+        read: {type: integer, format: int64, minimum: 0, description: When that was.}
+        after:
+          type: array
+          maxItems: 16
+          description: Pairs of an `epoch` and a `read`. Whatever its `time`, the record is later than all that was read in that epoch by then.
+          items: {type: array, minItems: 2, maxItems: 2, items: {type: integer, format: int64, minimum: 0}}
+        overrides: {type: boolean, description: "`offset` and `after` count before the version."}
     Operation:
       properties:
         version: {$ref: "#/components/schemas/Version"}
@@ -863,6 +880,7 @@ components:
           const: true
           description: Beside a `patch` with a `version`, and no `if` or `add`. It changes nothing.
         or_equal: {type: boolean, const: true, description: "Beside a `version`. While the listing exists, an equal version counts as newer."}
+        origin: {$ref: "#/components/schemas/Origin"}
         forget: {type: boolean, const: true, description: "Beside a delete with no `version`, drops the listing's versions too."}
         misfits:
           type: array
@@ -1236,6 +1254,11 @@ components:
           type: object
           description: The versions of the fields that newer patches have set or removed.
           additionalProperties: {type: integer, format: int64}
+        origin: {type: string, description: The record that brought `whole`.}
+        origins:
+          type: object
+          description: The records that brought `fields`.
+          additionalProperties: {type: string}
         held:
           type: object
           description: Those fields' values, while the listing is deleted.

@@ -1,5 +1,7 @@
 package tessera.index.listing;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,11 +13,13 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.OutputStreamDataOutput;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 
@@ -24,49 +28,52 @@ import tessera.index.schema.Schema;
  * newer patches have set. Immutable.
  *
  * <pre>
- * versions = whole field*               whole is zigzag, -1 if no put or delete had a version, -2 if early
- * field    = tag name? above value     tag and name as in a {@link StoredMember}; its version above whole or 0
+ * versions = whole origin? field*             whole is zigzag, -1 if no put or delete had a version, -2 if early
+ * field    = tag name? above value origin?    tag and name as in a {@link StoredMember}; its version above whole or 0
+ * origin   = 254 {@link Origin}               from log format 5
  * </pre>
  *
  * A value is there only while the listing is absent: deleted, or not yet put. A put that arrives
  * then may be older than the patch, whose value it must not undo.
  */
 public final class FieldVersions {
-  public static final FieldVersions NONE =
-      new FieldVersions(Operation.UNVERSIONED, new TreeMap<>());
+  public static final FieldVersions NONE = new FieldVersions(Stamp.NONE, new TreeMap<>());
 
   /** Earlier releases take it for no version, as they do any negative one. */
-  private static final long EARLY = -2;
+  private static final Stamp EARLY = new Stamp(-2, null);
+
+  /** No field has this tag. */
+  private static final byte ORIGIN = (byte) 254;
 
   /** The value is JSON, or empty. */
-  private record Newer(long version, BytesRef value) {}
+  private record Newer(Stamp stamp, BytesRef value) {}
 
-  private final long whole;
+  private final Stamp whole;
 
   /** By name, since a field outside the schema may come to be in it. */
   private final SortedMap<String, Newer> newer;
 
-  private FieldVersions(long whole, SortedMap<String, Newer> newer) {
+  private FieldVersions(Stamp whole, SortedMap<String, Newer> newer) {
     this.whole = whole;
     this.newer = newer;
   }
 
   /** As an export gives them, with no values. Names are escaped for JSON. */
-  static FieldVersions of(long whole, boolean isEarly, Map<String, Long> fields) {
+  static FieldVersions of(Stamp whole, boolean isEarly, Map<String, Stamp> fields) {
     SortedMap<String, Newer> newer = new TreeMap<>();
-    fields.forEach((name, version) -> newer.put(name, new Newer(version, StoredMember.NONE)));
-    newer.values().removeIf(field -> field.version <= whole);
+    fields.forEach((name, stamp) -> newer.put(name, new Newer(stamp, StoredMember.NONE)));
+    newer.values().removeIf(field -> !field.stamp.isAbove(whole));
     return new FieldVersions(isEarly ? EARLY : whole, newer);
   }
 
-  /** Whether a put or a delete of this version would be newer in any field. */
-  public boolean admits(long version) {
-    return version > whole;
+  /** Whether a put or a delete would be newer in any field. */
+  public boolean admits(Stamp stamp, boolean winsTies) {
+    return wins(stamp, whole, winsTies);
   }
 
   /** Whether a put or a delete had a version. */
   public boolean hasWhole() {
-    return whole >= 0;
+    return whole.version() >= 0;
   }
 
   /** Whether any field has a later version than the last put or delete. */
@@ -76,27 +83,45 @@ public final class FieldVersions {
 
   /** Whether they began with a patch of an absent listing, and no put or delete has come since. */
   public boolean isEarly() {
-    return whole == EARLY;
+    return whole.equals(EARLY);
   }
 
   /** After a put or a delete without a version. */
   public FieldVersions afterUnversioned() {
-    return isEarly() ? new FieldVersions(Operation.UNVERSIONED, newer) : this;
+    return isEarly() ? new FieldVersions(Stamp.NONE, newer) : this;
   }
 
-  /** As a put or a delete with {@code or_equal} sees them: what has its version is older. */
-  public FieldVersions yieldingTo(long version) {
-    SortedMap<String, Newer> next = new TreeMap<>(newer);
-    next.values().removeIf(field -> field.version == version);
-    return new FieldVersions(whole == version ? version - 1 : whole, next);
+  /**
+   * With the operation's stamp wherever it {@linkplain Stamp#passing changes nothing}, so that it
+   * is stale there, and so are the records before it. Empty if that is nowhere.
+   */
+  public Optional<FieldVersions> passedBy(Operation operation, boolean exists, Schema schema) {
+    if (operation.origin() == null) {
+      return Optional.empty();
+    }
+    Stamp stamp = operation.stamp();
+    if (operation instanceof Operation.Patch patch) {
+      SortedMap<String, Newer> next = new TreeMap<>(newer);
+      for (StoredMember change : MemberCursor.decode(patch.changes())) {
+        next.computeIfPresent(
+            change.nameIn(schema),
+            (_, field) -> new Newer(stamp.passing(field.stamp, exists), field.value));
+      }
+      return next.equals(newer) ? Optional.empty() : Optional.of(new FieldVersions(whole, next));
+    }
+    Stamp next = stamp.passing(whole, exists);
+    return next.equals(whole) || newer.values().stream().anyMatch(it -> !outlasts(it, next, true))
+        ? Optional.empty()
+        : Optional.of(replacedBy(next, true));
   }
 
   /** The patch with just the fields in which it is newer, or nothing if there are none. */
   public Optional<Operation.Patch> admitted(
       Operation.Patch patch, boolean winsTies, Schema schema) {
-    long newestBeaten = winsTies ? patch.version() : patch.version() - 1;
+    Stamp stamp = patch.stamp();
     List<StoredMember> changes = MemberCursor.decode(patch.changes());
-    boolean narrowed = changes.removeIf(change -> of(change.nameIn(schema)) > newestBeaten);
+    boolean narrowed =
+        changes.removeIf(change -> !wins(stamp, of(change.nameIn(schema)), winsTies));
     if (changes.isEmpty()) {
       return Optional.empty();
     }
@@ -106,6 +131,7 @@ public final class FieldVersions {
                 patch.line(),
                 patch.version(),
                 patch.orEqual(),
+                patch.origin(),
                 patch.id(),
                 StoredMember.encode(changes))
             : patch);
@@ -115,7 +141,8 @@ public final class FieldVersions {
   public FieldVersions after(Operation.Patch patch, Schema schema) {
     SortedMap<String, Newer> next = new TreeMap<>(newer);
     for (StoredMember change : MemberCursor.decode(patch.changes())) {
-      next.put(change.nameIn(schema), new Newer(patch.version(), StoredMember.NONE));
+      String name = change.nameIn(schema);
+      next.put(name, new Newer(newerOf(patch.stamp(), of(name)), StoredMember.NONE));
     }
     return new FieldVersions(whole, next);
   }
@@ -124,7 +151,8 @@ public final class FieldVersions {
   public FieldVersions holdingAlso(Operation.Patch patch, Schema schema) {
     SortedMap<String, Newer> next = new TreeMap<>(newer);
     for (StoredMember change : MemberCursor.decode(patch.changes())) {
-      next.put(change.nameIn(schema), new Newer(patch.version(), change.value()));
+      String name = change.nameIn(schema);
+      next.put(name, new Newer(newerOf(patch.stamp(), of(name)), change.value()));
     }
     return awaitingPut(next);
   }
@@ -137,13 +165,13 @@ public final class FieldVersions {
   }
 
   private FieldVersions awaitingPut(SortedMap<String, Newer> next) {
-    return new FieldVersions(whole < 0 && newer.isEmpty() ? EARLY : whole, next);
+    return new FieldVersions(!hasWhole() && newer.isEmpty() ? EARLY : whole, next);
   }
 
   /** With just the fields whose patches the others would admit. */
   public FieldVersions newerThan(FieldVersions others) {
     SortedMap<String, Newer> next = new TreeMap<>(newer);
-    next.entrySet().removeIf(field -> field.getValue().version <= others.of(field.getKey()));
+    next.entrySet().removeIf(field -> !field.getValue().stamp.isAbove(others.of(field.getKey())));
     return new FieldVersions(whole, next);
   }
 
@@ -165,32 +193,60 @@ public final class FieldVersions {
   }
 
   /**
-   * After a put that was admitted. A field of just that version still counts as newer, since the
-   * put leaves it as it is.
+   * After a put that was admitted. Unless it wins ties, a field of just that version still counts
+   * as newer, since the put leaves it as it is.
    */
-  public FieldVersions afterPut(long version) {
-    SortedMap<String, Newer> next = new TreeMap<>(newer);
-    next.values().removeIf(field -> field.version < version);
-    return new FieldVersions(version, next);
+  public FieldVersions afterPut(Stamp stamp, boolean winsTies) {
+    return replacedBy(stamp, !winsTies);
   }
 
   /** After a delete that was admitted. No put can come that needs a field of just that version. */
-  public FieldVersions afterDelete(long version) {
+  public FieldVersions afterDelete(Stamp stamp) {
+    return replacedBy(stamp, false);
+  }
+
+  private FieldVersions replacedBy(Stamp stamp, boolean keepsTies) {
+    Stamp raised = newerOf(stamp, whole);
+    for (Newer field : newer.values()) {
+      raised = requireNonNullElse(raised.over(field.stamp), raised);
+    }
+    Stamp last = raised;
     SortedMap<String, Newer> next = new TreeMap<>(newer);
-    next.values().removeIf(field -> field.version <= version);
-    return new FieldVersions(version, next);
+    next.values().removeIf(field -> !outlasts(field, last, keepsTies));
+    next.replaceAll((_, field) -> new Newer(field.stamp.raisedAbove(last), field.value));
+    return new FieldVersions(last, next);
+  }
+
+  private static boolean outlasts(Newer field, Stamp whole, boolean keepsTies) {
+    return whole.equalsStored(field.stamp) ? keepsTies : whole.over(field.stamp) == null;
+  }
+
+  private static boolean wins(Stamp stamp, Stamp stored, boolean winsTies) {
+    return stamp.over(stored) != null || (winsTies && stamp.equalsStored(stored));
+  }
+
+  private static Stamp newerOf(Stamp stamp, Stamp stored) {
+    return requireNonNullElse(stamp.over(stored), stored);
+  }
+
+  /** Whether the previous release could not read them. */
+  public boolean hasOrigins() {
+    return whole.origin() != null
+        || newer.values().stream().anyMatch(field -> field.stamp.origin() != null);
   }
 
   /** The least of its versions, or {@link Operation#UNVERSIONED} if it has none. */
   public long oldest() {
-    return hasWhole()
-        ? whole
-        : newer.values().stream().mapToLong(Newer::version).min().orElse(Operation.UNVERSIONED);
+    return hasWhole() ? whole.version() : ofFields().min().orElse(Operation.UNVERSIONED);
   }
 
   /** The greatest version of any field. */
   public long newest() {
-    return newer.values().stream().mapToLong(Newer::version).reduce(whole, Math::max);
+    return ofFields().reduce(whole.version(), Math::max);
+  }
+
+  private LongStream ofFields() {
+    return newer.values().stream().mapToLong(field -> field.stamp.version());
   }
 
   /** With the newer fields' values, from the listing that is about to be replaced or deleted. */
@@ -202,7 +258,7 @@ public final class FieldVersions {
     SortedMap<String, Newer> next = withoutValues().newer;
     for (StoredMember member : members) {
       next.computeIfPresent(
-          member.nameIn(schema), (_, field) -> new Newer(field.version, member.value()));
+          member.nameIn(schema), (_, field) -> new Newer(field.stamp, member.value()));
     }
     return new FieldVersions(whole, next);
   }
@@ -210,14 +266,18 @@ public final class FieldVersions {
   /** For when the listing has the values. */
   public FieldVersions withoutValues() {
     SortedMap<String, Newer> next = new TreeMap<>(newer);
-    next.replaceAll((_, field) -> new Newer(field.version, StoredMember.NONE));
+    next.replaceAll((_, field) -> new Newer(field.stamp, StoredMember.NONE));
     return new FieldVersions(whole, next);
   }
 
   /** The put, with the newer fields as they are {@linkplain #holding held} here. */
   public Operation.Put amended(Operation.Put put, Schema schema) {
     return new Operation.Put(
-        put.line(), put.version(), put.orEqual(), put.listing().patched(asPatch(put, schema)));
+        put.line(),
+        put.version(),
+        put.orEqual(),
+        put.origin(),
+        put.listing().patched(asPatch(put, schema)));
   }
 
   /** A patch in an operation's place, which sets the newer fields as they are held here. */
@@ -229,6 +289,7 @@ public final class FieldVersions {
         instead.line(),
         instead.version(),
         instead.orEqual(),
+        instead.origin(),
         instead.id(),
         StoredMember.encode(changes));
   }
@@ -237,11 +298,15 @@ public final class FieldVersions {
   public String toJson(boolean deleted) {
     var members = new StringJoiner(",", "{", "}");
     var fields = new StringJoiner(",", "\"fields\":{", "}").setEmptyValue("");
+    var origins = new StringJoiner(",", "\"origins\":{", "}").setEmptyValue("");
     var held = new StringJoiner(",", "\"held\":{", "}").setEmptyValue("");
     newer.forEach(
         (name, field) -> {
-          if (field.version > whole) {
-            fields.add("\"" + name + "\":" + field.version);
+          if (field.stamp.isAbove(whole)) {
+            fields.add("\"" + name + "\":" + field.stamp.version());
+            if (field.stamp.origin() != null) {
+              origins.add(originAsJson(name, field.stamp));
+            }
             if (field.value.length > 0) {
               held.add("\"" + name + "\":" + field.value.utf8ToString());
             }
@@ -250,29 +315,38 @@ public final class FieldVersions {
     Stream.of(
             deleted ? "\"deleted\":true" : "",
             deleted && isEarly() ? "\"early\":true" : "",
-            whole < 0 ? "" : "\"whole\":" + whole,
+            hasWhole() ? "\"whole\":" + whole.version() : "",
+            originAsJson("origin", whole),
             fields.toString(),
+            origins.toString(),
             held.toString())
         .filter(member -> !member.isEmpty())
         .forEach(members::add);
     return members.toString();
   }
 
+  private static String originAsJson(String name, Stamp stamp) {
+    Origin origin = stamp.origin();
+    return origin == null ? "" : "\"" + name + "\":\"" + origin.toText() + '"';
+  }
+
   public byte[] encode(Schema schema) {
     var bytes = new ByteArrayOutputStream();
     DataOutput out = new OutputStreamDataOutput(bytes);
     try {
-      out.writeZLong(whole);
+      out.writeZLong(whole.version());
+      encodeOrigin(whole, out);
       for (Map.Entry<String, Newer> each : newer.entrySet()) {
         int tag = schema.field(each.getKey()).map(Field::ordinal).orElse(StoredMember.NAMED);
         out.writeByte((byte) tag);
         if (tag == StoredMember.NAMED) {
           out.writeString(each.getKey());
         }
-        out.writeVLong(each.getValue().version - Math.max(whole, 0));
+        out.writeVLong(each.getValue().stamp.version() - Math.max(whole.version(), 0));
         BytesRef value = each.getValue().value;
         out.writeVInt(value.length);
         out.writeBytes(value.bytes, value.offset, value.length);
+        encodeOrigin(each.getValue().stamp, out);
       }
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
@@ -285,14 +359,15 @@ public final class FieldVersions {
     var in = new ByteArrayDataInput(bytes.bytes, bytes.offset, bytes.length);
     SortedMap<String, Newer> newer = new TreeMap<>();
     try {
-      long whole = in.readZLong();
+      Stamp whole = new Stamp(in.readZLong(), decodeOrigin(in, bytes));
       while (!in.eof()) {
         int tag = Byte.toUnsignedInt(in.readByte());
         String name = tag == StoredMember.NAMED ? in.readString() : schema.fields().get(tag).name();
-        long version = Math.max(whole, 0) + in.readVLong();
+        long version = Math.max(whole.version(), 0) + in.readVLong();
         byte[] value = new byte[in.readVInt()];
         in.readBytes(value, 0, value.length);
-        newer.put(name, new Newer(version, new BytesRef(value)));
+        newer.put(
+            name, new Newer(new Stamp(version, decodeOrigin(in, bytes)), new BytesRef(value)));
       }
       return new FieldVersions(whole, newer);
     } catch (IOException impossible) {
@@ -300,9 +375,26 @@ public final class FieldVersions {
     }
   }
 
-  private long of(String name) {
+  private static void encodeOrigin(Stamp stamp, DataOutput out) throws IOException {
+    Origin origin = stamp.origin();
+    if (origin != null) {
+      out.writeByte(ORIGIN);
+      origin.encode(out);
+    }
+  }
+
+  private static @Nullable Origin decodeOrigin(ByteArrayDataInput in, BytesRef source)
+      throws IOException {
+    if (in.eof() || source.bytes[in.getPosition()] != ORIGIN) {
+      return null;
+    }
+    in.skipBytes(1);
+    return Origin.decode(in);
+  }
+
+  private Stamp of(String name) {
     Newer field = newer.get(name);
-    return field == null ? whole : field.version;
+    return field == null ? whole : field.stamp;
   }
 
   /** A held value may be older than its field, and so is fitted to the schema afresh. */

@@ -60,7 +60,12 @@ public final class Increments {
         });
     Collections.sort(changes);
     return new Operation.Patch(
-        patch.line(), patch.version(), patch.orEqual(), patch.id(), StoredMember.encode(changes));
+        patch.line(),
+        patch.version(),
+        patch.orEqual(),
+        patch.origin(),
+        patch.id(),
+        StoredMember.encode(changes));
   }
 
   private static long valueOf(Field field, Listing listing) {

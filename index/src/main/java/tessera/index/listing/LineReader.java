@@ -37,7 +37,7 @@ final class LineReader implements AutoCloseable {
   private static final List<String> RESTORE_PARTS = List.of("restore", "versions", "misfits");
   private static final String SHAPE =
       "must be an object with one member: \"put\", \"patch\", \"delete\", \"patch_where\", \"delete_where\" or \"restore\","
-          + " and perhaps a \"version\", an \"or_equal\", an \"if\", an \"add\", a \"set\", a \"hold\", a \"forget\", \"versions\" or \"misfits\"";
+          + " and perhaps a \"version\", an \"or_equal\", an \"origin\", an \"if\", an \"add\", a \"set\", a \"hold\", a \"forget\", \"versions\" or \"misfits\"";
 
   /** A listing with room for its wrapping. Only a restore may be longer. */
   private static final int MAX_LINE_BYTES = OperationReader.MAX_LISTING_BYTES + 1024;
@@ -61,6 +61,7 @@ final class LineReader implements AutoCloseable {
   private byte @Nullable [] precondition;
   private byte @Nullable [] add;
   private @Nullable RestoredVersions restored;
+  private @Nullable Origin origin;
   private int partCount;
   private boolean forgets;
   private boolean orEqual;
@@ -225,6 +226,9 @@ final class LineReader implements AutoCloseable {
     if (orEqual && version < 0) {
       throw INVALID_REQUEST.because("\"or_equal\" needs a \"version\"");
     }
+    if (origin != null && (version < 0 || where != null)) {
+      throw INVALID_REQUEST.because("\"origin\" needs a \"version\" and an \"id\"");
+    }
     if (add != null && version >= 0) {
       throw INVALID_REQUEST.because(
           "\"add\" takes no \"version\", since an amount that came late would not count;"
@@ -239,7 +243,8 @@ final class LineReader implements AutoCloseable {
           "\"restore\" and \"versions\" stand together, and beside nothing but \"misfits\"");
     }
     byte[] versions = restored.encode(members);
-    version = restored.whole();
+    version = restored.whole().version();
+    origin = restored.whole().origin();
     Operation plain = plain(restored.isDeleted() ? "delete" : "put", line, key());
     return new Operation.Dependent(plain, null, null, null, versions, false);
   }
@@ -252,11 +257,11 @@ final class LineReader implements AutoCloseable {
         members.addFirst(
             new StoredMember(StoredMember.ID, StoredMember.NONE, new BytesRef(quoted)));
         yield new Operation.Put(
-            line, version, orEqual, new Listing(StoredMember.encode(members), schema, key));
+            line, version, orEqual, origin, new Listing(StoredMember.encode(members), schema, key));
       }
       case "patch", "patch_where" ->
-          new Operation.Patch(line, version, orEqual, key, StoredMember.encode(members));
-      default -> new Operation.Delete(line, version, orEqual, key);
+          new Operation.Patch(line, version, orEqual, origin, key, StoredMember.encode(members));
+      default -> new Operation.Delete(line, version, orEqual, origin, key);
     };
   }
 
@@ -296,6 +301,7 @@ final class LineReader implements AutoCloseable {
     switch (name) {
       case "version" -> readVersion();
       case "or_equal" -> orEqual = readTrue(name);
+      case "origin" -> origin = Origin.parse(parser);
       case "if" -> precondition = parser.nextToken() == JsonToken.VALUE_NULL ? null : object(name);
       case "add" -> add = parser.nextToken() == JsonToken.VALUE_NULL ? null : object(name);
       case "set" -> {

@@ -19,7 +19,14 @@ public sealed interface Operation {
   /** Whether an equal version counts as newer, if the listing exists. */
   boolean orEqual();
 
-  record Put(int line, long version, boolean orEqual, Listing listing) implements Operation {
+  @Nullable Origin origin();
+
+  default Stamp stamp() {
+    return new Stamp(version(), origin());
+  }
+
+  record Put(int line, long version, boolean orEqual, @Nullable Origin origin, Listing listing)
+      implements Operation {
     @Override
     public byte[] id() {
       return listing.id();
@@ -27,10 +34,12 @@ public sealed interface Operation {
   }
 
   /** Sets or removes top-level fields. */
-  record Patch(int line, long version, boolean orEqual, byte[] id, byte[] changes)
+  record Patch(
+      int line, long version, boolean orEqual, @Nullable Origin origin, byte[] id, byte[] changes)
       implements Operation {}
 
-  record Delete(int line, long version, boolean orEqual, byte[] id) implements Operation {}
+  record Delete(int line, long version, boolean orEqual, @Nullable Origin origin, byte[] id)
+      implements Operation {}
 
   /**
    * An operation whose effect depends on what the listings hold when its turn comes. Its filters
@@ -69,6 +78,11 @@ public sealed interface Operation {
     @Override
     public boolean orEqual() {
       return plain.orEqual();
+    }
+
+    @Override
+    public @Nullable Origin origin() {
+      return plain.origin();
     }
   }
 }

@@ -6,6 +6,7 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.schema.Schema;
 import tools.jackson.core.JsonParser;
@@ -22,6 +23,8 @@ final class RestoredVersions {
   /** By name, escaped for JSON. */
   private final Map<String, Long> fields = new HashMap<>();
 
+  private final Map<String, Origin> origins = new HashMap<>();
+  private @Nullable Origin origin;
   private long whole = Operation.UNVERSIONED;
   private boolean isDeleted;
   private boolean isEarly;
@@ -38,6 +41,8 @@ final class RestoredVersions {
         case "early" -> isEarly = readFlag(name);
         case "whole" -> whole = readVersion(name);
         case "fields" -> readFields();
+        case "origin" -> origin = readOrigin();
+        case "origins" -> readOrigins();
         case "held" -> {
           hasHeld = true;
           readHeld.run();
@@ -45,6 +50,9 @@ final class RestoredVersions {
         default -> require(false, "has the unknown member " + Json.excerpt(name));
       }
     }
+    require(
+        (origin == null || whole >= 0) && fields.keySet().containsAll(origins.keySet()),
+        "has an origin only for a version");
     require(isDeleted || !hasHeld, "has \"held\" only beside \"deleted\"");
     require(
         !isEarly || (isDeleted && whole == Operation.UNVERSIONED && !fields.isEmpty()),
@@ -55,13 +63,15 @@ final class RestoredVersions {
     return isDeleted;
   }
 
-  long whole() {
-    return whole;
+  Stamp whole() {
+    return new Stamp(whole, origin);
   }
 
   /** As {@link FieldVersions#encode} gives them, holding their values among these members. */
   byte[] encode(List<StoredMember> members) {
-    return FieldVersions.of(whole, isEarly, fields).holding(members, schema).encode(schema);
+    Map<String, Stamp> stamps = new HashMap<>();
+    fields.forEach((name, version) -> stamps.put(name, new Stamp(version, origins.get(name))));
+    return FieldVersions.of(whole(), isEarly, stamps).holding(members, schema).encode(schema);
   }
 
   private void readFields() {
@@ -78,6 +88,19 @@ final class RestoredVersions {
                 .formatted(OperationReader.MAX_VERSIONS_BYTES));
       }
     }
+  }
+
+  private void readOrigins() {
+    require(parser.nextToken() == JsonToken.START_OBJECT, "must have an object as its \"origins\"");
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      LineReader.requireWholeCharacters(name, name);
+      origins.put(StoredMember.escape(name), readOrigin());
+    }
+  }
+
+  private Origin readOrigin() {
+    require(parser.nextToken() == JsonToken.VALUE_STRING, "must have a string as an origin");
+    return Origin.fromText(parser.getString());
   }
 
   private long readVersion(String name) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tessera.index.listing.FieldVersions;
+import tessera.index.listing.Stamp;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
@@ -53,6 +54,6 @@ class ExportVersionsTest {
   }
 
   private static byte[] deletedWith(long version) {
-    return FieldVersions.NONE.afterDelete(version).encode(Schema.listings());
+    return FieldVersions.NONE.afterDelete(new Stamp(version, null)).encode(Schema.listings());
   }
 }

@@ -8,6 +8,7 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Operation;
 import tessera.index.listing.OperationReader;
+import tessera.index.listing.Origin;
 import tessera.index.listing.RejectedLine;
 import tessera.index.listing.ValidLines;
 import tessera.index.memory.HeapBudget;
@@ -118,7 +119,8 @@ final class BatchReader {
       requireAtMost(selectingLines, MAX_SELECTING_LINES, "of delete_where and patch_where");
       otherBytes += LINE_BYTES + (long) FILTER_VALUE_BYTES * rule.valueCount();
     }
-    otherBytes += LINE_BYTES + plain.id().length;
+    Origin origin = plain.origin();
+    otherBytes += LINE_BYTES + plain.id().length + (origin == null ? 0 : origin.heapBytes());
     heap.await(heapBytes());
     lines.add(document != null && document.isSwollen() ? line.with(null, rule) : line);
   }

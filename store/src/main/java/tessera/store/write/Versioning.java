@@ -26,6 +26,7 @@ import tessera.index.schema.Schema;
 import tessera.index.segment.IdFinder;
 import tessera.index.updates.PatchSet;
 import tessera.index.write.RowSegments;
+import tessera.store.config.Formats;
 import tessera.store.manifest.Manifest;
 import tessera.store.segment.StoredSegment;
 import tessera.store.write.VersionTable.Entry;
@@ -47,6 +48,7 @@ final class Versioning {
   private final TombstoneLimit limit;
   private final Schema schema;
   private final int format;
+  private final boolean takesOrigins;
 
   /** The time that its deletes get. */
   private final long deleteRank;
@@ -63,6 +65,7 @@ final class Versioning {
     table = new VersionTable(base);
     schema = base.schema();
     format = base.config().formats().segment();
+    takesOrigins = !base.config().formats().mayHavePreviousRelease();
     // A lower rank would be that of a delete which 0.3.0 had forgotten.
     deleteRank = base.deletesKeptFromMillis() + base.seq();
   }
@@ -218,6 +221,11 @@ final class Versioning {
       if (!canJudge(operation.version(), now)) {
         throw belowFloor(line, operation.version());
       }
+      Optional<FieldVersions> passed = now.versions().passedBy(operation, listing != null, schema);
+      if (passed.isPresent()) {
+        now = now.with(passed.get(), now.deleteRank());
+        write(line, now);
+      }
       boolean winsTies = operation.orEqual() && listing != null;
       if (operation instanceof Operation.Patch patch) {
         Optional<Operation.Patch> admitted = now.versions().admitted(patch, winsTies, schema);
@@ -229,17 +237,16 @@ final class Versioning {
         }
         return admitted.orElse(null);
       }
-      FieldVersions known =
-          winsTies ? now.versions().yieldingTo(operation.version()) : now.versions();
-      if (!known.admits(operation.version())) {
+      FieldVersions known = now.versions();
+      if (!known.admits(operation.stamp(), winsTies)) {
         return null;
       }
       if (operation instanceof Operation.Put put) {
-        FieldVersions next = holding(known.afterPut(put.version()), listing);
+        FieldVersions next = holding(known.afterPut(put.stamp(), winsTies), listing);
         write(line, now.with(next.withoutValues(), NOT_DELETED));
         return next.hasNewerFields() ? next.amended(put, schema) : put;
       }
-      FieldVersions next = holding(known.afterDelete(operation.version()), listing);
+      FieldVersions next = holding(known.afterDelete(operation.stamp()), listing);
       write(line, now.with(next, deleteRank));
       return operation;
     }
@@ -266,7 +273,7 @@ final class Versioning {
         Batch.Line line, FieldVersions restored, Entry now, @Nullable Supplier<Listing> listing) {
       Operation whole = line.operation();
       boolean isPut = whole instanceof Operation.Put;
-      boolean applies = restored.hasWhole() ? now.versions().admits(whole.version()) : isPut;
+      boolean applies = restored.hasWhole() ? now.versions().admits(whole.stamp(), false) : isPut;
       if (!restored.hasWhole() && !isPut && !restored.isEarly() && listing != null) {
         throw refusal(
             line,
@@ -282,7 +289,8 @@ final class Versioning {
       if (applies && restored.hasWhole()) {
         own =
             holding(
-                isPut ? own.afterPut(whole.version()) : own.afterDelete(whole.version()), listing);
+                isPut ? own.afterPut(whole.stamp(), false) : own.afterDelete(whole.stamp()),
+                listing);
       }
       FieldVersions newer = restored.newerThan(own);
       boolean isStale = !applies && !newer.hasNewerFields();
@@ -371,6 +379,9 @@ final class Versioning {
     }
 
     private void write(Batch.Line line, Entry next) {
+      if (!takesOrigins && next.versions().hasOrigins()) {
+        throw Formats.needsThisRelease("an origin");
+      }
       Entry entry = table.remembered(next);
       byte[] bytes = entry.versions().encode(schema);
       rowBytes += bytes.length;

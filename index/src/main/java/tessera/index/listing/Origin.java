@@ -1,0 +1,154 @@
+package tessera.index.listing;
+
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.store.InputStreamDataInput;
+import org.apache.lucene.store.OutputStreamDataOutput;
+import tessera.index.Json;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/**
+ * The record of a feed that an operation came from. {@link Stamp} orders by it. Immutable.
+ *
+ * <pre>
+ * origin = log offset time checksum epoch read-time      each zigzag
+ * </pre>
+ *
+ * @param log names what the offset counts in, such as one partition of one topic
+ * @param time orders the records of two logs
+ * @param checksum tells a producer's repeat from another change of the same version, unless it is 0
+ * @param epoch names the set of logs that the feed had when it read the record
+ * @param read when that was
+ * @param after it is known to follow what was read in these epochs up to these times. Not stored.
+ * @param overrides whether an order that is known counts before the version. Not stored.
+ */
+public record Origin(
+    long log,
+    long offset,
+    long time,
+    long checksum,
+    long epoch,
+    long read,
+    Map<Long, Long> after,
+    boolean overrides) {
+  private static final int MAX_EPOCHS = 16;
+
+  /** Reads the parser's next value, which is a line's {@code origin}. */
+  static Origin parse(JsonParser parser) {
+    require(parser.nextToken() == JsonToken.START_OBJECT, "must be an object");
+    Map<String, Long> numbers = new HashMap<>();
+    Map<Long, Long> after = Map.of();
+    boolean overrides = false;
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      JsonToken value = parser.nextToken();
+      switch (name) {
+        case "log", "offset", "time", "checksum", "epoch", "read" ->
+            numbers.put(name, LineReader.versionAt(parser, name));
+        case "after" -> after = parseAfter(parser);
+        case "overrides" -> {
+          require(value.isBoolean(), "must have a boolean as its \"overrides\"");
+          overrides = parser.getBooleanValue();
+        }
+        default -> require(false, "cannot have " + Json.excerpt(name));
+      }
+    }
+    require(
+        numbers.containsKey("log") && numbers.containsKey("offset"),
+        "needs a \"log\" and an \"offset\"");
+    return new Origin(
+        numbers.getOrDefault("log", 0L),
+        numbers.getOrDefault("offset", 0L),
+        numbers.getOrDefault("time", 0L),
+        numbers.getOrDefault("checksum", 0L),
+        numbers.getOrDefault("epoch", 0L),
+        numbers.getOrDefault("read", 0L),
+        after,
+        overrides);
+  }
+
+  /** Reads what {@link #toText} gave, which a client may have changed. */
+  static Origin fromText(String text) {
+    try {
+      var bytes = new ByteArrayInputStream(Base64.getUrlDecoder().decode(text));
+      Origin read = decode(new InputStreamDataInput(bytes));
+      if ((read.log | read.offset | read.time | read.checksum | read.epoch | read.read) < 0
+          || !read.toText().equals(text)) {
+        throw new IllegalArgumentException();
+      }
+      return read;
+    } catch (IOException | IllegalArgumentException malformed) {
+      throw INVALID_REQUEST.because("\"versions\" has an origin that no export gave");
+    }
+  }
+
+  static Origin decode(DataInput in) throws IOException {
+    long log = in.readZLong();
+    long offset = in.readZLong();
+    long time = in.readZLong();
+    return new Origin(
+        log, offset, time, in.readZLong(), in.readZLong(), time + in.readZLong(), Map.of(), false);
+  }
+
+  void encode(DataOutput out) throws IOException {
+    for (long number : new long[] {log, offset, time, checksum, epoch, read - time}) {
+      out.writeZLong(number);
+    }
+  }
+
+  /** As an export gives it. */
+  String toText() {
+    var bytes = new ByteArrayOutputStream();
+    try {
+      encode(new OutputStreamDataOutput(bytes));
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.toByteArray());
+  }
+
+  public long heapBytes() {
+    return 96 + 64L * after.size();
+  }
+
+  boolean isKnownToFollow(Origin other) {
+    return other.read <= after.getOrDefault(other.epoch, -1L);
+  }
+
+  Origin at(long otherTime) {
+    return new Origin(log, offset, otherTime, checksum, epoch, read, after, overrides);
+  }
+
+  private static Map<Long, Long> parseAfter(JsonParser parser) {
+    String shape =
+        "must have as its \"after\" up to " + MAX_EPOCHS + " pairs of an epoch and a time";
+    require(parser.hasToken(JsonToken.START_ARRAY), shape);
+    Map<Long, Long> after = new HashMap<>();
+    while (parser.nextToken() == JsonToken.START_ARRAY) {
+      after.merge(nextNumber(parser), nextNumber(parser), Math::max);
+      require(parser.nextToken() == JsonToken.END_ARRAY && after.size() <= MAX_EPOCHS, shape);
+    }
+    require(parser.hasToken(JsonToken.END_ARRAY), shape);
+    return Map.copyOf(after);
+  }
+
+  private static long nextNumber(JsonParser parser) {
+    parser.nextToken();
+    return LineReader.versionAt(parser, "after");
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw INVALID_REQUEST.because("\"origin\" " + otherwise);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package tessera.index.listing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.apache.lucene.util.BytesRef;
+import org.junit.jupiter.api.Test;
+import tessera.index.schema.Schema;
+
+class FieldVersionsTest {
+  private static final Schema SCHEMA = Schema.listings();
+
+  @Test
+  void anExportCarriesEveryOrigin() {
+    String origin = "'version':5,'origin':{'log':1,'time':9,'checksum':3,'epoch':4,'read':2,";
+    Operation put = read("{'put':{'id':'a'}," + origin + "'offset':1}}");
+    Operation patch = read("{'patch':{'id':'a','stock':1,'é':2}," + origin + "'offset':2}}");
+    FieldVersions versions =
+        FieldVersions.NONE.afterPut(put.stamp(), false).after((Operation.Patch) patch, SCHEMA);
+    byte[] stored = versions.encode(SCHEMA);
+
+    String exported = FieldVersions.decode(new BytesRef(stored), SCHEMA).toJson(false);
+    var restore = (Operation.Dependent) read("{'restore':{'id':'a'},'versions':" + exported + "}");
+
+    assertThat(exported).contains("\"origin\":", "\"origins\":");
+    assertThat(restore.restored()).isEqualTo(stored);
+    assertThat(restore.stamp()).isEqualTo(put.stamp());
+  }
+
+  private static Operation read(String line) {
+    return LineReader.read(1, new BytesRef(line.replace('\'', '"')), SCHEMA);
+  }
+}

@@ -1,0 +1,81 @@
+package tessera.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.store.config.Formats;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.WriteOutcome.Saved;
+
+/** Where a feed's records meet other writes. KafkaModelIT tests their order among themselves. */
+class OriginsTest {
+  @TempDir Path directory;
+  private Rig rig;
+
+  @BeforeEach
+  void open() {
+    rig = new Rig(directory);
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
+  }
+
+  @Test
+  void aRecordWinsATieWithAnotherWriterOnceAndRevivesNothing() {
+    rig.lead();
+    write("{'put':{'id':'a','stock':0},'version':5}", "{'delete':{'id':'b'},'version':5}");
+    write(record("a", 1), record("b", 2));
+    assertThat(rig.stock()).isEqualTo(Map.of("a", 1L));
+
+    write("{'put':{'id':'a','stock':8},'version':5,'or_equal':true}", Rig.put("b", 9));
+    rig.restart();
+    rig.lead();
+
+    assertThat(((Saved) write(record("a", 1), record("b", 2))).stale()).containsExactly("a", "b");
+    assertThat(rig.stock()).isEqualTo(Map.of("a", 8L, "b", 9L));
+  }
+
+  @Test
+  void noneIsStoredWhileANodeMayRunThePreviousRelease() {
+    rig.formats = Formats.PREVIOUS;
+    rig.lead();
+
+    assertThat(write(record("a", 1)).toString()).contains("an origin needs every node");
+    assertThat(rig.stock()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'put':{'id':'a'},'origin':{'log':1,'offset':1}}",
+        "{'put':{'id':'a'},'version':1,'origin':{'log':1}}",
+        "{'put':{'id':'a'},'version':1,'origin':{'log':1,'offset':-1}}",
+        "{'put':{'id':'a'},'version':1,'origin':{'log':1,'offset':1,'after':[[1]]}}",
+        "{'delete_where':{'stock':1},'version':1,'origin':{'log':1,'offset':1}}",
+        "{'restore':{'id':'a'},'versions':{'whole':1,'origin':'AA'}}",
+        "{'restore':{'id':'a'},'versions':{'origin':'AAAAAAAA'}}"
+      })
+  void aMalformedOneIsRefused(String line) {
+    rig.lead();
+
+    assertThat(write(line).toString()).contains("INVALID_REQUEST");
+  }
+
+  private static String record(String id, int offset) {
+    return "{'put':{'id':'%s','stock':%d},'version':5,'origin':{'log':1,'offset':%d}}"
+        .formatted(id, offset, offset);
+  }
+
+  private WriteOutcome write(String... lines) {
+    return rig.write(String.join("\n", lines).replace('\'', '"'), null);
+  }
+}
