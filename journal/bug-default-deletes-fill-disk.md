@@ -10,7 +10,7 @@
 
 | line | refused past |
 | --- | --- |
-| A delete or a patch of an absent listing | A third |
+| A delete or a patch of an absent listing | A third. Deletes on a short disk have only its own rule. |
 | A delete of a listing that exists | A half, so that a flood of unknown ids keeps no real delete out. Never on a short disk, where it makes room. |
 | A put of a new listing | Two thirds, which only filling and emptying the disk by turns reaches |
 | A newer delete of one that is remembered, or one with `forget` | Never; they add nothing |
@@ -24,6 +24,7 @@
 | Keep an exact count in the manifest | It changes the checkpoint. A flush instead weighs 256 ranges of each part, and only once all versions together pass the share. |
 
 **A failed try.** The first version refused deletes past a half on a short disk too. `VersionsOnSmallDisksTest` showed that this breaks the promise that a short disk takes deletes.
+The second still refused unknown ids there. A model tester let another file shrink the share, and one such id then kept 3,000 real deletes out (`linesThatRememberLittleKeepNoDeleteOut`).
 
 **Tests.** `ExpiringDataTest.absentListingsStopAtTheirShareOfTheDiskUntilTheFloorRises` failed in its four cases with the limit taken out. The tests that fill a disk with deletes and free it by the floor now get there with restores, and assert what they did.
 

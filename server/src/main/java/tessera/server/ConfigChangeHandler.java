@@ -55,9 +55,7 @@ final class ConfigChangeHandler {
     if (floor.isEmpty() || isForced) {
       submit(exchange, change);
     } else {
-      new ConfigHandler(service)
-          .ifFloorIsPlausible(
-              exchange, floor.getAsLong(), change.versionUnit(), () -> submit(exchange, change));
+      new ConfigHandler(service).judgeFloor(exchange, change, judged -> submit(exchange, judged));
     }
   }
 

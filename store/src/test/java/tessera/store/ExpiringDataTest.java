@@ -130,6 +130,22 @@ class ExpiringDataTest {
   }
 
   @Test
+  void linesThatRememberLittleKeepNoDeleteOut() {
+    rig.save(json(lines(20, n -> PUT.formatted(n, 1) + patch("k" + n))));
+    fill(n -> write(patch("early" + n), null));
+    fill(n -> write("{'delete':{'id':'%s'},'version':3}".formatted(noise(100)), null));
+    rig.quota.leaveFree(DISK_BYTES / 3);
+    rig.rest();
+    rig.save(json("{'delete':{'id':'k19'},'version':4}\n" + Rig.patch("k19", 1)));
+
+    rig.quota.leaveFree(16 << 10);
+    rig.rest();
+
+    rig.save(json(lines(30, n -> "{'delete':{'id':'k%d'},'version':5}".formatted(n))));
+    assertThat(rig.stock()).isEmpty();
+  }
+
+  @Test
   void theVersionsOfListingsThatExistTakeNoneOfThatShare() {
     fill(
         n ->

@@ -267,12 +267,12 @@ class VersionFloorTest {
   }
 
   @Test
-  void listingsThatWereLoadedWithoutTimesDelayTheFloorOnlyUntilMostVersionsAreTimes() {
+  void listingsThatWereLoadedWithoutTimesDoNotHoldTheFloorBack() {
     change(SetLimits.ofFloor(null, Unit.MS));
     save(IntStream.range(0, 1_000).mapToObj(n -> op("put", "k" + n, 1)).collect(joining()));
     long old = rig.loop.wallMillis() - ofDays(3).toMillis();
 
-    save(IntStream.range(0, 1_100).mapToObj(n -> op("delete", "d" + n, old)).collect(joining()));
+    save(IntStream.range(0, 150).mapToObj(n -> op("delete", "d" + n, old)).collect(joining()));
     rig.rest();
 
     assertThat(rows()).isEqualTo(1_000);

@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Service;
 import tessera.index.Json;
@@ -16,6 +15,8 @@ import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.server.http.Response;
 import tessera.store.config.Config;
+import tessera.store.config.ConfigChange;
+import tessera.store.config.ConfigChange.SetLimits;
 import tessera.store.config.Limits;
 import tessera.store.config.PendingLag;
 import tessera.store.config.SynonymRules;
@@ -87,9 +88,12 @@ public final class ConfigHandler {
         });
   }
 
-  /** Runs the change unless its floor would pass the feed's versions, as a mistyped one would. */
-  public void ifFloorIsPlausible(
-      Exchange exchange, long floor, VersionFloor.@Nullable Unit unit, Runnable change) {
+  /**
+   * Goes on with a change of the floor, or with its refusal if that would pass the feed's versions,
+   * as a mistyped one would.
+   */
+  public void judgeFloor(Exchange exchange, SetLimits change, Consumer<ConfigChange> then) {
+    long floor = Objects.requireNonNull(change.versionFloor());
     var terms =
         new ReadConsistency(List.of(), OptionalLong.empty(), /* fresh= */ true, FLOOR_PATIENCE);
     PinnedRead.start(
@@ -101,31 +105,34 @@ public final class ConfigHandler {
                 read,
                 floor - 1,
                 census -> {
-                  VersionFloor old = read.config().limits().floor();
-                  if (floor > old.value()) {
-                    requirePlausible(
-                        floor, Objects.requireNonNullElse(unit, old.unit()), census.versions());
-                  }
+                  ConfigChange judged = judge(change, floor, read.config(), census.versions());
                   read.release();
-                  change.run();
+                  then.accept(judged);
                 }));
   }
 
   /** With a unit, the primary's clock says how far the feed can have got. */
-  private static void requirePlausible(long floor, VersionFloor.Unit unit, VersionTally versions) {
-    String doubt;
-    if (unit == VersionFloor.Unit.NONE && !versions.reaches(floor - 1)) {
-      doubt =
-          "above the newest version found (%s), odd ones apart"
-              .formatted(versions.newest() < 0 ? "none" : versions.newest());
-    } else if (versions.areMostFarBelow()) {
-      doubt = "far above the usual versions";
-    } else {
-      return;
+  private static ConfigChange judge(
+      SetLimits change, long floor, Config config, VersionTally versions) {
+    VersionFloor old = config.limits().floor();
+    boolean isUnreached =
+        Objects.requireNonNullElse(change.versionUnit(), old.unit()) == VersionFloor.Unit.NONE
+            && !versions.reaches(floor - 1);
+    if (floor <= old.value() || !(isUnreached || versions.areMostFarBelow())) {
+      return change;
     }
-    throw Refusal.Code.INVALID_REQUEST.because(
+    String doubt =
+        isUnreached
+            ? "above the newest version found (%s), odd ones apart"
+                .formatted(versions.newest() < 0 ? "none" : versions.newest())
+            : "far above the usual versions";
+    String detail =
         "version_floor: is %s, so it may refuse new listings, and it can never be lowered. If it is meant, add force"
-            .formatted(doubt));
+            .formatted(doubt);
+    if (config.formats().mayHavePreviousRelease()) {
+      throw Refusal.Code.INVALID_REQUEST.because(detail);
+    }
+    return new ConfigChange.RefuseLimits(change, detail);
   }
 
   private void pin(

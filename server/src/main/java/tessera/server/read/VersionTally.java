@@ -1,5 +1,7 @@
 package tessera.server.read;
 
+import static tessera.store.config.VersionFloor.MANY_VERSIONS;
+
 import java.nio.ByteBuffer;
 
 /**
@@ -14,9 +16,6 @@ record VersionTally(long newest, long farBelow, long near, long farAbove) {
 
   /** Somewhat less than a digit too many makes. */
   private static final int FAR_FACTOR = 8;
-
-  /** So many versions of one size are not odd, however many others there are. */
-  private static final int MANY = 100;
 
   /** Of so many rows with one version. {@code sought} is the last version below the floor. */
   static VersionTally of(long version, long rows, long sought) {
@@ -51,15 +50,15 @@ record VersionTally(long newest, long farBelow, long near, long farAbove) {
 
   /** Whether the feed has got as far as the floor. */
   boolean reaches(long sought) {
-    return newest >= sought || farAbove > farBelow + near;
+    return newest >= sought || (farAbove > 0 && farBelow + near == 0);
   }
 
   boolean areMostFarBelow() {
-    return near < MANY && farBelow > near;
+    return near < MANY_VERSIONS && farBelow > near;
   }
 
   /** Whether no further rows could make the floor look wrong. */
   boolean isSettled(long sought) {
-    return newest >= sought && near >= MANY;
+    return newest >= sought && near >= MANY_VERSIONS;
   }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.api.Caller;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
 import tessera.store.config.ConfigChange;
@@ -119,6 +120,19 @@ class VersionFloorTest extends Scenario {
     assertThat(write(line("put", "new", s1.loop().wallMillis())))
         .as("the put of a new listing")
         .isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void aFloorThatWasRefusedStaysRefusedUnderItsKey() {
+    start(3);
+    var floor = SetLimits.ofFloor(100L, null);
+
+    for (ConfigChange tried : List.of(new ConfigChange.RefuseLimits(floor, "mistyped"), floor)) {
+      assertThat(
+              refusalOf(
+                  cluster.await(s2.call(node -> node.reconfigure(tried, "k", Caller.PATIENT)))))
+          .isEqualTo(Code.INVALID_REQUEST);
+    }
   }
 
   private void fillAndFree(List<Machine> small, Runnable onceRaised) {

@@ -91,6 +91,23 @@ public sealed interface ConfigChange {
     }
   }
 
+  /**
+   * Limits that the node which took the request has found fault with. The primary commits that
+   * refusal under the request's key. 0.4.0 cannot read this.
+   */
+  record RefuseLimits(SetLimits asked, String detail) implements ConfigChange {
+    @Override
+    public Config applyTo(Config config, long nextSeq) {
+      throw INVALID_REQUEST.because(detail);
+    }
+
+    /** A key's requests are told apart by this, and it is the same request. */
+    @Override
+    public String toString() {
+      return asked.toString();
+    }
+  }
+
   /** Sets the limits that are not null. A lower lag limit becomes a {@link PendingLag}. */
   record SetLimits(
       @Nullable Duration maxLag,

@@ -12,6 +12,9 @@ import java.util.Locale;
 public record VersionFloor(long value, long since, Unit unit) {
   public static final VersionFloor INITIAL = new VersionFloor(0, 0, Unit.NONE);
 
+  /** So many versions of one size are not odd, however many others there are. */
+  public static final int MANY_VERSIONS = 100;
+
   /** What versions count since 1970, if they are times. The log holds a unit's place here. */
   public enum Unit {
     NONE,

@@ -33,18 +33,15 @@ final class TombstoneLimit {
     this.versionBytes = base.versionBytes();
   }
 
-  /** For a delete or a patch of an absent listing, with which a flush has added so much. */
-  void admitAbsent(int line, long addedBytes) {
-    requireAtMost(disk.capacityBytes() / 3 - addedBytes, line);
-  }
-
   /**
-   * The same for a listing that exists. Its share is larger, so that the others cannot keep it out,
-   * and on a short disk it is what makes room.
+   * For a line with which a flush has added so much. A short disk has a rule of its own for
+   * deletes, which are what makes room there.
+   *
+   * @param removesListing such a line has a larger share, so that the others cannot keep it out
    */
-  void admitDelete(int line, long addedBytes) {
+  void admit(int line, long addedBytes, boolean removesListing) {
     if (!disk.takesOnlyDeletes()) {
-      requireAtMost(disk.capacityBytes() / 2 - addedBytes, line);
+      requireAtMost(disk.capacityBytes() / (removesListing ? 2 : 3) - addedBytes, line);
     }
   }
 

@@ -76,7 +76,7 @@ final class VersionFloorKeeper {
     long earliest = earliestTimeIn(floor.unit());
     return state.versions().stream().anyMatch(part -> part.live().liveCount() > 0)
         && (floor.unit() == VersionFloor.Unit.NONE
-            || (floor.value() <= earliest && !sweeper.areMostFrom(earliest)));
+            || (floor.value() <= earliest && !sweeper.isUsualFrom(earliest)));
   }
 
   private static long earliestTimeIn(VersionFloor.Unit unit) {

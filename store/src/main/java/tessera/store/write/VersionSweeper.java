@@ -157,18 +157,19 @@ final class VersionSweeper {
         .filter(sample -> sample.least() >= floor);
   }
 
-  /** Whether over half of all rows are known to have this version or a later one. */
-  boolean areMostFrom(long version) {
+  /** Whether this version or a later one is known to be that of most rows, or of many. */
+  boolean isUsualFrom(long version) {
     double margin = 0;
+    double leastRows = 0;
     for (StoredSegment part : tail.committed().versions()) {
-      double share =
-          LongStream.of(surveys.getOrDefault(part.id(), new long[0]))
-              .map(each -> each >= version ? 1 : 0)
-              .average()
-              .orElse(0);
-      margin += (share - 0.5) * part.live().liveCount();
+      long[] survey = surveys.getOrDefault(part.id(), new long[0]);
+      long hits = LongStream.of(survey).filter(each -> each >= version).count();
+      double rowsPerHit = (double) part.live().liveCount() / Math.max(1, survey.length);
+      margin += (double) hits * rowsPerHit - part.live().liveCount() / 2.0;
+      // A single hit may be the only such row.
+      leastRows += hits == 0 ? 0 : Math.min(1, rowsPerHit) + (double) (hits - 1) * rowsPerHit;
     }
-    return margin > 0;
+    return margin > 0 || leastRows >= VersionFloor.MANY_VERSIONS;
   }
 
   private List<Block> dueBlocks(Manifest state) {

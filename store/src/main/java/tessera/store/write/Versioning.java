@@ -190,7 +190,7 @@ final class Versioning {
         limit.admitNewListing(operation.line());
       } else if (operation instanceof Operation.Delete
           ? now.deleteRank() == NOT_DELETED
-          : listing == null) {
+          : listing == null && sizeBytes > bytesBefore) {
         countIfRemembered(line, sizeBytes - bytesBefore, listing != null);
       }
       return admitted;
@@ -202,11 +202,7 @@ final class Versioning {
         return;
       }
       absentBytes += addedBytes + line.id().bytes().length;
-      if (existed) {
-        limit.admitDelete(line.operation().line(), acceptedAbsentBytes + absentBytes);
-      } else {
-        limit.admitAbsent(line.operation().line(), acceptedAbsentBytes + absentBytes);
-      }
+      limit.admit(line.operation().line(), acceptedAbsentBytes + absentBytes, existed);
     }
 
     private @Nullable Operation judge(
