@@ -10,9 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,8 +31,6 @@ import tessera.verify.random.RandomBatches;
  * The same writes get the same answers, and leave the same listings, in any number of partitions.
  */
 class AnyPartitionsTest {
-  private static final Pattern LINE = Pattern.compile("line (\\d+): listing .*");
-
   private record Write(byte[] body, @Nullable String key) {}
 
   /** Its writes are admitted in order, so fast that they share rounds. The floor rises first. */
@@ -47,6 +45,23 @@ class AnyPartitionsTest {
         .contains("saved", "PRECONDITION_FAILED", "INVALID_REQUEST", "KEY_REUSED", "\"id\"");
     assertThat(play(waves, 3)).containsExactlyElementsOf(ofOne);
     assertThat(play(waves, 16)).containsExactlyElementsOf(ofOne);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30", "3000"})
+  void aRefusalNamesTheSameOfManySelectedListings(int listings) {
+    String puts =
+        IntStream.range(0, listings)
+            .mapToObj(id -> "{\"put\":{\"id\":\"a%d\",\"popularity\":%d}}\n".formatted(id, id % 7))
+            .collect(Collectors.joining());
+    String refused = "{\"delete_where\":{\"id\":{\"exists\":true}},\"if\":{\"popularity\":0}}";
+    List<Wave> waves =
+        Stream.of(puts, refused)
+            .map(body -> new Wave(0, List.of(new Write(body.getBytes(UTF_8), null))))
+            .toList();
+    for (int partitions = 1; partitions <= 3; partitions++) {
+      assertThat(play(waves, partitions).get(1)).contains("line 1: listing \"a1\"");
+    }
   }
 
   private static List<Wave> draw(long seed, int ids, int mostLines, int count) {
@@ -131,7 +146,7 @@ class AnyPartitionsTest {
           cluster
               .primary()
               .call(node -> node.write(write.body, write.key))
-              .thenApply(outcome -> describe(write, outcome)));
+              .thenApply(AnyPartitionsTest::describe));
       cluster.runFor(ofMillis(1));
     }
     return answers.stream().map(cluster::await).toList();
@@ -147,19 +162,10 @@ class AnyPartitionsTest {
   }
 
   /** Seqs are left out, since a batch may pass one with which it shares no listing. */
-  private static String describe(Write write, WriteOutcome outcome) {
+  private static String describe(WriteOutcome outcome) {
     return switch (outcome) {
       case WriteOutcome.Saved saved -> "saved " + saved.missing() + saved.stale() + saved.matched();
-      case WriteOutcome.Refused refused ->
-          isForASelectedListing(write, refused) ? "refused by a filter's line" : refused.toString();
+      case WriteOutcome.Refused refused -> refused.toString();
     };
-  }
-
-  /** Which of several such listings is named depends on merges, even in one partition. */
-  private static boolean isForASelectedListing(Write write, WriteOutcome.Refused refused) {
-    Matcher line = LINE.matcher(refused.detail());
-    return line.matches()
-        && new String(write.body, UTF_8)
-            .split("\n", -1)[Integer.parseInt(line.group(1)) - 1].contains("_where");
   }
 }

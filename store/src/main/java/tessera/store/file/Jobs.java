@@ -111,7 +111,7 @@ public final class Jobs {
           if (results.size() == jobs.size()) {
             done.accept(List.copyOf(results.values()));
           } else if (results.size() + failures.size() == jobs.size()) {
-            failed.accept(failures.getFirst());
+            failed.accept(failures.stream().reduce(Jobs::firstOf).orElseThrow());
           }
         };
     for (int i = 0; i < jobs.size(); i++) {
@@ -129,6 +129,17 @@ public final class Jobs {
             ended.run();
           });
     }
+  }
+
+  /** A failure that says whether {@link #runAll} should report it, rather than another job's. */
+  public interface Ranked {
+    boolean precedes(Exception other);
+  }
+
+  private static Exception firstOf(Exception earlier, Exception later) {
+    return earlier instanceof Ranked && later instanceof Ranked ranked && ranked.precedes(earlier)
+        ? later
+        : earlier;
   }
 
   /** As {@link #run}, for a job whose failure ends the process. */

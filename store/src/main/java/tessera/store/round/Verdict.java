@@ -1,5 +1,6 @@
 package tessera.store.round;
 
+import java.util.Comparator;
 import java.util.List;
 import tessera.index.Refusal;
 
@@ -31,6 +32,12 @@ public sealed interface Verdict {
    */
   record Refused(Refusal.Code code, String detail, int line, boolean isInvalid) implements Verdict {
     public static final int AFTER_ALL_LINES = Integer.MAX_VALUE;
+
+    /** The client hears the first. One partition would read every line before it applied any. */
+    public static final Comparator<Refused> ORDER =
+        Comparator.comparing((Refused refused) -> !refused.isInvalid)
+            .thenComparingInt(Refused::line)
+            .thenComparing(Refused::detail);
 
     /** For a reason that lies in no one line. */
     public static Refused of(Refusal refusal) {

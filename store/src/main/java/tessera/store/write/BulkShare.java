@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
@@ -20,6 +21,7 @@ import tessera.index.segment.LiveSegment;
 import tessera.index.segment.SegmentAccess;
 import tessera.index.write.RowSegments;
 import tessera.store.config.Tuning;
+import tessera.store.file.Jobs;
 import tessera.store.manifest.Manifest;
 import tessera.store.round.Verdict;
 import tessera.store.write.Targets.Target;
@@ -46,7 +48,7 @@ final class BulkShare {
   }
 
   /** A refusal for one listing, with that listing's place in the order in which they are taken. */
-  static final class Refused extends RuntimeException {
+  static final class Refused extends RuntimeException implements Jobs.Ranked {
     private static final long serialVersionUID = 1;
 
     final Refusal refusal;
@@ -61,6 +63,16 @@ final class BulkShare {
               .mapToInt(line -> line.operation().line())
               .findFirst()
               .orElse(Verdict.Refused.AFTER_ALL_LINES);
+    }
+
+    @Override
+    public boolean precedes(Exception other) {
+      return other instanceof Refused refused
+          && Verdict.Refused.ORDER.compare(verdict(), refused.verdict()) < 0;
+    }
+
+    private Verdict.Refused verdict() {
+      return new Verdict.Refused(refusal.code(), refusal.detail(), place, /* isInvalid= */ false);
     }
   }
 
@@ -86,6 +98,9 @@ final class BulkShare {
   private final DiskState disk;
   private final WorkLimit work = new WorkLimit();
   private long rowBytes;
+
+  /** Once there is one, the other listings are only judged. */
+  private @Nullable Refused refused;
 
   private BulkShare(Targets targets, int index, int count, int stepSize, DiskState disk) {
     this.disk = disk;
@@ -124,8 +139,22 @@ final class BulkShare {
           for (int first = from; first < to; first += stepSize) {
             new Step(first, readers).run(indexer);
           }
+          if (refused != null) {
+            throw refused;
+          }
           return this;
         });
+  }
+
+  /** Which selected listing is met first depends on merges, and which is named must not. */
+  private void note(Refused found) {
+    if (refused == null || found.precedes(refused)) {
+      refused = found;
+    }
+    Refusal.Code code = found.refusal.code();
+    if (found.place != Verdict.Refused.AFTER_ALL_LINES || code == TOO_LARGE || code.retryable()) {
+      throw refused;
+    }
   }
 
   /** Counts heap that stays in use until the commit is logged, or throws {@code overloaded}. */
@@ -165,16 +194,22 @@ final class BulkShare {
       for (Target target : own) {
         if (!isKnown(target, indexer)) {
           try {
-            keep(apply(target), indexer);
+            ListingChange change = apply(target);
+            if (refused == null) {
+              keep(change, indexer);
+            }
           } catch (Refusal refusal) {
-            throw new Refused(refusal, target);
+            note(new Refused(refusal, target));
           }
         }
-        if (rowBytes + versions.sizeBytes() > maxRowBytes) {
+        if (refused == null && rowBytes + versions.sizeBytes() > maxRowBytes) {
           throw TOO_LARGE.because(
               "the versions that this batch changes come to more than %d MiB; narrow its filters"
                   .formatted(Flush.MAX_BATCH_RESULT_BYTES >> 20));
         }
+      }
+      if (refused != null) {
+        return;
       }
       versions.accept();
       rowBytes += versions.sizeBytes();

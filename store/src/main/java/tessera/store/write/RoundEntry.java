@@ -1,7 +1,6 @@
 package tessera.store.write;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +12,6 @@ import tessera.store.round.Verdict;
 
 /** A batch on its way through rounds, with what its partitions last said of it. */
 final class RoundEntry {
-  /** One partition would read every line before it applied the first. */
-  private static final Comparator<Verdict.Refused> FIRST_MET =
-      Comparator.comparing((Verdict.Refused refused) -> !refused.isInvalid())
-          .thenComparingInt(Verdict.Refused::line);
-
   private record Silence(int partition, Epoch builder) {}
 
   final long id;
@@ -129,7 +123,7 @@ final class RoundEntry {
     boolean isCutShort = isRefusedForTheRound();
     return all(Verdict.Refused.class)
         .filter(each -> !isCutShort || stands(each))
-        .min(FIRST_MET)
+        .min(Verdict.Refused.ORDER)
         .map(first -> first.code().because(first.detail()))
         .orElse(null);
   }
