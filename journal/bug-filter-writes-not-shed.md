@@ -4,10 +4,10 @@
 
 **Cause.** The limit of 16 stood in `BulkFlusher`, which a primary of several partitions does not use.
 
-**Fix.** It has moved to `BulkScheduler`, which both paths share. A primary cannot see why a builder deferred a batch, so one counts as waiting to be indexed if it was deferred and sets more than numbers.
+**Fix.** It has moved to `BulkScheduler`, which both paths share. A builder's vote says whether it deferred a batch to index it.
 
 **Test.** `SheddingTest.sixteenWritesByFilterWaitToBeIndexedAhead`, which fails with two partitions without it. The script holds.
 
-**Cost.** With one partition, such batches now count while they wait for their selection too.
+**What failed.** At first the primary guessed that, and [refused small batches](bug-small-filter-writes-shed.md).
 
 **Left.** Each batch needs a round to show that it is large. On a crowded machine only 86 of the 400 had been refused after 20 s, and one applied. Refusing them unseen would refuse small ones too.

@@ -4,8 +4,8 @@
 
 **Cause.** The first fix knew four joiners.
 
-**Fix.** It knows "and" and "or" of each supported language that writes so, and a slash. Dutch `of` is left out, since it is English too.
+**Fix.** It knows more of German, a slash, and "and" and "or" of the others [if the schema has their language](bug-minus-after-og-is-a-word.md).
 
-**Test.** `WordsByFieldTest.aHyphenThatStandsForTheStartOfACompoundIsText`, which fails without it. The script now misses only [one title of eight](bug-minus-in-finnish-title.md).
+**Test.** `WordsByFieldTest.aHyphenThatStandsForTheStartOfACompoundIsText`, which fails without it. The script's schema has no language, so it still misses its Dutch and Nordic titles, and [one that has no joiner](bug-minus-in-finnish-title.md).
 
 **Cost.** A minus sign right after those words excludes nothing.

@@ -103,16 +103,15 @@ class OtherClusterTest {
             request.body().contains("kettle")
                 ? problem(400, "invalid_request")
                 : answersOf(1).answer(request);
-    try (Tessera tessera = own.client().connect()) {
+    try (Tessera tessera = own.client().hedgeAfter(Duration.ofMinutes(1)).connect()) {
       int searches = 20;
       for (int i = 0; i < searches; i++) {
         assertThatThrownBy(() -> tessera.search(Query.of("kettle")))
             .isInstanceOf(RefusedException.class);
       }
-      // A slow answer is hedged. A refusal that is doubted would double every search.
       assertThat(own.seen)
           .filteredOn(request -> request.body().contains("kettle"))
-          .hasSizeBetween(searches, 2 * searches - 1);
+          .hasSize(searches);
     }
   }
 

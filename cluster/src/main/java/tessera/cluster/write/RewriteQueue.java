@@ -31,11 +31,14 @@ final class RewriteQueue {
   final class Ticket {
     private long bytes;
     private long joinedAt;
-    private Runnable start = () -> {};
+    private Runnable startLate = () -> {};
     private Runnable refuse = () -> {};
 
-    /** Runs one of the two, now or later. Takes about the size of the listings that it patches. */
-    void join(long rewriteBytes, Runnable onTurn, Runnable onRefusal) {
+    /**
+     * Runs one of the three; {@code onLateTurn} if other writes may have passed it. Takes about the
+     * size of the listings that it patches.
+     */
+    void join(long rewriteBytes, Runnable onTurn, Runnable onLateTurn, Runnable onRefusal) {
       if (rewriteBytes <= SMALL_BYTES) {
         onTurn.run();
       } else if (isFull()) {
@@ -43,10 +46,14 @@ final class RewriteQueue {
       } else {
         bytes = rewriteBytes;
         joinedAt = self.now();
-        start = onTurn;
+        startLate = onLateTurn;
         refuse = onRefusal;
-        waiting.add(this);
-        advance();
+        if (waiting.isEmpty() && hasRoom()) {
+          started.add(this);
+          onTurn.run();
+        } else {
+          waiting.add(this);
+        }
       }
     }
 
@@ -70,14 +77,18 @@ final class RewriteQueue {
     return bytesOf(started) + bytesOf(waiting) > (isBurst ? BURST_BYTES : STEADY_BYTES);
   }
 
+  private boolean hasRoom() {
+    return bytesOf(started) < AT_ONCE_BYTES;
+  }
+
   private void advance() {
-    while (!waiting.isEmpty() && bytesOf(started) < AT_ONCE_BYTES) {
+    while (!waiting.isEmpty() && hasRoom()) {
       Ticket next = waiting.removeFirst();
       if (self.passed(LONGEST_WAIT, next.joinedAt)) {
         next.refuse.run();
       } else {
         started.add(next);
-        next.start.run();
+        next.startLate.run();
       }
     }
   }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -113,14 +114,14 @@ public final class WriteAdmission {
           } else {
             backlog.restore(entry);
             ticket.resume();
-            submit(sender, write, batch, finish, reply);
+            submit(sender, write, batch, finish, reply, ticket::leave);
           }
         };
-    Consumer<Batch> startIfWanted =
-        batch -> {
+    BiConsumer<Batch, ClockReading> startIfWanted =
+        (batch, wantedAt) -> {
           lateRequests.admit(
               write.id(),
-              write.wantedAt(),
+              wantedAt,
               reply,
               () -> start.accept(batch),
               () -> finish.accept(new Bounced(write.id())));
@@ -141,7 +142,8 @@ public final class WriteAdmission {
         batch ->
             ticket.join(
                 batch.rewrites() * listingBytes,
-                () -> startIfWanted.accept(batch),
+                () -> startIfWanted.accept(batch, write.wantedAt()),
+                () -> startIfWanted.accept(batch, ClockReading.NONE),
                 () -> finish.accept(answer(write.id(), MUCH_TO_INDEX))),
         failure -> finish.accept(answer(write.id(), refusalFor(failure))));
   }
@@ -190,7 +192,8 @@ public final class WriteAdmission {
       Forward write,
       Batch batch,
       Consumer<Message> finish,
-      Consumer<Message> reply) {
+      Consumer<Message> reply,
+      Runnable onHeld) {
     long id = write.id();
     ClockReading wantedAt = write.wantedAt();
     ClockReading queuedAt = lateRequests.now();
@@ -199,6 +202,11 @@ public final class WriteAdmission {
           @Override
           public void accept(WriteOutcome outcome) {
             finish.accept(answer(id, outcome));
+          }
+
+          @Override
+          public void onHeld() {
+            onHeld.run();
           }
 
           @Override
@@ -237,7 +245,7 @@ public final class WriteAdmission {
           share.giveBack();
           finish.accept(wasGivenUp(message) ? new Bounced(id) : message);
         };
-    submit(sender, write, batch, end, reply);
+    submit(sender, write, batch, end, reply, () -> {});
     remind(new Working(id), answer, reply, self.now());
   }
 

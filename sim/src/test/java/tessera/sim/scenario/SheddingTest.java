@@ -6,13 +6,17 @@ import static java.time.Duration.ofSeconds;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.cluster.api.ReadConsistency.NEWEST;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.cluster.api.Caller;
 import tessera.index.Refusal.Code;
+import tessera.index.listing.Partitioner;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.store.env.Loop.Lane;
@@ -111,6 +115,74 @@ class SheddingTest extends SchemaScenario {
     assertThat(all.stream().filter(CompletableFuture::isDone).toList())
         .hasSize(25 - 1 - 16)
         .allMatch(shed -> refusalOf(shed.join()) == Code.OVERLOADED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void thoseThatOnlyHaveSlowFiltersAreNotAmongThem(int partitions) {
+    Machine indexer = startWithLongListings(partitions);
+    String put = "{'put':{'id':'k%d','title':'kettle red'}}\n";
+    write("load", IntStream.range(0, 2_000).mapToObj(put::formatted).collect(joining()));
+    indexer.loop().stall(Lane.DRAFT);
+    String tag = "{'patch_where':{'title':{'phrase':'red kettle'}},'set':{'tags':['sale']}}";
+    var all = IntStream.range(0, 25).mapToObj(n -> send("tag" + n, tag)).toList();
+    cluster.runFor(ofSeconds(15));
+    assertThat(all).noneMatch(CompletableFuture::isDone);
+    indexer.loop().unstall(Lane.DRAFT);
+
+    assertThat(all.stream().map(cluster::await).toList()).allMatch(Saved.class::isInstance);
+  }
+
+  @Test
+  void patchesThatWaitForALostPartitionHoldUpNoOthers() {
+    startWithLongListings(2);
+    cluster.partition(0).machines().forEach(Machine::kill);
+    cluster.runFor(ofMillis(1_500));
+    var held = IntStream.range(0, 9).mapToObj(n -> send("held" + n, patchesIn(0))).toList();
+    cluster.runFor(ofMillis(100));
+
+    assertThat(write("other", patchesIn(1))).isInstanceOf(Saved.class);
+    assertThat(held).noneMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void oneThatWasPassedAndGivenUpIsNotApplied() {
+    startWithLongListings(1).loop().stall(Lane.FLUSH);
+    var ahead =
+        IntStream.range(0, 7)
+            .mapToObj(n -> send("ahead" + n, patchesOf(100, "'title':'lamp'")))
+            .toList();
+    cluster.runFor(ofMillis(20));
+    var hasLeft = new AtomicBoolean();
+    Caller client =
+        (waiting, gone) -> {
+          if (hasLeft.get()) {
+            gone.accept(Code.UNAVAILABLE.because("the client has left"));
+          } else {
+            waiting.run();
+          }
+        };
+    byte[] abandoned = patchesOf(100, "'title':'old'").replace('\'', '"').getBytes(UTF_8);
+    var _ = p.call(node -> node.write(abandoned, null, client));
+    cluster.runFor(ofMillis(20));
+    hasLeft.set(true);
+    var later = send("later", "{'patch':{'id':'long0-0','title':'kettle'}}");
+    cluster.runFor(ofMillis(20));
+    p.loop().unstall(Lane.FLUSH);
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(ahead.getLast().join()).isInstanceOf(Saved.class);
+    assertThat(later.join()).isInstanceOf(Saved.class);
+    assertThat(ids(p, NEWEST, "{\"q\":\"kettle\"}")).contains("long0-0");
+  }
+
+  private static String patchesIn(int partition) {
+    return IntStream.range(0, 500)
+        .mapToObj(id -> "long0-" + id)
+        .filter(id -> Partitioner.partitionOf(id, 2) == partition)
+        .limit(100)
+        .map("{'patch':{'id':'%s','title':'lamp'}}"::formatted)
+        .collect(joining("\n"));
   }
 
   /** Gives a node that indexes some of them. */

@@ -2,6 +2,7 @@ package tessera.store.round;
 
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 
 /**
@@ -45,6 +46,14 @@ public sealed interface Verdict {
     }
   }
 
-  /** They were not judged: those before have filled the round, or their filters need more time. */
-  record Deferred() implements Verdict {}
+  /**
+   * They were not judged: those before have filled the round, or their filters need more time.
+   *
+   * @param needsBuild whether they are to be indexed ahead. A builder of 0.4.0 leaves it out.
+   */
+  record Deferred(@Nullable Boolean needsBuild) implements Verdict {
+    public Deferred() {
+      this(false);
+    }
+  }
 }

@@ -151,6 +151,7 @@ final class BulkFlusher implements BulkWorker {
 
   private void needsBuild(BulkTask task) {
     dropPrebuilt(task);
+    task.needsBuild = true;
     task.lastTurnAt = tail.staged().position();
     if (task.builds == MAX_BUILDS) {
       task.refuse(OVERLOADED.because("the selected listings keep changing while they are indexed"));
@@ -334,6 +335,7 @@ final class BulkFlusher implements BulkWorker {
       FilterSelection selection = FilterSelection.find(base, batch, caches, heap, limit);
       if (task.rounds < MAX_ROUNDS
           && selection.hasMoreThan(context.tuning().bulkInlineListings())) {
+        task.needsBuild = batch.rewrites() > 0;
         throw new BulkDrafter.NeedsRound();
       }
       return new Targets(selection);

@@ -41,7 +41,9 @@ final class BulkRounds implements BulkWorker {
 
   @Override
   public boolean wantsTurn(BulkTask task) {
-    return task.stage == Stage.READY || (task.stage == Stage.AWAITING_DRAFT && kept == null);
+    return task.stage == Stage.READY
+        || ((task.stage == Stage.AWAITING_DRAFT || task.stage == Stage.AWAITING_BUILD)
+            && kept == null);
   }
 
   @Override
@@ -93,7 +95,7 @@ final class BulkRounds implements BulkWorker {
       task.stage = Stage.DRAFTING;
       kept = new Kept(task, entry, epochs(), jobs.nanos() + BETWEEN_TURNS.toNanos());
     } else {
-      task.stage = Stage.AWAITING_DRAFT;
+      task.stage = entry.needsBuild() ? Stage.AWAITING_BUILD : Stage.AWAITING_DRAFT;
     }
   }
 

@@ -99,7 +99,10 @@ final class BulkScheduler {
   /** Sheds what waits past the limit, and asks the questions that are due. */
   void advance() {
     for (BulkTask task :
-        tasks.stream().filter(BulkScheduler::awaitsBuild).skip(MAX_AWAITING_BUILD).toList()) {
+        tasks.stream()
+            .filter(each -> each.stage == Stage.AWAITING_BUILD)
+            .skip(MAX_AWAITING_BUILD)
+            .toList()) {
       task.refuse(OVERLOADED.because("too many large batches with filters are waiting"));
     }
     for (BulkTask task = nextInTurn(); task != null; task = nextInTurn()) {
@@ -112,11 +115,6 @@ final class BulkScheduler {
         check(task);
       }
     }
-  }
-
-  private static boolean awaitsBuild(BulkTask task) {
-    return task.stage == Stage.AWAITING_BUILD
-        || (task.stage == Stage.AWAITING_DRAFT && task.batch().rewrites() > 0);
   }
 
   private @Nullable BulkTask nextInTurn() {

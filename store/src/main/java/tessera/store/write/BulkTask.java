@@ -87,6 +87,9 @@ final class BulkTask {
   /** Nobody waited for it at the last such check, and no repeat has come since. */
   boolean unattended;
 
+  /** Whether a turn has shown that it has much to index. A job may set it. */
+  volatile boolean needsBuild;
+
   BulkTask(WriteRequest request, Owner owner) {
     this.request = request;
     this.owner = owner;

@@ -116,7 +116,8 @@ final class BulkVoter {
       var waiting = done;
       done = null;
       if (waiting != null) {
-        Verdict unrefused = result == null ? new Verdict.Deferred() : result.verdict();
+        Verdict unrefused =
+            result == null ? new Verdict.Deferred(task.needsBuild) : result.verdict();
         waiting.accept(refused == null ? unrefused : refused, result);
       }
     }

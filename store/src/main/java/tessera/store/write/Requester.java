@@ -13,4 +13,7 @@ public interface Requester extends Consumer<WriteOutcome> {
 
   /** Runs one of the two on the loop, now or within seconds. */
   void confirm(Runnable waiting, Runnable gone);
+
+  /** Hears, perhaps often, that its batch waits for a partition which has no builder. */
+  default void onHeld() {}
 }

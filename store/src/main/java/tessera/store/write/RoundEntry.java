@@ -90,6 +90,10 @@ final class RoundEntry {
     verdicts.add(verdict);
   }
 
+  boolean needsBuild() {
+    return all(Verdict.Deferred.class).anyMatch(each -> Boolean.TRUE.equals(each.needsBuild()));
+  }
+
   /** Whether some partition had no room or time to judge it. */
   boolean isDeferred() {
     return all(Verdict.Deferred.class).findAny().isPresent()

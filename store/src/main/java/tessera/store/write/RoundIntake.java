@@ -99,6 +99,9 @@ final class RoundIntake {
         answers.refuse(request, refusal.code(), refusal.detail());
       } else if (isTroubled && (lacksBuilder(entry) || held.block(entry.batch()))) {
         held.add(entry.batch());
+        if (request.done() instanceof Requester requester) {
+          requester.onHeld();
+        }
         waiting.add(entry);
       } else if (!hasPlace || unconfirmed.block(entry.batch())) {
         entry.place.askClient(jobs.nanos());

@@ -25,7 +25,6 @@ record Phrases(Schema schema) {
   /** The member by which the oracle notes that a request's {@code q} is a listing's id. */
   static final String IS_ID = "q is an id";
 
-  private static final String JOINING_WORDS = "und|u[.]|oder|sowie|bzw[.]?|en|och|og|eller|ja|tai";
   private static final int MAX_OPERATORS = 16;
   private static final int MAX_CHARS = 200;
 
@@ -89,7 +88,7 @@ record Phrases(Schema schema) {
               && !(lastMinusEnd > 0
                   && q.substring(lastMinusEnd, at)
                       .strip()
-                      .matches("(?i)|[&,/]|" + JOINING_WORDS)))) {
+                      .matches("(?i)|[&,/]|" + joiningWords())))) {
         words.append(q.charAt(at++));
         continue;
       }
@@ -121,7 +120,21 @@ record Phrases(Schema schema) {
     return !schema.matchesAsPreviousRelease()
         && q.charAt(at) == '-'
         && Character.isLetter(q.codePointAt(at + 1))
-        && q.substring(0, at).strip().matches("(?siU).*([&,/]|\\b(" + JOINING_WORDS + "))");
+        && q.substring(0, at).strip().matches("(?siU).*([&,/]|\\b(" + joiningWords() + "))");
+  }
+
+  private String joiningWords() {
+    return schema.analysis().languages().stream()
+        .map(
+            language ->
+                switch (language.code()) {
+                  case "nl" -> "|en|of";
+                  case "sv" -> "|och|eller";
+                  case "da", "no" -> "|og|eller";
+                  case "fi" -> "|ja|tai";
+                  default -> "";
+                })
+        .reduce("und|u[.]|oder|sowie|bzw[.]?", String::concat);
   }
 
   /** -1 if none starts there. */

@@ -13,7 +13,10 @@ import tessera.index.schema.Schema;
 class WordsByFieldTest extends ShopFixture {
   @Override
   Schema schema() {
-    return Schema.listings().with("{\"titel\":{\"type\":\"text\",\"language\":\"de\"}}");
+    return Schema.listings()
+        .with(
+            "{\"titel\":{\"type\":\"text\",\"language\":\"de\"},"
+                + "\"naam\":{\"type\":\"text\",\"language\":\"nl\"}}");
   }
 
   @BeforeEach
@@ -86,10 +89,12 @@ class WordsByFieldTest extends ShopFixture {
     for (String link : List.of(",", " &", " und")) {
       assertThat(typed("lamp -oak" + link + " -sofa")).as(link).containsExactly("b");
     }
-    for (String link : "/ u. bzw. sowie en och og eller ja tai".split(" ", -1)) {
+    for (String link : "/ u. bzw. sowie en of".split(" ", -1)) {
       put("e", "'title':'Tuintafels " + link + " -stoelen'");
       assertThat(typed("Tuintafels " + link + " -stoelen")).as(link).containsExactly("e");
     }
+    put("f", "'title':'Jordan OG kids'");
+    assertThat(typed("jordan og -kids")).as("with no Danish field").doesNotContain("f");
     assertThat(typed("Gartentische rund -stühle")).isEmpty();
     assertThat(typed("Gartentische & -stühle -bänke")).isEmpty();
     assertThat(typed("Gartentische" + ", -bänke".repeat(16) + " -stühle")).isEmpty();

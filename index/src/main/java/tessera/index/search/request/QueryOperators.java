@@ -2,10 +2,14 @@ package tessera.index.search.request;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.text.Language;
 
 /**
  * A shopper's {@code q}, with its quotes and minus signs read. A search box refuses nothing, so
@@ -23,15 +27,25 @@ record QueryOperators(
           "(?U)(?<!\\S)(?:(?<not>-)?[\"“„](?<phrase>(?!\\s)[^\"“”„]{1,%d})[\"”“]|-(?<word>\\p{L}\\S{0,%d}))(?!\\S)"
               .formatted(TextConditions.MAX_CHARS, TextConditions.MAX_CHARS - 1));
 
-  /** "And" and "or" in the languages that leave out the start of a compound. */
-  private static final String JOINER =
-      "(?:[&,/]|\\b(?:und|oder|sowie|u\\.|bzw\\.?|en|och|og|eller|ja|tai))";
-
   /** A hyphen after these stands for the start of a compound: "Gartentische &amp; -stühle". */
-  private static final Pattern CONJUNCTION = Pattern.compile("(?Ui)" + JOINER + "\\s++\\z");
+  private static final Set<String> JOINERS =
+      Set.of("&", ",", "/", "und", "u.", "oder", "sowie", "bzw", "bzw.");
 
-  /** Unless they only join two minus signs: "sofa -leather, -velvet". */
-  private static final Pattern LIST_GOES_ON = Pattern.compile("(?Ui)\\s++(?:" + JOINER + "\\s++)?");
+  /** These mean other things elsewhere: "Jordan OG", "Mai Tai". */
+  private static final Map<Language, Set<String>> JOINERS_BY_LANGUAGE =
+      Map.of(
+          Language.DUTCH,
+          Set.of("en", "of"),
+          Language.SWEDISH,
+          Set.of("och", "eller"),
+          Language.DANISH,
+          Set.of("og", "eller"),
+          Language.NORWEGIAN,
+          Set.of("og", "eller"),
+          Language.FINNISH,
+          Set.of("ja", "tai"));
+
+  private static final Pattern LAST_WORD = Pattern.compile("(?U)([&,/]|\\b\\w{1,5}+\\.?)\\s++\\z");
 
   static QueryOperators none(String text) {
     return new QueryOperators(text, List.of(), List.of());
@@ -67,13 +81,27 @@ record QueryOperators(
     for (int from = 0; operator.find(); from = operator.start()) {
       if (operator.group("word") == null
           || schema.matchesAsPreviousRelease()
-          || (lastMinusEnd >= 0
-              && LIST_GOES_ON.matcher(text).region(lastMinusEnd, operator.start()).matches())
-          || !CONJUNCTION.matcher(text).region(from, operator.start()).find()) {
+          || !followsJoiner(
+              text.substring(Math.max(from, lastMinusEnd), operator.start()),
+              lastMinusEnd >= from,
+              schema)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** One that only joins two minus signs does not count: "sofa -leather, -velvet". */
+  private static boolean followsJoiner(String before, boolean isAfterMinus, Schema schema) {
+    Matcher last = LAST_WORD.matcher(before);
+    if (!last.find() || (isAfterMinus && before.substring(0, last.start()).isBlank())) {
+      return false;
+    }
+    String word = last.group(1).toLowerCase(Locale.ROOT);
+    return JOINERS.contains(word)
+        || schema.analysis().languages().stream()
+            .anyMatch(
+                language -> JOINERS_BY_LANGUAGE.getOrDefault(language, Set.of()).contains(word));
   }
 
   boolean isEmpty() {
