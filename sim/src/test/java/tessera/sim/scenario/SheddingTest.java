@@ -147,7 +147,9 @@ class SheddingTest extends SchemaScenario {
 
   @Test
   void oneThatWasPassedAndGivenUpIsNotApplied() {
-    startWithLongListings(1).loop().stall(Lane.FLUSH);
+    startWithLongListings(1);
+    cluster.await(cluster.put(p, "brings a recent stamp"));
+    p.loop().stall(Lane.FLUSH);
     var ahead =
         IntStream.range(0, 7)
             .mapToObj(n -> send("ahead" + n, patchesOf(100, "'title':'lamp'")))
