@@ -160,8 +160,13 @@ public final class RelayTree {
     return Stream.concat(ancestors, strangers(order.size())).map(order::get);
   }
 
+  /** None is of the second level, which has the most callers already. */
   private Stream<Integer> strangers(int among) {
-    return new SplittableRandom(name.hashCode()).ints(STRANGERS, 0, among).boxed();
+    return new SplittableRandom(name.hashCode())
+        .ints(0, among)
+        .filter(place -> place < DEGREE || place >= TOP)
+        .limit(STRANGERS)
+        .boxed();
   }
 
   private static int placeIn(List<Member> nodes, String name) {
