@@ -423,7 +423,7 @@ public final class Store implements AutoCloseable {
       return;
     }
     if (fallback == null && position.isAfter(log().framedAsCommitted())) {
-      commitMarker.note(identity.diskId(), new LogId(epochAt(position), position));
+      commitMarker.note(identity.diskId(), new LogId(epochAt(position), position), durable());
     }
     long mergesBefore = manifestLog().merges();
     try {
@@ -725,7 +725,7 @@ public final class Store implements AutoCloseable {
   public void dropFallback() {
     identity.dropFallback();
     if (!isDamaged()) {
-      commitMarker.note(identity.diskId(), committed());
+      commitMarker.note(identity.diskId(), committed(), durable());
     }
     context.directory().spareNone();
     fallback = null;

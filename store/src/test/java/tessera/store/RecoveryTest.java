@@ -16,6 +16,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,6 +126,30 @@ class RecoveryTest {
     rig.store.append(LogRecord.decode(torn));
     rig.restart();
     assertThat(rig.store.last().position()).isEqualTo(synced.position().next());
+    assertThat(rig.store.diskId()).isEqualTo(diskId);
+  }
+
+  @Test
+  void everyByteAroundTheRecordsIsMendedWithoutAPeer() throws IOException {
+    rig.save(put("a", 1));
+    LogId last = rig.store.last();
+    String log = rig.files("log").getLast();
+    Set<Integer> offsets = new TreeSet<>();
+    int previousEnd = 0;
+    for (var at = LogPosition.START.next(); !at.isAfter(last.position()); at = at.next()) {
+      byte[] record = rig.store.read(at).bytes();
+      int start = offsetOf(record, log);
+      IntStream.range(previousEnd, start).forEach(offsets::add);
+      previousEnd = start + record.length;
+      IntStream.range(previousEnd - 2 * Integer.BYTES, previousEnd).forEach(offsets::add);
+    }
+
+    for (int offset : offsets) {
+      rig.store.close();
+      flip(log, offset);
+      rig.open();
+      assertThat(rig.store.last()).as("the end, after damage at %d", offset).isEqualTo(last);
+    }
     assertThat(rig.store.diskId()).isEqualTo(diskId);
   }
 

@@ -106,11 +106,10 @@ public final class Repairing implements Inactive {
     if (repairs.isExamining() || polling) {
       return;
     }
-    List<Blob> wanted = repairs.wanted();
-    if (wanted.isEmpty()) {
+    if (repairs.wanted().isEmpty()) {
       context.transitions().repaired();
     } else if (round != null) {
-      advance(round, wanted);
+      advance(round);
     } else if (rounds.isDue()) {
       repairs.lookInDirectory(self.group());
       polling = true;
@@ -171,16 +170,16 @@ public final class Repairing implements Inactive {
                 Comparator.comparing((Member node) -> !sound.contains(node))
                     .thenComparing(node -> self.primary().equals(Optional.of(node))))
             .toList();
-    next.pieces.stream()
-        .filter(piece -> !Repairer.OWN_FILES.contains(piece))
+    repairs
+        .worthAsking()
         .forEach(piece -> peers.forEach(peer -> next.attempts.add(new Attempt(peer, piece))));
     round = next;
     examinations.postpone(BETWEEN_EXAMINATIONS);
     tick();
   }
 
-  private void advance(Round underWay, List<Blob> wanted) {
-    Set<Blob> stillWanted = new HashSet<>(wanted);
+  private void advance(Round underWay) {
+    Set<Blob> stillWanted = new HashSet<>(repairs.worthAsking());
     underWay.attempts.removeIf(attempt -> !stillWanted.contains(attempt.piece()));
     Attempt attempt = underWay.attempts.peekFirst();
     if (attempt == null) {

@@ -42,7 +42,8 @@ public record Extent(DataFile file, long offset, long lengthBytes, int checksum)
     return MemorySegment.ofArray(file.read(offset + from, length));
   }
 
-  private int presentChecksum() {
+  /** Reads all of it, so it is slow. */
+  public int presentChecksum() {
     CRC32C crc = new CRC32C();
     addTo(crc, 0, lengthBytes);
     return (int) crc.getValue();

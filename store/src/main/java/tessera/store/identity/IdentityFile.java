@@ -100,7 +100,7 @@ public final class IdentityFile {
 
   /** A store makes just one. */
   public CommitMarker newCommitMarker(Jobs jobs) {
-    return new CommitMarker(file, syncer, jobs);
+    return new CommitMarker(file, syncer, logMarker, jobs);
   }
 
   /** For a leader of the promised epoch. */

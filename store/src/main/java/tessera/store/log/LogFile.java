@@ -248,20 +248,68 @@ final class LogFile {
   }
 
   /**
-   * Durably replaces a header that is lost. Every sound record from this offset on may have been
-   * synced, and without a mark any damage before those would pass for a torn tail.
+   * Replaces a header that is lost. Every record may have been synced, and without a mark any
+   * damage before those would pass for a torn tail.
    */
-  void restoreMark(long soundFrom) {
-    if (HEADER.decode(file.salvage(0, HEADER.sizeBytes())).isPresent()) {
-      return;
+  void restoreMark() {
+    if (hasLostMark()) {
+      file.overwrite(0, HEADER.encode(lastFound()));
     }
-    long last =
-        soundRecordsFrom(soundFrom)
-            .mapToLong(found -> found.record.id().position().value())
-            .max()
-            .orElse(0);
-    file.overwrite(0, HEADER.encode(last));
-    file.sync();
+  }
+
+  boolean hasLostMark() {
+    return file.length() < HEADER.sizeBytes()
+        || HEADER.decode(file.salvage(0, HEADER.sizeBytes())).isEmpty();
+  }
+
+  /** The position of its last record that is framed or sound, or 0. Reads the whole file. */
+  long lastFound() {
+    int framed = framed().size();
+    return soundRecords()
+        .mapToLong(found -> found.record.id().position().value())
+        .reduce(framed == 0 ? 0 : first() + framed - 1, Math::max);
+  }
+
+  /**
+   * During recovery: puts right the trailers of the records up to this position, if their content
+   * has all of the checksum but one byte. Not for a torn tail, whose trailer may be missing because
+   * the write was refused.
+   */
+  void mendTrailersUpTo(long synced) {
+    framed().stream()
+        .limit(Math.max(0, synced - first() + 1))
+        .skip(records.size())
+        .forEach(record -> mendTrailer(record.extent()));
+  }
+
+  private void mendTrailer(Extent record) {
+    try {
+      int checksum = record.presentChecksum();
+      int difference = checksum ^ record.checksum();
+      if (IntStream.range(0, Integer.BYTES)
+          .anyMatch(i -> (difference & ~(0xff << (Byte.SIZE * i))) == 0)) {
+        restore(record.offset() + record.lengthBytes(), LogRecord.trailer(checksum));
+      }
+    } catch (CorruptDataException | DiskFullException failure) {
+      LOG.warn("Cannot mend the record at byte {} of {}", record.offset(), file.name());
+    }
+  }
+
+  /**
+   * During recovery: the next record, which is framed and damaged, as a gap. Its checksum may be
+   * what is damaged, and no peer would then know it by that.
+   */
+  Optional<LogGap> nextAsGap() {
+    int length = readableFrameLength(endOffset);
+    long after = endOffset + FRAME_BYTES + length;
+    return soundRecordAt(after)
+        .map(next -> next.record.previous())
+        .or(
+            () ->
+                LogRecord.claimedId(
+                    file.salvage(endOffset + FRAME_BYTES, Math.min(length, BLOCK_BYTES))))
+        .filter(id -> id.position().value() == end())
+        .map(id -> new LogGap(this, new LogGap.Span(end(), id), endOffset, after));
   }
 
   /** Whether its header, or a sound record behind a lost frame, shows that it goes further. */

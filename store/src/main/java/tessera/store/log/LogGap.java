@@ -13,6 +13,7 @@ import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.part.Blob;
 import tessera.store.part.Blobs;
+import tessera.store.part.RepairUnit;
 
 /**
  * Records in the midst of a log file that have lost their frames or trailers, so that a peer cannot
@@ -96,6 +97,11 @@ public final class LogGap {
     return new Blob(name, (long) span.count() * ENTRY_BYTES, 0);
   }
 
+  /** Whether {@link #frame} has given this piece another checksum. */
+  public boolean hasOutdated(RepairUnit piece) {
+    return span.recordNames().contains(piece.blob().name()) && !file.framed().contains(piece);
+  }
+
   /** All that {@link #frame} may write to. It has no checksum. */
   public Extent place() {
     return new Extent(file.file(), 0, toOffset, 0);
@@ -122,7 +128,8 @@ public final class LogGap {
     if (offset != toOffset) {
       return false;
     }
-    file.restoreMark(toOffset);
+    file.restoreMark();
+    file.file().sync();
     file.restoreFraming(List.of(records));
     file.file().sync();
     return true;

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.store.DataInput;
 import tessera.index.io.CorruptDataException;
 import tessera.store.config.Formats;
 import tessera.store.file.Checksums;
@@ -46,7 +48,7 @@ public final class LogRecord {
       throw new UnknownFormatException("a log record", version, Formats.LOG);
     }
     this.bytes = bytes;
-    this.id = new LogId(new Epoch(in.readVLong()), new LogPosition(in.readVLong()));
+    this.id = readId(in);
     this.previousEpoch = new Epoch(in.readVLong());
     this.knownCommitted = new LogPosition(in.readVLong());
     this.edit = EditCodec.read(in);
@@ -74,6 +76,21 @@ public final class LogRecord {
     } catch (IOException | IndexOutOfBoundsException malformed) {
       throw new CorruptDataException("a log record", malformed.toString());
     }
+  }
+
+  /** The id with which a damaged record begins, which may be wrong. */
+  static Optional<LogId> claimedId(byte[] start) {
+    try {
+      ByteArrayDataInput in = new ByteArrayDataInput(start);
+      in.readByte();
+      return Optional.of(readId(in));
+    } catch (IOException | IndexOutOfBoundsException malformed) {
+      return Optional.empty();
+    }
+  }
+
+  private static LogId readId(DataInput in) throws IOException {
+    return new LogId(new Epoch(in.readVLong()), new LogPosition(in.readVLong()));
   }
 
   /** Encodes the record after {@code previous}, with the bytes of the edit's inline parts. */

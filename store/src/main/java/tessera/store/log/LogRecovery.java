@@ -21,6 +21,7 @@ import tessera.store.file.Extent;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
+import tessera.store.identity.CommitMarker;
 import tessera.store.identity.LogMarker;
 import tessera.store.part.RepairUnit;
 
@@ -41,6 +42,7 @@ public final class LogRecovery {
   private final long nextFileNumber;
   private final LogMarker note;
   private final LogId markedCommitted;
+  private final long markedSynced;
   private final boolean lacksNewestFile;
   private LogPosition knownCommitted = LogPosition.START;
   private long knownSynced;
@@ -48,8 +50,9 @@ public final class LogRecovery {
   private boolean hasHole;
   private @Nullable LogGap gap;
 
-  public LogRecovery(StoreContext context, long diskId, LogMarker note, LogId markedCommitted) {
-    this.markedCommitted = markedCommitted;
+  public LogRecovery(StoreContext context, long diskId, LogMarker note, CommitMarker.Mark marked) {
+    this.markedCommitted = marked.committed();
+    this.markedSynced = marked.synced().value();
     this.note = note;
     this.context = context;
     this.diskId = diskId;
@@ -134,7 +137,7 @@ public final class LogRecovery {
         new Log(
             context, diskId, checkpoint, nextFileNumber, number -> note.noteFile(diskId, number));
     long reached = chain.getFirst().first();
-    long synced = checkpoint.position().value();
+    long synced = Math.max(checkpoint.position().value(), lastSynced());
     boolean framed = false;
     int lastScanned = 0;
     for (int i = 0; i < chain.size(); i++) {
@@ -146,7 +149,12 @@ public final class LogRecovery {
           continue;
         }
         lastScanned = i;
+        log.adopt(file);
         scan(file, limit, log);
+        if (file.end() <= Math.min(synced, limit - 1)) {
+          mendTrailers(i, synced);
+          scan(file, limit, log);
+        }
         reached = file.end();
         framed = reached < limit && file.nextIsFramed();
       } catch (CorruptDataException unreadable) {
@@ -172,12 +180,34 @@ public final class LogRecovery {
     }
     boolean repairable = framed && !mayGiveUp.contains(LogFile.recordName(reached));
     if (reached <= synced && (repairable || reached < wanted)) {
+      gap = repairable ? chain.get(lastScanned).nextAsGap().orElse(null) : gap;
       throw new CorruptDataException(LogFile.recordName(reached), "it was synced and is lost");
     }
     knownSynced = synced;
     hasHole = reached <= synced && lastScanned < chain.size() - 1;
     hasLostRecords = reached <= synced || lacksNewestFile;
     return log;
+  }
+
+  /**
+   * A file that has been synced had a header. If that is lost, any of its records may be synced.
+   */
+  private long lastSynced() {
+    long synced = markedSynced;
+    for (int i = 0; i < chain.size(); i++) {
+      LogFile file = chain.get(i);
+      boolean isLost = file.number() <= note.newestFile() && file.hasLostMark();
+      long mark = isLost ? file.lastFound() : file.readableSyncedMark();
+      synced = Math.max(synced, Math.min(mark, limitOf(i) - 1));
+    }
+    return synced;
+  }
+
+  /** Those of later files too, since a peer may need such a record before this node can go on. */
+  private void mendTrailers(int firstFile, long synced) {
+    for (int i = firstFile; i < chain.size(); i++) {
+      chain.get(i).mendTrailersUpTo(Math.min(synced, limitOf(i) - 1));
+    }
   }
 
   /** Throws if a later file follows the records that {@link #read} has found to be lost. */
@@ -249,11 +279,10 @@ public final class LogRecovery {
     NavigableMap<LogPosition, Epoch> epochs = new TreeMap<>();
     epochs.put(checkpoint.position(), checkpoint.epoch());
     LogPosition committed = checkpointBegun.max(checkpoint.position());
-    long synced = committed.value();
+    long synced = Math.max(committed.value(), lastSynced());
     for (int i = 0; i < chain.size(); i++) {
       LogFile file = chain.get(i);
       long limit = limitOf(i);
-      synced = Math.max(synced, Math.min(file.readableSyncedMark(), limit - 1));
       for (Iterator<LogFile.Found> sound = file.soundRecords().iterator(); sound.hasNext(); ) {
         LogFile.Found found = sound.next();
         LogRecord record = found.record();
@@ -292,7 +321,6 @@ public final class LogRecovery {
   }
 
   private void scan(LogFile file, long limit, Log log) {
-    log.adopt(file);
     while (file.end() <= log.retainedAfter().value()) {
       if (!file.skip()) {
         return;

@@ -153,7 +153,7 @@ public final class StoreRecovery {
     blobs.forgetAll();
     met.clear();
     checkpointMet = LogId.START;
-    LogId marked = commitMarker.read(identity.diskId()).orElse(LogId.START);
+    CommitMarker.Mark marked = commitMarker.read(identity.diskId());
     logMet = new LogRecovery(context, identity.diskId(), identity.logMarker(), marked);
     return logMet;
   }

@@ -62,6 +62,10 @@ public final class Repairer implements Blobs {
   private final Set<RepairUnit> damaged = new LinkedHashSet<>();
   private final Set<String> examining = new HashSet<>();
   private @Nullable LogGap gap;
+
+  /** If not, it is a damaged record whose checksum may be wrong too. */
+  private boolean isGapWanted;
+
   private final Set<String> unreadable = new HashSet<>();
   private @Nullable Copy copy;
   private @Nullable Blob lostOwnFile;
@@ -115,13 +119,9 @@ public final class Repairer implements Blobs {
   /** As {@link #examine}, before it returns. Gives whether there is anything to repair. */
   public boolean examineNow(CorruptDataException report) {
     damaged.addAll(unsound(suspects(report.source())));
-    gap =
-        expected
-            .get()
-            .gap()
-            .filter(found -> found.blob().name().equals(report.source()))
-            .orElse(null);
-    return gap != null || !damaged.isEmpty();
+    gap = expected.get().gap().orElse(null);
+    isGapWanted = gap != null && gap.blob().name().equals(report.source());
+    return isGapWanted || !damaged.isEmpty();
   }
 
   /** Notes that the log cannot be recovered, though no piece that a peer could send is damaged. */
@@ -222,7 +222,19 @@ public final class Repairer implements Blobs {
       dropCopy();
     }
     return Stream.concat(
-            Stream.ofNullable(gap).map(LogGap::blob), damaged.stream().map(RepairUnit::blob))
+            Stream.ofNullable(gap).filter(_ -> isGapWanted).map(LogGap::blob),
+            damaged.stream().map(RepairUnit::blob))
+        .toList();
+  }
+
+  /**
+   * What to ask peers for, in this order: a record that none knows by its checksum may have
+   * another.
+   */
+  public List<Blob> worthAsking() {
+    return Stream.concat(wanted().stream(), Stream.ofNullable(gap).map(LogGap::blob))
+        .filter(piece -> !OWN_FILES.contains(piece))
+        .distinct()
         .toList();
   }
 
@@ -386,6 +398,7 @@ public final class Repairer implements Blobs {
     try {
       if (markers.run(lost.place(), () -> lost.frame(described))) {
         LOG.info("Framed {} from a peer's word", lost.blob().name());
+        damaged.removeIf(lost::hasOutdated);
         gap = null;
       }
     } catch (DiskFullException full) {
