@@ -24,7 +24,7 @@
 | A sync with no room ends the node. | True where a file system reports that only at the sync, as for every sync. A replica no longer writes the marker. A member also syncs its log for each record, and must end if that fails. |
 | A slow write stalls the loop. | True, and gone for a replica. A member's loop still makes it, beside its three writes to the log for each record. |
 | A power cut can tear the identity's first block. | True: the marker made that block the most written of the file. It now has a block of its own. |
-| A restored cluster's old disk raises no doubt. | Not so. Only the roster from before the first takeover is exempt, and nothing commits under that. |
+| A restored cluster's old disk raises no doubt. | The exemption is sound: nothing commits under the roster from before the first takeover. But disks from after that raised none, as in any cluster, and a real run gave seq 4 twice. [A noted commit](commits-at-the-coordinators.md) mends that. |
 
 **Tests.** `LastCopyScenario.aReplicaKeepsALostWriteThatReachedItsDiskJustAsItsPowerFailed`, in each kind of group, which fails under `FRAME_DOES_NOT_TELL_OF_THE_COMMIT`. `RecoveryTest.aCommitIsRememberedWithoutAWriteToTheIdentitysOwnBlocks`.
 The scenarios of the marker now run on the previous formats. Those of a node that never saw its write committed damage the frame in place of the marker.

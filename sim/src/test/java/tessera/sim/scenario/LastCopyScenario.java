@@ -300,7 +300,7 @@ abstract class LastCopyScenario extends Scenario {
     assertThat(holder.store().contains(write)).as("the last copy is kept").isTrue();
     assertThat(holder.isServing()).isFalse();
     assertThat(cluster.await(holder.call(Service::cluster)).nodes())
-        .anyMatch(node -> "keeps writes that the cluster has lost".equals(node.trouble()));
+        .anyMatch(node -> "keeps writes that the cluster may have lost".equals(node.trouble()));
   }
 
   /** Every node goes back to the same moment, so no disk shows that it is old. */

@@ -121,7 +121,7 @@ class LastCopyTest extends LastCopyScenario {
     assertThat(r.store().contains(write)).as("the last copy is kept").isTrue();
     assertThat(r.isServing()).isFalse();
     assertThat(cluster.await(r.call(Service::cluster)).nodes())
-        .anyMatch(node -> "keeps writes that the cluster has lost".equals(node.trouble()));
+        .anyMatch(node -> "keeps writes that the cluster may have lost".equals(node.trouble()));
   }
 
   @Test
