@@ -130,6 +130,28 @@ class RecoveryTest {
   }
 
   @Test
+  void noBadBitOfTheHeaderHidesADamagedRecord() throws IOException {
+    rig.commits = false;
+    rig.write(put("a", 1), null);
+    byte[] last = rig.store.read(rig.store.last().position()).bytes();
+    String log = rig.files("log").getLast();
+    flip(log, offsetOf(last, log) + 20);
+    byte[] damaged = Files.readAllBytes(rig.path.resolve(log));
+
+    for (int bit = 0; bit < 20 * Byte.SIZE; bit++) {
+      rig.store.close();
+      byte[] worse = damaged.clone();
+      worse[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      Files.write(rig.path.resolve(log), worse);
+      rig.open();
+      assertThat(rig.store.repairs().wanted())
+          .as("bit %d", bit)
+          .extracting(Blob::name)
+          .containsExactly("record-3");
+    }
+  }
+
+  @Test
   void everyByteAroundTheRecordsIsMendedWithoutAPeer() throws IOException {
     rig.save(put("a", 1));
     LogId last = rig.store.last();

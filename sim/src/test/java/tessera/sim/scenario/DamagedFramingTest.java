@@ -39,7 +39,8 @@ class DamagedFramingTest extends Scenario {
     for (int node = 0; node < 3; node++) {
       Place record = place(node, node);
       record.flip(record.end - TRAILER_BYTES - 1);
-      record.flip(10);
+      // Its position, its checksum, or both.
+      List.of(List.of(8), List.of(17), List.of(10, 18)).get(node).forEach(record::flip);
       record.machine.flipByte("identity", COMMIT_MARKER_OFFSET);
     }
 

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
@@ -44,6 +45,11 @@ final class LogFile {
   private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
   private static final Pattern RECORD_NAME = Pattern.compile("record-(\\d{1,18})");
   private static final HeaderFormat HEADER = new HeaderFormat(0x474c5354, 1, 1); // "TSLG"
+  private static final int HEADER_CHECKSUM_OFFSET = HEADER.sizeBytes() - Integer.BYTES;
+
+  /** A new file's header may name a position so far before its first. */
+  private static final int MOST_UNSYNCED_RECORDS = 1 << 16;
+
   static final int FRAME_BYTES = 2 * Integer.BYTES;
   private static final int BLOCK_BYTES = 4096;
   private static final int SEARCH_BYTES = 64 << 10;
@@ -247,13 +253,10 @@ final class LogFile {
                     .map(span -> new LogGap(this, span, endOffset, next.frameOffset)));
   }
 
-  /**
-   * Replaces a header that is lost. Every record may have been synced, and without a mark any
-   * damage before those would pass for a torn tail.
-   */
+  /** Replaces a header that is lost. */
   void restoreMark() {
     if (hasLostMark()) {
-      file.overwrite(0, HEADER.encode(lastFound()));
+      file.overwrite(0, HEADER.encode(presumedMark()));
     }
   }
 
@@ -262,8 +265,41 @@ final class LogFile {
         || HEADER.decode(file.salvage(0, HEADER.sizeBytes())).isEmpty();
   }
 
-  /** The position of its last record that is framed or sound, or 0. Reads the whole file. */
-  long lastFound() {
+  /**
+   * What a header that fails its checksum stands for. One that is torn or slightly damaged still
+   * has a true position's checksum, or that position with some of it. Otherwise any record may have
+   * been synced. Reads the whole file.
+   */
+  long presumedMark() {
+    long last = lastFound();
+    ByteBuffer header =
+        ValueLayouts.wrap(
+            Arrays.copyOf(
+                file.salvage(0, (int) Math.min(file.length(), HEADER.sizeBytes())),
+                HEADER.sizeBytes()));
+    int checksum = header.getInt(HEADER_CHECKSUM_OFFSET);
+    long named = header.getLong(HEADER_CHECKSUM_OFFSET - Long.BYTES);
+    return LongStream.rangeClosed(Math.max(0, first() - MOST_UNSYNCED_RECORDS), last)
+        .filter(position -> headerChecksum(position) == checksum)
+        .findAny()
+        .orElse(
+            0 <= named && named <= last && bytesInCommon(headerChecksum(named), checksum) > 0
+                ? named
+                : last);
+  }
+
+  private static int headerChecksum(long synced) {
+    return ValueLayouts.wrap(HEADER.encode(synced)).getInt(HEADER_CHECKSUM_OFFSET);
+  }
+
+  private static long bytesInCommon(int one, int other) {
+    return IntStream.range(0, Integer.BYTES)
+        .filter(i -> (byte) ((one ^ other) >> (Byte.SIZE * i)) == 0)
+        .count();
+  }
+
+  /** The position of its last record that is framed or sound, or 0. */
+  private long lastFound() {
     int framed = framed().size();
     return soundRecords()
         .mapToLong(found -> found.record.id().position().value())
@@ -285,9 +321,7 @@ final class LogFile {
   private void mendTrailer(Extent record) {
     try {
       int checksum = record.presentChecksum();
-      int difference = checksum ^ record.checksum();
-      if (IntStream.range(0, Integer.BYTES)
-          .anyMatch(i -> (difference & ~(0xff << (Byte.SIZE * i))) == 0)) {
+      if (bytesInCommon(checksum, record.checksum()) >= Integer.BYTES - 1) {
         restore(record.offset() + record.lengthBytes(), LogRecord.trailer(checksum));
       }
     } catch (CorruptDataException | DiskFullException failure) {

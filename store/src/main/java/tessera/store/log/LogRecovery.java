@@ -189,15 +189,13 @@ public final class LogRecovery {
     return log;
   }
 
-  /**
-   * A file that has been synced had a header. If that is lost, any of its records may be synced.
-   */
+  /** Only a file that has been synced is sure to have had a header. */
   private long lastSynced() {
     long synced = markedSynced;
     for (int i = 0; i < chain.size(); i++) {
       LogFile file = chain.get(i);
       boolean isLost = file.number() <= note.newestFile() && file.hasLostMark();
-      long mark = isLost ? file.lastFound() : file.readableSyncedMark();
+      long mark = isLost ? file.presumedMark() : file.readableSyncedMark();
       synced = Math.max(synced, Math.min(mark, limitOf(i) - 1));
     }
     return synced;
