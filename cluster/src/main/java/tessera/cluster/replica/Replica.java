@@ -86,7 +86,7 @@ public final class Replica implements RoleState {
   @Override
   public Optional<String> hardship() {
     return uplink != null && uplink.hasDiverged()
-        ? Optional.of("keeps writes that the cluster has lost")
+        ? Optional.of("keeps writes that the cluster may have lost")
         : Optional.empty();
   }
 
