@@ -26,13 +26,25 @@ A stored stamp only rises, so a record that was once delivered loses from then o
 
 A move is sent as a fact: "this record follows what was read under that layout by that time". The first draft left the time out. A task that stood still between two growths would then have put an old record over a newer one, though all timestamps were right.
 
-A record also wins a tie with a write that has no origin, while the listing exists. That would make a replay undo sales after an upgrade, so the offsets that 0.4.0 had read are sent as it sent them.
+A record also wins a tie with a write that has no origin, while the listing exists. That would make a replay undo sales after an upgrade, so a record that 0.4.0 may have read also bears the version that it had `formerly`.
 
 ## Tests
 
 `KafkaModelIT` runs the sink's `Feed` between a simulated Kafka and a real cluster, with kills, zombies, rewinds, compaction, growth and replaced topics. Its fold knows only the order of sending. It allows no dead letter and no failure.
 It has every timestamp that `VersionClockTest` ever had, the hour ahead included, and every case of `TiesTest`, and replaces both. `KafkaVersionsIT` again demands that the last record wins across a restart.
 The model's first failures were its own: it expected a backfill of a record that it had compacted, and showed a zombie the end of another topic.
+
+## What failed
+
+A model that tested the first build on real programs found five losses. Each was a fact that the sink stated wrongly, or kept in the wrong place.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| Two growths beside an open transaction let 25 of 50 older records win. | A partition's end was its last stable offset, and records beyond that had been sent already. | It is the high watermark. That is one more request in each poll. | The model has transactions. |
+| After a fast clock's record and a growth, 23 of 50 keys kept the second of three records. | The second was raised, and its own time forgotten. | A raised origin keeps its own time, and what it was raised above. | Keys of the model get right timestamps after a move. |
+| A change to `version.field` with a new topic or connector dropped every record. | Only a checkpoint knew of the default versions. | The origin keeps their kind, and the index refuses. | `OriginsTest` |
+| After first offsets that were set by hand, a replay lost 27 of 50 moved keys. | They were taken for 0.4.0's, and those records went with offsets as versions and no origin. | `formerly`, which counts only against a version with no origin. | `OriginsTest` |
+| A put with the version of a tombstone that 0.4.0 had written was dropped. | That delete has no origin, and may be one by HTTP that came ahead of the feed. | The put still loses, but is `missing`, and gets a dead letter. | `KafkaVersionsIT` |
 
 ## Cost
 
@@ -48,4 +60,5 @@ These are known from reasoning only.
 - A key's *own* timestamps go back as it moves, and the index gets the older record only after the move: from a backlog, or in a replay after a restore. The timestamps then decide. [In general nobody can order those](kafka-moved-keys.md#what-nobody-can-order).
   After a restore the checkpoints could, but the index would have to keep every listing's `after` too.
 - A checkpoint keeps the last four moves.
-- If `version.base` was set under 0.4.0, or the offsets are deleted before the new sink first runs, the first replay applies each key's last record once more.
+- If the offsets are deleted before the new sink first runs, the first replay applies each key's last record once more.
+- A replay does not bring back the moved keys that 0.4.0 dropped. Starting over on an empty cluster does.

@@ -88,11 +88,18 @@ class KafkaVersionsIT {
     startStopped(1, Map.of());
     try (Tessera client = sink.connect()) {
       client.write(List.of(Operation.put(Map.of("id", "a", "title", "old")).version(7)));
+      client.write(List.of(Operation.delete("b").version(7), Operation.delete("c").version(7)));
     }
-    sink.send(List.of(record("a", 7, null)));
+    sink.send(
+        List.of(
+            record("a", 7, null),
+            record("b", 7, "tied"),
+            record("c", 6, "late"),
+            record("c", 7, null)));
     sink.ask("PUT", "resume", "");
 
     sink.awaitRightIndex();
+    assertThat(sink.read(DEAD_LETTERS)).map(ConsumerRecord::key).containsOnly("b");
   }
 
   @Test

@@ -23,6 +23,10 @@ final class SimulatedKafka {
   final Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
   final MockProducer<String, String> copies =
       new MockProducer<>(true, null, new StringSerializer(), new StringSerializer());
+
+  /** Where an open transaction begins in each partition that has one. */
+  final Map<Integer, Long> unstable = new HashMap<>();
+
   private String topicId;
 
   void replaceTopic(Random random) {
@@ -42,10 +46,12 @@ final class SimulatedKafka {
     return new Layout(topicId, logs.size());
   }
 
-  /** Compaction never removes a partition's last record. */
   long end(int partition) {
-    return partition >= logs.size() || logs.get(partition).isEmpty()
-        ? 0
-        : logs.get(partition).lastKey() + 1;
+    return endOf(logs.get(partition));
+  }
+
+  /** Compaction never removes a partition's last record. */
+  static long endOf(NavigableMap<Long, SinkRecord> log) {
+    return log.isEmpty() ? 0 : log.lastKey() + 1;
   }
 }

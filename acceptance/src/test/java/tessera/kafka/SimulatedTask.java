@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -16,6 +17,7 @@ import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -25,6 +27,7 @@ import tessera.kafka.Checkpoint.Layout;
 /** The sink's own {@link Feed}, with a simulated worker and consumer around it. */
 final class SimulatedTask implements Brokers, SinkTaskContext {
   private final SimulatedKafka kafka;
+  private final List<NavigableMap<Long, SinkRecord>> logs;
   private final Feed feed;
   private final Map<TopicPartition, Long> positions = new HashMap<>();
   private final List<SinkRecord> polled = new ArrayList<>();
@@ -32,10 +35,9 @@ final class SimulatedTask implements Brokers, SinkTaskContext {
   /** What it had last seen when it stood still and lost its partitions, if it has. */
   private Layout layoutAtEviction;
 
-  private Map<TopicPartition, Long> endsAtEviction = Map.of();
-
   SimulatedTask(SimulatedKafka kafka, SinkConfig config, Index index, Set<TopicPartition> own) {
     this.kafka = kafka;
+    logs = List.copyOf(kafka.logs);
     own.forEach(it -> positions.put(it, hasCommitted(it) ? kafka.committed.get(it).offset() : 0));
     feed = new Feed(this, config, this, new CheckpointCopies(this), index);
     feed.open(own);
@@ -43,7 +45,8 @@ final class SimulatedTask implements Brokers, SinkTaskContext {
 
   void poll(IntSupplier mostOfAPartition) {
     for (var each : positions.entrySet()) {
-      kafka.logs.get(each.getKey().partition()).tailMap(each.getValue()).values().stream()
+      logs.get(each.getKey().partition()).tailMap(each.getValue()).values().stream()
+          .filter(record -> record.kafkaOffset() < stableEnd(record.kafkaPartition()))
           .limit(mostOfAPartition.getAsInt())
           .forEach(
               record -> {
@@ -70,8 +73,11 @@ final class SimulatedTask implements Brokers, SinkTaskContext {
   }
 
   void evict() {
-    endsAtEviction = endOffsets(positions.keySet());
     layoutAtEviction = kafka.layout();
+  }
+
+  private long stableEnd(int partition) {
+    return kafka.unstable.getOrDefault(partition, SimulatedKafka.endOf(logs.get(partition)));
   }
 
   boolean isBehind() {
@@ -118,13 +124,21 @@ final class SimulatedTask implements Brokers, SinkTaskContext {
   }
 
   @Override
-  public Map<TopicPartition, Long> endOffsets(Collection<TopicPartition> partitions) {
-    return partitions.stream().collect(toMap(each -> each, this::endOffset));
+  public Map<TopicPartition, Long> endOffsets(
+      Collection<TopicPartition> partitions, IsolationLevel isolation) {
+    return partitions.stream()
+        .collect(
+            toMap(
+                each -> each,
+                each ->
+                    isolation == IsolationLevel.READ_COMMITTED
+                        ? stableEnd(each.partition())
+                        : endOffset(each)));
   }
 
   @Override
   public long endOffset(TopicPartition partition) {
-    return endsAtEviction.getOrDefault(partition, kafka.end(partition.partition()));
+    return SimulatedKafka.endOf(logs.get(partition.partition()));
   }
 
   @Override

@@ -31,10 +31,10 @@ import tessera.client.Tessera;
  * no dead letters to excuse a difference, and no task may fail.
  *
  * <p>The first keys go to any partition at any time, and have right timestamps. The others have any
- * timestamps, and move only when the topic changes beside a sink that has caught up.
+ * timestamps, and move only when the topic changes beside a sink that has caught up. Some then have
+ * right ones.
  */
 public final class SinkHistory {
-  private static final int ROAMING_KEYS = 6;
   private static final int KEYS = 12;
   private static final List<String> FIELDS = List.of("x", "y", "z");
   private static final long NOW = 1_800_000_000_000L;
@@ -59,6 +59,7 @@ public final class SinkHistory {
   private final int[] partitionOfKey = new int[KEYS];
   private long clockMillis = NOW;
   private int changesOfTopic;
+  private int roamingKeys = KEYS / 3;
 
   public SinkHistory(long seed, String[] addresses, Tessera client) {
     this.client = client;
@@ -133,7 +134,7 @@ public final class SinkHistory {
   }
 
   private void step() {
-    switch (random.nextInt(16)) {
+    switch (random.nextInt(17)) {
       case 0 -> rebalance();
       case 1 -> {
         SimulatedTask task = anyOf(tasks);
@@ -154,6 +155,10 @@ public final class SinkHistory {
         rebalance();
       }
       case 6, 7, 8, 9 -> random.ints(random.nextInt(12), 0, KEYS).forEach(this::send);
+      case 10 ->
+          kafka.unstable.compute(
+              random.nextInt(kafka.logs.size()),
+              (each, open) -> open == null ? kafka.end(each) : null);
       default -> {
         SimulatedTask task = anyOf(tasks);
         task.poll(() -> random.nextInt(20));
@@ -167,7 +172,7 @@ public final class SinkHistory {
 
   private void send(int key) {
     Long timestamp = ANY_TIMESTAMPS[random.nextInt(ANY_TIMESTAMPS.length)];
-    if (key < ROAMING_KEYS) {
+    if (key < roamingKeys) {
       if (random.nextBoolean()) {
         partitionOfKey[key] = random.nextInt(kafka.logs.size());
         clockMillis++;
@@ -219,6 +224,7 @@ public final class SinkHistory {
       kafka.addPartition();
     }
     clockMillis++;
+    roamingKeys += KEYS / 4;
     for (int key = 0; key < KEYS; key++) {
       partitionOfKey[key] = random.nextInt(kafka.logs.size());
     }
@@ -260,6 +266,7 @@ public final class SinkHistory {
   }
 
   private void catchUp() {
+    kafka.unstable.clear();
     rebalance();
     while (tasks.stream().anyMatch(SimulatedTask::isBehind)) {
       SimulatedTask task = anyOf(tasks.stream().filter(SimulatedTask::isBehind).toList());

@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import tessera.kafka.Checkpoint.Layout;
 
@@ -32,8 +33,8 @@ interface Brokers {
 
   long startOffset(TopicPartition partition);
 
-  /** Before any open transaction. */
-  Map<TopicPartition, Long> endOffsets(Collection<TopicPartition> partitions);
+  Map<TopicPartition, Long> endOffsets(
+      Collection<TopicPartition> partitions, IsolationLevel isolation);
 
   /** Past any open transaction. */
   long endOffset(TopicPartition partition);

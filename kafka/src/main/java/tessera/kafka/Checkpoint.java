@@ -24,6 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param end where the partition was last seen to end under this layout
  * @param moves oldest first
+ * @param inheritedUpTo the offset from which this sink may have taken over from 0.4.0's
  * @param lostUpTo the greatest offset from which it has gone back, since the cluster lost writes
  * @param deleteRetentionMillis the setting that failed a task, since raising it brings nothing back
  * @param positions oldest first. The last is the present one, and the others are to go back to.
@@ -33,11 +34,11 @@ record Checkpoint(
     Layout layout,
     End end,
     List<Move> moves,
-    Given given,
+    long inheritedUpTo,
     long lostUpTo,
     long deleteRetentionMillis,
     List<Position> positions) {
-  private static final String PREFIX = "tessera-2 ";
+  private static final String PREFIX = "tessera-3 ";
   private static final JsonMapper JSON = new JsonMapper();
 
   /** A broker takes 4,096 characters of metadata by default. */
@@ -90,17 +91,6 @@ record Checkpoint(
   }
 
   /**
-   * Which versions the cluster was given.
-   *
-   * @param inheritedUpTo the offset from which this sink took over from 0.4.0's
-   * @param greatestDefault of those that came from timestamps, or 0
-   */
-  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  record Given(long inheritedUpTo, long greatestDefault) {
-    static final Given NONE = new Given(0, 0);
-  }
-
-  /**
    * A cluster that honours the token has every record before the offset.
    *
    * @param caughtUpAtMillis the deletes that the index still needs could not be compacted before
@@ -113,8 +103,15 @@ record Checkpoint(
     }
   }
 
-  Checkpoint(Layout layout, List<Move> moves, Given given, Position first) {
-    this(layout, new End(first.offset, 0), newest(moves), given, 0, Long.MAX_VALUE, List.of(first));
+  Checkpoint(Layout layout, List<Move> moves, long inheritedUpTo, Position first) {
+    this(
+        layout,
+        new End(first.offset, 0),
+        newest(moves),
+        inheritedUpTo,
+        0,
+        Long.MAX_VALUE,
+        List.of(first));
   }
 
   static Optional<Checkpoint> in(@Nullable OffsetAndMetadata committed) {
@@ -154,17 +151,18 @@ record Checkpoint(
         .filter(each -> moves.stream().noneMatch(known -> known.from.equals(each.from)))
         .forEach(all::add);
     return new Checkpoint(
-        grown, end, newest(all), given, lostUpTo, deleteRetentionMillis, positions);
+        grown, end, newest(all), inheritedUpTo, lostUpTo, deleteRetentionMillis, positions);
   }
 
   /** After an operator's rewind. */
-  Checkpoint resetTo(Position first, Given known) {
+  Checkpoint resetTo(Position first, long inherited) {
     long lost = lostUpTo > position().offset ? lostUpTo : 0;
-    return new Checkpoint(layout, end, moves, known, lost, deleteRetentionMillis, List.of(first));
+    return new Checkpoint(
+        layout, end, moves, inherited, lost, deleteRetentionMillis, List.of(first));
   }
 
   Checkpoint withDeleteRetention(long millis) {
-    return new Checkpoint(layout, end, moves, given, lostUpTo, millis, positions);
+    return new Checkpoint(layout, end, moves, inheritedUpTo, lostUpTo, millis, positions);
   }
 
   Checkpoint rewoundTo(Position earlier) {
@@ -172,13 +170,13 @@ record Checkpoint(
         layout,
         end,
         moves,
-        given,
+        inheritedUpTo,
         Math.max(lostUpTo, position().offset),
         deleteRetentionMillis,
         List.copyOf(positions.subList(0, positions.indexOf(earlier) + 1)));
   }
 
-  Checkpoint advancedTo(Position next, End seen, long defaultVersion) {
+  Checkpoint advancedTo(Position next, End seen) {
     List<Position> kept = new ArrayList<>(positions);
     if (position().token.equals(next.token)) {
       kept.remove(kept.size() - 1);
@@ -188,13 +186,7 @@ record Checkpoint(
       kept.remove(leastNeeded(kept, next.reachedAtMillis));
     }
     return new Checkpoint(
-        layout,
-        new End(Math.max(seen.offset, next.offset), seen.seenAtMillis),
-        moves,
-        new Given(given.inheritedUpTo, Math.max(given.greatestDefault, defaultVersion)),
-        lostUpTo,
-        deleteRetentionMillis,
-        List.copyOf(kept));
+        layout, seen, moves, inheritedUpTo, lostUpTo, deleteRetentionMillis, List.copyOf(kept));
   }
 
   private static List<Move> newest(List<Move> moves) {

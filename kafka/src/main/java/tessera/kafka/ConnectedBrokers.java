@@ -162,8 +162,9 @@ final class ConnectedBrokers implements Brokers, AutoCloseable {
   }
 
   @Override
-  public Map<TopicPartition, Long> endOffsets(Collection<TopicPartition> partitions) {
-    return find(partitions, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED).entrySet().stream()
+  public Map<TopicPartition, Long> endOffsets(
+      Collection<TopicPartition> partitions, IsolationLevel isolation) {
+    return find(partitions, OffsetSpec.latest(), isolation).entrySet().stream()
         .collect(toMap(Map.Entry::getKey, each -> each.getValue().offset()));
   }
 

@@ -26,7 +26,16 @@ final class Delivery {
   private static final Pattern TOO_OLD =
       Pattern.compile("(line \\d+: )?(unknown member \"origin\"|an origin needs every node)");
 
-  private record Change(Reading reading, Operation operation) {}
+  private static final String OTHER_KIND = "has a higher version of another kind";
+
+  /** In nanoseconds, it is in the year 2096, and leaves room to add a time in them. */
+  private static final long AFTER_ANY_TIMESTAMP = 4_000_000_000_000_000_000L;
+
+  private record Change(Reading reading, Operation operation) {
+    boolean isDelete() {
+      return reading.record().value() == null;
+    }
+  }
 
   private final SinkConfig config;
   private final RecordConverter converter;
@@ -59,7 +68,7 @@ final class Delivery {
     return bad;
   }
 
-  /** The patches that found no listing. */
+  /** The patches that found no listing, and the puts that tied with another writer's delete. */
   List<BadRecord> unappliedRecords() {
     return unapplied;
   }
@@ -89,6 +98,12 @@ final class Delivery {
       mostRecords = Math.min(MAX_BATCH_OPERATIONS, 2 * mostRecords);
     } catch (RefusedException refusal) {
       requireThisRelease(refusal.detail());
+      if (refusal.detail().endsWith(OTHER_KIND)) {
+        throw new ConnectException(
+            "the index has versions that came from timestamps, and outrank those of version.field. Set version.base to %d, or start over on an empty cluster."
+                .formatted(AFTER_ANY_TIMESTAMP),
+            refusal);
+      }
       // Any other is no record's fault, and would send the whole topic to the dead letters.
       if (!refusal.code().equals("too_large") && !refusal.isBelowVersionFloor()) {
         throw refusal;
@@ -117,12 +132,31 @@ final class Delivery {
       requireThisRelease(each.detail());
       bad.add(fault(batch.get(each.line() - 1), each.detail()));
     }
+    List<Change> valid = new ArrayList<>(batch);
+    for (int i = written.rejected().size() - 1; i >= 0; i--) {
+      valid.remove(written.rejected().get(i).line() - 1);
+    }
     if (config.patches()) {
-      List<Change> valid = new ArrayList<>(batch);
-      for (int i = written.rejected().size() - 1; i >= 0; i--) {
-        valid.remove(written.rejected().get(i).line() - 1);
-      }
       noteEarly(valid, written.missing());
+    } else {
+      noteKeptOut(valid, written.missing());
+    }
+  }
+
+  /** If an id is missing more often than it is deleted, a put has lost a tie with a delete. */
+  private void noteKeptOut(List<Change> batch, List<String> missing) {
+    Map<String, Integer> excess = new HashMap<>();
+    missing.forEach(id -> excess.merge(id, 1, Integer::sum));
+    batch.stream()
+        .filter(Change::isDelete)
+        .forEach(it -> excess.merge(it.operation.id(), -1, Integer::sum));
+    for (Change change : batch) {
+      if (!change.isDelete() && excess.getOrDefault(change.operation.id(), 0) > 0) {
+        unapplied.add(
+            fault(
+                change,
+                "another writer has deleted this version of the listing. To bring it back, send it with a higher one"));
+      }
     }
   }
 
@@ -139,8 +173,7 @@ final class Delivery {
     batch.forEach(change -> found.merge(change.operation.id(), 1, Integer::sum));
     missing.forEach(id -> found.merge(id, -1, Integer::sum));
     for (Change change : batch) {
-      if (found.merge(change.operation.id(), -1, Integer::sum) < 0
-          && change.reading.record().value() != null) {
+      if (found.merge(change.operation.id(), -1, Integer::sum) < 0 && !change.isDelete()) {
         unapplied.add(
             fault(
                 change,

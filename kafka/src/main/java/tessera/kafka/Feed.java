@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
@@ -21,6 +22,9 @@ import tessera.kafka.PartitionProgress.Step;
 
 /** Keeps the index in step with a task's Kafka partitions. */
 final class Feed {
+  private record Ends(
+      Map<TopicPartition, Long> readable, Map<TopicPartition, Long> sent, long seenAtMillis) {}
+
   private final SinkTaskContext context;
   private final SinkConfig config;
   private final Brokers brokers;
@@ -94,7 +98,11 @@ final class Feed {
       loadCheckpoints();
       long nowMillis = System.currentTimeMillis();
       // In this order, the records and the ends are known to be of the layout.
-      Map<TopicPartition, Long> ends = brokers.endOffsets(partitions.keySet());
+      var ends =
+          new Ends(
+              brokers.endOffsets(partitions.keySet(), IsolationLevel.READ_COMMITTED),
+              brokers.endOffsets(partitions.keySet(), IsolationLevel.READ_UNCOMMITTED),
+              nowMillis);
       followLayouts();
       if (!clusterIsProven) {
         rewindAll(honoured());
@@ -103,7 +111,7 @@ final class Feed {
       if (!allAreCopied) {
         saveCopies();
       }
-      write(plan(records, nowMillis), ends, nowMillis);
+      write(plan(records, nowMillis), ends);
     } catch (TesseraException failure) {
       // A client keeps to its cluster, which may have given way to a restored one.
       index.close();
@@ -182,8 +190,7 @@ final class Feed {
     return steps;
   }
 
-  private void write(
-      Map<TopicPartition, Step> steps, Map<TopicPartition, Long> ends, long nowMillis) {
+  private void write(Map<TopicPartition, Step> steps, Ends ends) {
     var delivery = new Delivery(config, index);
     int done =
         delivery.send(steps.values().stream().flatMap(step -> step.records().stream()).toList());
@@ -203,11 +210,7 @@ final class Feed {
       boolean whole = share == step.records().size();
       done -= share;
       if (!misplaced.contains(partition) && (whole || share > 0)) {
-        advance(
-            partition,
-            whole ? step : step.first(share),
-            tokens,
-            new End(requireNonNull(ends.get(partition)), nowMillis));
+        advance(partition, whole ? step : step.first(share), tokens, ends);
       }
       if (!whole) {
         misplaced.add(partition);
@@ -215,12 +218,13 @@ final class Feed {
     }
   }
 
-  private void advance(TopicPartition partition, Step step, List<String> tokens, End end) {
+  private void advance(TopicPartition partition, Step step, List<String> tokens, Ends ends) {
     PartitionProgress progress = progress(partition);
     progress.advance(
         step,
         tokens.isEmpty() ? progress.checkpoint().position().token() : tokens.get(tokens.size() - 1),
-        end);
+        new End(requireNonNull(ends.readable.get(partition)), ends.seenAtMillis),
+        new End(requireNonNull(ends.sent.get(partition)), ends.seenAtMillis));
   }
 
   /** Asks about each token once. */

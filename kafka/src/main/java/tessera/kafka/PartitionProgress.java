@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.kafka.Checkpoint.End;
-import tessera.kafka.Checkpoint.Given;
 import tessera.kafka.Checkpoint.Layout;
 import tessera.kafka.Checkpoint.Move;
 import tessera.kafka.Checkpoint.Position;
@@ -33,9 +32,6 @@ final class PartitionProgress {
 
   /** What a first reading of a compacted topic may take, beside its delete.retention.ms. */
   private static final Duration FIRST_READ = Duration.ofMinutes(1);
-
-  /** In nanoseconds, it is in the year 2096, and leaves room to add a time in them. */
-  private static final long AFTER_ANY_TIMESTAMP = 4_000_000_000_000_000_000L;
 
   /** Some records, and the offset at which the partition stands once they are written. */
   record Step(List<Reading> records, long offset) {
@@ -70,11 +66,6 @@ final class PartitionProgress {
       brokers.commit(partition, own);
     }
     checkpoint = own;
-    if (config.versionField() != null && config.versionBase() < own.given().greatestDefault()) {
-      throw new ConnectException(
-          "the index has versions that came from timestamps, and would outrank those of version.field. Set version.base to %d. %s"
-              .formatted(Math.max(own.given().greatestDefault(), AFTER_ANY_TIMESTAMP), START_OVER));
-    }
   }
 
   Checkpoint checkpoint() {
@@ -97,8 +88,7 @@ final class PartitionProgress {
       long nowMillis = System.currentTimeMillis();
       long start = brokers.startOffset(partition);
       var first = new Position(start, nowMillis, nowMillis, checkpoint.position().token());
-      next =
-          new Checkpoint(layout, moves, new Given(0, checkpoint.given().greatestDefault()), first);
+      next = new Checkpoint(layout, moves, 0, first);
     }
     brokers.commit(partition, next);
     checkpoint = next;
@@ -133,7 +123,8 @@ final class PartitionProgress {
         records.stream().map(each -> new Reading(each, checkpoint, nowMillis)).toList(), position);
   }
 
-  void advance(Step step, String token, End end) {
+  /** The end of what was sent lies past any open transaction. */
+  void advance(Step step, String token, End end, End sent) {
     long caughtUpAtMillis = checkpoint.position().caughtUpAtMillis();
     if (goal == null || step.offset >= end.offset()) {
       goal = end;
@@ -144,15 +135,7 @@ final class PartitionProgress {
       goal = null;
     }
     var next = new Position(step.offset, caughtUpAtMillis, end.seenAtMillis(), token);
-    checkpoint = checkpoint.advancedTo(next, end, greatestDefaultVersion(step));
-  }
-
-  private long greatestDefaultVersion(Step step) {
-    return config.versionField() != null
-        ? 0
-        : step.records.stream()
-            .mapToLong(each -> config.versionBase() + RecordConverter.defaultVersion(each.record()))
-            .reduce(0, Math::max);
+    checkpoint = checkpoint.advancedTo(next, sent);
   }
 
   /** What follows from the topic's having this layout now, after those that the others know. */
@@ -193,13 +176,13 @@ final class PartitionProgress {
     boolean isAdded =
         others.stream().flatMap(Checkpoint::layouts).anyMatch(it -> wasAddedSince(it, layout));
     return offset == 0 && isAdded
-        ? new Checkpoint(layout, moves, Given.NONE, startOfAdded(others))
-        : new Checkpoint(layout, moves, givenBefore(offset, index), startAt(offset, index));
+        ? new Checkpoint(layout, moves, 0, startOfAdded(others))
+        : new Checkpoint(layout, moves, inheritedUpTo(offset, index), startAt(offset, index));
   }
 
   /** 0.4.0's sink left listings, and offsets with no checkpoint. */
-  private Given givenBefore(long offset, Index index) {
-    return brokers.hasCommitted(partition) && !index.isEmpty() ? new Given(offset, 0) : Given.NONE;
+  private long inheritedUpTo(long offset, Index index) {
+    return brokers.hasCommitted(partition) && !index.isEmpty() ? offset : 0;
   }
 
   /** The offset was changed or deleted, or has expired. */
@@ -220,7 +203,7 @@ final class PartitionProgress {
     boolean hasUnread = isSameCluster && end > reached.offset();
     return copy.resetTo(
         hasUnread ? first.asFarBehindAs(reached) : first,
-        isSameCluster ? copy.given() : givenBefore(offset, index));
+        isSameCluster ? copy.inheritedUpTo() : inheritedUpTo(offset, index));
   }
 
   /**

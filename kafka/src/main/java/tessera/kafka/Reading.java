@@ -9,8 +9,8 @@ record Reading(SinkRecord record, Checkpoint checkpoint, long atMillis) {
     return record.originalKafkaOffset() < checkpoint.lostUpTo();
   }
 
-  /** Whether 0.4.0's sink has sent it. It undoes nothing only if it is sent as it was then. */
+  /** Whether 0.4.0's sink may have sent it, with no origin. */
   boolean isInherited() {
-    return record.originalKafkaOffset() < checkpoint.given().inheritedUpTo();
+    return record.originalKafkaOffset() < checkpoint.inheritedUpTo();
   }
 }

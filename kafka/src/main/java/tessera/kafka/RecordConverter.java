@@ -52,25 +52,29 @@ final class RecordConverter {
       String id = text(record.key(), "the key");
       ObjectNode listing = record.value() == null ? null : listing(id, record.value());
       String field = config.versionField();
-      // With a base, keys have moved, and the base that 0.4.0 added to an offset is not known.
-      boolean isInherited = reading.isInherited() && (field != null || config.versionBase() == 0);
-      long own =
-          field != null
-              ? version(field, record, listing)
-              : isInherited ? record.originalKafkaOffset() : defaultVersion(record);
+      long own = field == null ? defaultVersion(record) : version(field, record, listing);
       long version = Math.addExact(config.versionBase(), own);
       Operation plain = operation(id, listing);
       Operation versioned =
           config.orEqual() ? plain.versionOrEqual(version) : plain.version(version);
-      return isInherited ? versioned : versioned.withOrigin(origin(reading, plain));
+      ObjectNode origin = origin(reading, plain);
+      if (reading.isInherited()) {
+        origin.put("formerly", field == null ? formerDefault(record) : version);
+      }
+      return versioned.withOrigin(origin);
     } catch (JacksonException | IllegalArgumentException | ArithmeticException bad) {
       throw new DataException(bad.getMessage(), bad);
     }
   }
 
   /** It is no lower than the offset, which 0.4.0 wrote. */
-  static long defaultVersion(SinkRecord record) {
+  private static long defaultVersion(SinkRecord record) {
     return Math.max(record.originalKafkaOffset(), TimeUnit.MILLISECONDS.toNanos(millisOf(record)));
+  }
+
+  /** The base may have been raised since, so only a backfill, which must be equal, adds it. */
+  private long formerDefault(SinkRecord record) {
+    return record.originalKafkaOffset() + (config.orEqual() ? config.versionBase() : 0);
   }
 
   private static long millisOf(SinkRecord record) {

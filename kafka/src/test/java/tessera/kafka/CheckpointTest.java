@@ -7,7 +7,6 @@ import java.util.List;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 import tessera.kafka.Checkpoint.End;
-import tessera.kafka.Checkpoint.Given;
 import tessera.kafka.Checkpoint.Layout;
 import tessera.kafka.Checkpoint.Move;
 import tessera.kafka.Checkpoint.Position;
@@ -20,10 +19,9 @@ class CheckpointTest {
     var layout = new Layout("i".repeat(22), 1000);
     long offset = at(MINUTES).offset();
     List<Move> moves = Collections.nCopies(100, Move.afterAllOf(layout, offset));
-    var checkpoint = new Checkpoint(layout, moves, new Given(offset, 0), at(0));
+    var checkpoint = new Checkpoint(layout, moves, offset, at(0));
     for (int now = 1; now <= MINUTES; now++) {
-      checkpoint =
-          checkpoint.advancedTo(at(now), new End(0, at(now).reachedAtMillis()), Long.MAX_VALUE);
+      checkpoint = checkpoint.advancedTo(at(now), new End(0, at(now).reachedAtMillis()));
     }
     List<Position> kept = checkpoint.positions();
     assertThat(kept).startsWith(at(0)).endsWith(at(MINUTES));
@@ -41,12 +39,12 @@ class CheckpointTest {
             new Layout("id", 2),
             new End(3, 4),
             List.of(new Move(1, new Layout("id", 1), 2)),
-            new Given(5, 7),
+            5,
             0,
             10,
             List.of(new Position(6, 8, 9, "t")));
     assertThat(checkpoint.committedAt(6).metadata())
-        .isEqualTo("tessera-2 [[\"id\",2],[3,4],[[1,[\"id\",1],2]],[5,7],0,10,[[6,8,9,\"t\"]]]");
+        .isEqualTo("tessera-3 [[\"id\",2],[3,4],[[1,[\"id\",1],2]],5,0,10,[[6,8,9,\"t\"]]]");
     assertThat(Checkpoint.in(new OffsetAndMetadata(6))).isEmpty();
   }
 

@@ -95,7 +95,7 @@ class RecordConverterTest {
     all.put("tessera.addresses", "127.0.0.1:7400");
     var layout = new Checkpoint.Layout(Uuid.ZERO_UUID.toString(), 1);
     var first = new Checkpoint.Position(0, 0, 0, "token");
-    var checkpoint = new Checkpoint(layout, List.of(), Checkpoint.Given.NONE, first);
+    var checkpoint = new Checkpoint(layout, List.of(), 0, first);
     return new RecordConverter(new SinkConfig(all))
         .convert(new Reading(record, checkpoint, 0))
         .toString()

@@ -854,7 +854,7 @@ components:
       description: The operation changes only the fields in which this is greater than any before it.
     Origin:
       type: object
-      description: For connectors, the record that a versioned operation on one id came from. Among equal versions, the later record wins. While the listing exists, it also wins against a write with no origin.
+      description: For connectors, the record that a versioned operation on one id came from. Among equal versions, the later record wins. While the listing exists, it also wins against a write with no origin; otherwise such a put is `stale` and `missing`.
       required: [log, offset]
       properties:
         log: {type: integer, format: int64, minimum: 0, description: Names the Kafka partition or other log.}
@@ -868,7 +868,8 @@ components:
           maxItems: 16
           description: Pairs of an `epoch` and a `read`. Whatever its `time`, the record is later than all that was read in that epoch by then.
           items: {type: array, minItems: 2, maxItems: 2, items: {type: integer, format: int64, minimum: 0}}
-        overrides: {type: boolean, description: "`offset` and `after` count before the version."}
+        overrides: {type: boolean, description: "`offset` and `after` count before the version. A lower version whose origin lacks this is then refused."}
+        formerly: {type: integer, format: int64, minimum: 0, description: "Against a version with no origin, the record must also be newer by this one."}
     Operation:
       properties:
         version: {$ref: "#/components/schemas/Version"}

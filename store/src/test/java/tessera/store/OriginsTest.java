@@ -33,7 +33,7 @@ class OriginsTest {
   void aRecordWinsATieWithAnotherWriterOnceAndRevivesNothing() {
     rig.lead();
     write("{'put':{'id':'a','stock':0},'version':5}", "{'delete':{'id':'b'},'version':5}");
-    write(record("a", 1), record("b", 2));
+    assertThat(((Saved) write(record("a", 1), record("b", 2))).missing()).containsExactly("b");
     assertThat(rig.stock()).isEqualTo(Map.of("a", 1L));
 
     write("{'put':{'id':'a','stock':8},'version':5,'or_equal':true}", Rig.put("b", 9));
@@ -42,6 +42,26 @@ class OriginsTest {
 
     assertThat(((Saved) write(record("a", 1), record("b", 2))).stale()).containsExactly("a", "b");
     assertThat(rig.stock()).isEqualTo(Map.of("a", 8L, "b", 9L));
+  }
+
+  @Test
+  void aRecordThatMayHaveBeenSentWithNoOriginLosesOnlyToSuchWrites() {
+    rig.lead();
+    String line =
+        "{'put':{'id':'%s','stock':%2$d},'version':%2$d,'origin':{'log':%2$d,'offset':%3$d,'formerly':%3$d}}";
+    write("{'put':{'id':'a','stock':0},'version':9}");
+
+    write(line.formatted("a", 100, 9), line.formatted("b", 100, 9), line.formatted("b", 200, 0));
+
+    assertThat(rig.stock()).isEqualTo(Map.of("a", 0L, "b", 200L));
+  }
+
+  @Test
+  void aFeedsOwnVersionIsRefusedBelowOneThatWasMadeOfATime() {
+    rig.lead();
+    write("{'delete':{'id':'a'},'version':99,'origin':{'log':2,'offset':0,'overrides':true}}");
+
+    assertThat(write(record("a", 1)).toString()).contains("has a higher version of another kind");
   }
 
   @Test

@@ -225,13 +225,26 @@ public final class FieldVersions {
     return stamp.over(stored) != null || (winsTies && stamp.equalsStored(stored));
   }
 
+  /** For a stamp that wins, perhaps only as a tie. */
   private static Stamp newerOf(Stamp stamp, Stamp stored) {
-    return requireNonNullElse(stamp.over(stored), stored);
+    return requireNonNullElse(stamp.over(stored), stamp.isAbove(stored) ? stamp : stored);
+  }
+
+  /** Whether a feed's versions have changed their kind, so that its records could never win. */
+  public boolean outrankForGood(Stamp stamp) {
+    return stamp.origin() != null
+        && (stamp.isBelowAnotherKind(whole)
+            || newer.values().stream().anyMatch(field -> stamp.isBelowAnotherKind(field.stamp)));
+  }
+
+  /** Whether the last put or delete came from a feed. */
+  public boolean wholeHasOrigin() {
+    return whole.origin() != null;
   }
 
   /** Whether the previous release could not read them. */
   public boolean hasOrigins() {
-    return whole.origin() != null
+    return wholeHasOrigin()
         || newer.values().stream().anyMatch(field -> field.stamp.origin() != null);
   }
 

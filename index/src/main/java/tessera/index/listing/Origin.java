@@ -13,6 +13,7 @@ import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.InputStreamDataInput;
 import org.apache.lucene.store.OutputStreamDataOutput;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -21,7 +22,8 @@ import tools.jackson.core.JsonToken;
  * The record of a feed that an operation came from. {@link Stamp} orders by it. Immutable.
  *
  * <pre>
- * origin = log offset time checksum epoch read-time      each zigzag
+ * origin = flags log offset time checksum epoch read-time raise?     each zigzag; flag 1 is overrides, 2 a raise
+ * raise  = time epoch read
  * </pre>
  *
  * @param log names what the offset counts in, such as one partition of one topic
@@ -30,7 +32,9 @@ import tools.jackson.core.JsonToken;
  * @param epoch names the set of logs that the feed had when it read the record
  * @param read when that was
  * @param after it is known to follow what was read in these epochs up to these times. Not stored.
- * @param overrides whether an order that is known counts before the version. Not stored.
+ * @param overrides whether an order that is known counts before the version
+ * @param formerly the version with which it may have been sent with no origin, or -1. Not stored.
+ * @param raise is there if its time is not its own
  */
 public record Origin(
     long log,
@@ -40,7 +44,14 @@ public record Origin(
     long epoch,
     long read,
     Map<Long, Long> after,
-    boolean overrides) {
+    boolean overrides,
+    long formerly,
+    @Nullable Raise raise) {
+  /** A record's own time, and the reading of the record that it was raised above. */
+  public record Raise(long time, long epoch, long read) {}
+
+  private static final int OVERRIDES = 1;
+  private static final int RAISED = 2;
   private static final int MAX_EPOCHS = 16;
 
   /** Reads the parser's next value, which is a line's {@code origin}. */
@@ -52,7 +63,7 @@ public record Origin(
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       JsonToken value = parser.nextToken();
       switch (name) {
-        case "log", "offset", "time", "checksum", "epoch", "read" ->
+        case "log", "offset", "time", "checksum", "epoch", "read", "formerly" ->
             numbers.put(name, LineReader.versionAt(parser, name));
         case "after" -> after = parseAfter(parser);
         case "overrides" -> {
@@ -73,7 +84,9 @@ public record Origin(
         numbers.getOrDefault("epoch", 0L),
         numbers.getOrDefault("read", 0L),
         after,
-        overrides);
+        overrides,
+        numbers.getOrDefault("formerly", Operation.UNVERSIONED),
+        null);
   }
 
   /** Reads what {@link #toText} gave, which a client may have changed. */
@@ -92,16 +105,32 @@ public record Origin(
   }
 
   static Origin decode(DataInput in) throws IOException {
+    long flags = in.readZLong();
     long log = in.readZLong();
     long offset = in.readZLong();
     long time = in.readZLong();
     return new Origin(
-        log, offset, time, in.readZLong(), in.readZLong(), time + in.readZLong(), Map.of(), false);
+        log,
+        offset,
+        time,
+        in.readZLong(),
+        in.readZLong(),
+        time + in.readZLong(),
+        Map.of(),
+        (flags & OVERRIDES) != 0,
+        Operation.UNVERSIONED,
+        (flags & RAISED) == 0 ? null : new Raise(in.readZLong(), in.readZLong(), in.readZLong()));
   }
 
   void encode(DataOutput out) throws IOException {
-    for (long number : new long[] {log, offset, time, checksum, epoch, read - time}) {
+    long flags = (overrides ? OVERRIDES : 0) | (raise == null ? 0 : RAISED);
+    for (long number : new long[] {flags, log, offset, time, checksum, epoch, read - time}) {
       out.writeZLong(number);
+    }
+    if (raise != null) {
+      out.writeZLong(raise.time);
+      out.writeZLong(raise.epoch);
+      out.writeZLong(raise.read);
     }
   }
 
@@ -120,12 +149,36 @@ public record Origin(
     return 96 + 64L * after.size();
   }
 
-  boolean isKnownToFollow(Origin other) {
-    return other.read <= after.getOrDefault(other.epoch, -1L);
+  /** Whether it is the later record, though the stored one has the later time. */
+  boolean follows(Origin stored) {
+    if (log == stored.log) {
+      return offset > stored.offset;
+    }
+    return isAfter(stored.epoch, stored.read) || followsOwnTimeOf(stored);
   }
 
-  Origin at(long otherTime) {
-    return new Origin(log, offset, otherTime, checksum, epoch, read, after, overrides);
+  /** With the stored one's time, which keeps out all that lost to that. */
+  Origin raisedAbove(Origin stored) {
+    Raise earlier = stored.raise;
+    Raise next =
+        earlier == null || (isAfter(stored.epoch, stored.read) && !followsOwnTimeOf(stored))
+            ? new Raise(time, stored.epoch, stored.read)
+            : new Raise(Math.max(time, earlier.time), earlier.epoch, earlier.read);
+    long tick = log != stored.log && stored.time < Long.MAX_VALUE ? 1 : 0;
+    return new Origin(
+        log, offset, stored.time + tick, checksum, epoch, read, after, overrides, formerly, next);
+  }
+
+  /** Two records that both follow the one whose time was too late are ordered by their own. */
+  private boolean followsOwnTimeOf(Origin stored) {
+    Raise its = stored.raise;
+    return its != null
+        && isAfter(its.epoch, its.read)
+        && (time > its.time || (time == its.time && log >= stored.log));
+  }
+
+  private boolean isAfter(long otherEpoch, long otherRead) {
+    return after.containsKey(otherEpoch) && otherRead <= after.get(otherEpoch);
   }
 
   private static Map<Long, Long> parseAfter(JsonParser parser) {

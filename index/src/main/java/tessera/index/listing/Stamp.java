@@ -29,14 +29,29 @@ public record Stamp(long version, @Nullable Origin origin) {
     Origin other = stored.origin;
     boolean isAbove = isAbove(stored);
     if (origin == null || other == null || (version != stored.version && !origin.overrides())) {
-      return isAbove ? this : null;
+      return isAbove && !wasFormerlyBelow(stored) ? this : null;
     }
-    boolean isSameLog = origin.log() == other.log();
     if (isAbove) {
-      return isSameLog && origin.offset() < other.offset() ? null : this;
+      return origin.log() == other.log() && origin.offset() < other.offset() ? null : this;
     }
-    boolean isLater = isSameLog ? origin.offset() > other.offset() : origin.isKnownToFollow(other);
-    return isLater ? raisedAbove(stored) : null;
+    return origin.follows(other) ? raisedAbove(stored) : null;
+  }
+
+  private boolean wasFormerlyBelow(Stamp stored) {
+    return stored.origin == null && formerly() >= 0 && formerly() <= stored.version;
+  }
+
+  private long formerly() {
+    return origin == null ? Operation.UNVERSIONED : origin.formerly();
+  }
+
+  /** Whether this is a feed's own version, and loses to one that a connector made of a time. */
+  boolean isBelowAnotherKind(Stamp stored) {
+    return version < stored.version
+        && origin != null
+        && !origin.overrides()
+        && stored.origin != null
+        && stored.origin.overrides();
   }
 
   /** For a stamp that is known to be no older. */
@@ -45,8 +60,7 @@ public record Stamp(long version, @Nullable Origin origin) {
     if (origin == null || other == null || isAbove(older)) {
       return this;
     }
-    boolean needsTick = origin.log() != other.log() && other.time() < Long.MAX_VALUE;
-    return new Stamp(older.version, origin.at(other.time() + (needsTick ? 1 : 0)));
+    return new Stamp(older.version, origin.raisedAbove(other));
   }
 
   boolean isAbove(Stamp other) {
@@ -59,7 +73,7 @@ public record Stamp(long version, @Nullable Origin origin) {
   boolean equalsStored(Stamp stored) {
     Origin other = stored.origin;
     if (origin == null || other == null) {
-      return version == stored.version;
+      return stored.version == (formerly() >= 0 ? formerly() : version);
     }
     return origin.log() == other.log()
         && origin.offset() == other.offset()

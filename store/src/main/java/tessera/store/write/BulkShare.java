@@ -285,7 +285,7 @@ final class BulkShare {
       if (admitted == null && isNamed) {
         stale.put(operation.line(), new String(operation.id(), UTF_8));
       }
-      if (!now.exists() && !(operation instanceof Operation.Put)) {
+      if (!now.exists() && versions.neededListing(operation)) {
         missing.put(operation.line(), new String(operation.id(), UTF_8));
         return now;
       }

@@ -345,7 +345,7 @@ final class Flush {
       if (admitted == null) {
         stale.add(new LineId(sent.line(), new String(sent.id(), UTF_8)));
       }
-      if (!now.exists() && !(sent instanceof Operation.Put)) {
+      if (!now.exists() && versions.neededListing(sent)) {
         missing.add(new LineId(sent.line(), new String(sent.id(), UTF_8)));
       } else if (admitted != null) {
         changes.apply(index, admitted);

@@ -164,6 +164,7 @@ final class Versioning {
     private final Map<ListingId, Written> own = new LinkedHashMap<>();
     private long sizeBytes;
     private long rowBytes;
+    private @Nullable Operation keptOut;
     private long absentBytes;
 
     /**
@@ -217,8 +218,13 @@ final class Versioning {
       if (!canJudge(operation.version(), now)) {
         throw belowFloor(line, operation.version());
       }
+      if (now.versions().outrankForGood(operation.stamp())) {
+        throw Refusal.Code.INVALID_REQUEST.because(
+            "line " + operation.line() + ": the listing has a higher version of another kind");
+      }
       Optional<FieldVersions> passed = now.versions().passedBy(operation, listing != null, schema);
       if (passed.isPresent()) {
+        keptOut = now.versions().wholeHasOrigin() ? null : operation;
         now = now.with(passed.get(), now.deleteRank());
         write(line, now);
       }
@@ -249,6 +255,11 @@ final class Versioning {
 
     long sizeBytes() {
       return sizeBytes;
+    }
+
+    /** Whether the last operation needed a listing. A put does if it tied with another writer. */
+    boolean neededListing(Operation operation) {
+      return !(operation instanceof Operation.Put) || operation.equals(keptOut);
     }
 
     /** How many bytes of rows it has read or made since the last call. */
