@@ -30,6 +30,6 @@ Only the last was built.
 **Tests.** `LeaseTest.norCanOneAtTheSameAddressOnOtherHardware` and `LostRecordTest.andIfAnEarlierCopyOfThatNodeHasItsAddress` fail under the old rule, which two weakenings keep. `HostTest` has the locks. Random runs try to recover on copies.
 The tester's script now gets the refusal. Reboots and containers were tested only with made-up hardware addresses and boot ids.
 
-**Cost.** About 35 bytes in each message. If every member that is left has moved to another machine, or has a new hardware address after a reboot, recovery needs a new cluster.
+**Cost.** About 35 bytes in each message. If every member that is left has moved to another machine, or has a new hardware address after a reboot, recovery needs [the operator's word](bug-container-reboot-bars-recovery.md).
 
 **What is left.** A clone that also has the original's hardware address and port looks just like the original after a reboot, so no rule can refuse one and accept the other. A run of 0.4.0, or one that 0.4.0 has listed, has no locks and is trusted by its address.

@@ -8,6 +8,21 @@
 
 **Wrong guess.** That a candidate which the poll had seen was not allowed for. Allowing for it changed nothing, since the poll had seen the earlier leader.
 
-**Test.** Only that seed, which passes now. It still needs a scenario.
+## The rest of the kind
 
-**Left.** A takeover in the moment between that read and the partition's hearing of the new cluster does the same. The nodes keep their data.
+A takeover after that read did the same, as in seed 157 of a later commit. The scenarios also showed a loss: the deposed builder was admitted, and went on without a write that its successor had saved.
+
+| the partition's claim comes | now |
+| --- | --- |
+| During the poll | The founding is refused. |
+| After that, and before the founding lands | Its named nodes are admitted. The new cluster's first candidate reads the old record. If that has changed, it waits for a member of each commit set there, and for any candidate. |
+| The same, and in doubt, so that its epoch leaps | The new cluster's epoch is past one such leap. |
+| After the founding | A partition's candidate reads the primary's record before it opens its epoch, and moves if that is another cluster's. |
+
+One transaction over all the records was considered. It would not stop a candidate that claimed before it and lists its group afterwards.
+
+**Tests.** `FoundingRaceTest` has each row. All but the first failed before these rules.
+
+**Cost.** One more read of the coordinators in each builder's takeover. A partitioned cluster's founding adds 10^10 to the epoch, as a forced recovery does.
+
+**Left.** A node whose epoch leaps twice while the founding's one write is on its way is not admitted. It keeps its data.

@@ -17,7 +17,7 @@ Each fix had passed its own tests. Together they failed five tests of the simula
 - `KafkaRecoveryIT` once got HTML from a node's port. By reading, a test could be given the ports of a Kafka worker that was stopped. Ports now go out in turn.
 - Seed 2660 of `partitions` showed [a real race](bug-founding-leaves-partition-behind.md). In seed 3681 of `cluster` the checker ran while a write was on its way, and did not know of it. A reviewer found both changes to the checkers justified.
 - Three weakenings went uncaught. A detour now stood in for the relay, a noted proposal covered for the witnesses, and one scenario had assumed which node holds the best log. Each scenario again needs just its own rule. The reviewer found them as strict as before.
-- Watching a replaced cluster's records showed that a slow restore of a lost record can write the new cluster's roster there. No harm was seen, and the checker passes over every such restore. The reviewer objects: the restore should be dropped once its node has moved, and only a foreign roster be excused. That is not done. Two cases of `BackupDownloadTest` should also compare whole descriptions again.
+- Watching a replaced cluster's records showed that a slow restore of a lost record can write the new cluster's roster there. That is [mended](bug-slow-restore-writes-foreign-roster.md). Two cases of `BackupDownloadTest` should also compare whole descriptions again.
 - `OtherClusterTest.theRefusalOfAListedNodeOfItsOwnIsFinalAtOnce` once saw two requests on a busy machine. By reading, the first was hedged. It now counts over 20 searches, which nobody else has reviewed.
 - `GatheredExportTest.passingRefusalsChangeNoLine` once counted an ask too many. A share also ends after 50 ms, so the count depends on load. It now requires that no ask is repeated, which nobody else has reviewed.
 - `FullLinkTest.aLinkWithRoomForAThirdOfTheCopiesCarriesEachFileOnce` failed, and passes again only because later changes moved its timing. It failed 2 of 94 other seeds before any of them: a standby may never begin to share merges' files. Commit `7d58c0bf` has a fix and its entry, and is in the history but not in the tree.
@@ -37,9 +37,8 @@ But the sink is guessing at what only the index could know: which record wrote a
 
 ## Leads with no test, all from reading
 
-- A whole partition restarts on old disks while no primary answers. A node that returns later may drop records that it does not know to be committed.
 - With partitions, a plain `recover` cannot give up one damaged record. A stopped cluster can be backed up only after `--new-cluster`.
-- `experiments/recovery.pml` now has old disks, and finds [a counterexample](evidence-between-groups.md) that is not mended: a builder returns on an old disk within one poll. No model has a re-index. The checkers of real processes do not know the new jump in seq.
+- The checkers of real processes do not know the new jump in seq.
 - Backups in an object store: if `tessera.run` or a description cannot be read for a moment, a run may forget the abandoned ones, or take a sound backup of a killed run for abandoned. A name may be used again while an abandoned description's delete is on its way. No tester has run that design, nor the dashboard's fixes.
 - The dashboard may say "Serving" while a group's only standby is full. Sick nodes can keep displacing a sound standby. `$not` of the phrase `dr. martens` selects "DrMartens".
 - The Kafka sink: a task that stands still can reorder tied records, and timestamps that go back can drop one after compaction and a rewind.

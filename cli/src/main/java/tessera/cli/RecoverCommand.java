@@ -36,7 +36,7 @@ final class RecoverCommand implements Callable<Integer> {
       names = "--give-up",
       split = ",",
       paramLabel = "NAME",
-      description = "Lost pieces and silent nodes to go on without. A refusal names them.")
+      description = "Lost pieces, silent nodes and old machines. A refusal names them.")
   @Nullable List<String> giveUp;
 
   @Option(

@@ -564,7 +564,7 @@ paths:
                 give_up:
                   type: array
                   items: {type: string}
-                  description: Lost pieces and silent nodes to go on without, as a refusal names them.
+                  description: Lost pieces, silent nodes and old machines to go on without, as a refusal names them.
                 new_cluster: {type: boolean, description: "Go on under a new `cluster_id`, when the old group cannot be fenced."}
                 nodes:
                   type: array

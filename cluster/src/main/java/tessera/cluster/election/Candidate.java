@@ -148,6 +148,11 @@ public final class Candidate implements RoleState {
   }
 
   @Override
+  public boolean awaitsOnlyOtherGroups() {
+    return stage instanceof Consulting;
+  }
+
+  @Override
   public Optional<String> hardship() {
     return Optional.ofNullable(objection).map(why -> "cannot take over: " + why);
   }
@@ -472,25 +477,34 @@ public final class Candidate implements RoleState {
       return;
     }
     dropUncountedRecords();
+    if (self.group().ordersWrites()) {
+      openIfOtherGroupsAgree(record);
+    } else {
+      var check =
+          new FoundingCheck(context, record.record(), List.copyOf(answers.keySet()), forced);
+      consult(check::run, () -> openIfOtherGroupsAgree(record));
+    }
+  }
+
+  private void openIfOtherGroupsAgree(Versioned record) {
     if (forced || !askAll || !context.agreement().isNeededForTakeover(record.record())) {
       open(record);
-      return;
+    } else {
+      consult(context.agreement()::seekForTakeover, () -> open(record));
     }
+  }
+
+  private void consult(Consumer<Consumer<Optional<Refusal>>> question, Runnable ifAgreed) {
     close();
     moveTo(new Consulting());
-    context
-        .agreement()
-        .seekForTakeover(
-            refusal -> {
-              if (stage instanceof Consulting) {
-                // The wait must not use up the time that the others give a new leader to find a
-                // standby.
-                context.freshness().restartSilence();
-                refusal
-                    .filter(this::binds)
-                    .ifPresentOrElse(this::askEveryoneAgain, () -> open(record));
-              }
-            });
+    question.accept(
+        refusal -> {
+          if (stage instanceof Consulting) {
+            // The wait must not use up the time that a new leader is given to find a standby.
+            context.freshness().restartSilence();
+            refusal.ifPresentOrElse(this::askEveryoneAgain, ifAgreed);
+          }
+        });
   }
 
   /** Those that no answer names may fit no standby, and then nothing could commit after them. */
@@ -505,11 +519,6 @@ public final class Candidate implements RoleState {
         LOG.warn("There is no room to drop them", evenWithBallast);
       }
     }
-  }
-
-  /** A partition may pass a primary that has only been silent, since that checks every builder. */
-  private boolean binds(Refusal refusal) {
-    return self.group().ordersWrites() || objection != null || !refusal.code().retryable();
   }
 
   /** It keeps its claim, so that a long wait uses up no epochs. */

@@ -21,6 +21,7 @@ import tessera.cluster.group.Coordinator.Sighting;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.ElectionQuorum;
 import tessera.cluster.group.Member;
+import tessera.cluster.group.MovedMembers;
 import tessera.cluster.group.Roster;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
@@ -64,6 +65,7 @@ public final class CoordinatorClient {
   /** A roster whose primary has said that it has proposed a later one. */
   private @Nullable Roster mayBeReplaced;
 
+  private MovedMembers moved = MovedMembers.NONE;
   private long polledAt = -POLL.toNanos();
   private long reachedAt;
 
@@ -251,6 +253,15 @@ public final class CoordinatorClient {
         read -> read.filter(found -> isOurs(found, promised)).ifPresent(this::learn));
   }
 
+  /** What an operator has last said of them, in a recovery on this node. */
+  public MovedMembers moved() {
+    return moved;
+  }
+
+  public void setMoved(MovedMembers next) {
+    moved = next;
+  }
+
   /** Whether a takeover can be had, under the newest known roster, if these nodes answer. */
   public ElectionQuorum weigh(Collection<Member> answered) {
     return lost
@@ -264,7 +275,7 @@ public final class CoordinatorClient {
         .config()
         .filter(config -> config.formats().log() > Formats.THIRD_LOG)
         .filter(_ -> !known().equals(mayBeReplaced))
-        .flatMap(_ -> ElectionQuorum.ofBeingNewest(known(), answered));
+        .flatMap(_ -> ElectionQuorum.ofBeingNewest(known(), moved.credit(answered)));
   }
 
   /**
@@ -315,12 +326,15 @@ public final class CoordinatorClient {
         : self.roster();
   }
 
+  /** The node may move to a new cluster while it asks, and then knows only that one's roster. */
   private void restoreIfNewest(Versioned record, Consumer<Optional<Versioned>> done) {
     learn(record);
     Consumer<Map<Member, NodeReport>> decide =
         nodeReports -> {
           nodeReports.forEach(this::noteProposal);
-          if (isVouchedFor(nodeReports)
+          if (!isOfThisCluster(record.record())) {
+            done.accept(Optional.empty());
+          } else if (isVouchedFor(nodeReports)
               || ofBeingNewest(nodeReports.keySet()).filter(ElectionQuorum::suffices).isPresent()) {
             restore(record, known(), done);
           } else {
@@ -378,8 +392,10 @@ public final class CoordinatorClient {
 
   private void learn(Versioned read) {
     reachedAt = self.now();
-    lost = read.record().roster().isLost();
-    self.learn(read.record().roster());
+    if (isOfThisCluster(read.record())) {
+      lost = read.record().roster().isLost();
+      self.learn(read.record().roster());
+    }
   }
 
   /**

@@ -388,8 +388,10 @@ public sealed interface Message {
    * Whether the sender's group may go on from its log.
    *
    * @param claimed a partition takes no more rounds from the primaries before this epoch
+   * @param unforced set if the asker's group has evidence of its own, and gives nothing up
    */
-  record AskAgreement(long id, RoundsEnd end, Epoch claimed) implements Message {}
+  record AskAgreement(long id, RoundsEnd end, Epoch claimed, @Nullable Boolean unforced)
+      implements Message {}
 
   /** A partition's node says where its log ends, and the asker judges. One of 0.4.0 does not. */
   record Agreement(long id, boolean agrees, @Nullable RoundsEnd end) implements Message {}
@@ -585,8 +587,13 @@ public sealed interface Message {
 
   // Rounds, between the primary and the partitions' builders.
 
-  /** Rounds that the primary has committed, in order. */
-  record Deliver(List<Round> rounds) implements Message {}
+  /**
+   * Rounds that the primary has committed, in order.
+   *
+   * @param builderEpoch the one epoch of the partition in which they may be taken. 0.4.0 names
+   *     none.
+   */
+  record Deliver(List<Round> rounds, @Nullable Epoch builderEpoch) implements Message {}
 
   record SendAhead(List<LinesAhead> lines) implements Message {}
 

@@ -70,7 +70,11 @@ public final class ElectionQuorum {
             .filter(listed -> answered.stream().noneMatch(run -> run.speaksFor(listed)))
             .map(Member::name)
             .toList();
-    return roster.primary().filter(Member::hasAddress).map(_ -> lacking(missing));
+    ElectionQuorum quorum = lacking(missing);
+    if (!missing.isEmpty() && !MovedMembers.oldMachines(roster, answered).isEmpty()) {
+      quorum.waitingFor.add("tessera recover");
+    }
+    return roster.primary().filter(Member::hasAddress).map(_ -> quorum);
   }
 
   /** Evidence that suffices only if no node is named. */

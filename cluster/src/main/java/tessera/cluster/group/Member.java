@@ -78,6 +78,10 @@ public record Member(
         && (locks == null || listed.locks == null || !Collections.disjoint(locks, listed.locks));
   }
 
+  Member withoutLocks() {
+    return new Member(name, incarnation, diskId, peer, http, zone, place);
+  }
+
   /** A restore lists a disk, and cannot know where its node will listen. */
   boolean hasAddress() {
     return !peer.isEmpty();

@@ -146,6 +146,11 @@ public record Roster(
     return forcedIn.equals(epoch) ? Optional.ofNullable(candidate) : Optional.empty();
   }
 
+  /** Whether its group is still the {@link #restored} one. */
+  public boolean listsOnlyADisk() {
+    return !members().stream().allMatch(Member::hasAddress);
+  }
+
   /** Whether its group is that of {@link #LOST}. */
   public boolean isLost() {
     return group != null && group.primary().equals(UNKNOWN);

@@ -213,7 +213,7 @@ final class BuilderLink implements Builders.Builder {
     if (hasReported && !hasOtherRound && lease.isHeld() && 0 < due && lacked <= rounds.size()) {
       int first = rounds.size() - (int) lacked;
       deliveredRound += due;
-      send(new Message.Deliver(List.copyOf(rounds.subList(first, first + (int) due))));
+      send(new Message.Deliver(List.copyOf(rounds.subList(first, first + (int) due)), epoch()));
     }
   }
 

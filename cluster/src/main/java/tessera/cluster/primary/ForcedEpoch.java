@@ -105,7 +105,8 @@ final class ForcedEpoch {
       }
     }
     admitted.addAll(nodeReports.keySet());
-    FencedNodes fenced = new FencedNodes(self.roster(), admitted);
+    FencedNodes fenced =
+        new FencedNodes(self.roster(), context.coordination().moved().credit(admitted));
     if (fenced.hasPrimary()) {
       oldLeaseEndsAt = OptionalLong.of(self.now());
     } else if (oldLeaseEndsAt.isEmpty()) {

@@ -16,6 +16,7 @@ import tessera.cluster.group.Member;
 import tessera.store.id.GroupId;
 import tessera.store.manifest.RoundReader;
 import tessera.store.round.Alignment;
+import tessera.store.round.Round;
 import tessera.store.round.RoundHistory;
 import tessera.store.round.RoundsEnd;
 import tessera.store.round.SharedState;
@@ -88,7 +89,7 @@ final class GroupAligner {
       return lossy.map(GroupAligner::describeLoss);
     }
     List<GroupId> behind = partitions().filter(group -> !alignment.dueTo(group).isEmpty()).toList();
-    behind.forEach(group -> send(group, new Message.Deliver(alignment.dueTo(group))));
+    behind.forEach(group -> deliver(group, alignment.dueTo(group)));
     if (behind.isEmpty()) {
       writer.align(alignment.firstState(best, origin.ancestors()));
     }
@@ -127,6 +128,12 @@ final class GroupAligner {
 
   private Stream<GroupId> partitions() {
     return self.group().partitionGroups().stream();
+  }
+
+  private void deliver(GroupId group, List<Round> rounds) {
+    self.directory()
+        .leader(group)
+        .ifPresent(builder -> send(group, new Message.Deliver(rounds, builder.epoch())));
   }
 
   private void send(GroupId group, Message message) {

@@ -68,7 +68,7 @@ final class RoundVoter {
   void onMessage(Member from, Message message) {
     Consumer<Vote> cast = vote -> self.send(from, new Message.Voted(vote));
     switch (message) {
-      case Message.Deliver(List<Round> rounds) -> writer.deliver(rounds);
+      case Message.Deliver(List<Round> rounds, _) -> writer.deliver(rounds);
       case Message.Propose(Proposal proposal) when canCommit() -> {
         writer.setOutrunningAStandby(leader.isOutrunningAStandby());
         writer.propose(proposal, cast);

@@ -23,6 +23,7 @@ import tessera.cluster.group.Coordinator.Sighting;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.FencedNodes;
 import tessera.cluster.group.Member;
+import tessera.cluster.group.MovedMembers;
 import tessera.cluster.group.Roster;
 import tessera.cluster.replica.Repairing;
 import tessera.cluster.role.ElectionReason;
@@ -48,7 +49,7 @@ public final class ForcedRecovery {
   /** What an operator gives up to go on when no node has a log. */
   static final String EVERYTHING = "catalogue";
 
-  private static final String OR_NEW_CLUSTER =
+  static final String OR_NEW_CLUSTER =
       "; or go on under a new cluster id, with `tessera recover --new-cluster --accept-data-loss --nodes NAME,...`";
 
   private static final Duration POLL = Duration.ofSeconds(3);
@@ -121,10 +122,7 @@ public final class ForcedRecovery {
 
   private void callRoll(SilentNodes silentNodes) {
     if (context.coordination().isLost()) {
-      fail(
-          Code.INVALID_REQUEST,
-          "the coordinators' record is lost, so a group that these nodes do not know may still take writes. Start the nodes that the cluster is waiting for, if any, with their data"
-              + OR_NEW_CLUSTER);
+      new LostRecordRecovery(context, mayGiveUp, result).start();
       return;
     }
     context
@@ -168,6 +166,7 @@ public final class ForcedRecovery {
             || (!salvaged && context.fallback().isKept() && !context.fallback().isKeptForAnother());
     // A node that stands aside may be about to repair its log.
     boolean complete = !busy && silent.isEmpty() && witnesses.size() == nodeReports.size();
+    context.coordination().setMoved(MovedMembers.of(runsOf(nodeReports), mayGiveUp));
     Optional<String> unfenced = objectionToPassingThePrimary(nodeReports);
     if (!complete && !self.passed(ROLL_CALL, startedAt)) {
       self.loop().schedule(BETWEEN_POLLS, () -> callRoll(silentNodes));
@@ -231,14 +230,14 @@ public final class ForcedRecovery {
         result::completeExceptionally);
   }
 
-  /**
-   * No {@code --give-up} answers this: a group behind a cut looks just like one that has stopped.
-   */
+  private List<Member> runsOf(Map<Member, NodeReport> nodeReports) {
+    return Stream.concat(nodeReports.keySet().stream(), self.runs().stream()).toList();
+  }
+
+  /** Giving up a node does not answer this: one behind a cut looks as if it had stopped. */
   private Optional<String> objectionToPassingThePrimary(Map<Member, NodeReport> nodeReports) {
-    var fenced =
-        new FencedNodes(
-            self.roster(),
-            Stream.concat(nodeReports.keySet().stream(), self.runs().stream()).toList());
+    List<Member> runs = context.coordination().moved().credit(runsOf(nodeReports));
+    var fenced = new FencedNodes(self.roster(), runs);
     if (fenced.stopsPrimary()) {
       return Optional.empty();
     }
@@ -254,7 +253,15 @@ public final class ForcedRecovery {
     return Optional.of(
         why.formatted(group)
             + ", with the same data and address, on the same machine"
+            + orIfMoved(MovedMembers.oldMachines(self.roster(), runs), mayGiveUp)
             + OR_NEW_CLUSTER);
+  }
+
+  static String orIfMoved(List<String> oldMachines, Set<String> givenUp) {
+    return oldMachines.isEmpty()
+        ? ""
+        : ". Some answer from another machine, or from a new container after a reboot. If each has the very directory that it last ran on, and not a copy or a snapshot, add "
+            + option(Stream.concat(givenUp.stream(), oldMachines.stream()));
   }
 
   private Optional<String> objection(Map<Member, NodeReport> nodeReports) {

@@ -31,6 +31,7 @@ import tessera.index.Refusal.Code;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
+import tessera.store.log.SeqJump;
 
 /**
  * One request to found a new cluster from the best log of the nodes that an operator has named.
@@ -200,7 +201,7 @@ public final class NewClusterRecovery {
 
   /**
    * A poll takes seconds if a node is silent, and the compare-and-set guards only the primary's
-   * group. A partition that has had a takeover meanwhile would be left behind.
+   * group. A partition that has had a takeover meanwhile may have another best log.
    */
   private void foundUnlessOvertaken(Versioned old, List<FoundingGroup> groups) {
     List<FoundingGroup> partitions = groups.subList(1, groups.size());
@@ -249,10 +250,13 @@ public final class NewClusterRecovery {
 
   private List<ClusterRecord> successorsOf(ClusterRecord old, List<FoundingGroup> groups) {
     long clusterId = self.newClusterId();
-    Epoch epoch =
+    Epoch newest =
         Stream.concat(Stream.of(self.epoch()), groups.stream().map(FoundingGroup::newestEpoch))
             .max(Comparator.naturalOrder())
-            .orElseThrow()
+            .orElseThrow();
+    // A partition may yet be claimed in doubt, and its nodes can move only to a later epoch.
+    Epoch epoch =
+        (self.group().isPartitioned() ? SeqJump.forcedAfter(newest) : newest)
             .ofNewCluster(clusterId);
     // The old cluster may itself be so new that no log names its ancestors yet.
     Stream<Long> earlier =
@@ -261,12 +265,12 @@ public final class NewClusterRecovery {
             named(groups).values().stream()
                 .flatMap(each -> Stream.ofNullable(each.unloggedAncestor())));
     List<Long> ancestors = Stream.concat(earlier, Stream.of(old.clusterId())).distinct().toList();
-    ClusterOrigin.Founding founding =
-        self.group().isPartitioned()
-            ? new ClusterOrigin.Founding(epoch, new GroupLosses(groups, mayGiveUp).givenUp())
-            : null;
+    List<GroupId> givenUp = new GroupLosses(groups, mayGiveUp).givenUp();
     List<ClusterRecord> records = new ArrayList<>();
     for (FoundingGroup group : groups) {
+      Roster replaced = group.id().ordersWrites() ? null : group.recorded();
+      ClusterOrigin.Founding founding =
+          group.id().isPartitioned() ? new ClusterOrigin.Founding(epoch, givenUp, replaced) : null;
       var origin =
           new ClusterOrigin(
               ancestors,

@@ -75,7 +75,11 @@ public final class GroupAgreement {
       // No primary works with it, and no read finds its seq, until a new cluster has aligned it.
       self.loop().execute(() -> done.accept(Optional.empty()));
     } else {
-      ask(claimed, !new PartitionQuorum(self.roster(), heard).meetsEveryCommitSet(), done);
+      ask(
+          claimed,
+          /* unforced= */ false,
+          !new PartitionQuorum(self.roster(), heard).meetsEveryCommitSet(),
+          done);
     }
   }
 
@@ -83,7 +87,7 @@ public final class GroupAgreement {
    * The same for a takeover whose evidence is only that of restarted nodes, and so of old disks.
    */
   public void seekForTakeover(Consumer<Optional<Refusal>> done) {
-    ask(Epoch.NONE, /* mayLackRounds= */ false, done);
+    ask(Epoch.NONE, /* unforced= */ true, /* mayLackRounds= */ false, done);
   }
 
   /**
@@ -92,14 +96,18 @@ public final class GroupAgreement {
    */
   public boolean isNeededForTakeover(ClusterRecord record) {
     return self.group().isPartitioned()
-        && record.roster().members().stream().noneMatch(listed -> listed.peer().isEmpty())
+        && !record.roster().listsOnlyADisk()
         && ownRounds().filter(own -> record.awaitsAlignment(own.lastEpoch())).isEmpty();
   }
 
-  /** A primary that was passed by force may yet deliver a round that its successor lacks. */
+  /**
+   * A primary that was passed by force may yet deliver a round that its successor lacks. The
+   * builder of that time has promised not to take it, and it is not meant for any later one.
+   */
   public boolean heeds(Envelope envelope) {
-    return !(envelope.message() instanceof Message.Deliver)
-        || !self.store().oldestPrimary().isAfter(envelope.epoch());
+    return !(envelope.message() instanceof Message.Deliver(_, Epoch meant))
+        || ((meant == null || meant.equals(self.epoch()))
+            && !self.store().oldestPrimary().isAfter(envelope.epoch()));
   }
 
   public void onAnswer(Member from, Agreement answer) {
@@ -161,7 +169,8 @@ public final class GroupAgreement {
                     && SeqJump.isForcedBetween(term.epoch(), own.lastEpoch()));
   }
 
-  private void ask(Epoch claimed, boolean mayLackRounds, Consumer<Optional<Refusal>> done) {
+  private void ask(
+      Epoch claimed, boolean unforced, boolean mayLackRounds, Consumer<Optional<Refusal>> done) {
     GroupId group = self.group();
     coordination.readRosters(
         group.ordersWrites() ? group.partitionGroups() : List.of(group.primaryGroup()),
@@ -176,26 +185,26 @@ public final class GroupAgreement {
                             : "the coordinators did not answer")));
             return;
           }
-          long id = self.nextId();
-          var poll =
-              new AgreementPoll(
-                  self,
-                  new AskAgreement(id, own.get().end(), claimed),
-                  rosters.get(),
-                  mayLackRounds);
-          open.put(id, new Open(poll, own.get()));
-          await(
-              poll,
-              self.now(),
-              () -> {
-                open.remove(id);
-                Optional<Refusal> objection = poll.objection();
-                if (objection.isEmpty() && mayLackRounds && group.ordersWrites()) {
-                  requireSameEpochs(rosters.get(), done);
-                } else {
-                  done.accept(objection);
-                }
-              });
+          Consumer<Runnable> ifAgreed =
+              next -> {
+                var question = new AskAgreement(self.nextId(), own.get().end(), claimed, unforced);
+                var poll = new AgreementPoll(self, question, rosters.get(), mayLackRounds);
+                open.put(question.id(), new Open(poll, own.get()));
+                await(
+                    poll,
+                    self.now(),
+                    () -> {
+                      open.remove(question.id());
+                      poll.objection().ifPresentOrElse(why -> done.accept(Optional.of(why)), next);
+                    });
+              };
+          if (mayLackRounds && group.ordersWrites()) {
+            // A standby's log can grow until its builder has answered, so only a second answer is
+            // final.
+            ifAgreed.accept(() -> ifAgreed.accept(() -> requireSameEpochs(rosters.get(), done)));
+          } else {
+            ifAgreed.accept(() -> done.accept(Optional.empty()));
+          }
         });
   }
 
@@ -239,6 +248,12 @@ public final class GroupAgreement {
           .filter(own -> own.end().round() == committed)
           .map(own -> canFollow(ask.end(), partition, published.getAsLong(), own))
           .ifPresent(agrees -> self.send(from, new Agreement(ask.id(), agrees, null)));
+    } else if (Boolean.TRUE.equals(ask.unforced()) && roleState.get().awaitsOnlyOtherGroups()) {
+      // One missing partition would otherwise leave all the others without builders.
+      ownRounds()
+          .filter(own -> own.has(ask.end()))
+          .map(own -> new Agreement(ask.id(), own.canBringLevel(ask.end(), partition), null))
+          .ifPresent(answer -> self.send(from, answer));
     }
   }
 

@@ -38,6 +38,11 @@ public interface RoleState extends LogSource, BlobFetcher.Listener {
     return OptionalLong.empty();
   }
 
+  /** Whether it is a candidate that has evidence, and has adopted its group's best log. */
+  default boolean awaitsOnlyOtherGroups() {
+    return false;
+  }
+
   /** The node that this one takes the log from. */
   default Optional<Member> parent() {
     return Optional.empty();

@@ -38,10 +38,11 @@ record GroupRecovery(Cluster cluster, Dice dice) {
     if (losesRecords) {
       cluster.coordinator().loseAll();
     }
+    boolean inContainers = dice.chance(0.3);
     for (SimulatedGroup group : cluster.groups()) {
       List<Machine> lost = dice.chance(0.7) ? List.of(dice.pick(group.machines())) : List.of();
       lost.forEach(Machine::wipe);
-      group.machines().forEach(Machine::start);
+      group.machines().forEach(inContainers ? Machine::moveToOtherHardware : Machine::start);
       if (group.machines().size() > 2 && (!losesRecords || dice.chance(0.5))) {
         lost.forEach(Machine::kill);
       }
@@ -116,6 +117,8 @@ record GroupRecovery(Cluster cluster, Dice dice) {
   }
 
   private void recover(SimulatedGroup group) {
+    Set<String> oldMachines =
+        Set.copyOf(group.machines().stream().map(each -> "old-machine-of-" + each.name()).toList());
     String refusal = "";
     for (int tries = 0; tries < MOST_TRIES && !isLed(group); tries++) {
       Machine best =
@@ -125,7 +128,7 @@ record GroupRecovery(Cluster cluster, Dice dice) {
       refusal =
           request(
               best,
-              Service::forceRecovery,
+              service -> service.forceRecovery(oldMachines),
               group.id().ordersWrites() ? "primaries recovered" : "partitions recovered",
               tries == 0);
     }

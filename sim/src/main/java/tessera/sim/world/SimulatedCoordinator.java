@@ -159,7 +159,7 @@ public final class SimulatedCoordinator {
 
   /** Shows it each change to a partition's record in a cluster that has been replaced. */
   public void observeShelved(Consumer<ClusterRecord> next) {
-    shelfObserver = next;
+    shelfObserver = shelfObserver.andThen(next);
   }
 
   /** Returns to an earlier record, as an ensemble restored from a backup would. */
@@ -207,10 +207,7 @@ public final class SimulatedCoordinator {
       if (!shelved.replace(Path.of(next), expected, written)) {
         return Optional.empty();
       }
-      // A late restore of a lost record may come from a node that has moved on.
-      if (!expected.record().roster().isLost()) {
-        shelfObserver.accept(next);
-      }
+      shelfObserver.accept(next);
       return Optional.of(written);
     }
     List<GroupId> switched =

@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
-import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Append;
 import tessera.cluster.env.Message.Deliver;
@@ -257,8 +256,7 @@ class BuilderTest extends PartitionScenario {
   @Test
   void aPartitionThatHasLostAPrepareStopsAndSaysSo() {
     start();
-    // An objection would keep it from taking over.
-    drop(carrying(Message.AskAgreement.class));
+    agreeInThePrimarysPlace();
 
     cluster.leaveFaultModel();
     List<Machine> group = cluster.partition(0).machines();

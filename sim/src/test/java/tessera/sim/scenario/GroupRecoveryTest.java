@@ -9,7 +9,6 @@ import static tessera.sim.cluster.Cluster.sentBy;
 import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +24,7 @@ import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.cluster.SimulatedGroup;
+import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.config.ConfigChange;
 import tessera.store.env.Loop.Lane;
 import tessera.store.id.Epoch;
@@ -149,6 +149,44 @@ class GroupRecoveryTest extends PartitionScenario {
   }
 
   @Test
+  void aBuilderThatReturnsOnAnOldDiskDuringThePollHidesNoRound() {
+    start();
+    var late = holdARoundThatWillBeGivenUp();
+    var image = builder.backup();
+    reserveRecordFor(s1);
+    drop(sentBy(s1).and(carrying(Deliver.class)));
+    var unasked = drop(sentTo(builder).and(GroupRecoveryTest::asksForAPromise));
+    CompletableFuture<String> recovery = s1.call(Service::forceRecovery);
+    awaitSent("the forced epoch's question", GroupRecoveryTest::asksForAPromise);
+    cluster.runFor(A_MOMENT);
+    cluster.network().from(s2.name()).send(builder.name(), late);
+    cluster.await("the round is committed", () -> stock(A).orElseThrow() == 5);
+
+    restartOn(List.of(builder), List.of(image));
+    unasked.lift();
+
+    cluster.await("the recovery ends", recovery::isDone);
+    assertThat(recovery).as("a recovery without a committed round").isCompletedExceptionally();
+    recover();
+    assertThat(List.of(stock(A), stock(B))).allSatisfy(stock -> assertThat(stock).contains(5L));
+  }
+
+  @Test
+  void aBuilderThatHasForgottenItsPromiseTakesNoLateRound() {
+    start();
+    List<Packet> deliveries = watch(sentBy(p).and(roundsTo(builder)));
+    holdARoundThatWillBeGivenUp();
+    var images = groupOf(A).machines().stream().map(Machine::backup).toList();
+    recoverUntilThePartitionsHavePromised();
+    reserveRecordFor(builder);
+
+    goBackTo(groupOf(A), images);
+
+    assertThat(groupOf(A).roster().primary().filter(builder::is)).isPresent();
+    assertIsNotPublished(deliveries.getLast().envelope(), builder);
+  }
+
+  @Test
   void aBuilderThatHasAskedThePrimaryIsLeftTimeToGiveItsStandbyACopy() {
     start(Layout.of(2).withPartitions(2));
     writeFor(ofSeconds(2));
@@ -171,7 +209,7 @@ class GroupRecoveryTest extends PartitionScenario {
     start();
     Machine other = groupOf(B).leader();
     Epoch forced = SeqJump.forcedAfter(other.store().promised());
-    var stray = new AskAgreement(1, other.store().rounds().committed().end(), forced);
+    var stray = new AskAgreement(1, other.store().rounds().committed().end(), forced, null);
     cluster
         .network()
         .from(other.name())
@@ -333,10 +371,7 @@ class GroupRecoveryTest extends PartitionScenario {
     leaveOnly(s1);
     var forcedRound = hold(sentBy(s1).and(carrying(Deliver.class)));
     CompletableFuture<String> recovery = s1.call(Service::forceRecovery);
-    awaitSent(
-        "the forced epoch's question",
-        packet ->
-            packet.message() instanceof AskAgreement ask && ask.claimed().isAfter(Epoch.NONE));
+    awaitSent("the forced epoch's question", GroupRecoveryTest::asksForAPromise);
     cluster.runFor(A_MOMENT);
     late.lift();
     cluster.await(recovery);
@@ -357,7 +392,11 @@ class GroupRecoveryTest extends PartitionScenario {
     }
   }
 
-  /** Gives the message that would deliver it. Only a standby that lacks it is left. */
+  private static boolean asksForAPromise(Packet packet) {
+    return packet.message() instanceof AskAgreement ask && ask.claimed().isAfter(Epoch.NONE);
+  }
+
+  /** Gives the message by which 0.4.0 would deliver it. Only a standby that lacks it is left. */
   private Envelope holdARoundThatWillBeGivenUp() {
     save(
         Stream.concat(OF_THE_FIRST.stream(), Stream.of(B))
@@ -373,7 +412,7 @@ class GroupRecoveryTest extends PartitionScenario {
             p.store().clusterId(),
             p.self().orElseThrow(),
             p.store().promised(),
-            new Deliver(p.store().untrimmedRounds()));
+            new Deliver(p.store().untrimmedRounds(), null));
     leaveOnly(s1);
     behind.lift();
     undelivered.lift();
@@ -417,15 +456,10 @@ class GroupRecoveryTest extends PartitionScenario {
     return "{'delete':{'id':'%s'}}".formatted(id);
   }
 
-  private static Machine best(SimulatedGroup group) {
-    return group.running().stream()
-        .max(Comparator.comparing(machine -> machine.store().last()))
-        .orElseThrow();
-  }
-
   private void assertGoesOn() {
     recover();
     save(sell(A), sell(B));
+    cluster.awaitHealthy();
     assertThat(List.of(stock(A), stock(B))).allSatisfy(stock -> assertThat(stock).contains(0L));
   }
 }

@@ -2,13 +2,11 @@ package tessera.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.around;
-import static tessera.sim.cluster.Cluster.carrying;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.env.Message;
 import tessera.sim.cluster.Machine;
 
 /**
@@ -51,8 +49,7 @@ class LossAlarmTest extends PartitionScenario {
       cluster.runFor(A_MOMENT);
     }
     cluster.checkOnlySeqs();
-    // An objection would keep it from taking over.
-    drop(carrying(Message.AskAgreement.class));
+    agreeInThePrimarysPlace();
 
     for (int i = 0; i < nodes.size(); i++) {
       nodes.get(i).rollBack(disks.get(i));

@@ -294,7 +294,7 @@ class LostRecordTest extends GroupOfThreeScenario {
     boot(andS3(p, s1));
 
     assertNobodyLeads();
-    assertThat(waitingFor(s1)).containsExactly(s2.name());
+    assertThat(waitingFor(s1)).containsExactly(s2.name(), "tessera recover");
   }
 
   @InBothGroups

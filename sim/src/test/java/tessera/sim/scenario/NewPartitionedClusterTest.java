@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.sim.cluster.Cluster.around;
 import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentBy;
 import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.util.List;
@@ -309,13 +310,69 @@ class NewPartitionedClusterTest extends PartitionScenario {
   }
 
   @Test
+  void soItDoesWhileNoPrimaryAnswers() {
+    start();
+    List<Backup> images = imagesOf(groupOf(A));
+    save(put(A, 5), put(B, 5));
+    List<Backup> own = imagesOf(groupOf(A));
+    cluster.primaryGroup().machines().forEach(Machine::kill);
+    goBackTo(groupOf(A), images);
+    assertThat(groupOf(A).roster().primary()).as("a builder on old disks").isEmpty();
+
+    giveOneBack(own, cluster.machine(groupOf(A).roster().candidate()));
+
+    recover();
+    assertStocks(5, 5);
+  }
+
+  @Test
+  void aCandidateThatWaitsForOnePartitionAnswersAnother() {
+    start();
+    List<Backup> images = imagesOf(groupOf(A));
+    save(put(A, 5), put(B, 5));
+    List<Backup> own = imagesOf(groupOf(A));
+    cluster.machines().forEach(Machine::kill);
+    cluster.primaryGroup().machines().forEach(Machine::start);
+    goBackTo(groupOf(A), images);
+    assertThat(groupOf(A).roster().primary()).as("a builder on old disks").isEmpty();
+
+    giveOneBack(own, cluster.machine(groupOf(A).roster().candidate()));
+
+    cluster.await("a builder", () -> groupOf(A).roster().primary().isPresent());
+    assertThat(roster().primary()).isEmpty();
+    recover();
+    assertStocks(5, 5);
+  }
+
+  @Test
+  void aPartitionThatRestartsJustAsItIsAlignedGetsABuilder() {
+    start();
+    save(put(A, 1), put(B, 1));
+    loseTheRecordsAndADiskOfEachGroup();
+    var unheard =
+        drop(
+            sentBy(groupOf(A).machines().toArray(Machine[]::new))
+                .and(
+                    packet ->
+                        packet.message() instanceof Message.Standing standing
+                            && !standing.state().ancestorIds().isEmpty()));
+    assertThatThrownBy(() -> found(p)).hasMessageContaining("is founded");
+    assertThat(unheard.caught()).isPositive();
+
+    groupOf(A).machines().forEach(Machine::kill);
+
+    recover();
+    assertStocks(1, 1);
+  }
+
+  @Test
   void aLogThatOldDisksHaveOutrankedIsNotErased() {
     start();
     List<Backup> images = imagesOf(groupOf(A));
     save(put(A, 5), put(B, 5));
     save(put(B, 5));
     List<Backup> own = imagesOf(groupOf(A));
-    var unasked = drop(carrying(Message.AskAgreement.class));
+    var unasked = agreeInThePrimarysPlace();
     goBackTo(groupOf(A), images);
     unasked.lift();
     Machine back = giveOneBack(own, groupOf(A).leader());

@@ -2,13 +2,11 @@ package tessera.sim.scenario;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.sim.cluster.Cluster.carrying;
 
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
-import tessera.cluster.env.Message;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.store.id.Epoch;
@@ -86,8 +84,7 @@ class OldPrimaryTest extends PartitionScenario {
     assertThat(roster().primary()).isPresent();
 
     restartOn(groupOf(A).machines(), own);
-    // An objection would keep it from taking over.
-    drop(carrying(Message.AskAgreement.class));
+    agreeInThePrimarysPlace();
     leaderless.lift();
     cluster.runFor(A_WHILE);
 

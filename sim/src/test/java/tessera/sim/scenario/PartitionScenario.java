@@ -8,6 +8,7 @@ import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -15,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.Message.Agreement;
+import tessera.cluster.env.Message.AskAgreement;
 import tessera.cluster.env.Message.Deliver;
 import tessera.cluster.env.Message.Propose;
 import tessera.cluster.env.Network.Envelope;
@@ -25,6 +28,7 @@ import tessera.sim.cluster.Machine;
 import tessera.sim.cluster.SimulatedGroup;
 import tessera.sim.probe.Reader;
 import tessera.sim.world.SimulatedDisk.Backup;
+import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
@@ -88,6 +92,27 @@ abstract class PartitionScenario extends Scenario {
     cluster.runFor(A_WHILE);
   }
 
+  /** Has every partition's takeover go on at once, as one of 0.4.0 does, which asks nobody. */
+  SimulatedNetwork.Rule agreeInThePrimarysPlace() {
+    return drop(
+        packet -> {
+          Envelope sent = packet.envelope();
+          if (!(sent.message() instanceof AskAgreement ask) || sent.from().group().ordersWrites()) {
+            return false;
+          }
+          var yes =
+              new Envelope(
+                  sent.clusterId(),
+                  roster().primary().orElseThrow(),
+                  roster().epoch(),
+                  new Agreement(ask.id(), true, null));
+          world.after(
+              ofMillis(1),
+              () -> cluster.network().from(yes.from().peer()).send(sent.from().peer(), yes));
+          return true;
+        });
+  }
+
   void found(Machine asked, String... givenUp) {
     Set<String> names = Set.copyOf(cluster.running().stream().map(Machine::name).toList());
     cluster.await(asked.call(service -> service.foundCluster(names, Set.of(givenUp))));
@@ -126,6 +151,12 @@ abstract class PartitionScenario extends Scenario {
     lost.lift();
   }
 
+  static Machine best(SimulatedGroup group) {
+    return group.running().stream()
+        .max(Comparator.comparing(machine -> machine.store().last()))
+        .orElseThrow();
+  }
+
   SimulatedGroup groupOf(String id) {
     return cluster.partition(Partitioner.partitionOf(id, 2));
   }
@@ -142,7 +173,8 @@ abstract class PartitionScenario extends Scenario {
 
   static Predicate<Packet> delivering(Predicate<Round> chosen) {
     return packet ->
-        packet.message() instanceof Deliver(List<Round> rounds) && rounds.stream().anyMatch(chosen);
+        packet.message() instanceof Deliver(List<Round> rounds, _)
+            && rounds.stream().anyMatch(chosen);
   }
 
   static List<String> idsOf(int partition) {
