@@ -209,6 +209,8 @@ class JointBackupTest extends PartitionScenario {
     start();
     misplaceB();
     save(put(B, 2));
+    // A real misplacement is committed before the formats rise, so a restart must find this one so.
+    cluster.runFor(A_WHILE);
     cluster.partition(0).machines().forEach(Machine::restart);
     cluster.runFor(A_WHILE);
     assertThat(misplacements()).hasSize(3).allMatch(each -> each.startsWith("holds 1 listing"));
