@@ -166,6 +166,7 @@ public final class SimulatedCoordinator {
   public void rollBackTo(Versioned earlier) {
     world.note(() -> "the coordinator rolls back to " + describe(earlier.record().roster()));
     records.put(earlier.record().group(), earlier);
+    notedCommits.values().removeIf(id -> id.epoch().isAfter(roster().epoch()));
   }
 
   /** Starts anew, as a new ensemble does after {@code init --cluster-id}. */
