@@ -36,7 +36,7 @@ The model's first failures were its own: it expected a backfill of a record that
 
 ## What failed
 
-A model that tested the first build on real programs found five losses. Each was a fact that the sink stated wrongly, or kept in the wrong place.
+A model that tested the first build on real programs had eight finds, of which [one is left](#what-is-left). Most were a fact that the sink stated wrongly, or kept in the wrong place.
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
@@ -45,6 +45,8 @@ A model that tested the first build on real programs found five losses. Each was
 | A change to `version.field` with a new topic or connector dropped every record. | Only a checkpoint knew of the default versions. | The origin keeps their kind, and the index refuses. | `OriginsTest` |
 | After first offsets that were set by hand, a replay lost 27 of 50 moved keys. | They were taken for 0.4.0's, and those records went with offsets as versions and no origin. | `formerly`, which counts only against a version with no origin. | `OriginsTest` |
 | A put with the version of a tombstone that 0.4.0 had written was dropped. | That delete has no origin, and may be one by HTTP that came ahead of the feed. | The put still loses, but is `missing`, and gets a dead letter. | `KafkaVersionsIT` |
+| A restore went unnoticed if the topic was replaced while the sink was stopped. 50 of 50 deleted listings were back. | Nothing asked for the former topic's tokens. | A task does, and fails with the cure. | `KafkaRecoveryIT` |
+| An export left out a field that ties with a record, and a delete forgot a record that it tied with. | Before origins, a field with the whole's version made no difference. | Both keep it. | `FieldVersionsTest` |
 
 ## Cost
 
@@ -61,4 +63,4 @@ These are known from reasoning only.
   After a restore the checkpoints could, but the index would have to keep every listing's `after` too.
 - A checkpoint keeps the last four moves.
 - If the offsets are deleted before the new sink first runs, the first replay applies each key's last record once more.
-- A replay does not bring back the moved keys that 0.4.0 dropped. Starting over on an empty cluster does.
+- A replay does not bring back the moved keys that 0.4.0 dropped. Starting over on an empty cluster does. A bare offset does not say which partition it is of, so a dropped record looks just like one that was applied. To let both win would undo every write with no version.

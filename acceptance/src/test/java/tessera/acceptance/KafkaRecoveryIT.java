@@ -176,6 +176,24 @@ class KafkaRecoveryIT {
     sink.awaitRightIndex();
   }
 
+  @Test
+  void aRestoreThatNeedsAReplacedTopicStopsTheSink() throws Exception {
+    feedAndBackUp(Map.of());
+    sink.send(0, 50, null);
+    sink.awaitRightIndex();
+    sink.stop();
+    sink.replaceTopic(1);
+    Sink.await(() -> assertThat(sink.committed()).isEmpty());
+    restore();
+
+    sink.ask("PUT", "resume", "");
+    sink.awaitFailure("has lost writes from the topic");
+
+    sink.send(0, 50, "listed again");
+    sink.set("accept.gaps.until", "2200-01-01T00:00:00Z");
+    sink.awaitRightIndex();
+  }
+
   private void feed(Map<String, String> topicSettings) throws Exception {
     sink.createTopic(1, topicSettings);
     sink.send(0, 200, "first");

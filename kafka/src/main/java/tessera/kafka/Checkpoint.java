@@ -154,9 +154,13 @@ record Checkpoint(
         grown, end, newest(all), inheritedUpTo, lostUpTo, deleteRetentionMillis, positions);
   }
 
+  boolean isMakingUpALoss() {
+    return lostUpTo > position().offset;
+  }
+
   /** After an operator's rewind. */
   Checkpoint resetTo(Position first, long inherited) {
-    long lost = lostUpTo > position().offset ? lostUpTo : 0;
+    long lost = isMakingUpALoss() ? lostUpTo : 0;
     return new Checkpoint(
         layout, end, moves, inherited, lost, deleteRetentionMillis, List.of(first));
   }

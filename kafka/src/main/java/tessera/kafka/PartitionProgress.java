@@ -84,6 +84,7 @@ final class PartitionProgress {
     boolean replaced = !layout.topicId().equals(checkpoint.layout().topicId());
     Checkpoint next = checkpoint.grownTo(layout, moves);
     if (replaced) {
+      requireNoLossOfFormerTopic(checkpoint.isMakingUpALoss());
       LOG.warn("The topic of {} was replaced, and is read from its start", partition);
       long nowMillis = System.currentTimeMillis();
       long start = brokers.startOffset(partition);
@@ -175,9 +176,23 @@ final class PartitionProgress {
     List<Move> moves = movesTo(layout, known);
     boolean isAdded =
         others.stream().flatMap(Checkpoint::layouts).anyMatch(it -> wasAddedSince(it, layout));
+    if (!isAdded && index.hasGoneBack()) {
+      requireNoLossOfFormerTopic(
+          known.stream()
+              .filter(each -> each.layout().partitionsIn(layout) == 0)
+              .anyMatch(each -> each.isMakingUpALoss() || !index.honours(each.position().token())));
+    }
     return offset == 0 && isAdded
         ? new Checkpoint(layout, moves, 0, startOfAdded(others))
         : new Checkpoint(layout, moves, inheritedUpTo(offset, index), startAt(offset, index));
+  }
+
+  private void requireNoLossOfFormerTopic(boolean isLost) {
+    if (isLost && !config.acceptsGapsAt(Instant.now())) {
+      throw new ConnectException(
+          "the cluster has lost writes from the topic that %s has replaced. %s To go on without them, set %s to a time by which the sink will have caught up."
+              .formatted(partition.topic(), START_OVER, SinkConfig.ACCEPT_GAPS_UNTIL));
+    }
   }
 
   /** 0.4.0's sink left listings, and offsets with no checkpoint. */

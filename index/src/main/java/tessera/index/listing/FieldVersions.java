@@ -62,7 +62,7 @@ public final class FieldVersions {
   static FieldVersions of(Stamp whole, boolean isEarly, Map<String, Stamp> fields) {
     SortedMap<String, Newer> newer = new TreeMap<>();
     fields.forEach((name, stamp) -> newer.put(name, new Newer(stamp, StoredMember.NONE)));
-    newer.values().removeIf(field -> !field.stamp.isAbove(whole));
+    newer.values().removeIf(field -> !matters(field.stamp, whole));
     return new FieldVersions(isEarly ? EARLY : whole, newer);
   }
 
@@ -171,8 +171,18 @@ public final class FieldVersions {
   /** With just the fields whose patches the others would admit. */
   public FieldVersions newerThan(FieldVersions others) {
     SortedMap<String, Newer> next = new TreeMap<>(newer);
-    next.entrySet().removeIf(field -> !field.getValue().stamp.isAbove(others.of(field.getKey())));
+    next.entrySet().removeIf(field -> !others.wouldTake(field.getKey(), field.getValue().stamp));
     return new FieldVersions(whole, next);
+  }
+
+  private boolean wouldTake(String name, Stamp stamp) {
+    Newer own = newer.get(name);
+    return own == null ? matters(stamp, whole) : stamp.isAbove(own.stamp);
+  }
+
+  /** A field that ties with a feed's put does, since it outlasts the next one of that version. */
+  private static boolean matters(Stamp field, Stamp whole) {
+    return field.isAbove(whole) || (whole.origin() != null && whole.equalsStored(field));
   }
 
   /** The size of the values that it holds. */
@@ -202,7 +212,8 @@ public final class FieldVersions {
 
   /** After a delete that was admitted. No put can come that needs a field of just that version. */
   public FieldVersions afterDelete(Stamp stamp) {
-    return replacedBy(stamp, false);
+    // But a record whose stamp had gone would be applied again.
+    return replacedBy(stamp, stamp.origin() == null && hasOrigins());
   }
 
   private FieldVersions replacedBy(Stamp stamp, boolean keepsTies) {
@@ -307,7 +318,7 @@ public final class FieldVersions {
         StoredMember.encode(changes));
   }
 
-  /** As an export gives them. A field that is no newer than the whole makes no difference. */
+  /** As an export gives them. */
   public String toJson(boolean deleted) {
     var members = new StringJoiner(",", "{", "}");
     var fields = new StringJoiner(",", "\"fields\":{", "}").setEmptyValue("");
@@ -315,7 +326,7 @@ public final class FieldVersions {
     var held = new StringJoiner(",", "\"held\":{", "}").setEmptyValue("");
     newer.forEach(
         (name, field) -> {
-          if (field.stamp.isAbove(whole)) {
+          if (matters(field.stamp, whole)) {
             fields.add("\"" + name + "\":" + field.stamp.version());
             if (field.stamp.origin() != null) {
               origins.add(originAsJson(name, field.stamp));

@@ -26,6 +26,32 @@ class FieldVersionsTest {
     assertThat(restore.stamp()).isEqualTo(put.stamp());
   }
 
+  @Test
+  void anExportCarriesAPatchThatTiesWithARecord() {
+    var patch = (Operation.Patch) read("{'patch':{'id':'a','stock':1},'version':5}");
+    Stamp put = read("{'put':{'id':'a'},'version':5,'origin':{'log':1,'offset':1}}").stamp();
+    FieldVersions versions = FieldVersions.NONE.after(patch, SCHEMA).afterPut(put, false);
+
+    var restore =
+        (Operation.Dependent)
+            read("{'restore':{'id':'a'},'versions':" + versions.toJson(false) + "}");
+    FieldVersions restored = FieldVersions.decode(new BytesRef(restore.restored()), SCHEMA);
+
+    assertThat(restored.newerThan(FieldVersions.NONE.afterPut(put, false)).encode(SCHEMA))
+        .isEqualTo(versions.encode(SCHEMA));
+  }
+
+  @Test
+  void aDeleteThatTiesWithARecordDoesNotForgetIt() {
+    var patch =
+        (Operation.Patch)
+            read("{'patch':{'id':'a','stock':1},'version':5,'origin':{'log':1,'offset':1}}");
+    FieldVersions versions =
+        FieldVersions.NONE.after(patch, SCHEMA).afterDelete(new Stamp(5, null));
+
+    assertThat(versions.admitted(patch, false, SCHEMA)).isEmpty();
+  }
+
   private static Operation read(String line) {
     return LineReader.read(1, new BytesRef(line.replace('\'', '"')), SCHEMA);
   }
