@@ -25,6 +25,12 @@ final class ChildDiskSpace {
   /** A node that has moved on is taken to be as it was for this long. */
   private static final Duration REMEMBERED = Duration.ofMinutes(1);
 
+  /**
+   * Room counts once it has lasted this long. Two nodes measure at different moments, so a child
+   * that is just short can seem to have enough in between.
+   */
+  private static final Duration STEADY = Duration.ofSeconds(1);
+
   private record Shortage(long since, long seenAt) {}
 
   private final LocalNode self;
@@ -51,8 +57,11 @@ final class ChildDiskSpace {
         continue;
       }
       if (isEnough.test(diskBytes.getAsLong())) {
-        shortages.remove(child.member());
-        hadRoom.add(child.member());
+        Shortage last = shortages.get(child.member());
+        if (last == null || self.passed(STEADY, last.seenAt)) {
+          shortages.remove(child.member());
+          hadRoom.add(child.member());
+        }
       } else {
         shortages.merge(
             child.member(), new Shortage(now, now), (old, _) -> new Shortage(old.since, now));
