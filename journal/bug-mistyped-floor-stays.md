@@ -17,7 +17,7 @@
 | Judge the unit when it is set | It may be set before the first write. |
 
 **What failed.** A model tester broke the first version twice. A majority of deletes for all time vouched for a mistyped floor. And the clock wanted a majority too, so a catalogue that was loaded at version 1 held the floor back until deletes were refused.
-`VersionTallyTest` and `VersionFloorTest.listingsThatWereLoadedWithoutTimesDoNotHoldTheFloorBack` failed on it.
+`VersionTallyTest` and `VersionFloorTest.listingsThatWereLoadedWithoutTimesDoNotHoldTheFloorBack` failed on it. Then 200 deletes for all time passed for the 100 times, so versions ahead of the clock now count for nothing.
 
 **Tests.** `VersionFloorTest.oneOddDeleteDoesNotLetAWrongUnitKeepNewListingsOut`, `BuilderTest.anOddDeleteThatIsAloneInItsPartitionRaisesNoFloor` and `VersionFloorIT.aFloorAboveEveryVersionNeedsForce`.
 

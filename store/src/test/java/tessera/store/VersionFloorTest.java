@@ -259,6 +259,10 @@ class VersionFloorTest {
     save(
         IntStream.range(0, listings).mapToObj(n -> op("put", "k" + n, seconds)).collect(joining()));
 
+    save(
+        IntStream.range(0, 200)
+            .mapToObj(n -> op("delete", "banned" + n, Long.MAX_VALUE))
+            .collect(joining()));
     save(op("delete", "odd", rig.loop.wallMillis() - ofDays(3).toMillis()));
     rig.rest();
 

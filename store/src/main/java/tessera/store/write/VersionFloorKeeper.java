@@ -74,9 +74,10 @@ final class VersionFloorKeeper {
   boolean objectsToClock(Manifest state) {
     VersionFloor floor = state.config().limits().floor();
     long earliest = earliestTimeIn(floor.unit());
+    long now = floor.unit().versionAt(context.jobs().wallMillis());
     return state.versions().stream().anyMatch(part -> part.live().liveCount() > 0)
         && (floor.unit() == VersionFloor.Unit.NONE
-            || (floor.value() <= earliest && !sweeper.isUsualFrom(earliest)));
+            || (floor.value() <= earliest && !sweeper.isUsual(earliest, now)));
   }
 
   private static long earliestTimeIn(VersionFloor.Unit unit) {

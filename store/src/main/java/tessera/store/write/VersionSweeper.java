@@ -157,19 +157,23 @@ final class VersionSweeper {
         .filter(sample -> sample.least() >= floor);
   }
 
-  /** Whether this version or a later one is known to be that of most rows, or of many. */
-  boolean isUsualFrom(long version) {
+  /**
+   * Whether versions in this range are known to be many, or to outnumber any lower ones. Higher
+   * ones, such as those of deletes for all time, count for nothing.
+   */
+  boolean isUsual(long least, long most) {
     double margin = 0;
     double leastRows = 0;
     for (StoredSegment part : tail.committed().versions()) {
-      long[] survey = surveys.getOrDefault(part.id(), new long[0]);
-      long hits = LongStream.of(survey).filter(each -> each >= version).count();
+      long[] survey = surveys.getOrDefault(part.id(), new long[] {Long.MIN_VALUE});
+      long lower = LongStream.of(survey).filter(each -> each < least).count();
+      long hits = LongStream.of(survey).filter(each -> each >= least && each <= most).count();
       double rowsPerHit = (double) part.live().liveCount() / Math.max(1, survey.length);
-      margin += (double) hits * rowsPerHit - part.live().liveCount() / 2.0;
+      margin += (double) (hits - lower) * rowsPerHit;
       // A single hit may be the only such row.
       leastRows += hits == 0 ? 0 : Math.min(1, rowsPerHit) + (double) (hits - 1) * rowsPerHit;
     }
-    return margin > 0 || leastRows >= VersionFloor.MANY_VERSIONS;
+    return margin > 0 || leastRows >= VersionFloor.MANY_VERSIONS || (margin == 0 && leastRows == 0);
   }
 
   private List<Block> dueBlocks(Manifest state) {
