@@ -51,7 +51,9 @@ record GroupRecovery(Cluster cluster, Dice dice) {
     if (losesRecords) {
       foundCluster();
     } else {
-      cluster.groups().forEach(this::recover);
+      cluster
+          .groups()
+          .forEach(group -> recover(group, inContainers ? group.machines() : List.of()));
     }
     cluster.machines().forEach(Machine::start);
   }
@@ -116,9 +118,9 @@ record GroupRecovery(Cluster cluster, Dice dice) {
     cluster.world().coverage().add("restarts during a recovery", victims.size());
   }
 
-  private void recover(SimulatedGroup group) {
+  private void recover(SimulatedGroup group, List<Machine> moved) {
     Set<String> oldMachines =
-        Set.copyOf(group.machines().stream().map(each -> "old-machine-of-" + each.name()).toList());
+        Set.copyOf(moved.stream().map(each -> "old-machine-of-" + each.name()).toList());
     String refusal = "";
     for (int tries = 0; tries < MOST_TRIES && !isLed(group); tries++) {
       Machine best =

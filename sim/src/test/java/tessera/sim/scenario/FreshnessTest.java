@@ -26,6 +26,8 @@ import tessera.cluster.env.Message.ProbeReply;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedCoordinator.Fate;
+import tessera.sim.world.SimulatedCoordinator.Kind;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.config.ConfigChange;
@@ -41,6 +43,7 @@ class FreshnessTest extends Scenario {
   @Test
   void aNodeOfALostHistoryCallsNoSnapshotOfTheClusterExpired() {
     start(5);
+    impose(Fate.REFUSED, Kind.NOTE_COMMIT, p);
     List<Machine> group = List.of(p, s1, s2, s3);
     var old = group.stream().map(Machine::backup).toList();
     long lost = cluster.save(W).token().seq();

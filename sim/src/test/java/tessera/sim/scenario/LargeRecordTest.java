@@ -82,9 +82,17 @@ class LargeRecordTest extends Scenario {
     cluster.machines().forEach(Machine::start);
     cluster.awaitHealthy();
     cast();
-    var loss = drop(carrying(Append.class));
+    // A large record that only the primary holds would be dropped.
+    var loss =
+        drop(
+            logTo(s2)
+                .or(
+                    sentBy(s1)
+                        .and(
+                            _ -> record != null && !record.isAfter(s1.store().last().position()))));
     logIt();
     cluster.runFor(ofMillis(200));
+    assertThat(cluster.machines()).noneMatch(this::hasCommitted);
     cluster.machines().forEach(Machine::kill);
     loss.discard();
 

@@ -15,6 +15,7 @@ import tessera.cluster.env.Message.Follow;
 import tessera.cluster.env.Message.NodeReport;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedCoordinator.Fate;
+import tessera.sim.world.SimulatedCoordinator.Kind;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.id.LogId;
@@ -167,6 +168,7 @@ class LastCopyTest extends LastCopyScenario {
   @Test
   void itServesNothingBeforeAParentHasJudgedItsLog() {
     start(5);
+    impose(Fate.REFUSED, Kind.NOTE_COMMIT, p);
     List<Machine> group = List.of(p, s1, s2, s3);
     cluster.save("early");
     List<Backup> old = group.stream().map(Machine::backup).toList();
