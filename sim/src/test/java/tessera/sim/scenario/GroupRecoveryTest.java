@@ -459,7 +459,6 @@ class GroupRecoveryTest extends PartitionScenario {
   private void assertGoesOn() {
     recover();
     save(sell(A), sell(B));
-    cluster.awaitHealthy();
     assertThat(List.of(stock(A), stock(B))).allSatisfy(stock -> assertThat(stock).contains(0L));
   }
 }

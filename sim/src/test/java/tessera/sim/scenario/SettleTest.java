@@ -171,7 +171,7 @@ class SettleTest extends Scenario {
     assertSettled(settle(s1, W));
     assertSettled(cluster.put(s1, W));
     assertThat(cluster.await(settle(s1, "first"))).isInstanceOf(Saved.class);
-    for (int i = 0; i < 500; i++) {
+    for (int i = 0; i < 2_000; i++) {
       assertThat(refusalOf(cluster.await(settle(p, "flood" + i))))
           .isIn(Code.SETTLED, Code.OUTCOME_UNKNOWN);
     }

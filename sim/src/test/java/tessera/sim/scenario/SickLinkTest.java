@@ -148,6 +148,7 @@ class SickLinkTest extends PartitionScenario {
     start();
     strike(Fault.CUT, p, builder);
     loadFor(ofSeconds(5));
+    assertAllWork(cluster.running());
     var detoured = watch(sentBy(p).and(carrying(Via.class)));
     cluster.runFor(A_MOMENT);
     assertThat(detoured).isNotEmpty();
