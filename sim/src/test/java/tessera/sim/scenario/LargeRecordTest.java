@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.around;
 import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentBy;
 
 import java.util.HexFormat;
 import java.util.List;
