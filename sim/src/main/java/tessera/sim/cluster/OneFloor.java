@@ -32,8 +32,12 @@ final class OneFloor implements Invariant {
 
   @Override
   public void afterConfig(Config config) {
-    if (!forced) {
-      note(config.limits().floor());
+    VersionFloor floor = config.limits().floor();
+    if (forced) {
+      // A recovery may commit one that was only logged, and the checker must know of it.
+      bySeq.putIfAbsent(floor.since(), floor.value());
+    } else {
+      note(floor);
     }
   }
 

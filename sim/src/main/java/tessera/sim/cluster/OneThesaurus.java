@@ -27,9 +27,7 @@ final class OneThesaurus implements Invariant {
 
   @Override
   public void afterConfig(Config config) {
-    if (!forced) {
-      note(config.synonyms());
-    }
+    note(config.synonyms());
   }
 
   private void note(SynonymRules rules) {
