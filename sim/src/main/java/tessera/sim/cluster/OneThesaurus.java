@@ -27,7 +27,9 @@ final class OneThesaurus implements Invariant {
 
   @Override
   public void afterConfig(Config config) {
-    note(config.synonyms());
+    if (!forced) {
+      note(config.synonyms());
+    }
   }
 
   private void note(SynonymRules rules) {
