@@ -42,6 +42,7 @@ import tessera.store.env.DiskFullException;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
+import tessera.store.log.LogReach;
 import tessera.store.part.Blob;
 
 /**
@@ -191,6 +192,9 @@ public final class Candidate implements RoleState {
         && message instanceof NodeReport nodeReport
         && nodeReport.roster().equals(claim)) {
       withoutLogs.put(from, nodeReport);
+      Optional.ofNullable(nodeReport.unusableLog())
+          .filter(log -> log.setAside())
+          .ifPresent(log -> keepRecordsToCover(log.reach()));
     } else if (stage instanceof Adopting adopting && adopting.holder().equals(from)) {
       if (message instanceof Append append) {
         adopting.subscription().onAppend(append);
@@ -313,7 +317,26 @@ public final class Candidate implements RoleState {
       store.truncateAfter(kept);
     }
     store.syncNow();
-    return new LogEnd(store.lastCounted(), store.retainedAfter());
+    return new LogEnd(lastOffered(store, claim), store.retainedAfter());
+  }
+
+  /**
+   * A recovery has no evidence. A later leader may have committed the records past this node's
+   * limit, and this may be their last copy.
+   */
+  private static LogId lastOffered(Store store, Roster claim) {
+    return claim.forcer().isPresent() || claim.listsOnlyADisk()
+        ? store.last()
+        : store.lastCounted();
+  }
+
+  /** A log that was set aside counts only behind one that goes as far, past any limit too. */
+  private void keepRecordsToCover(LogReach setAside) {
+    Store store = self.store();
+    if (setAside.isCoveredBy(store.last())
+        && answers.values().stream().map(LogEnd::last).noneMatch(setAside::isCoveredBy)) {
+      answers.put(self.member(), new LogEnd(store.last(), store.retainedAfter()));
+    }
   }
 
   private ElectionQuorum quorum() {

@@ -117,8 +117,18 @@ public final class LogRecovery {
       note.noteLoss();
     }
     chain.forEach(file -> file.writeAgainAfter(knownSynced));
+    chain.forEach(this::supplyFirstMark);
     log.syncNow();
     return log;
+  }
+
+  /**
+   * A power cut may keep a new file's records and not its header, which {@link #lastSynced} needs.
+   */
+  private void supplyFirstMark(LogFile file) {
+    if (file.number() > note.newestFile() && file.end() > file.first() && file.hasLostMark()) {
+      file.markSynced(new LogPosition(Math.min(knownSynced, file.first() - 1)));
+    }
   }
 
   /**

@@ -1,0 +1,75 @@
+package tessera.sim.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.carrying;
+import static tessera.sim.cluster.Cluster.sentTo;
+
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.cluster.env.Message.Ack;
+import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
+import tessera.store.config.Tuning;
+
+/** A later primary may have committed what an old one holds past its limit. */
+class RecoveryPastCommitLimitTest extends Scenario {
+  private static final Tuning SMALL_MARGIN =
+      new Tuning(ofMillis(10), 512 << 10, 16 << 10, 4, 1 << 20);
+
+  @BeforeEach
+  void stopThePrimaryWithABatchPastItsLimit() {
+    start(Layout.of(5).with(SMALL_MARGIN));
+    r.kill();
+    drop(sentTo(p).and(carrying(Ack.class)));
+    var _ = p.call(node -> node.write(largeBatch(), null));
+    cluster.runFor(ofMillis(300));
+    assertThat(p.store().lastCounted()).isLessThan(p.store().last());
+    p.kill();
+    cluster.heal();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aForcedRecoveryKeepsIt(boolean throughItsHolder) {
+    Stream.of(s1, s2, s3).forEach(Machine::kill);
+    boot(p, r);
+
+    recoverWithout(throughItsHolder ? p : r, s1, s2, s3);
+
+    assertRecoversWith("k0");
+  }
+
+  @Test
+  void aNewClusterKeepsIt() {
+    cluster.await("it is committed", () -> !roster().lists(p.name()));
+    cluster.runFor(ofSeconds(3));
+    assertThat(cluster.holds(cluster.primary(), "k0")).isTrue();
+    Stream.of(s1, s2, s3).forEach(Machine::kill);
+    boot(p, r);
+
+    goOnAsANewCluster(p);
+
+    cluster.awaitHealthy();
+    assertThat(cluster.holds(cluster.primary(), "k0")).isTrue();
+  }
+
+  private static byte[] largeBatch() {
+    var random = new SplittableRandom(1);
+    return IntStream.range(0, 100)
+        .mapToObj(
+            id ->
+                "{\"put\":{\"id\":\"k%d\",\"details\":\"%s\"}}"
+                    .formatted(id, random.longs(20).mapToObj(Long::toHexString).collect(joining())))
+        .collect(joining("\n"))
+        .getBytes(UTF_8);
+  }
+}
