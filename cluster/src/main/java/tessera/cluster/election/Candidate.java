@@ -192,7 +192,6 @@ public final class Candidate implements RoleState {
         && message instanceof NodeReport nodeReport
         && nodeReport.roster().equals(claim)) {
       withoutLogs.put(from, nodeReport);
-      offerWholeLogIfNeeded();
       Optional.ofNullable(nodeReport.unusableLog())
           .filter(log -> log.setAside())
           .ifPresent(log -> keepRecordsToCover(log.reach()));
@@ -336,16 +335,6 @@ public final class Candidate implements RoleState {
     Store store = self.store();
     if (setAside.isCoveredBy(store.last())
         && answers.values().stream().map(LogEnd::last).noneMatch(setAside::isCoveredBy)) {
-      answers.put(self.member(), new LogEnd(store.last(), store.retainedAfter()));
-    }
-  }
-
-  /** A node may have set its log aside because of records here that are past the commit limit. */
-  private void offerWholeLogIfNeeded() {
-    Store store = self.store();
-    Evidence evidence = new Evidence(context.coordination(), withoutLogs);
-    if (evidence.setAsideBehind(List.of(store.last())).size()
-        > evidence.setAsideBehind(List.of(store.lastCounted())).size()) {
       answers.put(self.member(), new LogEnd(store.last(), store.retainedAfter()));
     }
   }
