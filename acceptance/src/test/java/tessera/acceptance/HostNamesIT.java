@@ -33,6 +33,7 @@ import tessera.client.Tessera;
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HostNamesIT {
   private static final Duration WELL_WITHIN_THE_JVMS_CACHE = Duration.ofSeconds(12);
+  private static final Duration BEYOND_A_NODES_CACHE = Duration.ofSeconds(2);
 
   private final List<Process> started = new ArrayList<>();
   private final List<Integer> ports = FreePorts.inARow(7);
@@ -97,6 +98,31 @@ class HostNamesIT {
     awaitWrite(WELL_WITHIN_THE_JVMS_CACHE);
   }
 
+  @Test
+  void aTakeoverNeedsNoNameServer() throws Exception {
+    setHosts("127.0.0.1 keeper first second");
+    List<Process> nodes = new ArrayList<>();
+    for (String host : List.of("first", "second")) {
+      nodes.add(startNode(nodes.size(), host, "keeper:" + ports.get(4)));
+    }
+    awaitWrite(PATIENCE);
+    int standby = isPrimary(0) ? 1 : 0;
+
+    setHosts("");
+    Thread.sleep(BEYOND_A_NODES_CACHE);
+    nodes.get(1 - standby).destroyForcibly().waitFor();
+
+    Await.until("a takeover", PATIENCE, () -> isPrimary(standby));
+  }
+
+  private boolean isPrimary(int node) {
+    try (var client = new NodeClient(http(node), credentials)) {
+      return client.status().json().path("role").asString().equals("primary");
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+
   private static boolean isOk(IOSupplier<Reply> call) {
     try {
       return call.get().isOk();
@@ -123,11 +149,15 @@ class HostNamesIT {
   }
 
   private Process startNode(int node, String host) throws IOException {
+    return startNode(node, host, coordinator);
+  }
+
+  private Process startNode(int node, String host, String coordinators) throws IOException {
     return serve(
         "n" + node,
         "node",
         "--name=n" + node,
-        "--coordinators=" + coordinator,
+        "--coordinators=" + coordinators,
         "--http=" + host + ":" + ports.get(2 * node),
         "--peer=" + host + ":" + ports.get(2 * node + 1));
   }
