@@ -83,6 +83,25 @@ public record Member(
     return !peer.isEmpty();
   }
 
+  /** Whether this is a run at the listed one's port of its machine, with whatever disk. */
+  public boolean holdsPlaceOf(Member listed) {
+    return name.equals(listed.name)
+        && sharesAddressWith(listed)
+        && locks != null
+        && listed.locks != null
+        && locks.stream().anyMatch(listed.locks::contains);
+  }
+
+  /** The upper half of an incarnation lasts as long as its process. */
+  public boolean sharesProcessWith(Member other) {
+    return name.equals(other.name) && (incarnation ^ other.incarnation) >>> Integer.SIZE == 0;
+  }
+
+  /** Another incarnation for this process. */
+  public long nextIncarnation(long random) {
+    return incarnation ^ Math.max(1, random >>> Integer.SIZE);
+  }
+
   /** The node as it would be after giving up its log. */
   public Member emptied() {
     return new Member(name, ~incarnation, ~diskId, peer, http, zone, place, locks);

@@ -1,10 +1,10 @@
 package tessera.cluster.primary;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
@@ -22,8 +22,9 @@ import tessera.store.id.LogId;
  * its log has been seen.
  *
  * <p>The group may not be listed while the old primary can hold a {@link PrimaryLease}. A node that
- * answers a poll of this epoch has promised it, and so renews none. With partitions, the other
- * groups must then agree.
+ * answers a poll of this epoch has promised it, and so renews none. Its next process might, from an
+ * old disk, so one process must answer for a whole term. With partitions, the other groups must
+ * then agree.
  */
 final class ForcedEpoch {
   private static final Duration POLL = Duration.ofSeconds(2);
@@ -36,7 +37,13 @@ final class ForcedEpoch {
   private final IntervalTimer polling;
   private final Set<Member> admitted = new HashSet<>();
   private final long startedAt;
-  private OptionalLong oldLeaseEndsAt = OptionalLong.empty();
+
+  /** When each run of an old member first answered. */
+  private final Map<Member, Long> fencedAt = new HashMap<>();
+
+  private long memberHeardAt;
+  private boolean hasMemberOutlastedLease;
+  private boolean isOldLeaseOver;
   private long accompaniedAt;
   private boolean over;
   private boolean isAskingOtherGroups;
@@ -51,6 +58,7 @@ final class ForcedEpoch {
     this.polling = new IntervalTimer(self, Duration.ofMillis(500));
     this.startedAt = self.now();
     this.accompaniedAt = startedAt;
+    this.memberHeardAt = startedAt;
     admitted.addAll(self.runs());
   }
 
@@ -59,7 +67,7 @@ final class ForcedEpoch {
   }
 
   boolean awaitsOldLease() {
-    return oldLeaseEndsAt.isEmpty() || self.now() < oldLeaseEndsAt.getAsLong();
+    return !isOldLeaseOver;
   }
 
   boolean awaitsOtherGroups() {
@@ -72,7 +80,8 @@ final class ForcedEpoch {
       context.agreement().seek(self.epoch(), admitted, this::onAgreement);
     }
     if (!over && polling.isDue()) {
-      context.poller().ask(self.everyone().toList(), POLL, this::polled);
+      long askedAt = self.now();
+      context.poller().ask(self.everyone().toList(), POLL, answers -> polled(answers, askedAt));
     }
   }
 
@@ -90,7 +99,7 @@ final class ForcedEpoch {
     }
   }
 
-  private void polled(Map<Member, NodeReport> nodeReports) {
+  private void polled(Map<Member, NodeReport> nodeReports, long askedAt) {
     if (over) {
       return;
     }
@@ -105,16 +114,12 @@ final class ForcedEpoch {
       }
     }
     admitted.addAll(nodeReports.keySet());
-    FencedNodes fenced = new FencedNodes(self.roster(), admitted);
-    if (fenced.hasPrimary()) {
-      oldLeaseEndsAt = OptionalLong.of(self.now());
-    } else if (oldLeaseEndsAt.isEmpty()) {
-      if (fenced.stopsPrimary()) {
-        oldLeaseEndsAt = OptionalLong.of(self.now() + PrimaryLease.TERM_AND_MARGIN.toNanos());
-      } else if (self.passed(ALONE, startedAt)) {
-        giveUp("the old group no longer answers, so its primary cannot be stopped");
-        return;
-      }
+    noteMembers(nodeReports.keySet(), askedAt);
+    FencedNodes fenced = fenced(admitted);
+    isOldLeaseOver |= fenced.hasPrimary() || (fenced.stopsPrimary() && hasMemberOutlastedLease);
+    if (!isOldLeaseOver && self.passed(ALONE, fenced.stopsPrimary() ? memberHeardAt : startedAt)) {
+      giveUp("the old group no longer answers, so its primary cannot be stopped");
+      return;
     }
     // A damaged node, or one that has made way, has no other word that this is still under way.
     nodeReports.forEach(
@@ -128,6 +133,24 @@ final class ForcedEpoch {
     } else if (self.passed(ALONE, accompaniedAt)) {
       giveUp("no node is left to be the standby");
     }
+  }
+
+  private void noteMembers(Set<Member> answered, long askedAt) {
+    admitted.stream()
+        .filter(run -> fenced(Set.of(run)).hasAnyMember())
+        .forEach(run -> fencedAt.putIfAbsent(run, self.now()));
+    fencedAt.forEach(
+        (run, since) -> {
+          if (answered.stream().anyMatch(run::sharesProcessWith)) {
+            memberHeardAt = self.now();
+            long aliveAt = run.sharesProcessWith(self.member()) ? self.now() : askedAt;
+            hasMemberOutlastedLease |= aliveAt - since >= PrimaryLease.TERM_AND_MARGIN.toNanos();
+          }
+        });
+  }
+
+  private FencedNodes fenced(Set<Member> runs) {
+    return new FencedNodes(self.roster(), runs);
   }
 
   private void giveUp(String reason) {

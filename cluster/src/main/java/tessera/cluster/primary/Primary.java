@@ -392,6 +392,10 @@ public final class Primary implements RoleState {
         confirmedAt = self.now();
         vouch(id);
       }
+    } else if (askedNanos.isPresent()
+        && store.config().filter(now -> !now.formats().mayHavePreviousRelease()).isPresent()) {
+      // A recovery by 0.4.0 does not see to it that its fenced process lasts.
+      lease.confirmedByLaterRun(from, askedNanos.getAsLong(), asked);
     }
   }
 

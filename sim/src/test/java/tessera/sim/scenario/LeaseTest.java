@@ -23,6 +23,8 @@ import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedCoordinator.Kind;
+import tessera.sim.world.SimulatedDisk.Backup;
+import tessera.store.write.WriteOutcome.Saved;
 
 /** A forced recovery ends the old primary's lease, which nothing short of two faults does. */
 class LeaseTest extends GroupOfThreeScenario {
@@ -38,6 +40,62 @@ class LeaseTest extends GroupOfThreeScenario {
     cluster.save(W);
 
     assertThat(List.of(p, s1, s2)).allMatch(Machine::isServing);
+  }
+
+  @InBothGroups
+  void soDoesAStandbyThatRestartsAgainAndAgain() {
+    start(4);
+    cutFromCoordinator(cluster.machines().toArray(Machine[]::new));
+    for (int i = 0; i < 3; i++) {
+      s2.cutPower();
+      cluster.runFor(ofSeconds(20));
+      s2.start();
+      cluster.runFor(ofSeconds(20));
+    }
+
+    assertThat(cluster.await(cluster.put(p, W))).isInstanceOf(Saved.class);
+    assertThat(List.of(p, s1, s2)).allMatch(Machine::isServing);
+  }
+
+  @InBothGroups
+  void aFencedStandbyThatReturnsOnAnOldDiskRevivesNoLease() {
+    start(6);
+    var old = s2.backup();
+    var cut = cluster.network().reject(around(andS3(p, s1)));
+    cutFromCoordinator(andS3(p, s1));
+    cluster.runFor(ofSeconds(2));
+    recoverWithout(s2, andS3(p, s1));
+
+    cut.lift();
+    returnToTheOldPrimary(old);
+    cluster.runFor(A_WHILE);
+
+    assertOnlyTheNewGroupWorks();
+  }
+
+  @InBothGroups
+  void aRecoveryFailsIfItsMemberRenewsTheLeaseFromAnOldDisk() {
+    start(6);
+    var old = s2.backup();
+    var cut = cluster.network().reject(around(andS3(p, s1)));
+    cutFromCoordinator(andS3(p, s1));
+    cluster.runFor(ofSeconds(2));
+    var recovery = r.call(Service::forceRecovery);
+    cluster.await("the claim lands", () -> roster().forcer().isPresent());
+    cluster.runFor(ofSeconds(4));
+
+    cut.lift();
+    returnToTheOldPrimary(old);
+    cluster.runFor(SEVERAL_TERMS);
+
+    assertThat(recovery).isCompletedExceptionally();
+  }
+
+  private void returnToTheOldPrimary(Backup old) {
+    s2.kill();
+    s2.rollBack(old);
+    cutOff(andS3(p, s1, s2));
+    s2.start();
   }
 
   @InBothGroups

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.cluster.api.Caller;
 import tessera.cluster.api.ClusterStatus.Tolerance;
 import tessera.cluster.api.Service;
 import tessera.cluster.env.Message;
@@ -79,6 +80,62 @@ class ZonesTest extends Scenario {
     assertThat(cluster.standbys()).noneMatch(this::isFar);
     cluster.runFor(ofSeconds(8));
     assertOneCrossing();
+  }
+
+  @Test
+  void aFarStandbyLeavesTheTakeoverToANearOneThoughItsLogIsLonger() {
+    startWithAFarStandby();
+    var loss = drop(carrying(Append.class).and(packet -> !far.contains(packet.to())));
+    cluster.save(W);
+    p.kill();
+    loss.lift();
+
+    cluster.awaitPrimaryOtherThan(p);
+
+    assertThat(cluster.primary().name()).isNotIn(far);
+    assertRecoversWith(W);
+  }
+
+  @Test
+  void aFarNodeThatHadToTakeOverHandsTheRoleBack() {
+    startWithAFarStandby();
+    List<Machine> near = cluster.machines().stream().filter(each -> !isFar(each)).toList();
+    for (Machine node : near) {
+      node.kill();
+      cluster.runFor(A_WHILE);
+    }
+    cluster.runFor(ofSeconds(60));
+    assertThat(cluster.primary().name()).isIn(far);
+    assertThat(cluster.standbys()).hasSize(3);
+
+    near.forEach(Machine::start);
+    cluster.runFor(ofSeconds(30));
+
+    assertThat(cluster.primary()).isIn(near);
+    assertThat(timeToSave(cluster.primary(), W)).isLessThan(ofMillis(60));
+  }
+
+  @Test
+  void aFarNodeThatAnOperatorNamesKeepsTheRole() {
+    startWithAFarStandby();
+    Machine named = cluster.standbys().stream().filter(this::isFar).findAny().orElseThrow();
+
+    cluster.await(p.call(service -> service.handOver(named.name(), Caller.PATIENT)));
+    cluster.runFor(ofSeconds(60));
+
+    assertThat(cluster.primary()).isEqualTo(named);
+  }
+
+  /** Only one other node is near the primary. */
+  private void startWithAFarStandby() {
+    startInZones(6, 3);
+    far =
+        cluster.machines().stream()
+            .filter(each -> !zoneOf(each).equals(zoneOf(p)))
+            .map(Machine::name)
+            .toList();
+    separate();
+    writeFor(ofSeconds(25));
   }
 
   @Test
