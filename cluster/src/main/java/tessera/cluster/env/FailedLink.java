@@ -14,13 +14,15 @@ import tessera.cluster.group.Member;
 /**
  * This node's link to one peer, from a failed connection until a large message has crossed again.
  * It tries the link and the detours with small pings, and follows each that is answered with a
- * large one. So a peer that is dead costs little.
+ * large one. So a peer that is dead costs little. A link that flaps keeps its detour until it has been steady for a while.
  */
 final class FailedLink {
   static final Duration BETWEEN_PINGS = Duration.ofMillis(250);
 
   /** For how long an answer counts. */
   private static final Duration FRESH = BETWEEN_PINGS.multipliedBy(4);
+
+  private static final Duration STEADY = Duration.ofSeconds(15);
 
   /** More than a jumbo frame. */
   private static final byte[] LARGE = new byte[10_000];
@@ -29,6 +31,7 @@ final class FailedLink {
 
   private final LocalNode self;
   private final long failedAtId;
+  private final boolean flaps;
 
   /** When a small ping was last answered by way of each node. */
   private final Map<Member, Long> relayedAt = new LinkedHashMap<>();
@@ -38,8 +41,12 @@ final class FailedLink {
   private boolean isInUse;
   private @Nullable Member detour;
   private long detourAt = -FRESH.toNanos();
+  private long detouredSince;
+  private long crossedAt = -FRESH.toNanos();
+  private long steadySince;
 
-  FailedLink(LocalNode self) {
+  FailedLink(LocalNode self, boolean flaps) {
+    this.flaps = flaps;
     this.self = self;
     this.failedAtId = self.nextId();
   }
@@ -72,11 +79,26 @@ final class FailedLink {
     if (!pong.large()) {
       noteAlive(via);
       send(peer, via, LARGE);
-    } else if (via != null && (via.equals(detour) || !hasWorkingDetour())) {
+    } else if (via == null) {
+      steadySince = isFresh(crossedAt) ? steadySince : self.now();
+      crossedAt = self.now();
+      return !flaps || !hasWorkingDetour() || self.passed(STEADY, steadySince);
+    } else if (via.equals(detour) || !hasWorkingDetour()) {
+      detouredSince = detour == null ? self.now() : detouredSince;
       detour = via;
       detourAt = self.now();
     }
-    return pong.large() && via == null;
+    return false;
+  }
+
+  /** Whether it works just now, and is not trusted yet. */
+  boolean isOnTrial() {
+    return isFresh(crossedAt);
+  }
+
+  /** A peer that only stood still answers by all ways at once. */
+  boolean hasNeededDetour() {
+    return flaps || (detour != null && self.passed(BETWEEN_PINGS, detouredSince));
   }
 
   /** Whether not even small messages cross. */

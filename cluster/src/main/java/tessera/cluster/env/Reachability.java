@@ -27,6 +27,9 @@ public final class Reachability {
   /** Longer than the first connection to a node that has just come back may take. */
   private static final Duration BEFORE_BLAME = Duration.ofMillis(1500);
 
+  /** A link flaps if it fails again this soon after its detour was given up. */
+  private static final Duration RELAPSE = Duration.ofSeconds(30);
+
   private static final int RELAYS_PER_GROUP = 3;
 
   private final LocalNode self;
@@ -37,6 +40,7 @@ public final class Reachability {
   private final Set<String> hungUp = new HashSet<>();
   private final Map<String, FailedLink> failed = new HashMap<>();
   private final Map<String, Member> failedPeers = new TreeMap<>();
+  private final Map<String, Long> detourEndedAt = new HashMap<>();
 
   private @Nullable Member replacedPrimary;
 
@@ -95,12 +99,17 @@ public final class Reachability {
   /** See {@link Network.Listener#disconnected}. */
   public void onHangUp(String peerAddress) {
     hungUp.add(peerAddress);
-    failed.computeIfAbsent(peerAddress, _ -> new FailedLink(self));
+    failed.computeIfAbsent(peerAddress, this::newFailure);
   }
 
   /** See {@link Network.Listener#stalled}. */
   public void onStall(String peerAddress) {
-    failed.computeIfAbsent(peerAddress, _ -> new FailedLink(self)).noteUse();
+    failed.computeIfAbsent(peerAddress, this::newFailure).noteUse();
+  }
+
+  private FailedLink newFailure(String peerAddress) {
+    detourEndedAt.values().removeIf(at -> self.passed(RELAPSE, at));
+    return new FailedLink(self, detourEndedAt.containsKey(peerAddress));
   }
 
   /** A message is going to this peer, or has come from it. */
@@ -121,6 +130,9 @@ public final class Reachability {
         FailedLink link = failed.get(from.peer());
         if (link != null && link.onPong(from, pong)) {
           mended(from);
+          if (link.hasNeededDetour()) {
+            detourEndedAt.put(from.peer(), self.now());
+          }
         }
       }
       case Message.LeaderReply _ when !mayPing() -> mended(from);
@@ -207,10 +219,11 @@ public final class Reachability {
   private void mended(Member peer) {
     failed.remove(peer.peer());
     failedPeers.remove(peer.peer());
+    detourEndedAt.remove(peer.peer());
   }
 
   private String describeLinkTo(Member peer) {
-    String fault = isCutFrom(peer) ? "has no link to " : "loses large packets to ";
+    String fault = has(peer, FailedLink::isOnTrial) ? "has a flapping link to " : isCutFrom(peer) ? "has no link to " : "loses large packets to ";
     return fault
         + peer.name()
         + detourTo(peer).map(relay -> " (reached by way of " + relay.name() + ")").orElse("");
