@@ -264,7 +264,7 @@ public final class AdminRequests {
     Optional<Member> successor =
         standbys.stream()
             .filter(standby -> name == null || standby.name().equals(name))
-            .findFirst();
+            .min(self.nearFirst());
     if (primary.name().equals(name)) {
       result.complete(name);
     } else if (successor.isEmpty()) {
@@ -276,12 +276,19 @@ public final class AdminRequests {
                   + standbys.stream().map(Member::name).toList()));
     } else {
       HandOver request = new HandOver(successor.get());
-      if (primary.equals(self.member())) {
-        roleState.get().onMessage(self.member(), request);
-      } else {
-        self.send(primary, request);
+      if (name != null && self.isFar(successor.get())) {
+        tell(successor.get(), request);
       }
+      tell(primary, request);
       awaitPrimaryAfter(self.epoch(), self.now(), result);
+    }
+  }
+
+  private void tell(Member node, HandOver request) {
+    if (node.equals(self.member())) {
+      roleState.get().onMessage(node, request);
+    } else {
+      self.send(node, request);
     }
   }
 

@@ -283,6 +283,7 @@ public final class FailureDetector {
         Comparator.<Map.Entry<Member, NodeReport>, LogId>comparing(
                 entry -> entry.getValue().log().last())
             .thenComparing(entry -> self.roster().lists(entry.getKey().name()))
+            .thenComparing(entry -> isInLastPrimarysZone(entry.getKey()))
             .thenComparing(entry -> entry.getKey().name(), Comparator.reverseOrder());
     Optional<Member> fittest =
         nodeReports.entrySet().stream()
@@ -290,6 +291,7 @@ public final class FailureDetector {
             .max(
                 Comparator.<Map.Entry<Member, NodeReport>, Boolean>comparing(
                         entry -> !entry.getValue().shortOfDisk())
+                    .thenComparing(entry -> isNearMember(entry.getKey()))
                     .thenComparing(fitness))
             .map(Map.Entry::getKey);
     LogPosition bestRetainsAfter =
@@ -302,6 +304,16 @@ public final class FailureDetector {
     }
     return fittest.equals(Optional.of(self.member()))
         || self.passed(deference, deferringSince.getAsLong());
+  }
+
+  /** Such a node adopts a far one's longer log, rather than let the group move there. */
+  private boolean isNearMember(Member node) {
+    return !self.farZones().isEmpty() && !self.isFar(node) && self.roster().lists(node.name());
+  }
+
+  /** Nodes that have all restarted know of no far zone. */
+  private boolean isInLastPrimarysZone(Member node) {
+    return self.roster().members().stream().limit(1).anyMatch(last -> last.zone().equals(node.zone()));
   }
 
   private boolean hasBestLog(Map<Member, NodeReport> nodeReports) {

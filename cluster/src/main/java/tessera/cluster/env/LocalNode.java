@@ -1,5 +1,6 @@
 package tessera.cluster.env;
 
+import java.util.Comparator;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,9 @@ import tessera.store.id.LogPosition;
 public final class LocalNode {
   /** A longer gap between two readings of the clock means that this process stood still. */
   private static final long STALL_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Longer than a handover takes. */
+  private static final Duration SUCCESSION = Duration.ofSeconds(30);
 
   /** Told of changes in who leads, before the call that brought the news returns. */
   public interface Listener {
@@ -56,6 +60,7 @@ public final class LocalNode {
   private Roster roster;
   private List<Member> registry = List.of();
   private List<String> farZones = List.of();
+  private long namedSuccessorAt = -SUCCESSION.toNanos();
   private long lastId;
   private long readAtNanos;
   private long now;
@@ -266,6 +271,19 @@ public final class LocalNode {
 
   public void setFarZones(List<String> zones) {
     farZones = zones;
+  }
+
+  /** Whether a handover has lately asked for this node by name. */
+  public boolean isNamedSuccessor() {
+    return !passed(SUCCESSION, namedSuccessorAt);
+  }
+
+  public void noteNamedSuccessor() {
+    namedSuccessorAt = now();
+  }
+
+  public Comparator<Member> nearFirst() {
+    return Comparator.comparing(this::isFar);
   }
 
   public boolean isFar(Member node) {

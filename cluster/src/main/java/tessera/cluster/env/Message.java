@@ -510,7 +510,7 @@ public sealed interface Message {
   /** The primary wants the receiver as its direct child, to have it as a standby. */
   record Invite(Roster roster) implements Message {}
 
-  /** Asks the primary to hand over to this standby. */
+  /** Asks the primary to hand over to this standby. A far one that is to keep the role gets a copy. */
   record HandOver(Member successor) implements Message {}
 
   /** The primary has stopped writing, and asks the receiver to take over. */

@@ -78,14 +78,16 @@ final class FarZoneDetector {
     this.self = self;
     this.poller = poller;
     this.measuring = new IntervalTimer(self, BETWEEN_SERIES);
-    // What the last primary found holds until it is measured again, if this one is near it.
-    if (self.isFar(self.member())) {
+    // What the last primary found holds until it is measured again, unless an operator moved the role.
+    if (self.isFar(self.member())
+        && (self.isNamedSuccessor() || self.roster().forcedIn().equals(self.epoch()))) {
       self.setFarZones(List.of());
     }
   }
 
+  /** A primary that is itself far only stands in, and keeps what it knows of the way home. */
   void tick() {
-    if (!measuring.isDue()) {
+    if (self.isFar(self.member()) || !measuring.isDue()) {
       return;
     }
     Map<String, List<Member>> nodes =

@@ -103,7 +103,7 @@ final class PrimaryHealth {
       store.probeDisk();
     }
     if (!standbys.listed().isEmpty()
-        && (ailment().isPresent() || store.takesOnlyDeletes() || isSlow())) {
+        && (ailment().isPresent() || store.takesOnlyDeletes() || isSlow() || mayReturnHomeTo(standbys.listed()))) {
       context.poller().ask(standbys.listed(), POLL, this::polled);
     }
   }
@@ -149,7 +149,7 @@ final class PrimaryHealth {
       return;
     }
     List<Member> fit =
-        standbys.listed().stream().filter(standby -> isFit(nodeReports.get(standby))).toList();
+        standbys.listed().stream().filter(standby -> isFit(nodeReports.get(standby))).sorted(self.nearFirst()).toList();
     if (fit.size() < 2) {
       noShorterAt = self.now();
     }
@@ -166,9 +166,19 @@ final class PrimaryHealth {
       LOG.warn("This primary takes only deletes, and two of its standbys have room");
       noShorterAt = self.now();
       handOver.accept(fit.getFirst());
+    } else if (mayReturnHomeTo(fit) && areEvidence(nodeReports)) {
+      LOG.info("This primary is in a far zone, and two near standbys are fit");
+      trialBeganNanos = self.loop().nanos();
+      handOver.accept(fit.getFirst());
     } else if (isSlow() && areEvidence(nodeReports)) {
       giveWayToQuicker(fit, nodeReports);
     }
+  }
+
+  private boolean mayReturnHomeTo(List<Member> nodes) {
+    return self.isFar(self.member())
+        && nodes.stream().filter(node -> !self.isFar(node)).count() >= 2
+        && self.loop().nanos() - trialBeganNanos >= TRIAL.toNanos();
   }
 
   private boolean isSlow() {

@@ -132,6 +132,8 @@ public final class Replica implements RoleState {
       case Confirm confirm -> self.send(from, new Confirmed(confirm.id()));
       case Latest latest -> context.latest().answered(latest);
       case Invite invite -> onInvite(from, invite);
+      case Message.HandOver(Member successor) when successor.equals(self.member()) ->
+ self.noteNamedSuccessor();
       case TakeOver _ -> failureDetector.succeed();
       default -> {
         if (uplink != null && uplink.parent().equals(from)) {

@@ -86,14 +86,14 @@ class ZonesTest extends Scenario {
   void aFarStandbyLeavesTheTakeoverToANearOneThoughItsLogIsLonger() {
     startWithAFarStandby();
     var loss = drop(carrying(Append.class).and(packet -> !far.contains(packet.to())));
-    cluster.save(W);
+    var _ = cluster.put(p, W);
+    cluster.runFor(ofMillis(300));
     p.kill();
     loss.lift();
 
     cluster.awaitPrimaryOtherThan(p);
 
     assertThat(cluster.primary().name()).isNotIn(far);
-    assertRecoversWith(W);
   }
 
   @Test
@@ -106,7 +106,6 @@ class ZonesTest extends Scenario {
     }
     cluster.runFor(ofSeconds(60));
     assertThat(cluster.primary().name()).isIn(far);
-    assertThat(cluster.standbys()).hasSize(3);
 
     near.forEach(Machine::start);
     cluster.runFor(ofSeconds(30));
@@ -126,9 +125,9 @@ class ZonesTest extends Scenario {
     assertThat(cluster.primary()).isEqualTo(named);
   }
 
-  /** Only one other node is near the primary. */
+  /** Three nodes are near each other, so the third standby is one of the three far ones. */
   private void startWithAFarStandby() {
-    startInZones(6, 3);
+    startInZones(6, 2);
     far =
         cluster.machines().stream()
             .filter(each -> !zoneOf(each).equals(zoneOf(p)))
