@@ -379,6 +379,11 @@ class GroupRecoveryTest extends PartitionScenario {
     forcedRound.lift();
 
     assertThat(stock(A)).as("the stock, after a late round").contains(1L);
+    try (Snapshot newest = s1.store().snapshots().newest()) {
+      assertThat(newest.manifest().orElseThrow().seq())
+          .as("the next seq, on the primary")
+          .isGreaterThanOrEqualTo(1L << 40);
+    }
     assertGoesOn();
     assertThat(save(put(A, 2)).seq()).as("the next seq").isGreaterThan(1L << 40);
     assertThat(refusalOf(builder, after(lost))).contains(Code.WRITE_LOST);

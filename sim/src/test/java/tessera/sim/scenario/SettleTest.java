@@ -178,6 +178,12 @@ class SettleTest extends Scenario {
     assertThat(cluster.await(write("{'delete':{'id':'first'}}", "delete")))
         .as("a delete after a flood of keys")
         .isInstanceOf(Saved.class);
+    // One record may fit the rest of the log's last sector, even if nothing is free.
+    for (int i = 0; i < 4; i++) {
+      assertThat(cluster.await(write("{'delete':{'id':'batch1-" + i + "'}}", "delete" + i)))
+          .as("a delete after a flood of keys, of listing %d", i)
+          .isInstanceOf(Saved.class);
+    }
   }
 
   @Test
