@@ -37,6 +37,7 @@ Nobody has reviewed these changes:
 ## Leads with no test
 
 - `copied-node-lacks-leased-snapshot`: the log is kept from the oldest snapshot on. A copy could be of that state, followed by the log.
+- A recovery keeps records past a commit limit. If they fit no standby's quota, nothing commits until one is raised.
 - A spent ballast was once not refilled with about 1 MiB free, so deletes stayed refused. Past the share of deletes, one unknown id refuses a whole batch unless the disk is short.
 - The sink may let an older record win if a key's own timestamps go back as it moves to another partition.
 - Two leaps of the epoch during a founding may strand a node. Emptying a damaged primary's group may drop rounds that were not published.
