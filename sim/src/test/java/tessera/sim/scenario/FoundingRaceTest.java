@@ -1,16 +1,19 @@
 package tessera.sim.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.sim.cluster.Cluster.around;
+import static tessera.sim.cluster.Cluster.carrying;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.env.Message.AskNodeReport;
 import tessera.cluster.group.ClusterRecord;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
@@ -131,9 +134,15 @@ class FoundingRaceTest extends PartitionScenario {
     List<ClusterRecord> changes = changesToTheReplacedCluster();
     var lastStep = foundUntilTheLastStep();
 
+    long replaced = p.store().clusterId();
     groupOf(A).running().forEach(this::urge);
     cluster.runFor(A_MOMENT);
     lastStep.lift();
+    beginRestoresUntilTheNodesLeave(replaced);
+    // Their polls then time out only after the new cluster has a builder, which would vouch.
+    var questions = drop(carrying(AskNodeReport.class));
+    cluster.runFor(ofSeconds(1));
+    questions.lift();
     cluster.runFor(A_WHILE);
 
     assertThat(changes)
@@ -184,6 +193,17 @@ class FoundingRaceTest extends PartitionScenario {
     cluster.await("the founding's last step", () -> held.caught() > 0 || founding.isDone());
     assertThat(founding).isNotDone();
     return held;
+  }
+
+  /** A restore takes at least a second, so some are under way whenever a node moves. */
+  private void beginRestoresUntilTheNodesLeave(long clusterId) {
+    List<Machine> staying = new ArrayList<>(groupOf(A).running());
+    for (int i = 0; i < 100 && !staying.isEmpty(); i++) {
+      staying.forEach(this::urge);
+      cluster.runFor(ofMillis(100));
+      staying.removeIf(node -> node.store().clusterId() != clusterId);
+    }
+    assertThat(staying).as("the nodes that have not moved").isEmpty();
   }
 
   private void makeBuilder(Machine node) {
