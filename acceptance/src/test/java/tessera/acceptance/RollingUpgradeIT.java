@@ -5,8 +5,6 @@ import static tessera.acceptance.Release.THIS;
 import static tessera.acceptance.Testbed.PATIENCE;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -149,31 +147,10 @@ class RollingUpgradeIT extends Upgrade {
     Map<Path, Integer> hashes = new HashMap<>();
     try (Stream<Path> files = Files.list(data)) {
       for (Path file : files.toList()) {
-        byte[] bytes = Files.readAllBytes(file);
-        if (file.getFileName().toString().startsWith("log-")) {
-          eraseCommitFlags(bytes);
-        }
-        hashes.put(file.getFileName(), Arrays.hashCode(bytes));
+        hashes.put(file.getFileName(), Arrays.hashCode(Files.readAllBytes(file)));
       }
     }
     return hashes;
-  }
-
-  /** 0.4.0 clears them before it refuses: journal/bug-old-release-clears-commit-flags.md. */
-  private static void eraseCommitFlags(byte[] log) {
-    int headerBytes = 20;
-    int frameBytes = 2 * Integer.BYTES;
-    int flag = 0x4d435354;
-    ByteBuffer frames = ByteBuffer.wrap(log).order(ByteOrder.LITTLE_ENDIAN);
-    for (int at = headerBytes;
-        at + frameBytes <= log.length;
-        at += frameBytes + frames.getInt(at)) {
-      if (frames.getInt(at) <= 0 || frames.getInt(at) > log.length) {
-        return;
-      }
-      int check = frames.getInt(at + Integer.BYTES);
-      frames.putInt(at + Integer.BYTES, Math.min(check, check ^ flag));
-    }
   }
 
   private List<String> segments() {

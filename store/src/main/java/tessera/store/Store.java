@@ -374,7 +374,18 @@ public final class Store implements AutoCloseable {
       // It is past the opening of its epoch, and may be acknowledged.
       dropFallback();
     }
-    manifestLog().append(record, isCommitted);
+    manifestLog().append(record, isCommitted && barEarlierReleasesIfDue());
+  }
+
+  /**
+   * Gives whether they are barred. 0.4.0 takes the frame of a record that came committed for a
+   * damaged one, and would mend it before it met the newer format.
+   */
+  private boolean barEarlierReleasesIfDue() {
+    Manifest committed = manifestLog().committed();
+    return committed.isReadable()
+        && !committed.config().formats().mayHavePreviousRelease()
+        && identity.barEarlierReleases();
   }
 
   /**
@@ -431,6 +442,7 @@ public final class Store implements AutoCloseable {
     } catch (CorruptDataException damage) {
       context.onDamage().accept(damage);
     }
+    barEarlierReleasesIfDue();
     merges += manifestLog().merges() - mergesBefore;
     maintenance.onCommit();
     if (writer != null && writer.isOpen()) {

@@ -29,6 +29,8 @@ import tessera.store.config.ConfigChange;
 import tessera.store.config.Formats;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.Checksums;
+import tessera.store.file.HeaderFormat;
+import tessera.store.file.UnknownFormatException;
 import tessera.store.file.ValueLayouts;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
@@ -76,6 +78,25 @@ class RecoveryTest {
       }
       replica.restart();
       assertThat(replica.store.committed()).isEqualTo(write);
+    }
+  }
+
+  @Test
+  void thePreviousReleaseStopsAtTheIdentityOfALogThatItCannotRead(@TempDir Path directory)
+      throws IOException {
+    try (Rig replica = new Rig(directory.resolve("replica"))) {
+      replica.follow(rig);
+      replica.restart();
+      var asThatReleaseReadsIt = new HeaderFormat(0x44495354, 2, 3);
+
+      for (Rig node : List.of(rig, replica)) {
+        byte[] identity = Files.readAllBytes(node.path.resolve("identity"));
+        for (int slot : new int[] {0, 4096}) {
+          byte[] bytes = Arrays.copyOfRange(identity, slot, identity.length);
+          assertThatThrownBy(() -> asThatReleaseReadsIt.decode(bytes))
+              .isInstanceOf(UnknownFormatException.class);
+        }
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package tessera.store.identity;
 import java.util.List;
 import java.util.Optional;
 import tessera.store.env.Disk;
+import tessera.store.env.DiskFullException;
 import tessera.store.file.BadSectors;
 import tessera.store.file.FileSyncer;
 import tessera.store.file.HeaderFormat;
@@ -21,13 +22,14 @@ import tessera.store.space.DiskSpace;
  * the first and then the second, so it needs no room, survives being torn, and once made cannot be
  * undone by damage to one slot.
  *
- * <p>In a partitioned cluster a slot has version 2, which earlier releases refuse, and ends with
- * the group.
+ * <p>A slot has version 2 in a partitioned cluster, and version 3 once the log has format 5.
+ * Earlier releases refuse those. Both end with the group.
  */
 public final class IdentityFile {
   public static final String NAME = "identity";
   private static final HeaderFormat SLOT = new HeaderFormat(0x44495354, 1, 3); // "TSID"
   private static final HeaderFormat PARTITIONED_SLOT = new HeaderFormat(SLOT.magic(), 2, 3);
+  private static final HeaderFormat NEWEST_SLOT = new HeaderFormat(SLOT.magic(), 3, 3);
   private static final HeaderFormat GROUP = new HeaderFormat(0x52475354, 1, 1); // "TSGR"
   private static final HeaderFormat ANCESTOR = new HeaderFormat(0x4e415354, 1, 1); // "TSAN"
   private static final HeaderFormat PRIMARY_FENCE = new HeaderFormat(0x46505354, 1, 2); // "TSPF"
@@ -53,6 +55,7 @@ public final class IdentityFile {
   private volatile GroupId group = GroupId.SOLE;
   private long diskId;
   private long ancestorId;
+  private boolean barsEarlierReleases;
   private volatile Epoch promised = Epoch.NONE;
 
   /** Reads the file. If it is absent or beyond repair, all three values are zero. */
@@ -143,6 +146,22 @@ public final class IdentityFile {
       throw new IllegalStateException("this disk belongs to another cluster or group");
     }
     store(new Slot(cluster, joined, diskId, promised));
+  }
+
+  /**
+   * Durably makes earlier releases stop at this file, which they read before they change any other.
+   * Gives false if that has found no room.
+   */
+  public boolean barEarlierReleases() {
+    if (!barsEarlierReleases) {
+      barsEarlierReleases = true;
+      try {
+        store(new Slot(clusterId, group, diskId, promised));
+      } catch (DiskFullException copyOnWrite) {
+        barsEarlierReleases = false;
+      }
+    }
+    return barsEarlierReleases;
   }
 
   /** The cluster from which the log was brought to a new one, or 0. */
@@ -236,24 +255,28 @@ public final class IdentityFile {
     promised = slot.promised;
   }
 
-  private static byte[] encode(Slot slot) {
+  private byte[] encode(Slot slot) {
     long[] values = {slot.clusterId, slot.diskId, slot.promised.value()};
-    if (!slot.group.isPartitioned()) {
+    if (!slot.group.isPartitioned() && !barsEarlierReleases) {
       return SLOT.encode(values);
     }
     return ValueLayouts.wrap(new byte[SLOT.sizeBytes() + GROUP.sizeBytes()])
-        .put(PARTITIONED_SLOT.encode(values))
+        .put((barsEarlierReleases ? NEWEST_SLOT : PARTITIONED_SLOT).encode(values))
         .put(GROUP.encode((long) slot.group.partition() << Integer.SIZE | slot.group.partitions()))
         .array();
   }
 
   private Optional<Slot> read(int offset) {
-    return PARTITIONED_SLOT
-        .decodeAt(file, offset)
-        .flatMap(
-            values ->
-                readGroup(offset)
-                    .map(found -> new Slot(values[0], found, values[1], new Epoch(values[2]))));
+    Optional<Slot> slot =
+        NEWEST_SLOT
+            .decodeAt(file, offset)
+            .flatMap(
+                values ->
+                    readGroup(offset)
+                        .map(found -> new Slot(values[0], found, values[1], new Epoch(values[2]))));
+    barsEarlierReleases =
+        slot.isPresent() && NEWEST_SLOT.versionAt(file, offset) == NEWEST_SLOT.version();
+    return slot;
   }
 
   private Optional<GroupId> readGroup(int slotOffset) {

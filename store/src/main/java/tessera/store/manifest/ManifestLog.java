@@ -122,24 +122,19 @@ public final class ManifestLog {
     if (!record.needs().stream().allMatch(blobs::holds)) {
       throw new IllegalStateException("record " + record.id() + " needs " + record.needs());
     }
-    // 0.4.0 would take such a frame for a damaged one.
-    boolean asCommitted =
-        isCommitted
-            && committed.isReadable()
-            && !committed.config().formats().mayHavePreviousRelease();
     long patchBytes = record.edit().patchBytes();
     try {
       if (record.edit() instanceof Edit.Commit commit && commit.onlyFrees()) {
         // It may be the way to get spent ballast back. There can be many, so it spends none.
-        log.append(record, asCommitted);
+        log.append(record, isCommitted);
       } else if (record.carriesData()) {
         context.space().requireBallast("the log");
         context.space().holdForPatches(patchBytes, record.bytes().length);
-        log.append(record, asCommitted);
+        log.append(record, isCommitted);
       } else {
         context
             .space()
-            .writeEvenIfFull(record.bytes().length, () -> log.append(record, asCommitted));
+            .writeEvenIfFull(record.bytes().length, () -> log.append(record, isCommitted));
       }
     } catch (DiskFullException full) {
       context.absorb(full);
