@@ -34,6 +34,8 @@ record ParsedDate(Map<DateStyle, LocalDate> readings, LocalTime time, @Nullable 
       Pattern.compile(
           "(?i)(?<date>.*?\\d)(?:(?:T|,? +)(?<time>\\d\\d?:\\d\\d(?::\\d\\d(?:[.,]\\d{1,9})?)?)"
               + " ?(?<half>[AP]M)? ?(?<zone>UTC|GMT|Z)?(?<offset>[+-]\\d\\d(?::?\\d\\d)?)?)?");
+  private static final Pattern TWO_TIMES =
+      Pattern.compile("(?<year>\\d{4}-)?.* (?<from>\\d\\d?:\\d\\d)-(?<to>\\d\\d(?::\\d\\d)?)");
   private static final Pattern COUNT = Pattern.compile("-?\\d{1,15}");
 
   /** Such as {@code 20260131}, perhaps with a time. */
@@ -72,8 +74,9 @@ record ParsedDate(Map<DateStyle, LocalDate> readings, LocalTime time, @Nullable 
   }
 
   static Optional<ParsedDate> parse(String text) {
-    Matcher parts = PARTS.matcher(ParsedNumber.folded(text));
-    if (text.length() > MAX_CHARS || !parts.matches()) {
+    String folded = ParsedNumber.folded(text);
+    Matcher parts = PARTS.matcher(folded);
+    if (text.length() > MAX_CHARS || !parts.matches() || mayBeRange(folded)) {
       return Optional.empty();
     }
     Map<DateStyle, LocalDate> readings = dates(GAPS.matcher(parts.group("date")).replaceAll(" "));
@@ -83,6 +86,18 @@ record ParsedDate(Map<DateStyle, LocalDate> readings, LocalTime time, @Nullable 
     } catch (DateTimeException e) {
       return Optional.empty();
     }
+  }
+
+  /** As in {@code 09:30-10:30}. Programs write an offset like that only with the year first. */
+  private static boolean mayBeRange(String text) {
+    Matcher times = TWO_TIMES.matcher(text);
+    return times.matches()
+        && (times.group("year") == null
+            || times.group("to").compareTo(padded(times.group("from"))) > 0);
+  }
+
+  private static String padded(String time) {
+    return (time.indexOf(':') == 1 ? "0" : "") + time;
   }
 
   private static Map<DateStyle, LocalDate> dates(String date) {
@@ -112,7 +127,7 @@ record ParsedDate(Map<DateStyle, LocalDate> readings, LocalTime time, @Nullable 
     if (time == null) {
       return LocalTime.MIDNIGHT;
     }
-    String padded = (time.indexOf(':') == 1 ? "0" : "") + time.replace(',', '.');
+    String padded = padded(time).replace(',', '.');
     String half = parts.group("half");
     return half == null ? LocalTime.parse(padded) : LocalTime.parse(padded + half, OF_12_HOURS);
   }

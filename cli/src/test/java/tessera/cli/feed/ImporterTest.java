@@ -152,6 +152,14 @@ class ImporterTest {
           created | 2026-07-01       |                   | has no time zone
           created | 1 July 2026      | --time-zone=CET   | "2026-07-01T00:00:00+02:00"
           created | 2026-10-25 02:30 | --time-zone=CET   | a change of the clocks
+          created | 31/01/2026 09:30-10:30 | --time-zone=UTC | is not a date
+          created | 31 Jan 2026 22:00-02:00 | --time-zone=UTC | is not a date
+          created | 2026-01-31 9:30-11 | --time-zone=UTC | is not a date
+          created | 2026-01-31 09:30-05:00 |             | "2026-01-31T09:30:00-05:00"
+          created | 2026-01-31 03:30:00-05 |             | "2026-01-31T03:30:00-05:00"
+          created | 2026-01-31T03:30-05:00 |             | "2026-01-31T03:30:00-05:00"
+          created | 1/31/2026 3:30 AM -05:00 |           | "2026-01-31T03:30:00-05:00"
+          created | 31 Jan 2026 03:30 GMT-05:00 |        | "2026-01-31T03:30:00-05:00"
           created | 46023            |                   | is not a date
           created | 1767225600       | --dates=seconds   | "2026-01-01T00:00:00Z"
           tags    | ["a", "b"]       |                   | "tags":["a","b"]}
