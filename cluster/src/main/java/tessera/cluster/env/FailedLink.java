@@ -1,6 +1,7 @@
 package tessera.cluster.env;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,13 +15,17 @@ import tessera.cluster.group.Member;
 /**
  * This node's link to one peer, from a failed connection until a large message has crossed again.
  * It tries the link and the detours with small pings, and follows each that is answered with a
- * large one. So a peer that is dead costs little.
+ * large one. So a peer that is dead costs little. A link that flaps must also pass a trial, and
+ * keeps its detour meanwhile.
  */
 final class FailedLink {
   static final Duration BETWEEN_PINGS = Duration.ofMillis(250);
 
   /** For how long an answer counts. */
   private static final Duration FRESH = BETWEEN_PINGS.multipliedBy(4);
+
+  private static final Duration FIRST_TRIAL = Duration.ofSeconds(15);
+  private static final Duration LONGEST_TRIAL = Duration.ofMinutes(2);
 
   /** More than a jumbo frame. */
   private static final byte[] LARGE = new byte[10_000];
@@ -30,6 +35,9 @@ final class FailedLink {
   private final LocalNode self;
   private final long failedAtId;
 
+  /** For how long large messages must cross without a gap, before a working detour is given up. */
+  private final Duration trial;
+
   /** When a small ping was last answered by way of each node. */
   private final Map<Member, Long> relayedAt = new LinkedHashMap<>();
 
@@ -38,9 +46,13 @@ final class FailedLink {
   private boolean isInUse;
   private @Nullable Member detour;
   private long detourAt = -FRESH.toNanos();
+  private long detouredSince;
+  private long crossedAt = -FRESH.toNanos();
+  private long steadySince;
 
-  FailedLink(LocalNode self) {
+  FailedLink(LocalNode self, Duration trial) {
     this.self = self;
+    this.trial = trial;
     this.failedAtId = self.nextId();
   }
 
@@ -72,11 +84,36 @@ final class FailedLink {
     if (!pong.large()) {
       noteAlive(via);
       send(peer, via, LARGE);
-    } else if (via != null && (via.equals(detour) || !hasWorkingDetour())) {
+    } else if (via == null) {
+      steadySince = isOnTrial() ? steadySince : self.now();
+      crossedAt = self.now();
+      return !hasWorkingDetour() || !hasNeededDetour() || self.passed(trial, steadySince);
+    } else if (via.equals(detour) || !hasWorkingDetour()) {
+      detouredSince = detour == null ? self.now() : detouredSince;
       detour = via;
       detourAt = self.now();
     }
-    return pong.large() && via == null;
+    return false;
+  }
+
+  /** Whether it works just now, and is not trusted yet. */
+  boolean isOnTrial() {
+    return isFresh(crossedAt);
+  }
+
+  /** A peer that only stood still answers by all ways at once, as does one whose link is back. */
+  private boolean hasNeededDetour() {
+    return detour != null && self.passed(BETWEEN_PINGS, detouredSince);
+  }
+
+  /** The trial, should the link soon fail again. */
+  Duration nextTrial() {
+    if (trial.isPositive()) {
+      return self.passed(trial, steadySince)
+          ? Collections.min(List.of(trial.multipliedBy(2), LONGEST_TRIAL))
+          : trial;
+    }
+    return hasNeededDetour() ? FIRST_TRIAL : Duration.ZERO;
   }
 
   /** Whether not even small messages cross. */

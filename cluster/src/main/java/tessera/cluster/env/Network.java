@@ -87,8 +87,9 @@ public interface Network {
     void disconnected(String peerAddress);
 
     /**
-     * A connection to the peer could not be made, or has been given up because what was sent on it
-     * did not arrive. That says nothing of the peer's process, nor of the way back.
+     * A connection to the peer could not be made, or what was sent on it has not arrived for a
+     * second. It is said again when the connection is given up. That says nothing of the peer's
+     * process, nor of the way back.
      */
     default void stalled(String peerAddress) {}
   }

@@ -27,7 +27,12 @@ public final class Reachability {
   /** Longer than the first connection to a node that has just come back may take. */
   private static final Duration BEFORE_BLAME = Duration.ofMillis(1500);
 
+  /** A link flaps if it fails again this soon after it was trusted. */
+  private static final Duration RELAPSE = Duration.ofMinutes(1);
+
   private static final int RELAYS_PER_GROUP = 3;
+
+  private record Comeback(long at, Duration nextTrial) {}
 
   private final LocalNode self;
   private final IntervalTimer pinging;
@@ -37,6 +42,7 @@ public final class Reachability {
   private final Set<String> hungUp = new HashSet<>();
   private final Map<String, FailedLink> failed = new HashMap<>();
   private final Map<String, Member> failedPeers = new TreeMap<>();
+  private final Map<String, Comeback> comebacks = new HashMap<>();
 
   private @Nullable Member replacedPrimary;
 
@@ -62,14 +68,18 @@ public final class Reachability {
 
   /** Whether the node has been alive for this long, with no way for large messages to reach it. */
   public boolean losesLargeMessagesFor(Duration time, Member node) {
-    return has(node, link -> link.isPeerAliveFor(time) && !link.hasWorkingDetour());
+    return has(
+        node, link -> link.isPeerAliveFor(time) && !link.hasWorkingDetour() && !link.isOnTrial());
   }
 
-  /** The nodes that are alive, and to which the link fails. */
+  /** The nodes that are alive, and to which the link fails just now. */
   public List<Member> badlyLinked() {
+    return withSuspectLinks().filter(peer -> !has(peer, FailedLink::isOnTrial)).toList();
+  }
+
+  private Stream<Member> withSuspectLinks() {
     return failedPeers.values().stream()
-        .filter(peer -> has(peer, link -> link.isPeerAliveFor(BEFORE_BLAME)))
-        .toList();
+        .filter(peer -> has(peer, link -> link.isPeerAliveFor(BEFORE_BLAME)));
   }
 
   /** The nodes that this one reaches well, and whose small messages reach that peer. */
@@ -82,7 +92,7 @@ public final class Reachability {
 
   /** What is wrong with those links, in words that follow this node's name. */
   public Optional<String> trouble() {
-    return badlyLinked().stream()
+    return withSuspectLinks()
         .map(this::describeLinkTo)
         .reduce((some, next) -> some + ", and " + next);
   }
@@ -95,12 +105,18 @@ public final class Reachability {
   /** See {@link Network.Listener#disconnected}. */
   public void onHangUp(String peerAddress) {
     hungUp.add(peerAddress);
-    failed.computeIfAbsent(peerAddress, _ -> new FailedLink(self));
+    failed.computeIfAbsent(peerAddress, this::newFailure);
   }
 
   /** See {@link Network.Listener#stalled}. */
   public void onStall(String peerAddress) {
-    failed.computeIfAbsent(peerAddress, _ -> new FailedLink(self)).noteUse();
+    failed.computeIfAbsent(peerAddress, this::newFailure).noteUse();
+  }
+
+  private FailedLink newFailure(String peerAddress) {
+    comebacks.values().removeIf(comeback -> self.passed(RELAPSE, comeback.at));
+    Comeback last = comebacks.remove(peerAddress);
+    return new FailedLink(self, last == null ? Duration.ZERO : last.nextTrial);
   }
 
   /** A message is going to this peer, or has come from it. */
@@ -121,6 +137,7 @@ public final class Reachability {
         FailedLink link = failed.get(from.peer());
         if (link != null && link.onPong(from, pong)) {
           mended(from);
+          comebacks.put(from.peer(), new Comeback(self.now(), link.nextTrial()));
         }
       }
       case Message.LeaderReply _ when !mayPing() -> mended(from);
@@ -207,13 +224,20 @@ public final class Reachability {
   private void mended(Member peer) {
     failed.remove(peer.peer());
     failedPeers.remove(peer.peer());
+    comebacks.remove(peer.peer());
   }
 
   private String describeLinkTo(Member peer) {
-    String fault = isCutFrom(peer) ? "has no link to " : "loses large packets to ";
-    return fault
+    return faultOfLinkTo(peer)
         + peer.name()
         + detourTo(peer).map(relay -> " (reached by way of " + relay.name() + ")").orElse("");
+  }
+
+  private String faultOfLinkTo(Member peer) {
+    if (has(peer, FailedLink::isOnTrial)) {
+      return "has a flapping link to ";
+    }
+    return isCutFrom(peer) ? "has no link to " : "loses large packets to ";
   }
 
   private boolean has(Member node, Predicate<FailedLink> state) {

@@ -44,6 +44,9 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
   /** Counted in beats and not by the clock, so that a pause of this process blames no peer. */
   static final int MAX_SILENT_BEATS = 8;
 
+  /** After so many the node is told. A link that flaps may never be silent for much longer. */
+  private static final int BEATS_OF_A_STALL = MAX_SILENT_BEATS / 2;
+
   /** Clients' writes and their answers wait this long for others, on a busy connection. */
   private static final long LINGER_MILLIS = 1;
 
@@ -62,6 +65,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private final FrameCodec<Envelope> codec;
   private final long maxIdleBeats;
   private final Runnable onMidFrame;
+  private final Runnable onStall;
   private final Consumer<End> onEnd;
   private final AtomicInteger unencoded = new AtomicInteger();
   private final Queue<ByteBuf> awaitingConnection = new ArrayDeque<>();
@@ -86,6 +90,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
       FrameCodec<Envelope> codec,
       Duration idle,
       Runnable onMidFrame,
+      Runnable onStall,
       Consumer<End> onEnd) {
     this.peer = peer;
     this.encryption = encryption;
@@ -93,6 +98,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     this.codec = codec;
     this.maxIdleBeats = idle.toMillis() / BEAT_MILLIS;
     this.onMidFrame = onMidFrame;
+    this.onStall = onStall;
     this.onEnd = onEnd;
   }
 
@@ -196,7 +202,10 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void beat() {
     stuckBeats += isStuck ? 1 : 0;
-    if (++silentBeats > MAX_SILENT_BEATS || stuckBeats > MAX_SILENT_BEATS) {
+    if (Math.max(++silentBeats, stuckBeats) == BEATS_OF_A_STALL) {
+      onStall.run();
+    }
+    if (silentBeats > MAX_SILENT_BEATS || stuckBeats > MAX_SILENT_BEATS) {
       // After a partition, TCP's back-off would keep this connection quiet for as long again.
       LOG.debug("Giving up a silent or stuck connection to {}", peer);
       end(End.UNREACHABLE);

@@ -181,6 +181,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
             CODEC,
             idleLimit,
             route.channel == Message.Channel.WRITES ? crossingBeats::increment : () -> {},
+            () -> tell(node -> node.stalled(route.peer)),
             end -> ended(route, end));
     link.open(justFailed.contains(route) ? RECONNECT_DELAY : Duration.ZERO);
     return link;

@@ -316,7 +316,9 @@ class PeerNetworkTest {
 
       a.send(link.address(), new Forward(2, new byte[4000], null, Message.ClockReading.NONE));
       assertThat(a.next()).as("a report of a death").isNull();
-      assertThat(a.stalls).isOne();
+      assertThat(a.stalls).as("reports, before the connection is given up").isOne();
+      assertThat(a.next()).as("a report of a death").isNull();
+      assertThat(a.stalls).isEqualTo(2);
       a.send(link.address(), new Forward(3, new byte[10], null, Message.ClockReading.NONE));
       assertThat(((Forward) b.next()).id()).isEqualTo(3);
     }

@@ -39,6 +39,8 @@ enum Fault {
   ONE_WAY_PARTITION,
   /** Two nodes cannot talk, perhaps only one way or on one channel, while both reach all others. */
   BROKEN_LINK,
+  /** Such a link keeps coming back for a moment. */
+  FLAPPING_LINK,
   /** As with a wrong MTU, to or from one node, or on one link. */
   LARGE_PACKETS_LOST,
   /** One kind of message, to or from one node, is lost or held. */

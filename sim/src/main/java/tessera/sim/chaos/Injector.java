@@ -143,6 +143,8 @@ final class Injector {
               (dice.chance(0.5) ? around(victim) : oneWay(victim))
                   .and(around(other))
                   .and(someChannels()));
+      case FLAPPING_LINK ->
+          flap((dice.chance(0.5) ? around(victim) : oneWay(victim)).and(around(other)));
       case LARGE_PACKETS_LOST ->
           network.loseLarge(oneWay(victim).and(around(dice.chance(0.5) ? victim : other)))::lift;
       case CENSORSHIP -> cut(oneWay(victim).and(carrying(dice.pick(MESSAGE_KINDS))));
@@ -160,6 +162,13 @@ final class Injector {
       case NEW_LIMITS -> once(() -> setLimits(victim));
       case HANDOVER -> once(() -> handOver(victim, dice.pick(cluster.machines())));
     };
+  }
+
+  private Runnable flap(Predicate<Packet> link) {
+    long fromNanos = cluster.world().nanos();
+    long downNanos = dice.millis(500, 3_000).toNanos();
+    long periodNanos = downNanos + dice.millis(100, 1_000).toNanos();
+    return cut(link.and(_ -> (cluster.world().nanos() - fromNanos) % periodNanos < downNanos));
   }
 
   private static Runnable once(Runnable action) {

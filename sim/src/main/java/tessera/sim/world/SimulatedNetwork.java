@@ -30,6 +30,7 @@ public final class SimulatedNetwork {
   private static final int MAX_HELD = 2_000;
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration STALL = Duration.ofSeconds(1);
 
   private static final int MTU_BYTES = 1_400;
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(5);
@@ -397,13 +398,18 @@ public final class SimulatedNetwork {
   private void stallIf(Packet lost, BooleanSupplier lasts) {
     Endpoint sender = endpoints.get(lost.from());
     if (sender != null && lost.errand() == null && doubted.add(Link.of(lost))) {
+      Runnable report =
+          () -> {
+            if (lasts.getAsBoolean()) {
+              sender.loop().execute(() -> sender.listener().stalled(lost.to()));
+            }
+          };
+      world.after(STALL, report);
       world.after(
           CONNECT_TIMEOUT,
           () -> {
             doubted.remove(Link.of(lost));
-            if (lasts.getAsBoolean()) {
-              sender.loop().execute(() -> sender.listener().stalled(lost.to()));
-            }
+            report.run();
           });
     }
   }

@@ -32,6 +32,7 @@ import tessera.cluster.env.Message.Ping;
 import tessera.cluster.env.Message.Via;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.id.Epoch;
 import tessera.store.write.WriteOutcome;
@@ -143,6 +144,63 @@ class SickLinkTest extends PartitionScenario {
     assertThat(epochs()).isEqualTo(before);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aLinkThatFlapsKeepsItsDetourUntilItIsSteady(Fault fault) {
+    start();
+    for (int flap = 0; flap < 8; flap++) {
+      var down = strike(fault, p, builder);
+      if (flap >= 2) {
+        assertAllWork(List.of(p, builder));
+      }
+      loadFor(ofSeconds(5));
+      down.lift();
+      cluster.runFor(ofSeconds(2));
+    }
+
+    cluster.runFor(ofSeconds(20));
+    var leftovers = watch(carrying(Via.class).or(carrying(Ping.class)));
+    assertAllWork(cluster.running());
+    assertThat(leftovers).as("detours and pings, once the link is steady").isEmpty();
+  }
+
+  @Test
+  void aLinkThatIsNeverDownLongEnoughToEndAConnectionGetsADetour() {
+    start();
+    for (int flap = 0; flap < 6; flap++) {
+      var down = cluster.network().hold(around(p).and(around(builder)));
+      var outcome = writeThrough(p);
+      cluster.runFor(ofMillis(500));
+      if (flap >= 2) {
+        assertThat(outcome.getNow(null)).as("a write in flap %d", flap).isInstanceOf(Saved.class);
+      }
+      cluster.runFor(ofMillis(1300));
+      down.lift();
+      cluster.runFor(ofMillis(300));
+    }
+  }
+
+  @Test
+  void aLinkThatFlapsSlowlyEarnsALongerTrialAndIsNamed() {
+    start();
+    for (int flap = 0; flap < 3; flap++) {
+      var down = strike(Fault.CUT, p, builder);
+      loadFor(ofSeconds(5));
+      down.lift();
+      cluster.runFor(ofSeconds(20));
+    }
+    assertThat(statusAt(s1).nodes())
+        .filteredOn(node -> node.name().equals(p.name()))
+        .singleElement()
+        .satisfies(
+            node ->
+                assertThat(node.trouble()).contains("has a flapping link to " + builder.name()));
+
+    strike(Fault.CUT, p, builder);
+
+    assertAllWork(List.of(p, builder));
+  }
+
   @Test
   void aDetourIsNamedAndIsReplacedWhenItsNodeIsLost() {
     start();
@@ -206,12 +264,12 @@ class SickLinkTest extends PartitionScenario {
     };
   }
 
-  private void strike(Fault fault, Machine from, Machine to) {
-    switch (fault) {
+  private SimulatedNetwork.Rule strike(Fault fault, Machine from, Machine to) {
+    return switch (fault) {
       case CUT -> drop(around(from).and(around(to)));
       case ONE_WAY_CUT -> drop(sentBy(from).and(sentTo(to)));
       case LARGE_PACKETS_LOST -> cluster.network().loseLarge(sentBy(from).and(sentTo(to)));
-    }
+    };
   }
 
   private void loadFor(Duration time) {
