@@ -175,6 +175,38 @@ class BackupIT {
   }
 
   @Test
+  void aClusterThatWaitsGivesOnlyABestEffortBackup() throws Exception {
+    Path shelf = directory.resolve("backups");
+    Answer last;
+    try (Testbed bed = new Testbed(directory.resolve("old"), 1, Testbed.limits(5, 300, 0))) {
+      var standby = bed.cluster.node(bed.replicas().getFirst());
+      String primary = bed.primary();
+      last = bed.commit("{\"put\":{\"id\":\"x\"}}");
+      standby.kill();
+      bed.kill(primary);
+      standby.start();
+      String address = standby.address().http();
+      Await.until("the standby to answer", PATIENCE, () -> !bed.replicas().isEmpty());
+
+      assertThat(tessera(1, "backup", "take", "--to", address, "--dir", shelf))
+          .contains("--best-effort");
+      tessera(0, "backup", "take", "--to", address, "--dir", shelf, "--best-effort");
+    }
+    assertThat(tessera(0, "backup", "verify", "--dir", shelf))
+        .contains("may lack acknowledged writes");
+
+    Path restored = directory.resolve("new");
+    try {
+      tessera(0, "cluster", "up", "--dir", restored, "--replicas=1", "--from", shelf);
+      try (var client = new NodeClient(addresses(restored).getFirst())) {
+        assertThat(client.get("x", Map.of("token", last.token())).isOk()).isTrue();
+      }
+    } finally {
+      tessera(0, "cluster", "down", "--dir", restored);
+    }
+  }
+
+  @Test
   void aBackupIsTakenThroughAnyNodes() throws Exception {
     Path shelf = directory.resolve("backups");
     try (Testbed bed = new Testbed(directory.resolve("old"), 1, Testbed.limits(5, 300, 0));

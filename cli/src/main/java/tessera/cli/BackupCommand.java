@@ -26,6 +26,7 @@ import tessera.client.Reply;
     subcommands = {BackupCommand.Take.class, BackupCommand.Verify.class})
 final class BackupCommand {
   private static final int TOO_MANY_REQUESTS = 429;
+  private static final int UNAVAILABLE = 503;
   private static final int MAX_REPEATS = 40;
   private static final Duration PAUSE = Duration.ofMillis(250);
 
@@ -46,9 +47,19 @@ final class BackupCommand {
   }
 
   static String describe(BackupDescription backup) {
-    return "snapshot %d of %s, %,d listings in %s"
+    String torn =
+        backup.firstTornSeq() == 0
+            ? ""
+            : ", and some partition lacks those from seq " + backup.firstTornSeq();
+    String kind =
+        backup.bestEffort() ? " (best effort: it may lack acknowledged writes" + torn + ")" : "";
+    return "snapshot %d of %s%s, %,d listings in %s"
         .formatted(
-            backup.snapshot(), backup.taken(), backup.listings(), Units.roughly(backup.bytes()));
+            backup.snapshot(),
+            backup.taken(),
+            kind,
+            backup.listings(),
+            Units.roughly(backup.bytes()));
   }
 
   @Command(
@@ -71,6 +82,13 @@ final class BackupCommand {
         description = "Afterwards remove all but the newest N. Default: keep all.")
     int keep = Integer.MAX_VALUE;
 
+    // Backs up a cluster that waits. Off, since such a backup may lack acknowledged writes. Turn it
+    // on before a recovery. See journal/bug-stopped-cluster-gives-no-backup.md.
+    @Option(
+        names = "--best-effort",
+        description = "If the cluster waits: copy all that its running nodes have, to a new DIR.")
+    boolean bestEffort;
+
     // Leaves the node's link and disk to shoppers; the gain was not measured. Off, since the node
     // keeps
     // the backup's files for as long as the copy takes. Turn it on for a first backup from a busy
@@ -89,12 +107,10 @@ final class BackupCommand {
         throw new CommandFailure("--keep must be at least 1");
       }
       try (NodeClient client = target.connect()) {
-        BackupDownload.Node node =
-            (path, json) ->
-                target.require(client, repeatedIfShed(_ -> client.send("POST", path, json)));
+        BackupDownload.Node node = (path, json) -> post(client, path, json);
         long bytesPerSecond = maxRate == null ? Long.MAX_VALUE : maxRate.bytes();
         try (var download = new BackupDownload(repository, node, bytesPerSecond)) {
-          BackupDescription backup = download.take();
+          BackupDescription backup = download.take(bestEffort);
           download.keepNewest(backup, keep);
           spec.commandLine()
               .getOut()
@@ -114,6 +130,20 @@ final class BackupCommand {
         }
       }
       return 0;
+    }
+
+    private Reply post(NodeClient client, String path, String json) throws IOException {
+      return target.require(
+          client,
+          _ -> {
+            Reply reply = repeatedIfShed(_ -> client.send("POST", path, json)).send(client);
+            if (!bestEffort && path.equals("/v1/backup") && reply.status() == UNAVAILABLE) {
+              throw new CommandFailure(
+                  target.describe(reply)
+                      + ". If the cluster waits, --best-effort backs up what its running nodes have");
+            }
+            return reply;
+          });
     }
   }
 

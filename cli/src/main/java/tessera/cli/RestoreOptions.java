@@ -17,7 +17,9 @@ import tessera.cli.backup.PartitionCheck;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.recovery.BackupRestore;
 import tessera.store.env.FileDisk;
+import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
+import tessera.store.id.Token;
 
 /** Which backup a new cluster starts from. */
 final class RestoreOptions {
@@ -59,7 +61,12 @@ final class RestoreOptions {
 
   BackupRestore.Plan plan(long clusterId, GroupId group, int nodesPerDisk) throws IOException {
     OptionalLong parent = clone ? OptionalLong.empty() : OptionalLong.of(backup().clusterId());
-    return new BackupRestore.Plan(backup().image(), parent, clusterId, group, nodesPerDisk);
+    Optional<Epoch> bestEffortEpoch =
+        Optional.of(backup())
+            .filter(BackupDescription::bestEffort)
+            .map(backup -> Token.parse(backup.token()).epoch());
+    return new BackupRestore.Plan(
+        backup().image(), parent, clusterId, group, nodesPerDisk, bestEffortEpoch);
   }
 
   /** Fills an empty directory for a group's first node, and gives that group's first record. */

@@ -58,9 +58,7 @@ final class TargetNode {
     try {
       Reply reply = request.send(client);
       if (!reply.isOk()) {
-        throw new CommandFailure(
-            "%s answered %s %s: %s"
-                .formatted(address, reply.status(), reply.code(), reply.detail()));
+        throw new CommandFailure(describe(reply));
       }
       return reply;
     } catch (JacksonException e) {
@@ -73,6 +71,11 @@ final class TargetNode {
     } catch (IOException e) {
       throw new IOException("no answer from " + address, e);
     }
+  }
+
+  String describe(Reply refusal) {
+    return "%s answered %s %s: %s"
+        .formatted(address, refusal.status(), refusal.code(), refusal.detail());
   }
 
   private CommandFailure notANode() {

@@ -61,7 +61,9 @@ class MixedUpBackupTest {
             real.files(),
             real.ancestors(),
             real.generation(),
-            real.run());
+            real.run(),
+            real.bestEffort(),
+            real.firstTornSeq());
 
     assertThat(PartitionCheck.objection(new BackupRepository(shelf), later))
         .hasValueSatisfying(why -> assertThat(why).contains("partition 0 as of another snapshot"));

@@ -174,7 +174,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     files = new FileService(self);
     reads = new SnapshotSelector(self, commonSeq, latest);
     gatherer = new Gatherer(context, environment.asks(), reads, readiness::takesAsks);
-    backups = new BackupRouter(self, new BackupSessions(self, reads));
+    backups = new BackupRouter(self, new BackupSessions(self, reads), poller);
     admission =
         new WriteAdmission(
             self,

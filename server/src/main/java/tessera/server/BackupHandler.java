@@ -29,8 +29,12 @@ final class BackupHandler {
   }
 
   void start(Exchange exchange) {
-    Arguments.of(exchange).refuseRest();
-    exchange.respondWhen(service.backups().start(), BackupHandler::describe);
+    Arguments arguments = Arguments.of(exchange);
+    boolean isBestEffort = arguments.takeFlag("best_effort");
+    arguments.refuseRest();
+    exchange.respondWhen(
+        isBestEffort ? service.backups().startBestEffort() : service.backups().start(),
+        BackupHandler::describe);
   }
 
   void read(Exchange exchange) {
@@ -78,6 +82,10 @@ final class BackupHandler {
             .put("listings", contents.listings())
             .put("epoch", contents.image().at().epoch().value())
             .put("position", contents.image().at().position().value());
+    Backup.BestEffort bestEffort = contents.bestEffort();
+    if (bestEffort != null) {
+      json.put("best_effort", true).put("first_torn_seq", bestEffort.firstTornSeq());
+    }
     ArrayNode ancestors = json.putArray("ancestors");
     for (AncestorCluster ancestor : contents.history().ancestors()) {
       ancestors

@@ -579,6 +579,14 @@ paths:
       operationId: startBackup
       tags: [backups]
       summary: Hold one snapshot's files on this node, to be read
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                best_effort: {type: boolean, description: "Take the best logs of the nodes that answer. They may lack acknowledged writes."}
       responses:
         "200":
           description: The files.
@@ -1554,6 +1562,8 @@ components:
         token: {$ref: "#/components/schemas/Token"}
         listings: {type: integer, format: int64}
         digests: {type: boolean, description: "The node takes `digest`."}
+        best_effort: {type: boolean}
+        first_torn_seq: {type: integer, format: int64, description: "With `best_effort`: some partition lacks the batches from this seq on. It is 0 if none does."}
         ancestors:
           type: array
           description: The clusters that this one was restored or founded from, and the last seq that each passed on.

@@ -624,6 +624,11 @@ public final class Store implements AutoCloseable {
             () -> context.jobs().later(() -> done.accept(Optional.empty())));
   }
 
+  /** The same, of the state after the last record, committed or not. */
+  public void backUpWholeLog(Consumer<Optional<Backup>> done) {
+    maintenance.backUpWholeLog(clusterId(), done);
+  }
+
   private void backUp(Manifest manifest, Consumer<Optional<Backup>> done) {
     FileLease meanwhile = new FileLease(manifest.files());
     maintenance.image(

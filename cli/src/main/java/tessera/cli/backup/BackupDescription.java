@@ -27,6 +27,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param ancestors the clusters that its own descends from
  * @param generation counts from 0 the clusters that have been backed up into its directory
  * @param run the id of the {@link LastRun run} that took it to an object store, or empty
+ * @param bestEffort whether it has just what some nodes had, and so may lack acknowledged writes
+ * @param firstTornSeq some partition lacks the batches from this seq on, unless it is 0
  */
 public record BackupDescription(
     int format,
@@ -39,14 +41,16 @@ public record BackupDescription(
     List<File> files,
     @JsonInclude(Include.NON_EMPTY) List<Inherited> ancestors,
     @JsonInclude(Include.NON_DEFAULT) int generation,
-    @JsonInclude(Include.NON_EMPTY) String run) {
-  /** A backup has the lowest format that can describe it. This one lacks the last three members. */
+    @JsonInclude(Include.NON_EMPTY) String run,
+    @JsonProperty("best_effort") @JsonInclude(Include.NON_DEFAULT) boolean bestEffort,
+    @JsonProperty("first_torn_seq") @JsonInclude(Include.NON_DEFAULT) long firstTornSeq) {
+  /** A backup has the lowest format that can describe it. This one ends with the files. */
   static final int FIRST_FORMAT = 1;
 
   /** Adds partitions, ancestors and generations. */
   static final int SECOND_FORMAT = 2;
 
-  /** Adds folders and the run. */
+  /** Adds folders, the run and best-effort backups. */
   static final int FORMAT = 3;
 
   /** What the name of every folder begins with. */
@@ -106,6 +110,8 @@ public record BackupDescription(
     json.putIfAbsent("ancestors", json.arrayNode());
     json.putIfAbsent("generation", json.numberNode(0));
     json.putIfAbsent("run", json.stringNode(""));
+    json.putIfAbsent("best_effort", json.booleanNode(false));
+    json.putIfAbsent("first_torn_seq", json.numberNode(0));
     json.path("files").forEach(file -> file.asObject().putIfAbsent("folder", json.stringNode("")));
     return BackupRepository.JSON.treeToValue(json, BackupDescription.class);
   }
@@ -113,7 +119,19 @@ public record BackupDescription(
   /** The same, as a backup of this generation. */
   BackupDescription in(int next) {
     return new BackupDescription(
-        format, taken, snapshot, token, listings, epoch, position, files, ancestors, next, run);
+        format,
+        taken,
+        snapshot,
+        token,
+        listings,
+        epoch,
+        position,
+        files,
+        ancestors,
+        next,
+        run,
+        bestEffort,
+        firstTornSeq);
   }
 
   /** The same, with those of these files that it has, and the others in the run's folder. */
@@ -135,7 +153,9 @@ public record BackupDescription(
         placed,
         ancestors,
         generation,
-        runId);
+        runId,
+        bestEffort,
+        firstTornSeq);
   }
 
   /** If it only repeats that backup, it stays readable for whoever could read that one. */
@@ -152,7 +172,9 @@ public record BackupDescription(
             files,
             ancestors,
             generation,
-            last.run)
+            last.run,
+            bestEffort,
+            firstTornSeq)
         : this;
   }
 

@@ -54,14 +54,29 @@ public final class BackupDownload implements AutoCloseable {
 
   /** Checks what files it can before and after the node holds them, since that costs it disk. */
   public BackupDescription take() throws IOException {
+    return take(/* isBestEffort= */ false);
+  }
+
+  /**
+   * The same, of either kind. A best-effort backup shares a repository with no other, since it may
+   * have less than an earlier one, or more than a later.
+   */
+  public BackupDescription take(boolean isBestEffort) throws IOException {
     BackupRepository.Contents earlier = repository.contents();
+    if ((isBestEffort && !earlier.damaged().isEmpty())
+        || earlier.backups().stream().anyMatch(other -> isBestEffort || other.bestEffort())) {
+      throw new IOException(
+          repository
+              + " holds a backup, and a best-effort one needs a directory to itself; use another");
+    }
     Optional<BackupDescription> last = earlier.backups().reversed().stream().findFirst();
     for (BackupDescription.File file : last.map(BackupDescription::files).orElse(List.of())) {
       if (files.has(file, () -> {})) {
         sound.add(file);
       }
     }
-    ObjectNode started = (ObjectNode) node.post("/v1/backup", "").json();
+    ObjectNode started =
+        (ObjectNode) node.post("/v1/backup", isBestEffort ? "{\"best_effort\": true}" : "").json();
     givenUp = started.path("given_up");
     epochs = started.path("epochs");
     BackupDescription backup;
@@ -150,6 +165,9 @@ public final class BackupDownload implements AutoCloseable {
         started.path("ancestors").isEmpty() && firstFile.partition() == GroupId.NO_PARTITION
             ? BackupDescription.FIRST_FORMAT
             : BackupDescription.SECOND_FORMAT);
+    if (started.has("best_effort")) {
+      started.put("format", BackupDescription.FORMAT);
+    }
     started.put("taken", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
     return BackupDescription.of(started);
   }

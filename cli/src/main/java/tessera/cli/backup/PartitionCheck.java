@@ -30,7 +30,9 @@ public final class PartitionCheck {
         return Optional.of(
             "lacks partition %d, and has the files of %s in its place"
                 .formatted(partition, owner.get()));
-      } else if (head.isPresent() && head.get().seq() != backup.snapshot()) {
+      } else if (!backup.bestEffort()
+          && head.isPresent()
+          && head.get().seq() != backup.snapshot()) {
         return Optional.of(
             "has partition %d as of another snapshot, %d".formatted(partition, head.get().seq()));
       }

@@ -39,6 +39,21 @@ class BackupDownloadTest {
     assertAllSound();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBestEffortBackupNeitherReplacesAnotherNorIsReplaced(boolean comesFirst) throws IOException {
+    source.isBestEffort = comesFirst;
+    BackupDescription first = take(1, 10, 5, "kettle", 1);
+
+    source.isBestEffort = !comesFirst;
+    assertThatIOException()
+        .isThrownBy(() -> take(2, 20, 9, "lamp", 1))
+        .withMessageContaining("a directory to itself");
+
+    assertThat(repository().backups()).containsExactly(first);
+    assertThat(repository().find(null).bestEffort()).isEqualTo(comesFirst);
+  }
+
   @Test
   void aClusterThatIsBehindTheDirectoryIsRefused() throws IOException {
     BackupDescription ofARestore =

@@ -21,6 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class FakeNode {
   boolean givesDigests = true;
   boolean hasRot;
+  boolean isBestEffort;
   long clusterId = 7;
   List<BackupDescription.Inherited> ancestors = List.of();
   String givenUp = "[]";
@@ -45,6 +46,9 @@ final class FakeNode {
     started.set("ancestors", BackupRepository.JSON.valueToTree(ancestors));
     started.set("given_up", BackupRepository.JSON.readTree(givenUp));
     started.set("epochs", BackupRepository.JSON.readTree(epochs));
+    if (isBestEffort) {
+      started.put("best_effort", true);
+    }
     if (givesDigests) {
       started.put("digests", true);
     }
@@ -67,7 +71,7 @@ final class FakeNode {
                     ? read(files, BackupRepository.JSON.readTree(json))
                     : BackupRepository.JSON.writeValueAsBytes(started));
     try (var download = new BackupDownload(repository, node, bytesPerSecond)) {
-      BackupDescription taken = download.take();
+      BackupDescription taken = download.take(isBestEffort);
       download.keepNewest(taken, keep);
       download.requireOthersSound(taken);
       return taken;

@@ -20,6 +20,12 @@ public interface BackupService {
   /** Starts a backup that has every write acknowledged before now. */
   CompletableFuture<Started> start();
 
+  /**
+   * Starts a backup of the best logs among the nodes that answer. It needs no leader, and so may
+   * lack acknowledged writes, and have others that were never committed.
+   */
+  CompletableFuture<Started> startBestEffort();
+
   /** Up to {@code length} bytes of one of its files, or their SHA-256. */
   CompletableFuture<byte[]> read(Id id, String file, long offset, int length, boolean digest);
 

@@ -14,6 +14,7 @@ import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.AskBackup;
 import tessera.cluster.env.Message.BackupBytes;
 import tessera.cluster.env.Message.EndBackup;
+import tessera.cluster.env.NodePoller;
 import tessera.cluster.group.Member;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
@@ -36,15 +37,20 @@ public final class BackupRouter implements BackupService {
   private final JointBackups joint;
   private final Map<Long, CompletableFuture<byte[]>> asked = new HashMap<>();
 
-  public BackupRouter(LocalNode self, BackupSessions own) {
+  public BackupRouter(LocalNode self, BackupSessions own, NodePoller poller) {
     this.self = self;
     this.own = own;
-    this.joint = new JointBackups(self, this);
+    this.joint = new JointBackups(self, this, poller);
   }
 
   @Override
   public CompletableFuture<Started> start() {
     return self.group().isPartitioned() ? joint.start() : own.start();
+  }
+
+  @Override
+  public CompletableFuture<Started> startBestEffort() {
+    return joint.startBestEffort();
   }
 
   @Override
@@ -73,7 +79,7 @@ public final class BackupRouter implements BackupService {
   public void onHold(Member from, Message.HoldBackup ask) {
     self.send(from, new Message.HoldingBackup(ask.id()));
     var _ =
-        (self.group().ordersWrites() ? own.start() : own.startAt(ask.round()))
+        hold(ask)
             .handle(
                 (held, failure) ->
                     new Message.HeldBackup(
@@ -81,6 +87,13 @@ public final class BackupRouter implements BackupService {
                         held,
                         failure == null ? "" : JointBackups.refusalOf(failure).detail()))
             .thenAcceptAsync(answer -> self.send(from, answer), self.loop()::execute);
+  }
+
+  private CompletableFuture<Started> hold(Message.HoldBackup ask) {
+    if (Boolean.TRUE.equals(ask.wholeLog())) {
+      return own.startOfWholeLog();
+    }
+    return self.group().ordersWrites() ? own.start() : own.startAt(ask.round());
   }
 
   public void onHolding(Member from, Message answer) {

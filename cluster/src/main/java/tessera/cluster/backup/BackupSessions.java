@@ -21,6 +21,7 @@ import tessera.index.Refusal.Code;
 import tessera.store.checkpoint.Backup;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.Checksums;
+import tessera.store.id.LogId;
 
 /** The backups that clients are reading from this node. Their state belongs to the loop. */
 public final class BackupSessions {
@@ -61,6 +62,21 @@ public final class BackupSessions {
   CompletableFuture<Started> startAt(long round) {
     CompletableFuture<Started> result = new CompletableFuture<>();
     beginAt(round, self.now(), result);
+    return result;
+  }
+
+  /** Starts a backup of all that this node has, however little that is. */
+  CompletableFuture<Started> startOfWholeLog() {
+    CompletableFuture<Started> result = new CompletableFuture<>();
+    if (self.store().isDamaged() || !self.store().repairs().wanted().isEmpty()) {
+      result.completeExceptionally(Code.UNAVAILABLE.because("this node is damaged"));
+    } else if (self.store().hasFallback()) {
+      refuseForAnother(result);
+    } else if (self.store().last().equals(LogId.START)) {
+      result.completeExceptionally(Code.UNAVAILABLE.because("this node is empty"));
+    } else {
+      begin(self.store()::backUpWholeLog, result);
+    }
     return result;
   }
 

@@ -14,13 +14,15 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.BackupService;
 import tessera.cluster.api.BackupService.Started;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
+import tessera.cluster.env.NodePoller;
 import tessera.cluster.group.Member;
 import tessera.index.Refusal;
-import tessera.store.checkpoint.Backup;
 import tessera.store.checkpoint.GroupImages;
 import tessera.store.id.GroupId;
 
@@ -29,14 +31,19 @@ import tessera.store.id.GroupId;
  * holds its newest image, and then a node of each partition holds that of the same round. So the
  * idempotency keys are those of just the writes that the backup has. The client sees one backup,
  * whose reads are passed on. Belongs to the loop.
+ *
+ * <p>A best-effort backup, of any cluster, has the best log of each group instead. Those may end at
+ * different rounds, and the restore aligns them.
  */
 final class JointBackups {
   private static final Duration UNTIL_HEARD = Duration.ofSeconds(1);
   private static final Duration UNTIL_HELD = Duration.ofSeconds(20);
+  private static final Duration POLL = Duration.ofSeconds(3);
   private static final Duration RENEWAL = Duration.ofSeconds(10);
 
   private final LocalNode self;
   private final BackupService holders;
+  private final NodePoller poller;
   private final Map<Long, Joint> held = new HashMap<>();
   private final Map<Long, Ask> asked = new HashMap<>();
 
@@ -60,23 +67,35 @@ final class JointBackups {
     /** By partition, and so the primary's group's first. */
     final NavigableMap<Integer, Started> images = new TreeMap<>();
 
+    /** Only a best-effort backup has them. */
+    @Nullable BestLogs bestLogs;
+
     long usedAt;
 
     boolean isOfOneSnapshotWith(Started image) {
-      return images.values().stream()
-          .allMatch(own -> own.contents().snapshot().equals(image.contents().snapshot()));
+      return bestLogs != null
+          || images.values().stream()
+              .allMatch(own -> own.contents().snapshot().equals(image.contents().snapshot()));
     }
   }
 
-  JointBackups(LocalNode self, BackupService holders) {
+  JointBackups(LocalNode self, BackupService holders, NodePoller poller) {
     this.self = self;
     this.holders = holders;
+    this.poller = poller;
   }
 
   /** Any thread. */
   CompletableFuture<Started> start() {
     Joint joint = new Joint();
     self.loop().execute(() -> ask(joint, self.group().primaryGroup()));
+    return joint.result;
+  }
+
+  /** Any thread. */
+  CompletableFuture<Started> startBestEffort() {
+    Joint joint = new Joint();
+    self.loop().execute(() -> findBestLogs(joint));
     return joint.result;
   }
 
@@ -121,6 +140,9 @@ final class JointBackups {
         Optional.ofNullable(image).ifPresent(unwanted -> holders.end(unwanted.id()));
       } else if (image == null) {
         askNext(ask, reply.refusal());
+      } else if (ask.joint.bestLogs != null && image.contents().bestEffort() == null) {
+        holders.end(image.id());
+        askNext(ask, from.name() + " runs an earlier release");
       } else if (!from.group().equals(ask.group)) {
         // A node of 0.4.0 answers whatever reaches it.
         holders.end(image.id());
@@ -142,15 +164,29 @@ final class JointBackups {
         : Refusal.Code.UNAVAILABLE.because(failure.toString());
   }
 
+  private void findBestLogs(Joint joint) {
+    poller.askAll(
+        Stream.concat(self.others(), self.directory().allMembers().stream())
+            .filter(node -> !node.sharesAddressWith(self.member()))
+            .distinct()
+            .toList(),
+        POLL,
+        nodeReports -> {
+          joint.bestLogs = new BestLogs(nodeReports);
+          ask(joint, self.group().primaryGroup());
+        });
+  }
+
   /** This node spares the files a hop, and a leader has other work. */
   private void ask(Joint joint, GroupId group) {
     String leader = self.directory().leader(group).map(known -> known.member().name()).orElse("");
     List<Member> nodes =
-        self.directory().members(group).stream()
-            .sorted(
-                Comparator.comparing((Member node) -> !node.name().equals(self.name()))
-                    .thenComparing(node -> node.name().equals(leader)))
-            .toList();
+        (joint.bestLogs == null ? self.directory().members(group) : joint.bestLogs.holdersIn(group))
+            .stream()
+                .sorted(
+                    Comparator.comparing((Member node) -> !node.name().equals(self.name()))
+                        .thenComparing(node -> node.name().equals(leader)))
+                .toList();
     askNext(new Ask(joint, group, nodes), "none is known");
   }
 
@@ -158,8 +194,7 @@ final class JointBackups {
     Member node = ask.untried.poll();
     if (node == null || ask.joint.result.isDone()) {
       ask.joint.result.completeExceptionally(
-          Refusal.Code.UNAVAILABLE.because(
-              "no node of %s can give its part of a backup: %s".formatted(ask.group, lastRefusal)));
+          Refusal.Code.UNAVAILABLE.because(describeFailure(ask, lastRefusal)));
       letGo(ask.joint);
       return;
     }
@@ -171,7 +206,7 @@ final class JointBackups {
             .mapToLong(image -> image.contents().round())
             .findFirst()
             .orElse(0);
-    self.send(node, new Message.HoldBackup(id, round));
+    self.send(node, new Message.HoldBackup(id, round, ask.joint.bestLogs == null ? null : true));
     var silence = new Message.HeldBackup(id, null, node.name() + " does not answer");
     self.loop()
         .schedule(
@@ -182,31 +217,44 @@ final class JointBackups {
                         ask.isHeard ? UNTIL_HELD : Duration.ZERO, () -> onAnswer(node, silence)));
   }
 
+  private static String describeFailure(Ask ask, String lastRefusal) {
+    BestLogs bestLogs = ask.joint.bestLogs;
+    if (bestLogs == null) {
+      return "no node of %s can give its part of a backup: %s".formatted(ask.group, lastRefusal);
+    }
+    List<String> names = bestLogs.holdersIn(ask.group).stream().map(Member::name).sorted().toList();
+    return names.isEmpty()
+        ? "no node of %s answers".formatted(ask.group)
+        : "the best log of %s is on %s, and the last to be asked could not give it: %s. To do without that log, stop those nodes"
+            .formatted(ask.group, String.join(", ", names), lastRefusal);
+  }
+
   private void add(Joint joint, GroupId group, Started image) {
     joint.images.put(group.partition(), image);
-    if (group.ordersWrites()) {
+    if (!group.isPartitioned()) {
+      joint.result.complete(image);
+    } else if (group.ordersWrites()) {
       group.partitionGroups().forEach(partition -> ask(joint, partition));
     } else if (joint.images.size() > group.partitions()) {
-      long number = self.nextId();
-      held.put(number, joint);
-      joint.usedAt = self.now();
-      renew(number);
-      joint.result.complete(
-          new Started(
-              new BackupService.Id(self.member().incarnation(), number), contentsOf(joint)));
+      complete(joint);
     }
   }
 
-  private static Backup.Contents contentsOf(Joint joint) {
-    List<Backup.Contents> all = joint.images.values().stream().map(Started::contents).toList();
-    Backup.Contents first = all.getFirst();
-    return new Backup.Contents(
-        first.snapshot(),
-        first.round(),
-        first.history(),
-        all.stream().mapToLong(Backup.Contents::listings).sum(),
-        new GroupImages(first.image(), all.stream().skip(1).map(Backup.Contents::image).toList())
-            .joined());
+  private void complete(Joint joint) {
+    var contents =
+        new JointContents(joint.images.values().stream().map(Started::contents).toList());
+    Optional<String> objection = contents.objection();
+    if (objection.isPresent()) {
+      joint.result.completeExceptionally(Refusal.Code.UNAVAILABLE.because(objection.get()));
+      letGo(joint);
+      return;
+    }
+    long number = self.nextId();
+    held.put(number, joint);
+    joint.usedAt = self.now();
+    renew(number);
+    joint.result.complete(
+        new Started(new BackupService.Id(self.member().incarnation(), number), contents.joined()));
   }
 
   /** The client reads one image at a time, and a holder lets go of one that is left unread. */

@@ -356,8 +356,12 @@ public sealed interface Message {
 
   record EndBackup(long backup) implements Message {}
 
-  /** Asks a node to hold its group's image: a partition's of this round, or else the newest. */
-  record HoldBackup(long id, long round) implements Message {}
+  /**
+   * Asks a node to hold its group's image: a partition's of this round, or else the newest.
+   *
+   * @param wholeLog set for the image of all that the node has. One of 0.4.0 ignores it.
+   */
+  record HoldBackup(long id, long round, @Nullable Boolean wholeLog) implements Message {}
 
   /** The receiver of that is at work on it. */
   record HoldingBackup(long id) implements Message {}

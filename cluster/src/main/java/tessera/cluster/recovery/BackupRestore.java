@@ -42,9 +42,22 @@ public final class BackupRestore {
    * @param parent the cluster that the backup is from, unless the new one is to refuse its tokens
    * @param clusterId the new one's
    * @param nodesPerDisk as the new cluster will run, which need not be as the old one did
+   * @param bestEffortEpoch of a best-effort backup, the epoch of its last seq. The primary's image
+   *     may be from before that.
    */
   public record Plan(
-      Image backup, OptionalLong parent, long clusterId, GroupId group, int nodesPerDisk) {
+      Image backup,
+      OptionalLong parent,
+      long clusterId,
+      GroupId group,
+      int nodesPerDisk,
+      Optional<Epoch> bestEffortEpoch) {
+    /** For a backup of one committed state. */
+    public Plan(
+        Image backup, OptionalLong parent, long clusterId, GroupId group, int nodesPerDisk) {
+      this(backup, parent, clusterId, group, nodesPerDisk, Optional.empty());
+    }
+
     /** The backup's files that must be in the directory, each with the name that it has there. */
     public Map<String, String> files() {
       return share()
@@ -66,14 +79,18 @@ public final class BackupRestore {
     }
 
     private Epoch epoch() {
-      return backup.at().epoch().ofNewCluster(clusterId);
+      Epoch logged = backup.at().epoch();
+      return bestEffortEpoch
+          .filter(last -> last.isAfter(logged))
+          .orElse(logged)
+          .ofNewCluster(clusterId);
     }
 
     /** There is none if both clusters have one partition. */
     private Optional<Repartition> share() {
       GroupImages images = GroupImages.of(backup);
       return group.isPartitioned() || images.partitions().size() > 1
-          ? Optional.of(new Repartition(images, group, epoch()))
+          ? Optional.of(new Repartition(images, group, epoch(), bestEffortEpoch.isPresent()))
           : Optional.empty();
     }
   }

@@ -288,7 +288,7 @@ class JointBackupTest extends PartitionScenario {
     return readStore(data, store -> store.stats().listings());
   }
 
-  private static <T> T readStore(Path data, Function<Store, T> reading) throws IOException {
+  static <T> T readStore(Path data, Function<Store, T> reading) throws IOException {
     var result = new CompletableFuture<T>();
     try (FileDisk disk = FileDisk.open(data);
         var loop = new ThreadLoop("restored", 0, result::completeExceptionally)) {

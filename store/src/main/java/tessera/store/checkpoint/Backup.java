@@ -1,15 +1,20 @@
 package tessera.store.checkpoint;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.store.blob.BlobStore;
 import tessera.store.file.Extent;
 import tessera.store.file.FileLease;
 import tessera.store.id.Token;
 import tessera.store.manifest.EpochHistory;
 import tessera.store.manifest.Manifest;
+import tessera.store.part.Part;
+import tessera.store.round.RoundHistory;
 
 /**
  * An image that stays readable until it is released. It is no pin: its snapshot is reclaimed like
@@ -24,9 +29,32 @@ public final class Backup {
 
   /** What a backup holds. */
   public record Contents(
-      Token snapshot, long round, EpochHistory history, long listings, Image image) {}
+      Token snapshot,
+      long round,
+      EpochHistory history,
+      long listings,
+      Image image,
+      @Nullable BestEffort bestEffort) {}
+
+  /**
+   * What a backup adds that has whole logs, and not one committed state.
+   *
+   * @param schemas the one in force, and then any other for which it is indexed
+   * @param firstTornSeq see {@link tessera.store.round.Alignment#firstTornSeq}
+   */
+  public record BestEffort(RoundHistory rounds, List<String> schemas, long firstTornSeq) {}
 
   public Backup(BlobStore blobs, long clusterId, Manifest manifest, Image image) {
+    this(blobs, clusterId, manifest, image, blobs.locate(image.checkpoint()), null);
+  }
+
+  private Backup(
+      BlobStore blobs,
+      long clusterId,
+      Manifest manifest,
+      Image image,
+      Extent checkpoint,
+      @Nullable BestEffort bestEffort) {
     this.blobs = blobs;
     this.contents =
         new Contents(
@@ -34,10 +62,22 @@ public final class Backup {
             manifest.round(),
             manifest.history(),
             manifest.listings(),
-            image);
+            image,
+            bestEffort);
     manifest.parts().forEach(stored -> files.put(stored.id().name(), stored.extent()));
-    files.put(image.checkpoint().name(), blobs.locate(image.checkpoint()));
+    files.put(image.checkpoint().name(), checkpoint);
     this.lease = new FileLease(files.values().stream().map(Extent::file).toList());
+  }
+
+  static Backup ofWholeLog(BlobStore blobs, long clusterId, Manifest last, Extent checkpoint) {
+    Image image =
+        ImageCache.imageOf(last, Part.filling(ImageCache.idOf(last.id()), checkpoint).blob());
+    List<String> schemas =
+        last.isIndexedForNextSchema()
+            ? List.of(last.config().schema(), Objects.requireNonNull(last.config().nextSchema()))
+            : List.of(last.config().schema());
+    return new Backup(
+        blobs, clusterId, last, image, checkpoint, new BestEffort(last.rounds(), schemas, 0));
   }
 
   public Contents contents() {

@@ -12,12 +12,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.lucene.store.ByteBuffersDataInput;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.InputStreamDataInput;
 import org.apache.lucene.store.OutputStreamDataOutput;
+import org.jspecify.annotations.Nullable;
 import tessera.index.LengthPrefixed;
 import tessera.index.io.BackgroundWork;
 import tessera.index.io.CorruptDataException;
@@ -116,6 +118,36 @@ public final class CheckpointCodec {
       int has,
       Optional<Edit.Group> group) {}
 
+  /** All that comes before a file's first part. */
+  private record Outline(
+      Head head, EpochHistory history, CheckpointRounds rounds, Edit.@Nullable Prepare prepare) {
+    Manifest with(
+        List<StoredSegment> segments,
+        List<KeyRun> keyRuns,
+        @Nullable Prepared prepared,
+        OptionalLong keysLostAtMillis) {
+      return new Manifest(
+          new LogState(
+              head.id,
+              head.seq,
+              head.turnoverBytes,
+              head.servedMillis,
+              head.reclaimed,
+              history,
+              head.group,
+              keyRuns,
+              rounds.last(),
+              rounds.untrimmed(),
+              keysLostAtMillis),
+          head.settings,
+          new IndexState(
+              ofKind(PartId.Kind.SEGMENT, segments),
+              ofKind(PartId.Kind.VERSIONS, segments),
+              head.deletesKeptFromMillis,
+              prepared));
+    }
+  }
+
   private CheckpointCodec() {}
 
   /** Fills a new file, without syncing it. */
@@ -204,6 +236,36 @@ public final class CheckpointCodec {
     }
   }
 
+  /** The same for an image, which places no part in a log. */
+  public static Manifest readImage(
+      MemorySegment body, Function<Part, Extent> places, LostParts lostParts) {
+    Locator locator =
+        new Locator() {
+          @Override
+          public Extent inOwnFile(Part part) {
+            return places.apply(part);
+          }
+
+          @Override
+          public Extent inLog(Part part, String logFile, long offset) {
+            throw new IllegalArgumentException("an image places no part in a log");
+          }
+        };
+    return read(body, locator, lostParts);
+  }
+
+  /** A manifest with the rounds and the configuration of an image, and none of its parts. */
+  public static Manifest outlineOf(MemorySegment body) {
+    try {
+      DataInput in = new ByteBuffersDataInput(blocksOf(body));
+      Outline outline = readOutline(in);
+      Prepared prepared = outline.prepare == null ? null : new Prepared(outline.prepare, List.of());
+      return outline.with(List.of(), List.of(), prepared, OptionalLong.empty());
+    } catch (IOException malformed) {
+      throw new UncheckedIOException(malformed);
+    }
+  }
+
   /** The last record of the state in what {@link #verify} gave. */
   public static LogId idIn(MemorySegment body) {
     try {
@@ -232,8 +294,7 @@ public final class CheckpointCodec {
     return blocks;
   }
 
-  private static Manifest read(DataInput in, Locator locator, LostParts lostParts)
-      throws IOException {
+  private static Outline readOutline(DataInput in) throws IOException {
     Head head = readHead(in);
     int has = head.has;
     List<AncestorCluster> ancestors =
@@ -242,11 +303,24 @@ public final class CheckpointCodec {
     CheckpointRounds rounds =
         (has & HAS_ROUNDS) == 0 ? CheckpointRounds.NONE : CheckpointRounds.read(in);
     EpochHistory history = new EpochHistory(terms, ancestors, rounds.terms());
-    Prepared prepared = (has & HAS_PREPARED) == 0 ? null : readPrepared(in, locator);
+    if ((has & HAS_PREPARED) == 0) {
+      return new Outline(head, history, rounds, null);
+    }
+    if (!(EditCodec.read(in) instanceof Edit.Prepare edit)) {
+      throw new IOException("a PREPARE is missing");
+    }
+    return new Outline(head, history, rounds, edit);
+  }
+
+  private static Manifest read(DataInput in, Locator locator, LostParts lostParts)
+      throws IOException {
+    Outline outline = readOutline(in);
+    Head head = outline.head;
+    Prepared prepared = outline.prepare == null ? null : readPrepared(in, outline.prepare, locator);
     OptionalLong keysLostAtMillis =
-        (has & HAS_LOST_KEYS) == 0 ? OptionalLong.empty() : OptionalLong.of(in.readVLong());
+        (head.has & HAS_LOST_KEYS) == 0 ? OptionalLong.empty() : OptionalLong.of(in.readVLong());
     if (head.settings.config().formats().mayHavePreviousRelease()) {
-      keysLostAtMillis = history.keysLostByMillis(head.servedMillis);
+      keysLostAtMillis = outline.history.keysLostByMillis(head.servedMillis);
     }
     List<StoredSegment> segments = new ArrayList<>();
     for (int left = in.readVInt(); left > 0; left--) {
@@ -264,25 +338,7 @@ public final class CheckpointCodec {
       readPlace(in, part, locator, lostParts)
           .ifPresent(place -> keyRuns.add(new KeyRun(part, place)));
     }
-    return new Manifest(
-        new LogState(
-            head.id,
-            head.seq,
-            head.turnoverBytes,
-            head.servedMillis,
-            head.reclaimed,
-            history,
-            head.group,
-            keyRuns,
-            rounds.last(),
-            rounds.untrimmed(),
-            keysLostAtMillis),
-        head.settings,
-        new IndexState(
-            ofKind(PartId.Kind.SEGMENT, segments),
-            ofKind(PartId.Kind.VERSIONS, segments),
-            head.deletesKeptFromMillis,
-            prepared));
+    return outline.with(segments, keyRuns, prepared, keysLostAtMillis);
   }
 
   private static Head readHead(DataInput in) throws IOException {
@@ -310,10 +366,8 @@ public final class CheckpointCodec {
         group);
   }
 
-  private static Prepared readPrepared(DataInput in, Locator locator) throws IOException {
-    if (!(EditCodec.read(in) instanceof Edit.Prepare edit)) {
-      throw new IOException("a PREPARE is missing");
-    }
+  private static Prepared readPrepared(DataInput in, Edit.Prepare edit, Locator locator)
+      throws IOException {
     List<StoredPart> parts = new ArrayList<>();
     for (int left = edit.parts().size(); left > 0; left--) {
       Part part = Part.read(in);

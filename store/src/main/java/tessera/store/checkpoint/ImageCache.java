@@ -48,6 +48,13 @@ public final class ImageCache {
     return new PartId(PartId.Kind.IMAGE, at.epoch(), at.position().value());
   }
 
+  static Image imageOf(Manifest manifest, Blob checkpoint) {
+    List<Blob> all = new ArrayList<>();
+    manifest.parts().forEach(stored -> all.add(stored.part().blob()));
+    all.add(checkpoint);
+    return new Image(manifest.id(), List.copyOf(all));
+  }
+
   public void make(Manifest manifest, boolean isForPeer, Consumer<Optional<Image>> done) {
     if (isForPeer) {
       forPeers.add(manifest.position());
@@ -121,10 +128,7 @@ public final class ImageCache {
     }
     blobs.adopt(checkpoint);
     blobs.claim(checkpoint.blob());
-    List<Blob> all = new ArrayList<>();
-    manifest.parts().forEach(stored -> all.add(stored.part().blob()));
-    all.add(checkpoint.blob());
-    Image image = new Image(manifest.id(), List.copyOf(all));
+    Image image = imageOf(manifest, checkpoint.blob());
     made.put(manifest.position(), new Made(manifest, image));
     lend();
     answer(manifest, Optional.of(image));

@@ -14,10 +14,12 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.store.blob.BlobStore;
+import tessera.store.checkpoint.Backup;
 import tessera.store.checkpoint.Checkpoint;
 import tessera.store.checkpoint.Checkpointer;
 import tessera.store.checkpoint.Image;
 import tessera.store.checkpoint.ImageCache;
+import tessera.store.checkpoint.WholeLogBackup;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.DataFile;
@@ -59,7 +61,7 @@ public final class Maintenance implements ExpectedData {
   private final DiskMonitor diskMonitor;
   private final MisplacedListings misplaced;
   private long ticks;
-  private boolean stopped;
+  private volatile boolean stopped;
 
   public Maintenance(
       StoreContext context,
@@ -121,6 +123,10 @@ public final class Maintenance implements ExpectedData {
 
   public void image(Manifest state, boolean isForPeer, Consumer<Optional<Image>> done) {
     images.make(state, isForPeer, done);
+  }
+
+  public void backUpWholeLog(long clusterId, Consumer<Optional<Backup>> done) {
+    new WholeLogBackup(context, manifestLog, blobs, clusterId, () -> stopped, done).start();
   }
 
   /**

@@ -23,7 +23,10 @@ import tessera.store.keys.Receipt;
 import tessera.store.log.Edit;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
+import tessera.store.round.Round;
+import tessera.store.round.RoundHistory;
 import tessera.store.round.RoundsEnd;
+import tessera.store.round.SharedState;
 import tessera.store.segment.StoredSegment;
 
 /**
@@ -109,6 +112,41 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
     Prepared pending = prepared();
     return new RoundsEnd(
         round(), history().lastRoundEpoch(), seq(), pending == null ? null : pending.attempt());
+  }
+
+  public RoundHistory rounds() {
+    return new RoundHistory(history().roundTerms(), log.untrimmed(), roundsEnd());
+  }
+
+  /** Of a readable manifest. */
+  public SharedState sharedState() {
+    return new SharedState(
+        round(),
+        seq(),
+        servedMillis(),
+        history().inherited(),
+        history().roundTerms(),
+        history().ancestors(),
+        config());
+  }
+
+  /** The same, with these as the last rounds that it can pass on. */
+  public Manifest withUntrimmed(List<Round> rounds) {
+    return new Manifest(
+        new LogState(
+            id(),
+            seq(),
+            turnoverBytes(),
+            servedMillis(),
+            reclaimed(),
+            history(),
+            group(),
+            keyRuns(),
+            round(),
+            rounds,
+            log.keysLostAtMillis()),
+        settings,
+        index);
   }
 
   public List<StoredSegment> segments() {

@@ -190,7 +190,7 @@ public final class ManifestLog {
       if (edit.appliesPrepared()) {
         appliedEarly = step.after.index();
       }
-      early = Replay.applyEarly(before, step.publish, parts);
+      early = Replay.applyInPlace(before, step.publish, parts);
       if (!shownEarly.contains(edit.round())) {
         shownEarly.add(edit.round());
       }

@@ -18,6 +18,7 @@ import tessera.store.file.Extent;
 import tessera.store.id.LogId;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
+import tessera.store.log.Log;
 import tessera.store.log.LogRecord;
 import tessera.store.log.SeqJump;
 import tessera.store.part.MergeChanges;
@@ -102,9 +103,18 @@ public final class Replay {
     return replay.run(record.id());
   }
 
-  /** The state after a {@code PUBLISH} further on in the log, without the records between. */
-  static Manifest applyEarly(Manifest before, LogRecord publish, Parts parts) {
-    return new Replay(before, publish, parts).run(before.id());
+  /** The state after all the later records of a log, committed or not. */
+  public static Manifest applyRest(Manifest before, Log log, Parts parts) {
+    Manifest state = before;
+    while (log.last().position().isAfter(state.position())) {
+      state = apply(state, log.read(state.position().next()), parts);
+    }
+    return state;
+  }
+
+  /** Applies a record that is not the next in the log, and so keeps the manifest's id. */
+  public static Manifest applyInPlace(Manifest before, LogRecord record, Parts parts) {
+    return new Replay(before, record, parts).run(before.id());
   }
 
   private Manifest run(LogId id) {

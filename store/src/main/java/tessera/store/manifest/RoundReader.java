@@ -30,20 +30,12 @@ public final class RoundReader {
 
   /** The committed one. */
   public SharedState sharedState() {
-    return new SharedState(
-        committed.round(),
-        committed.seq(),
-        committed.servedMillis(),
-        committed.history().inherited(),
-        committed.history().roundTerms(),
-        committed.history().ancestors(),
-        committed.config());
+    return committed.sharedState();
   }
 
   /** It reads no record. */
   public RoundHistory committed() {
-    return new RoundHistory(
-        committed.history().roundTerms(), committed.log().untrimmed(), committed.roundsEnd());
+    return committed.rounds();
   }
 
   /** With those that are not known to be committed. */

@@ -1,5 +1,6 @@
 package tessera.store.recovery;
 
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,13 +10,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.MathUtil;
+import org.jspecify.annotations.Nullable;
 import tessera.index.io.CorruptDataException;
 import tessera.store.checkpoint.CheckpointCodec;
 import tessera.store.checkpoint.GroupImages;
 import tessera.store.checkpoint.Image;
 import tessera.store.file.DataDirectory;
-import tessera.store.file.Extent;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 import tessera.store.keys.KeyRun;
@@ -58,10 +60,18 @@ public final class Repartition {
   /** The ordering group's comes first. */
   private final List<Source> sources = new ArrayList<>();
 
+  /** If the images may be of different rounds: one for each group, with at least its checkpoint. */
+  private final List<Source> outlines = new ArrayList<>();
+
   private long partsNamed;
 
   /** Takes the new cluster's first epoch, in which no leader makes parts. */
   public Repartition(GroupImages backup, GroupId group, Epoch epoch) {
+    this(backup, group, epoch, /* isBestEffort= */ false);
+  }
+
+  /** The same, for any backup. The images of a best-effort one are first brought to one round. */
+  public Repartition(GroupImages backup, GroupId group, Epoch epoch, boolean isBestEffort) {
     this.group = group;
     this.oldPartitions = backup.partitions().size();
     this.epoch = epoch;
@@ -73,12 +83,17 @@ public final class Repartition {
           .filter(old -> old % divisor == group.partition() % divisor)
           .forEach(old -> take(old, backup.partitions().get(old)));
     }
+    if (isBestEffort && oldPartitions > 1) {
+      outlines.add(sources.getFirst());
+      IntStream.range(0, oldPartitions)
+          .forEach(old -> outlines.add(outlineOf(old, backup.partitions().get(old))));
+    }
   }
 
   /** The backup's files that must be in the directory, each with the name that it has there. */
   public Map<String, String> files() {
     Map<String, String> files = new TreeMap<>();
-    for (Source source : sources) {
+    for (Source source : Stream.concat(sources.stream(), outlines.stream()).toList()) {
       source.taken.forEach(
           (name, id) ->
               files.put(new GroupImages.Name(source.partition, name).toString(), id.name()));
@@ -87,11 +102,19 @@ public final class Repartition {
   }
 
   Manifest read(DataDirectory directory) {
-    Manifest first = read(sources.getFirst(), directory);
+    AlignedImages aligned =
+        outlines.isEmpty()
+            ? null
+            : new AlignedImages(
+                outlines.stream()
+                    .map(each -> CheckpointCodec.outlineOf(checkpointOf(each, directory)))
+                    .toList());
+    Manifest first = read(sources.getFirst(), directory, aligned);
     List<StoredSegment> segments = new ArrayList<>();
     List<StoredSegment> versions = new ArrayList<>();
     for (Source source : sources) {
-      Manifest state = source.partition == GroupId.NO_PARTITION ? first : read(source, directory);
+      Manifest state =
+          source.partition == GroupId.NO_PARTITION ? first : read(source, directory, aligned);
       if (state.round() != first.round() || state.seq() != first.seq()) {
         throw new IllegalArgumentException("the backup's images are not of one round");
       }
@@ -99,9 +122,23 @@ public final class Repartition {
       versions.addAll(ownShares(state.versions(), source));
     }
     return new Manifest(
-        logState(first),
+        logState(first, aligned == null ? first.seq() : aligned.lastSeq()),
         first.settings(),
         new IndexState(segments, versions, first.deletesKeptFromMillis(), /* prepared= */ null));
+  }
+
+  private Source outlineOf(int partition, Image image) {
+    return sources.stream()
+        .filter(source -> source.partition == partition)
+        .findAny()
+        .orElseGet(
+            () ->
+                new Source(
+                    partition,
+                    image,
+                    Map.of(
+                        image.blobs().getLast().name(),
+                        new PartId(PartId.Kind.IMAGE, epoch, ++partsNamed))));
   }
 
   private void take(int partition, Image image) {
@@ -127,16 +164,16 @@ public final class Repartition {
    * Rounds are counted afresh. Later seqs start in the new cluster's epoch, so that no forced
    * recovery seems to lie before its first round.
    */
-  private LogState logState(Manifest first) {
+  private LogState logState(Manifest first, long seq) {
     List<RoundTerm> roundTerms =
-        group.isPartitioned() ? List.of(new RoundTerm(epoch, first.seq() + 1)) : List.of();
+        group.isPartitioned() ? List.of(new RoundTerm(epoch, seq + 1)) : List.of();
     return new LogState(
         first.id(),
-        first.seq(),
+        seq,
         first.turnoverBytes(),
         first.servedMillis(),
         first.reclaimed(),
-        first.history().withRoundsAfresh(first.id(), first.seq(), roundTerms),
+        first.history().withRoundsAfresh(first.id(), seq, roundTerms),
         Optional.empty(),
         first.keyRuns().stream()
             .map(run -> new KeyRun(sources.getFirst().renamed(run.part()), run.extent()))
@@ -146,30 +183,28 @@ public final class Repartition {
         first.log().keysLostAtMillis());
   }
 
-  private static Manifest read(Source source, DataDirectory directory) {
-    CheckpointCodec.Locator locator =
-        new CheckpointCodec.Locator() {
-          @Override
-          public Extent inOwnFile(Part part) {
-            return part.at(directory.open(source.renamed(part).id().name()), 0);
-          }
-
-          @Override
-          public Extent inLog(Part part, String logFile, long offset) {
-            throw new IllegalArgumentException("an image places no part in a log");
-          }
-        };
-    List<Blob> blobs = source.image.blobs();
-    String name = Objects.requireNonNull(source.taken.get(blobs.getLast().name())).name();
-    Extent body =
-        CheckpointCodec.verify(directory.open(name))
-            .orElseThrow(() -> new CorruptDataException(name, "wrong checksum"));
+  private Manifest read(Source source, DataDirectory directory, @Nullable AlignedImages aligned) {
     Set<String> leftOut =
-        blobs.stream()
+        source.image.blobs().stream()
             .map(Blob::name)
             .filter(each -> !source.taken.containsKey(each))
             .collect(Collectors.toSet());
-    return CheckpointCodec.read(body.bytes(), locator, new LostParts(leftOut));
+    Manifest state =
+        CheckpointCodec.readImage(
+            checkpointOf(source, directory),
+            part -> part.at(directory.open(source.renamed(part).id().name()), 0),
+            new LostParts(leftOut));
+    return aligned == null
+        ? state
+        : aligned.align(state, new GroupId(source.partition, oldPartitions));
+  }
+
+  private static MemorySegment checkpointOf(Source source, DataDirectory directory) {
+    String name =
+        Objects.requireNonNull(source.taken.get(source.image.blobs().getLast().name())).name();
+    return CheckpointCodec.verify(directory.open(name))
+        .orElseThrow(() -> new CorruptDataException(name, "wrong checksum"))
+        .bytes();
   }
 
   private List<StoredSegment> ownShares(List<StoredSegment> family, Source source) {

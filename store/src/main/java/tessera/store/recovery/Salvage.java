@@ -38,10 +38,7 @@ public final class Salvage implements Replay.Parts {
 
   /** Takes an epoch that {@link SeqJump} chose. */
   public Manifest from(Manifest checkpoint, Epoch epoch) {
-    Manifest left = checkpoint;
-    while (log.last().position().isAfter(left.position())) {
-      left = Replay.apply(left, log.read(left.position().next()), this);
-    }
+    Manifest left = Replay.applyRest(checkpoint, log, this);
     var start = new LogId(epoch, LogPosition.START.next());
     // A partition has no seqs of its own, so it is before them all until a new cluster aligns it.
     var term =

@@ -3,6 +3,7 @@ package tessera.store.round;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,16 @@ import tessera.store.id.GroupId;
  * @param histories of every group, the primary's first
  */
 public record Alignment(Map<GroupId, RoundHistory> histories) {
+  /** Takes those of the primary's group, and then each partition's in turn. */
+  public static Alignment of(List<RoundHistory> inOrder) {
+    List<GroupId> groups = GroupId.primaryOf(inOrder.size() - 1).allGroups();
+    Map<GroupId, RoundHistory> histories = new LinkedHashMap<>();
+    for (int i = 0; i < groups.size(); i++) {
+      histories.put(groups.get(i), inOrder.get(i));
+    }
+    return new Alignment(histories);
+  }
+
   /** The group whose rounds all the others take. Of equals it is the first. */
   public GroupId furthest() {
 
@@ -55,8 +66,7 @@ public record Alignment(Map<GroupId, RoundHistory> histories) {
    * @param best that of the {@link #furthest} group
    */
   public SharedState firstState(SharedState best, List<Long> ancestorIds) {
-    long firstSeq =
-        1 + histories.values().stream().mapToLong(each -> each.end().seq()).max().orElseThrow();
+    long firstSeq = lastSeq() + 1;
     long whole = lastWholeSeq();
     Stream<AncestorCluster> added =
         ancestorIds.stream()
@@ -80,6 +90,16 @@ public record Alignment(Map<GroupId, RoundHistory> histories) {
         List.copyOf(terms),
         ancestors,
         best.config().raisedTo(Formats.Range.THIS_RELEASE.newest()));
+  }
+
+  /** From this seq on, batches may be applied in only some partitions. It is 0 if none is. */
+  public long firstTornSeq() {
+    long whole = lastWholeSeq();
+    return whole < lastSeq() ? whole + 1 : 0;
+  }
+
+  private long lastSeq() {
+    return histories.values().stream().mapToLong(each -> each.end().seq()).max().orElseThrow();
   }
 
   /** A primary's group that is merely behind has lost keys, but no batch is torn for that. */

@@ -28,4 +28,8 @@ public record Round(
   public Epoch epoch() {
     return attempt.epoch();
   }
+
+  public Round withoutConfig() {
+    return new Round(number, attempt, firstSeq, lastSeq, servedMillis, prepared, null);
+  }
 }

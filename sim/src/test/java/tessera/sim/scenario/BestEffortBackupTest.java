@@ -1,0 +1,219 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.cluster.api.BackupService.Started;
+import tessera.cluster.recovery.BackupRestore;
+import tessera.index.Refusal;
+import tessera.sim.cluster.Machine;
+import tessera.sim.probe.Reader;
+import tessera.store.Store;
+import tessera.store.id.GroupId;
+import tessera.store.id.Token;
+import tessera.store.part.Blob;
+import tessera.store.read.Snapshot;
+import tessera.store.write.WriteOutcome.Saved;
+
+/** A cluster that waits gives a backup with every write that its running nodes have. */
+class BestEffortBackupTest extends PartitionScenario {
+  @TempDir Path directory;
+
+  /** The stocks in a restored cluster, and whether it honours a token. */
+  private record Restored(Map<String, Long> stocks, boolean hasToken) {}
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void itHasAWriteWhoseCommitNoRunningNodeHasHeardOf(int partitions) throws Exception {
+    start(3);
+    save(put(A, 5), put(A2, 1));
+    drop(logTo(s2));
+    var saved =
+        (Saved) cluster.await(write(sell(A), put(B, 2), "{'delete':{'id':'%s'}}".formatted(A2)));
+    cluster.machines().forEach(Machine::cutPower);
+    cluster.heal();
+    boot(s1, s2);
+    cluster.runFor(A_WHILE);
+    assertThat(s1.store().snapshots().newestSeq()).isLessThan(saved.token().seq());
+    assertThatThrownBy(() -> cluster.await(s2.call(service -> service.backups().start())))
+        .isInstanceOf(Refusal.class);
+
+    Started backup = beginAt(s2);
+
+    assertThat(backup.contents().snapshot()).isEqualTo(saved.token());
+    assertThat(restore(backup, partitions, saved.token()))
+        .isEqualTo(new Restored(Map.of(A, 4L, B, 2L), true));
+    assertRecoversWith(B);
+  }
+
+  @Test
+  void aRecordThatItHasTakenCanStillBeDropped() {
+    start(3);
+    save(put(A, 5));
+    drop(logTo(s1, s2));
+    var _ = write("{'delete':{'id':'%s'}}".formatted(A));
+    cluster.runFor(A_MOMENT);
+    p.kill();
+    cluster.heal();
+    cluster.await("another leads", () -> !roster().lists(p.name()));
+    cluster.runFor(ofSeconds(1));
+    List.of(s1, s2).forEach(Machine::kill);
+    boot(p);
+
+    assertThat(beginAt(p).contents().listings()).isEqualTo(p.store().stats().listings() - 1);
+
+    assertRecoversWith(A);
+    cluster.runFor(ofSeconds(75));
+    assertThat(p.disk().list()).noneMatch(name -> name.startsWith("scratch"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aRoundThatAPartitionHasOnlyPreparedIsRestoredWhole(int partitions) throws Exception {
+    start();
+    save(put(A, 5), put(B, 5));
+    drop(roundsTo(builder));
+    Token saved = save(sell(A), sell(B), put(A2, 1));
+    cluster.machines().forEach(Machine::cutPower);
+    boot(s1, s2, builder, groupOf(B).leader());
+    cluster.runFor(A_WHILE);
+
+    Started backup = beginAt(builder);
+
+    assertThat(backup.contents().bestEffort().firstTornSeq()).isZero();
+    assertThat(restore(backup, partitions, saved))
+        .isEqualTo(new Restored(Map.of(A, 4L, B, 4L, A2, 1L), true));
+    var next = new Token(saved.clusterId(), saved.epoch(), saved.seq() + 1);
+    assertThat(restore(backup, partitions, next).hasToken).as("a later token").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void soIsOneThatOnlyAnotherPartitionKnowsOf(int partitions) throws Exception {
+    start();
+    var oldDisks = imagesOf(cluster.primaryGroup());
+    changeTheSchema();
+    drop(roundsTo(builder));
+    Token saved = save(put(A, 5), put(B, 5));
+    goBackTo(cluster.primaryGroup(), oldDisks);
+
+    assertThat(restore(beginAt(p), partitions, saved))
+        .isEqualTo(new Restored(Map.of(A, 5L, B, 5L), true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aBatchThatOnePartitionHasLostIsReportedAndItsTokenRefused(int partitions) throws Exception {
+    start();
+    Token whole = save(put(A, 1), put(B, 1));
+    var oldDisks = imagesOf(groupOf(A));
+    Token torn = save(put(A, 5), put(B, 5));
+    goBackTo(groupOf(A), oldDisks);
+
+    Started backup = beginAt(p);
+
+    assertThat(backup.contents().bestEffort().firstTornSeq()).isEqualTo(torn.seq());
+    assertThat(restore(backup, partitions, torn))
+        .isEqualTo(new Restored(Map.of(A, 1L, B, 5L), false));
+    assertThat(restore(backup, partitions, whole).hasToken).isTrue();
+  }
+
+  @Test
+  void oneThatCouldNotBeRestoredIsRefused() {
+    start();
+    save(put(A, 1));
+    var oldDisks = imagesOf(groupOf(A));
+    changeTheSchema();
+    goBackTo(groupOf(A), oldDisks);
+    assertThatThrownBy(() -> beginAt(p)).hasMessageContaining("partition 0 has missed a change");
+
+    groupOf(B).machines().forEach(Machine::kill);
+    assertThatThrownBy(() -> beginAt(p))
+        .hasMessageContaining("no node of partition 1 of 2 answers");
+  }
+
+  private void changeTheSchema() {
+    cluster.await(cluster.addFields(p, "{\"colour\":{\"type\":\"keyword\"}}"));
+    cluster.awaitHealthy();
+  }
+
+  private Started beginAt(Machine node) {
+    return cluster.await(node.call(service -> service.backups().startBestEffort()));
+  }
+
+  private Restored restore(Started backup, int partitions, Token token) throws Exception {
+    Map<String, Long> stocks = new HashMap<>();
+    Map<GroupId, Boolean> verdicts = new HashMap<>();
+    for (GroupId group : GroupId.primaryOf(partitions).allGroups()) {
+      verdicts.put(
+          group,
+          JointBackupTest.readStore(
+              install(backup, group),
+              store -> {
+                store.commit(store.last().position());
+                addStocks(store, stocks);
+                return honours(store, token);
+              }));
+    }
+    boolean hasToken = verdicts.containsValue(true);
+    assertThat(verdicts.values()).as("the groups' verdicts").containsOnly(hasToken);
+    return new Restored(stocks, hasToken);
+  }
+
+  private Path install(Started backup, GroupId group) throws Exception {
+    Token snapshot = backup.contents().snapshot();
+    var plan =
+        new BackupRestore.Plan(
+            backup.contents().image(),
+            OptionalLong.of(snapshot.clusterId()),
+            7,
+            group,
+            1,
+            Optional.of(snapshot.epoch()));
+    Path data = Files.createTempDirectory(directory, "node");
+    Machine any = cluster.running().getFirst();
+    for (Blob file : plan.backup().blobs()) {
+      String name = plan.files().get(file.name());
+      int length = Math.toIntExact(file.lengthBytes());
+      if (name != null) {
+        byte[] bytes =
+            cluster.await(
+                any.call(node -> node.backups().read(backup.id(), file.name(), 0, length, false)));
+        Files.write(data.resolve(name), bytes);
+      }
+    }
+    assertThat(BackupRestore.install(data, plan, "first").group()).isEqualTo(group);
+    return data;
+  }
+
+  private static void addStocks(Store store, Map<String, Long> stocks) {
+    try (Snapshot newest = store.snapshots().newest()) {
+      for (String id : List.of(A, A2, B)) {
+        new Reader()
+            .get(newest.index(), id)
+            .ifPresent(listing -> stocks.put(id, listing.path("stock").longValue()));
+      }
+    }
+  }
+
+  private static boolean honours(Store store, Token token) {
+    try {
+      return store.snapshots().reached(token);
+    } catch (Refusal refusal) {
+      assertThat(refusal.code()).isEqualTo(Refusal.Code.WRITE_LOST);
+      return false;
+    }
+  }
+}
