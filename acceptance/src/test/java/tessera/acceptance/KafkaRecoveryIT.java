@@ -65,6 +65,21 @@ class KafkaRecoveryIT {
   }
 
   @Test
+  void aRewindThatStopsShortOfTheBackupHidesNoLoss() throws Exception {
+    feedAndBackUp(Map.of());
+    long backedUp = sink.committed().get(FIRST_PARTITION).offset();
+    sink.send(0, 100, "after the backup");
+    sink.awaitRightIndex();
+    sink.stop();
+    restore();
+
+    sink.moveFirstPartitionTo(backedUp + 40);
+    sink.ask("PUT", "resume", "");
+
+    sink.awaitRightIndex();
+  }
+
+  @Test
   void aFloorAboveWhatARestoreLostStopsTheSinkUntilTheNextRestore() throws Exception {
     feedAndBackUp(Map.of());
     sink.send(200, 210, "after the backup");

@@ -10,9 +10,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -197,6 +199,49 @@ class KafkaTopicIT {
     sink.set("accept.gaps.until", "2200-01-01T00:00:00Z");
     sink.send(0, 10, "last");
     sink.awaitRightIndex();
+  }
+
+  @Test
+  void recordsThatExpireUnreadInAnAddedPartitionOrANewTopicStopTheTask() throws Exception {
+    sink.send(0, 10, "first");
+    sink.start();
+    sink.awaitRightIndex();
+
+    sink.stop();
+    sink.growTopic(2);
+    sink.send(List.of(new ProducerRecord<>(TOPIC, 1, "expires", "{}")));
+    var added = new TopicPartition(TOPIC, 1);
+    sink.admin.deleteRecords(Map.of(added, RecordsToDelete.beforeOffset(1))).all().get();
+    sink.ask("PUT", "resume", "");
+    sink.awaitFailure(added + " from offset 0, where retention");
+
+    sink.ask("PUT", "stop", "");
+    sink.replaceTopic(1);
+    sink.send(0, 10, "last");
+    sink.expireBefore(5);
+    sink.ask("PUT", "resume", "");
+    sink.awaitFailure(FIRST_PARTITION + " from offset 0, where retention");
+  }
+
+  @Test
+  void aPatchThatIsCompactedUnreadStopsTheTask() throws Exception {
+    sink.send(0, 1, "first");
+    sink.start();
+    sink.awaitRightIndex();
+
+    sink.stop();
+    sink.set("operation", "patch");
+    sink.setForTopic(TOPIC, "cleanup.policy", "compact");
+    sink.setForTopic(TOPIC, "segment.ms", "100");
+    sink.setForTopic(TOPIC, "min.cleanable.dirty.ratio", "0");
+    sink.send(0, 1, "patched");
+    Sink.await(
+        () -> {
+          sink.send(List.of(new ProducerRecord<>(TOPIC, "a0", "{\"stock\":1}")));
+          assertThat(sink.read(FIRST_PARTITION)).noneMatch(it -> it.value().contains("patched"));
+        });
+    sink.ask("PUT", "resume", "");
+    sink.awaitFailure("min.compaction.lag.ms");
   }
 
   @Test

@@ -114,7 +114,7 @@ final class SimulatedTask implements Brokers, SinkTaskContext {
   }
 
   @Override
-  public OptionalLong deleteRetentionMillis(String topic) {
+  public OptionalLong leastIfCompacted(String topic, List<String> names) {
     return OptionalLong.of(86_400_000);
   }
 

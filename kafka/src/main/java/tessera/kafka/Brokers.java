@@ -1,6 +1,7 @@
 package tessera.kafka;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -28,8 +29,8 @@ interface Brokers {
 
   Layout layout(String topic);
 
-  /** Empty unless the topic is compacted. */
-  OptionalLong deleteRetentionMillis(String topic);
+  /** The least of these settings of a topic. Empty unless it is compacted. */
+  OptionalLong leastIfCompacted(String topic, List<String> names);
 
   long startOffset(TopicPartition partition);
 

@@ -1,6 +1,7 @@
 package tessera.kafka;
 
 import static java.util.Comparator.comparingDouble;
+import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -88,6 +90,10 @@ record Checkpoint(
     static Move afterAllOf(Layout from, long offset) {
       return new Move(offset, from, RecordConverter.LATEST_MILLIS);
     }
+
+    private boolean isTimed() {
+      return readByMillis > 0 && readByMillis < RecordConverter.LATEST_MILLIS;
+    }
   }
 
   /**
@@ -114,6 +120,15 @@ record Checkpoint(
         List.of(first));
   }
 
+  /** For one that began while the index was fed, which therefore needs all its records. */
+  static Checkpoint ofNewPartition(Layout layout, List<Move> moves, Move begun, String token) {
+    return new Checkpoint(
+        layout,
+        Stream.concat(Stream.of(begun), moves.stream()).toList(),
+        0,
+        new Position(0, begun.readByMillis, System.currentTimeMillis(), token));
+  }
+
   static Optional<Checkpoint> in(@Nullable OffsetAndMetadata committed) {
     return Optional.ofNullable(committed)
         .map(OffsetAndMetadata::metadata)
@@ -138,9 +153,37 @@ record Checkpoint(
     return positions.get(positions.size() - 1);
   }
 
+  /** The last position whose token a cluster honours. */
+  Optional<Position> lastHonoured(Predicate<String> honoured) {
+    return IntStream.iterate(positions.size() - 1, i -> i >= 0, i -> i - 1)
+        .mapToObj(positions::get)
+        .filter(each -> honoured.test(each.token))
+        .findFirst();
+  }
+
   /** The present one, and the former ones that it knows. */
   Stream<Layout> layouts() {
     return Stream.concat(moves.stream().map(Move::from), Stream.of(layout));
+  }
+
+  /** When a partition of the current layout was last seen not to exist, as a move of its own. */
+  Optional<Move> lastSeenWithout(int partition, Layout current) {
+    return Stream.concat(moves.stream(), Stream.of(new Move(0, layout, end.seenAtMillis)))
+        .filter(each -> each.isTimed() && each.from.partitionsIn(current) <= partition)
+        .max(comparingLong(Move::readByMillis))
+        .map(each -> new Move(0, each.from, each.readByMillis));
+  }
+
+  /** That cluster was not yet fed when the end was seen. */
+  Checkpoint forAnotherCluster() {
+    return new Checkpoint(
+        layout,
+        new End(end.offset, 0),
+        moves,
+        inheritedUpTo,
+        lostUpTo,
+        deleteRetentionMillis,
+        positions);
   }
 
   /** The records since the end that was last seen may have been sent before the growth. */

@@ -140,7 +140,7 @@ final class ConnectedBrokers implements Brokers, AutoCloseable {
   }
 
   @Override
-  public OptionalLong deleteRetentionMillis(String topic) {
+  public OptionalLong leastIfCompacted(String topic, List<String> names) {
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     Config config;
     try {
@@ -150,9 +150,8 @@ final class ConnectedBrokers implements Brokers, AutoCloseable {
           "allow the sink's consumer DescribeConfigs on the topic " + topic, refused);
     }
     String policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
-    String millis = config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value();
     return policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)
-        ? OptionalLong.of(Long.parseLong(millis))
+        ? names.stream().mapToLong(name -> Long.parseLong(config.get(name).value())).min()
         : OptionalLong.empty();
   }
 

@@ -3,6 +3,7 @@ package tessera.kafka;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -31,6 +32,10 @@ final class DeadLetters {
   private final Optional<Producer<?, ?>> producer;
 
   DeadLetters(@Nullable ErrantRecordReporter reporter, boolean tolerated) {
+    if (tolerated && reporter == null) {
+      throw new ConnectException(
+          "with errors.tolerance=all, Connect drops unreported what a converter or a transform fails on. Set errors.deadletterqueue.topic.name or errors.log.enable.");
+    }
     this.tolerated = tolerated;
     this.reporter = reporter;
     this.producer = Optional.ofNullable(reporter).flatMap(ConnectInternals::deadLetterProducer);
@@ -43,8 +48,7 @@ final class DeadLetters {
    */
   void send(List<BadRecord> records, List<BadRecord> unapplied) {
     records.forEach(this::report);
-    unapplied.forEach(
-        reporter != null && tolerated ? this::report : each -> LOG.warn(each.describe()));
+    unapplied.forEach(tolerated ? this::report : each -> LOG.warn(each.describe()));
     if (producer.isPresent() && !isAllSent(producer.get())) {
       throw new DataException(
           "a dead letter was not taken, and the worker's log says why. If it was too large, raise that topic's max.message.bytes and the sink's producer.override.max.request.size. Then restart the task. "

@@ -27,6 +27,7 @@ final class Delivery {
       Pattern.compile("(line \\d+: )?(unknown member \"origin\"|an origin needs every node)");
 
   private static final String OTHER_KIND = "has a higher version of another kind";
+  private static final String LOG_WENT_BACK = "its log has gone back";
 
   /** In nanoseconds, it is in the year 2096, and leaves room to add a time in them. */
   private static final long AFTER_ANY_TIMESTAMP = 4_000_000_000_000_000_000L;
@@ -102,6 +103,12 @@ final class Delivery {
         throw new ConnectException(
             "the index has versions that came from timestamps, and outrank those of version.field. Set version.base to %d, or start over on an empty cluster."
                 .formatted(AFTER_ANY_TIMESTAMP),
+            refusal);
+      }
+      if (refusal.detail().endsWith(LOG_WENT_BACK)) {
+        throw new ConnectException(
+            "the topic has used offsets again, so the index has records that Kafka has lost. "
+                + PartitionProgress.START_OVER,
             refusal);
       }
       // Any other is no record's fault, and would send the whole topic to the dead letters.

@@ -1,5 +1,8 @@
 package tessera.kafka;
 
+import static org.apache.kafka.common.config.TopicConfig.DELETE_RETENTION_MS_CONFIG;
+import static org.apache.kafka.common.config.TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -7,6 +10,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
@@ -27,7 +31,7 @@ import tessera.kafka.Checkpoint.Position;
 final class PartitionProgress {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionProgress.class);
 
-  private static final String START_OVER =
+  static final String START_OVER =
       "To start over, stop the connector, delete its offsets, and resume it on an empty cluster with a topic that has every listing.";
 
   /** What a first reading of a compacted topic may take, beside its delete.retention.ms. */
@@ -86,10 +90,14 @@ final class PartitionProgress {
     if (replaced) {
       requireNoLossOfFormerTopic(checkpoint.isMakingUpALoss());
       LOG.warn("The topic of {} was replaced, and is read from its start", partition);
+      Move begun = checkpoint.lastSeenWithout(partition.partition(), layout).orElse(null);
       long nowMillis = System.currentTimeMillis();
       long start = brokers.startOffset(partition);
       var first = new Position(start, nowMillis, nowMillis, checkpoint.position().token());
-      next = new Checkpoint(layout, moves, 0, first);
+      next =
+          begun == null
+              ? new Checkpoint(layout, moves, 0, first)
+              : Checkpoint.ofNewPartition(layout, moves, begun, first.token());
     }
     brokers.commit(partition, next);
     checkpoint = next;
@@ -99,21 +107,20 @@ final class PartitionProgress {
 
   /** Goes back to the last position that the cluster has. Returns whether that is another. */
   boolean rewind(Predicate<String> honoured) {
-    List<Position> positions = checkpoint.positions();
-    if (honoured.test(checkpoint.position().token())) {
+    Position held =
+        checkpoint
+            .lastHonoured(honoured)
+            .orElseThrow(
+                () ->
+                    new ConnectException(
+                        "the cluster has none of the sink's writes from %s: it is another cluster, or a restore or a recovery gave them up. %s"
+                            .formatted(partition, START_OVER)));
+    if (held.equals(checkpoint.position())) {
       return false;
     }
-    for (int i = positions.size() - 2; i >= 0; i--) {
-      Position earlier = positions.get(i);
-      if (honoured.test(earlier.token())) {
-        LOG.warn("The cluster has lost writes: {} goes back to {}", partition, earlier.offset());
-        checkpoint = checkpoint.rewoundTo(earlier);
-        return true;
-      }
-    }
-    throw new ConnectException(
-        "the cluster has none of the sink's writes from %s: it is another cluster, or a restore or a recovery gave them up. %s"
-            .formatted(partition, START_OVER));
+    LOG.warn("The cluster has lost writes: {} goes back to {}", partition, held.offset());
+    checkpoint = checkpoint.rewoundTo(held);
+    return true;
   }
 
   /** Call it with the partition's records of the last poll, even if there are none. */
@@ -182,6 +189,16 @@ final class PartitionProgress {
               .filter(each -> each.layout().partitionsIn(layout) == 0)
               .anyMatch(each -> each.isMakingUpALoss() || !index.honours(each.position().token())));
     }
+    Optional<Move> begun =
+        known.stream()
+            .filter(each -> each.lastSeenWithout(partition.partition(), layout).isPresent())
+            .filter(each -> others.contains(each) || index.honours(each.positions().get(0).token()))
+            .flatMap(each -> each.lastSeenWithout(partition.partition(), layout).stream())
+            .max(Comparator.comparingLong(Move::readByMillis));
+    if (begun.isPresent() && (offset == 0 || !config.acceptsGapsAt(Instant.now()))) {
+      String token = isAdded ? startOfAdded(others).token() : index.newestToken();
+      return Checkpoint.ofNewPartition(layout, moves, begun.get(), token);
+    }
     return offset == 0 && isAdded
         ? new Checkpoint(layout, moves, 0, startOfAdded(others))
         : new Checkpoint(layout, moves, inheritedUpTo(offset, index), startAt(offset, index));
@@ -208,17 +225,19 @@ final class PartitionProgress {
     if (isSameCluster && end < reached.offset()) {
       throw wentBack(reached.offset(), end);
     }
-    if (offset > reached.offset()
+    Position held = copy.lastHonoured(index::honours).orElse(reached);
+    if (offset > held.offset()
         && (isSameCluster || brokers.hasCommitted(partition))
         && !config.acceptsGapsAt(Instant.now())) {
-      LOG.warn("{} was moved ahead, and goes back to {}", partition, reached.offset());
+      LOG.warn("{} was moved ahead, and goes back to {}", partition, held.offset());
       return copy;
     }
     Position first = startAt(offset, index);
-    boolean hasUnread = isSameCluster && end > reached.offset();
-    return copy.resetTo(
-        hasUnread ? first.asFarBehindAs(reached) : first,
-        isSameCluster ? copy.inheritedUpTo() : inheritedUpTo(offset, index));
+    boolean hasUnread = isSameCluster && end > held.offset();
+    return (isSameCluster ? copy : copy.forAnotherCluster())
+        .resetTo(
+            hasUnread ? first.asFarBehindAs(held) : first,
+            isSameCluster ? copy.inheritedUpTo() : inheritedUpTo(offset, index));
   }
 
   /**
@@ -275,7 +294,12 @@ final class PartitionProgress {
     if (offset < brokers.startOffset(partition)) {
       throw gap(offset, "retention has removed records");
     }
-    OptionalLong keptMillis = brokers.deleteRetentionMillis(partition.topic());
+    // A later patch does not make up for an earlier one, as a later put does.
+    List<String> settings =
+        config.patches()
+            ? List.of(DELETE_RETENTION_MS_CONFIG, MIN_COMPACTION_LAG_MS_CONFIG)
+            : List.of(DELETE_RETENTION_MS_CONFIG);
+    OptionalLong keptMillis = brokers.leastIfCompacted(partition.topic(), settings);
     long behindMillis = System.currentTimeMillis() - checkpoint.position().caughtUpAtMillis();
     long leastMillis =
         Math.min(keptMillis.orElse(Long.MAX_VALUE), checkpoint.deleteRetentionMillis());
@@ -287,7 +311,10 @@ final class PartitionProgress {
               .getOrDefault(partition, checkpoint);
       brokers.commit(partition, committed.withDeleteRetention(leastMillis));
       checkpoint = checkpoint.withDeleteRetention(leastMillis);
-      throw gap(offset, "compaction may have removed tombstones older than delete.retention.ms");
+      throw gap(
+          offset,
+          "compaction may have removed records older than the topic's "
+              + String.join(" or ", settings));
     }
   }
 

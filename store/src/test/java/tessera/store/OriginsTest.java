@@ -65,6 +65,20 @@ class OriginsTest {
   }
 
   @Test
+  void aRecordIsRefusedThatWasSentAfterALaterOffsetWasRead() {
+    rig.lead();
+    String line =
+        "{'put':{'id':'a','stock':%d},'version':%2$d,'origin':{'log':1,'offset':%1$d,'time':%2$d,'read':%3$d,'overrides':true}}";
+    write(line.formatted(9, 100, 110));
+
+    assertThat(write(line.formatted(5, 200, 210)).toString()).contains("its log has gone back");
+    // A replay, and a fast clock's record from a task that stood still.
+    assertThat(((Saved) write(line.formatted(5, 90, 210))).stale()).containsExactly("a");
+    assertThat(((Saved) write(line.formatted(5, 3_600_000, 210))).stale()).containsExactly("a");
+    assertThat(rig.stock()).isEqualTo(Map.of("a", 9L));
+  }
+
+  @Test
   void noneIsStoredWhileANodeMayRunThePreviousRelease() {
     rig.formats = Formats.PREVIOUS;
     rig.lead();

@@ -241,11 +241,18 @@ public final class FieldVersions {
     return requireNonNullElse(stamp.over(stored), stamp.isAbove(stored) ? stamp : stored);
   }
 
-  /** Whether a feed's versions have changed their kind, so that its records could never win. */
-  public boolean outrankForGood(Stamp stamp) {
-    return stamp.origin() != null
-        && (stamp.isBelowAnotherKind(whole)
-            || newer.values().stream().anyMatch(field -> stamp.isBelowAnotherKind(field.stamp)));
+  /** Why a feed's record cannot be ordered against them, if it cannot. */
+  public Optional<String> conflictWith(Stamp stamp) {
+    if (stamp.origin() == null) {
+      return Optional.empty();
+    }
+    return stamp
+        .conflictWith(whole)
+        .or(
+            () ->
+                newer.values().stream()
+                    .flatMap(field -> stamp.conflictWith(field.stamp).stream())
+                    .findFirst());
   }
 
   /** Whether the last put or delete came from a feed. */

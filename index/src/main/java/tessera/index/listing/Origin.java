@@ -54,6 +54,9 @@ public record Origin(
   private static final int RAISED = 2;
   private static final int MAX_EPOCHS = 16;
 
+  /** A time that lies further past a record's reading does not say when it was sent. */
+  private static final long MAX_CLOCK_LEAD_MILLIS = 10_000;
+
   /** Reads the parser's next value, which is a line's {@code origin}. */
   static Origin parse(JsonParser parser) {
     require(parser.nextToken() == JsonToken.START_OBJECT, "must be an object");
@@ -155,6 +158,14 @@ public record Origin(
       return offset > stored.offset;
     }
     return isAfter(stored.epoch, stored.read) || followsOwnTimeOf(stored);
+  }
+
+  /** Whether it lies before the stored one in their log, and yet was sent after that was read. */
+  boolean reusesOffsetBefore(Origin stored) {
+    return log == stored.log
+        && offset < stored.offset
+        && time > Math.max(stored.time, stored.read)
+        && time - read < MAX_CLOCK_LEAD_MILLIS;
   }
 
   /** With the stored one's time, which keeps out all that lost to that. */

@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Comparator.nullsFirst;
 
 import java.util.Comparator;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +46,23 @@ public record Stamp(long version, @Nullable Origin origin) {
     return origin == null ? Operation.UNVERSIONED : origin.formerly();
   }
 
+  /** Why it would lose to the stored one though it is the later, if that can be told. */
+  Optional<String> conflictWith(Stamp stored) {
+    if (isBelowAnotherKind(stored)) {
+      return Optional.of("the listing has a higher version of another kind");
+    }
+    return origin != null
+            && stored.origin != null
+            && origin.reusesOffsetBefore(stored.origin)
+            && isAbove(stored)
+            && over(stored) == null
+        ? Optional.of(
+            "the listing has an older record from a later offset, so its log has gone back")
+        : Optional.empty();
+  }
+
   /** Whether this is a feed's own version, and loses to one that a connector made of a time. */
-  boolean isBelowAnotherKind(Stamp stored) {
+  private boolean isBelowAnotherKind(Stamp stored) {
     return version < stored.version
         && origin != null
         && !origin.overrides()

@@ -218,9 +218,10 @@ final class Versioning {
       if (!canJudge(operation.version(), now)) {
         throw belowFloor(line, operation.version());
       }
-      if (now.versions().outrankForGood(operation.stamp())) {
+      Optional<String> conflict = now.versions().conflictWith(operation.stamp());
+      if (conflict.isPresent()) {
         throw Refusal.Code.INVALID_REQUEST.because(
-            "line " + operation.line() + ": the listing has a higher version of another kind");
+            "line " + operation.line() + ": " + conflict.get());
       }
       Optional<FieldVersions> passed = now.versions().passedBy(operation, listing != null, schema);
       if (passed.isPresent()) {
