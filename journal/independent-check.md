@@ -152,3 +152,15 @@ tag that never closes.
 | Escape each unclosed `<?` | Random repeated fragments then found `<!--#` inside an unclosed tag. |
 | Also make those plain comments | Two more of 172,000 fragments were slow, such as a chain of quoted attributes. |
 | Give the filter 1,000 tags at a time | A megabyte of each kind takes under 3 s. A comment or script that spans a cut shows its end as text. Chosen, since it needs no list of the filter's rules. |
+
+## The runs before 0.1.0
+
+These runs were made on the way to 0.1.0, with a workload that lacked the market's traits. They have not been repeated.
+
+| commit | where | minutes | updates a second | faults | requests | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `7374211`, `afc37ad` | six 2-core virtual machines in three zones | 20 and 8 | 3,100 | power cuts of a zone and of everything, partitions, pauses, empty and old disks, rolling restarts | 1,233,650 | 10 late reclaims, [since fixed](../docs/replication.md#old-snapshots-and-disk) |
+| `0a43afb` | one machine, 4 nodes | 61 | 61,300 | 303 | 2,209,532 | none |
+| `afc37ad` | one machine, 4 nodes | 22 | 61,400 | 103 | 769,128 | none |
+
+The last two had `--ballast-listings 1000000`.
