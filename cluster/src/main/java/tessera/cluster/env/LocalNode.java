@@ -121,7 +121,7 @@ public final class LocalNode {
     if (roster.members().stream().anyMatch(member::continues)) {
       listedRun = member;
     }
-    member = incarnate();
+    member = incarnate(member.nextIncarnation(environment.random().nextLong()));
   }
 
   /**
@@ -133,9 +133,13 @@ public final class LocalNode {
   }
 
   private Member incarnate() {
+    return incarnate(environment.random().nextLong());
+  }
+
+  private Member incarnate(long incarnation) {
     return new Member(
         settings.name(),
-        environment.random().nextLong(),
+        incarnation,
         store.diskId(),
         settings.peer(),
         settings.http(),

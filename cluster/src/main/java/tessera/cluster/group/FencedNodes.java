@@ -13,6 +13,12 @@ public record FencedNodes(Roster roster, Collection<Member> fenced) {
     return roster.witnesses().stream().anyMatch(this::has);
   }
 
+  boolean meetsEveryCommitSet() {
+    Group group = roster.group();
+    return group != null
+        && group.commitSets().stream().allMatch(set -> set.stream().anyMatch(this::has));
+  }
+
   /**
    * Whether the primary must stop within one lease. One of 0.3.0 holds none, and works on with any
    * one standby.

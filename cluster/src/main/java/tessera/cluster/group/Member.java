@@ -78,6 +78,29 @@ public record Member(
         && (locks == null || listed.locks == null || !Collections.disjoint(locks, listed.locks));
   }
 
+  /**
+   * Whether it holds all that the listed run held, with whatever disk. No other run that {@link
+   * #speaksFor} that one can then be at work.
+   */
+  public boolean holdsEveryLockOf(Member listed) {
+    return name.equals(listed.name)
+        && sharesAddressWith(listed)
+        && locks != null
+        && locks.equals(listed.locks);
+  }
+
+  /** The upper half of an incarnation lasts as long as its process. */
+  public boolean sharesProcessWith(Member other) {
+    return name.equals(other.name)
+        && sharesAddressWith(other)
+        && (incarnation ^ other.incarnation) >>> Integer.SIZE == 0;
+  }
+
+  /** Another incarnation for this process. */
+  public long nextIncarnation(long random) {
+    return incarnation ^ Math.max(1, random >>> Integer.SIZE);
+  }
+
   Member withoutLocks() {
     return new Member(name, incarnation, diskId, peer, http, zone, place);
   }

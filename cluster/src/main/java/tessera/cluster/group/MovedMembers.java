@@ -9,14 +9,15 @@ import java.util.Set;
  * and so is a copy whose original works on behind a cut. Only an operator knows which.
  *
  * @param originals the runs that an operator has said are no copies
+ * @param givenUp all that the operator has named
  */
-public record MovedMembers(List<Member> originals) {
-  public static final MovedMembers NONE = new MovedMembers(List.of());
+public record MovedMembers(List<Member> originals, Set<String> givenUp) {
+  public static final MovedMembers NONE = new MovedMembers(List.of(), Set.of());
 
   /** Those of the runs whose old machines are given up. */
   public static MovedMembers of(Collection<Member> runs, Set<String> givenUp) {
     return new MovedMembers(
-        runs.stream().filter(run -> givenUp.contains(oldMachineOf(run))).toList());
+        runs.stream().filter(run -> givenUp.contains(oldMachineOf(run))).toList(), givenUp);
   }
 
   /** What an operator must give up for each run to speak for the member that it continues. */
@@ -34,7 +35,23 @@ public record MovedMembers(List<Member> originals) {
     return runs.stream().map(run -> originals.contains(run) ? run.withoutLocks() : run).toList();
   }
 
-  private static String oldMachineOf(Member node) {
+  /**
+   * Whether the primary must stop, once these runs have been fenced for a whole term of its lease.
+   *
+   * <p>A moved standby holds nothing on its old machine, where another run may renew the lease in
+   * its place. So moved standbys alone suffice only if they leave the primary no commit set, or if
+   * the operator knows that the primary's machine is off.
+   */
+  public boolean stopsPrimary(Roster roster, Collection<Member> runs) {
+    var fenced = new FencedNodes(roster, credit(runs));
+    return fenced.stopsPrimary()
+        && (originals.isEmpty()
+            || new FencedNodes(roster, runs).hasAnyMember()
+            || fenced.meetsEveryCommitSet()
+            || givenUp.contains(oldMachineOf(roster.members().getFirst())));
+  }
+
+  public static String oldMachineOf(Member node) {
     return "old-machine-of-" + node.name();
   }
 }

@@ -1,10 +1,10 @@
 package tessera.cluster.primary;
 
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
@@ -12,6 +12,7 @@ import tessera.cluster.env.Message.Invite;
 import tessera.cluster.env.Message.NodeReport;
 import tessera.cluster.group.FencedNodes;
 import tessera.cluster.group.Member;
+import tessera.cluster.group.MovedMembers;
 import tessera.cluster.role.NodeContext;
 import tessera.index.Refusal;
 import tessera.store.id.LogId;
@@ -22,8 +23,9 @@ import tessera.store.id.LogId;
  * its log has been seen.
  *
  * <p>The group may not be listed while the old primary can hold a {@link PrimaryLease}. A node that
- * answers a poll of this epoch has promised it, and so renews none. With partitions, the other
- * groups must then agree.
+ * answers a poll of this epoch has promised it, and so renews none. Its next process might, from an
+ * old disk, so one process must answer for a whole term. With partitions, the other groups must
+ * then agree.
  */
 final class ForcedEpoch {
   private static final Duration POLL = Duration.ofSeconds(2);
@@ -34,9 +36,12 @@ final class ForcedEpoch {
   private final LocalNode self;
   private final LogId adopted;
   private final IntervalTimer polling;
-  private final Set<Member> admitted = new HashSet<>();
-  private final long startedAt;
-  private OptionalLong oldLeaseEndsAt = OptionalLong.empty();
+
+  /** When each run had first answered. */
+  private final Map<Member, Long> admittedAt = new HashMap<>();
+
+  private long oldGroupHeardAt;
+  private boolean isOldLeaseOver;
   private long accompaniedAt;
   private boolean over;
   private boolean isAskingOtherGroups;
@@ -49,17 +54,17 @@ final class ForcedEpoch {
     this.self = context.self();
     this.adopted = self.store().validEnd().last();
     this.polling = new IntervalTimer(self, Duration.ofMillis(500));
-    this.startedAt = self.now();
-    this.accompaniedAt = startedAt;
-    admitted.addAll(self.runs());
+    this.accompaniedAt = self.now();
+    this.oldGroupHeardAt = accompaniedAt;
+    self.runs().forEach(this::admit);
   }
 
   boolean admits(Member node) {
-    return over || admitted.contains(node);
+    return over || admittedAt.containsKey(node);
   }
 
   boolean awaitsOldLease() {
-    return oldLeaseEndsAt.isEmpty() || self.now() < oldLeaseEndsAt.getAsLong();
+    return !isOldLeaseOver;
   }
 
   boolean awaitsOtherGroups() {
@@ -69,10 +74,11 @@ final class ForcedEpoch {
   void tick() {
     if (!over && awaitsOtherGroups() && !awaitsOldLease() && !isAskingOtherGroups) {
       isAskingOtherGroups = true;
-      context.agreement().seek(self.epoch(), admitted, this::onAgreement);
+      context.agreement().seek(self.epoch(), admittedAt.keySet(), this::onAgreement);
     }
     if (!over && polling.isDue()) {
-      context.poller().ask(self.everyone().toList(), POLL, this::polled);
+      long askedAt = self.now();
+      context.poller().ask(self.everyone().toList(), POLL, answers -> polled(answers, askedAt));
     }
   }
 
@@ -90,7 +96,7 @@ final class ForcedEpoch {
     }
   }
 
-  private void polled(Map<Member, NodeReport> nodeReports) {
+  private void polled(Map<Member, NodeReport> nodeReports, long askedAt) {
     if (over) {
       return;
     }
@@ -104,18 +110,11 @@ final class ForcedEpoch {
         return;
       }
     }
-    admitted.addAll(nodeReports.keySet());
-    FencedNodes fenced =
-        new FencedNodes(self.roster(), context.coordination().moved().credit(admitted));
-    if (fenced.hasPrimary()) {
-      oldLeaseEndsAt = OptionalLong.of(self.now());
-    } else if (oldLeaseEndsAt.isEmpty()) {
-      if (fenced.stopsPrimary()) {
-        oldLeaseEndsAt = OptionalLong.of(self.now() + PrimaryLease.TERM_AND_MARGIN.toNanos());
-      } else if (self.passed(ALONE, startedAt)) {
-        giveUp("the old group no longer answers, so its primary cannot be stopped");
-        return;
-      }
+    nodeReports.keySet().forEach(this::admit);
+    watchOldLease(nodeReports.keySet(), askedAt);
+    if (!isOldLeaseOver && self.passed(ALONE, oldGroupHeardAt)) {
+      giveUp("the old group no longer answers, so its primary cannot be stopped");
+      return;
     }
     // A damaged node, or one that has made way, has no other word that this is still under way.
     nodeReports.forEach(
@@ -129,6 +128,30 @@ final class ForcedEpoch {
     } else if (self.passed(ALONE, accompaniedAt)) {
       giveUp("no node is left to be the standby");
     }
+  }
+
+  private void admit(Member run) {
+    admittedAt.putIfAbsent(run, self.now());
+  }
+
+  private void watchOldLease(Set<Member> answered, long askedAt) {
+    MovedMembers moved = context.coordination().moved();
+    if (moved.stopsPrimary(self.roster(), fencedSince(self.now(), answered))) {
+      oldGroupHeardAt = self.now();
+    }
+    List<Member> lasting = fencedSince(askedAt - PrimaryLease.TERM_AND_MARGIN.toNanos(), answered);
+    isOldLeaseOver |=
+        new FencedNodes(self.roster(), moved.credit(admittedAt.keySet())).hasPrimary()
+            || moved.stopsPrimary(self.roster(), lasting);
+  }
+
+  /** The runs that had been fenced by then, and whose processes still answer. */
+  private List<Member> fencedSince(long since, Set<Member> answered) {
+    return admittedAt.entrySet().stream()
+        .filter(entry -> entry.getValue() <= since)
+        .map(Map.Entry::getKey)
+        .filter(run -> answered.stream().anyMatch(run::sharesProcessWith))
+        .toList();
   }
 
   private void giveUp(String reason) {

@@ -102,7 +102,11 @@ public final class Primary implements RoleState {
     this.self = context.self();
     this.store = self.store();
     Roster roster = claim.record().roster();
-    this.lease = new PrimaryLease(self.loop());
+    this.lease =
+        new PrimaryLease(
+            self.loop(),
+            () ->
+                store.config().filter(now -> !now.formats().mayHavePreviousRelease()).isPresent());
     this.pins = new PinLeases(self);
     this.vouchLink = new VouchLink(context, pins);
     this.farZoneDetector = new FarZoneDetector(self, context.poller());
@@ -386,9 +390,10 @@ public final class Primary implements RoleState {
   private void onConfirmed(Member from, long id) {
     OptionalLong askedNanos = confirmations.sentAtNanos(id);
     List<Member> asked = standbys.possiblyListed();
-    if (askedNanos.isPresent() && asked.contains(from)) {
+    if (askedNanos.isPresent()) {
       lease.confirmed(from, askedNanos.getAsLong(), asked);
-      if (standbys.haveConfirmed(askedNanos.getAsLong())) {
+      standbys.confirmedAsOfNanos().ifPresent(asOf -> lease.renewBy(asked, asOf));
+      if (asked.contains(from) && standbys.haveConfirmed(askedNanos.getAsLong())) {
         confirmedAt = self.now();
         vouch(id);
       }

@@ -5,7 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import tessera.cluster.group.Member;
+import tessera.cluster.group.MovedMembers;
 import tessera.store.env.Loop;
 
 /**
@@ -13,6 +15,11 @@ import tessera.store.env.Loop;
  * record, fences one member of the group, and then waits. So either the record or all the standbys
  * can renew the lease, as of when they were asked. Times are those of the loop's elapsed clock,
  * which also counts a machine's sleep.
+ *
+ * <p>Only the coordinators can list a standby's later run, so without them it <em>stands in</em>
+ * for the listed one. A new process may have an old disk, which has forgotten a fence. So it must
+ * hold every lock of the listed run, and first answer while the lease is held: a recovery has a
+ * fenced process hold one of those locks until the lease is over.
  */
 final class PrimaryLease {
   static final Duration TERM = Duration.ofSeconds(30);
@@ -21,14 +28,27 @@ final class PrimaryLease {
   static final Duration TERM_AND_MARGIN = TERM.plusSeconds(3);
 
   private final Loop loop;
+  private final BooleanSupplier doRecoveriesOutlastIt;
 
   /** When the newest question was sent that each standby has answered. */
   private final Map<Member, Long> confirmedAsOfNanos = new HashMap<>();
 
+  /** The same, counting each standby's stand-ins too. */
+  private final Map<Member, Long> unfencedAsOfNanos = new HashMap<>();
+
+  /** The last run to stand in for each standby. */
+  private final Map<Member, Member> standIns = new HashMap<>();
+
   private long endNanos;
 
-  /** One that is not held yet. */
-  PrimaryLease(Loop loop) {
+  /**
+   * One that is not held yet.
+   *
+   * @param doRecoveriesOutlastIt whether any node's recovery keeps its fenced process for a term,
+   *     which one of 0.4.0 does not
+   */
+  PrimaryLease(Loop loop, BooleanSupplier doRecoveriesOutlastIt) {
+    this.doRecoveriesOutlastIt = doRecoveriesOutlastIt;
     this.loop = loop;
     this.endNanos = loop.elapsedNanos();
   }
@@ -41,12 +61,28 @@ final class PrimaryLease {
     endNanos = Math.max(endNanos, askedNanos + TERM.toNanos());
   }
 
-  /** Takes one standby's answer, and renews once {@code all} of them have answered. */
-  void confirmed(Member standby, long askedNanos, List<Member> all) {
-    confirmedAsOfNanos.merge(standby, askedNanos, Math::max);
+  /** Takes the answer of a run, if it is one of {@code all} the standbys or stands in for one. */
+  void confirmed(Member run, long askedNanos, List<Member> all) {
+    confirmedAsOfNanos.merge(run, askedNanos, Math::max);
     confirmedAsOfNanos.keySet().retainAll(all);
-    if (confirmedAsOfNanos.keySet().containsAll(all)) {
-      confirmedAsOfNanos.values().stream().min(Long::compare).ifPresent(this::renew);
+    unfencedAsOfNanos.keySet().retainAll(all);
+    standIns.keySet().retainAll(all);
+    for (Member standby : all) {
+      if (run.sharesProcessWith(standIns.getOrDefault(standby, standby))
+          || (run.holdsEveryLockOf(standby) && isHeld() && doRecoveriesOutlastIt.getAsBoolean())) {
+        standIns.put(standby, run);
+        unfencedAsOfNanos.merge(standby, askedNanos, Math::max);
+      }
+    }
+  }
+
+  /**
+   * Renews as of when {@code all} the standbys had answered. A commit set must have done so with
+   * its listed runs, which is what lets {@link MovedMembers} stop a primary.
+   */
+  void renewBy(List<Member> all, long commitSetAsOfNanos) {
+    if (unfencedAsOfNanos.keySet().containsAll(all)) {
+      renew(unfencedAsOfNanos.values().stream().reduce(commitSetAsOfNanos, Math::min));
     }
   }
 

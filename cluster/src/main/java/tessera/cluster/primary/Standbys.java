@@ -133,9 +133,12 @@ final class Standbys {
 
   /** Whether enough standbys to rule out a takeover have answered a question sent then or later. */
   boolean haveConfirmed(long askedNanos) {
-    return reached(sent != null, lease::confirmedAsOfNanos)
-        .filter(asOf -> asOf >= askedNanos)
-        .isPresent();
+    return confirmedAsOfNanos().filter(asOf -> asOf >= askedNanos).isPresent();
+  }
+
+  /** When the newest question was sent that so many have answered. */
+  Optional<Long> confirmedAsOfNanos() {
+    return reached(sent != null, lease::confirmedAsOfNanos);
   }
 
   /** Every standby that the record may list, any of which a forced recovery may fence. */

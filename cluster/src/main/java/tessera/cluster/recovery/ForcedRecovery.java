@@ -236,10 +236,14 @@ public final class ForcedRecovery {
 
   /** Giving up a node does not answer this: one behind a cut looks as if it had stopped. */
   private Optional<String> objectionToPassingThePrimary(Map<Member, NodeReport> nodeReports) {
-    List<Member> runs = context.coordination().moved().credit(runsOf(nodeReports));
+    MovedMembers moved = context.coordination().moved();
+    if (moved.stopsPrimary(self.roster(), runsOf(nodeReports))) {
+      return Optional.empty();
+    }
+    List<Member> runs = moved.credit(runsOf(nodeReports));
     var fenced = new FencedNodes(self.roster(), runs);
     if (fenced.stopsPrimary()) {
-      return Optional.empty();
+      return Optional.of(objectionToOneMovedStandby(runs));
     }
     String why =
         fenced.hasAnyMember()
@@ -255,6 +259,21 @@ public final class ForcedRecovery {
             + ", with the same data and address, on the same machine"
             + orIfMoved(MovedMembers.oldMachines(self.roster(), runs), mayGiveUp)
             + OR_NEW_CLUSTER);
+  }
+
+  private String objectionToOneMovedStandby(List<Member> runs) {
+    List<String> others = MovedMembers.oldMachines(self.roster(), runs);
+    Member primary = self.roster().members().getFirst();
+    String ifItIsOff =
+        ". If you have seen that the machine of %s is off, and not just out of reach, add %s"
+            .formatted(
+                primary.name(),
+                option(
+                    Stream.concat(
+                        mayGiveUp.stream(), Stream.of(MovedMembers.oldMachineOf(primary)))));
+    return "one standby that has moved cannot stop the primary, since a node on its old machine may renew the lease. Start another member"
+        + (others.isEmpty() ? ifItIsOff : orIfMoved(others, mayGiveUp))
+        + OR_NEW_CLUSTER;
   }
 
   static String orIfMoved(List<String> oldMachines, Set<String> givenUp) {

@@ -50,7 +50,7 @@ final class LostRecordRecovery {
   private void polled(List<Member> runs) {
     coordination.setMoved(MovedMembers.of(runs, givenUp));
     List<String> oldMachines =
-        coordination.weigh(new MovedMembers(runs).credit(runs)).suffices()
+        coordination.weigh(new MovedMembers(runs, givenUp).credit(runs)).suffices()
             ? MovedMembers.oldMachines(self.roster(), runs)
             : List.of();
     if (oldMachines.isEmpty() || !givenUp.containsAll(oldMachines)) {

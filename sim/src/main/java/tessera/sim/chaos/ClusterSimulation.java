@@ -120,6 +120,8 @@ public final class ClusterSimulation {
       new Tidiness(cluster).require(dice.chance(0.01));
       if (rollout == null && model.canSpareACommitSet() && dice.chance(0.2)) {
         new UnseenGroup(cluster, dice).passBy();
+      } else if (cluster.standbys().size() > 1 && model.canSpareACommitSet() && dice.chance(0.1)) {
+        new ReturningStandby(cluster, dice).strike();
       }
     } else {
       clients.checkUnfinished();

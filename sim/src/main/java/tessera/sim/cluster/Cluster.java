@@ -263,8 +263,12 @@ public final class Cluster {
     return machines.stream().filter(each -> each.name().equals(name)).findFirst().orElseThrow();
   }
 
+  /** The one that has this very run, or else the one at its address. */
   public Machine machine(Member member) {
-    return machine(member.peer().isEmpty() ? member.name() : member.peer());
+    return machines.stream()
+        .filter(each -> each.is(member))
+        .findFirst()
+        .orElseGet(() -> machine(member.peer().isEmpty() ? member.name() : member.peer()));
   }
 
   /** The primary's group, and then each partition's if there are several. */

@@ -46,6 +46,7 @@ public final class Machine {
 
   private final Cluster cluster;
   private final World world;
+  private final String name;
   private NodeSettings settings;
 
   private final SimulatedDisk disk;
@@ -64,12 +65,13 @@ public final class Machine {
   Machine(Cluster cluster, NodeSettings settings) {
     this.cluster = cluster;
     this.world = cluster.world();
+    this.name = settings.peer();
     this.settings = settings;
     this.disk = new SimulatedDisk(world);
   }
 
   public String name() {
-    return settings.peer();
+    return name;
   }
 
   public SimulatedDisk disk() {
@@ -230,6 +232,16 @@ public final class Machine {
     settings =
         new NodeSettings(
             original.settings.name(), name(), name(), settings.zone(), settings.tuning());
+  }
+
+  /**
+   * The same on other hardware, and its node gives the original's address as its own. The network
+   * decides whose packets for that address come here.
+   */
+  public void becomeTwinOf(Machine original) {
+    rollBack(original.backup());
+    settings = original.settings;
+    hardware = original.hardware + 1;
   }
 
   /** Restarts it as a copy of its disk on other hardware, to which its address has been moved. */

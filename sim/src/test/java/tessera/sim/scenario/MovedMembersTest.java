@@ -22,9 +22,24 @@ class MovedMembersTest extends PartitionScenario {
     assertThatThrownBy(() -> recoverWithout(s1, p, s1, s2))
         .hasMessageContainingAll("--give-up", "old-machine-of-" + s1.name());
     assertThatThrownBy(() -> recoverOn(s1, List.of(p))).hasMessageContaining("no member");
-    recoverOn(s1, List.of(s2));
+    assertThatThrownBy(() -> recoverOn(s1, List.of(s2)))
+        .hasMessageContainingAll("may renew the lease", "old-machine-of-" + s1.name());
+    recoverOn(s1, List.of(s1, s2));
 
     assertGoesOnFrom(saved);
+  }
+
+  @Test
+  void oneStandbyAloneNeedsTheWordThatThePrimarysMachineIsOff() {
+    Token saved = saveAndCutThePower();
+    s2.wipe();
+    reboot(List.of(s1, s2));
+
+    assertThatThrownBy(() -> recoverOn(s1, List.of(s1)))
+        .hasMessageContainingAll("is off", "old-machine-of-" + p.name());
+    recoverOn(s1, List.of(p, s1));
+
+    assertThat(cluster.save("later").token().clusterId()).isEqualTo(saved.clusterId());
   }
 
   @Test
