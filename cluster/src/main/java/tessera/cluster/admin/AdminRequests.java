@@ -1,6 +1,7 @@
 package tessera.cluster.admin;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -90,8 +91,12 @@ public final class AdminRequests {
     switch (message) {
       case Message.AskSurvey(long id) ->
           survey.take(status -> self.send(from, new Message.GroupAnswer(id, status, null, "")));
-      case Message.AskHandOver ask ->
-          handOver(ask.successor(), ask.epoch(), requests.answering(from, ask.id()));
+      case Message.AskHandOver ask -> {
+        if (self.name().equals(ask.successor())) {
+          keepRoleHere();
+        }
+        handOver(ask.successor(), ask.epoch(), requests.answering(from, ask.id()));
+      }
       case Message.AskRemoval ask -> remove(ask.name(), requests.answering(from, ask.id()));
       case Message.GroupAnswer answer -> requests.onAnswer(from, answer);
       default -> throw new IllegalArgumentException("not an operator's request: " + message);
@@ -216,6 +221,13 @@ public final class AdminRequests {
 
   /** It ends only the epoch in which its caller was last seen, however late it gets there. */
   public void handOver(@Nullable String name, Caller caller, CompletableFuture<String> result) {
+    var _ =
+        result.thenAccept(
+            leader -> {
+              if (leader.equals(name)) {
+                keepRoleAt(leader);
+              }
+            });
     GroupId group =
         groupOf(name, self.directory().allMembers().stream()).orElse(self.group().primaryGroup());
     if (!group.equals(self.group())) {
@@ -226,6 +238,25 @@ public final class AdminRequests {
     caller.confirm(
         () -> self.loop().execute(() -> handOver(name, asked, result)),
         result::completeExceptionally);
+  }
+
+  /** A leader in a far zone hands the role back, unless it is asked to hand over to itself. */
+  private void keepRoleAt(String leader) {
+    if (leader.equals(self.name())) {
+      keepRoleHere();
+      return;
+    }
+    Stream.concat(self.others(), self.directory().allMembers().stream())
+        .filter(node -> node.name().equals(leader))
+        .findFirst()
+        .ifPresent(
+            node -> self.send(node, new Message.AskHandOver(self.nextId(), leader, Epoch.NONE)));
+  }
+
+  private void keepRoleHere() {
+    if (roleState.get().leads() && self.isFar(self.member())) {
+      self.setFarZones(List.of());
+    }
   }
 
   private void handOverThrough(
@@ -264,7 +295,7 @@ public final class AdminRequests {
     Optional<Member> successor =
         standbys.stream()
             .filter(standby -> name == null || standby.name().equals(name))
-            .findFirst();
+            .min(Comparator.comparing(self::isFar));
     if (primary.name().equals(name)) {
       result.complete(name);
     } else if (successor.isEmpty()) {

@@ -83,7 +83,9 @@ public final class GracefulShutdown {
             standby -> staying.size() >= 2 && staying.contains(standby) && roleState.get().leads())
         .min(
             Comparator.comparing(
-                standby -> Objects.requireNonNull(nodeReports.get(standby)).shortOfDisk()))
+                    (Member standby) ->
+                        Objects.requireNonNull(nodeReports.get(standby)).shortOfDisk())
+                .thenComparing(self::isFar))
         .ifPresent(successor -> roleState.get().onMessage(self.member(), new HandOver(successor)));
     self.loop().schedule(BETWEEN_POLLS, this::step);
   }

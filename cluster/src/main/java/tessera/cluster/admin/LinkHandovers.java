@@ -66,7 +66,9 @@ public final class LinkHandovers {
     long unsound = links.badlyLinked().stream().filter(node -> node.group().equals(group)).count();
     // If this node's side is no larger than the leader's, the fault may as well be here.
     if (sound.size() + (group.equals(self.group()) ? 1 : 0) > unsound) {
-      ask(other, sound.get(Math.floorMod(turn++, sound.size())), "large packets do not reach it");
+      List<Member> near = sound.stream().filter(node -> !self.isFar(node)).toList();
+      List<Member> best = near.isEmpty() ? sound : near;
+      ask(other, best.get(Math.floorMod(turn++, best.size())), "large packets do not reach it");
     } else if (self.primary().filter(self.member()::equals).isPresent()
         && self.roster().standbys().size() >= 2
         && links.badlyLinked().containsAll(self.roster().standbys())) {

@@ -279,10 +279,14 @@ public final class FailureDetector {
     if (self.roster().isOfUnfinishedRecovery(self.store().committed().epoch())) {
       return false;
     }
+    // 0.4.0 ranks by no zone, and two nodes that disagree would each wait for the other.
+    boolean byZone =
+        self.store().config().filter(config -> config.formats().mayHavePreviousRelease()).isEmpty();
     Comparator<Map.Entry<Member, NodeReport>> fitness =
         Comparator.<Map.Entry<Member, NodeReport>, LogId>comparing(
                 entry -> entry.getValue().log().last())
             .thenComparing(entry -> self.roster().lists(entry.getKey().name()))
+            .thenComparing(entry -> byZone && isInLastPrimarysZone(entry.getKey()))
             .thenComparing(entry -> entry.getKey().name(), Comparator.reverseOrder());
     Optional<Member> fittest =
         nodeReports.entrySet().stream()
@@ -290,6 +294,7 @@ public final class FailureDetector {
             .max(
                 Comparator.<Map.Entry<Member, NodeReport>, Boolean>comparing(
                         entry -> !entry.getValue().shortOfDisk())
+                    .thenComparing(entry -> byZone && isNearMember(entry.getKey()))
                     .thenComparing(fitness))
             .map(Map.Entry::getKey);
     LogPosition bestRetainsAfter =
@@ -302,6 +307,20 @@ public final class FailureDetector {
     }
     return fittest.equals(Optional.of(self.member()))
         || self.passed(deference, deferringSince.getAsLong());
+  }
+
+  /** Such a node adopts a far one's longer log, rather than let the group move there. */
+  private boolean isNearMember(Member node) {
+    return !self.farZones().isEmpty()
+        && !self.isFar(node)
+        && self.roster().members().contains(node);
+  }
+
+  /** Nodes that have restarted know of no far zone. */
+  private boolean isInLastPrimarysZone(Member node) {
+    return self.roster().members().stream()
+        .limit(1)
+        .anyMatch(last -> last.zone().equals(node.zone()));
   }
 
   private boolean hasBestLog(Map<Member, NodeReport> nodeReports) {

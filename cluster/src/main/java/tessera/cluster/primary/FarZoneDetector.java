@@ -78,14 +78,16 @@ final class FarZoneDetector {
     this.self = self;
     this.poller = poller;
     this.measuring = new IntervalTimer(self, BETWEEN_SERIES);
-    // What the last primary found holds until it is measured again, if this one is near it.
-    if (self.isFar(self.member())) {
+    // What the last primary found holds until it is measured again, unless the near nodes were
+    // given up.
+    if (self.isFar(self.member()) && self.roster().forcedIn().equals(self.epoch())) {
       self.setFarZones(List.of());
     }
   }
 
+  /** A primary that is itself far only stands in, and keeps what it knows of the way home. */
   void tick() {
-    if (!measuring.isDue()) {
+    if (self.isFar(self.member()) || !measuring.isDue()) {
       return;
     }
     Map<String, List<Member>> nodes =
@@ -134,9 +136,11 @@ final class FarZoneDetector {
   }
 
   private void judge() {
+    // A far zone comes no nearer for being the only one that is left.
     long nearestNanos =
-        zones.values().stream()
-            .flatMap(zone -> zone.answerNanos.stream())
+        zones.entrySet().stream()
+            .filter(entry -> !self.farZones().contains(entry.getKey()))
+            .flatMap(entry -> entry.getValue().answerNanos.stream())
             .min(Long::compare)
             .orElse(0L);
     List<String> far =

@@ -23,9 +23,9 @@ import tessera.store.id.LogPosition;
 import tessera.store.write.StoreWriter;
 
 /**
- * Notices that the primary gets little or nothing done. It goes on vouching, so no other node would
- * act. It passes the role on only to a standby that is doing better, by that standby's own word.
- * None of this is needed for safety: any node may claim at any time.
+ * Notices that the primary gets little or nothing done, or is in a far zone. It goes on vouching,
+ * so no other node would act. It passes the role on only to a standby that is doing better, by that
+ * standby's own word. None of this is needed for safety: any node may claim at any time.
  */
 final class PrimaryHealth {
   private static final Logger LOG = LoggerFactory.getLogger(PrimaryHealth.class);
@@ -103,7 +103,10 @@ final class PrimaryHealth {
       store.probeDisk();
     }
     if (!standbys.listed().isEmpty()
-        && (ailment().isPresent() || store.takesOnlyDeletes() || isSlow())) {
+        && (ailment().isPresent()
+            || store.takesOnlyDeletes()
+            || isSlow()
+            || mayReturnHomeTo(standbys.listed()))) {
       context.poller().ask(standbys.listed(), POLL, this::polled);
     }
   }
@@ -149,7 +152,10 @@ final class PrimaryHealth {
       return;
     }
     List<Member> fit =
-        standbys.listed().stream().filter(standby -> isFit(nodeReports.get(standby))).toList();
+        standbys.listed().stream()
+            .filter(standby -> isFit(nodeReports.get(standby)))
+            .sorted(Comparator.comparing(self::isFar))
+            .toList();
     if (fit.size() < 2) {
       noShorterAt = self.now();
     }
@@ -166,9 +172,20 @@ final class PrimaryHealth {
       LOG.warn("This primary takes only deletes, and two of its standbys have room");
       noShorterAt = self.now();
       handOver.accept(fit.getFirst());
+    } else if (mayReturnHomeTo(fit) && areEvidence(nodeReports)) {
+      LOG.info("This primary is in a far zone, and two near standbys are fit");
+      trialBeganNanos = self.loop().nanos();
+      handOver.accept(fit.getFirst());
     } else if (isSlow() && areEvidence(nodeReports)) {
       giveWayToQuicker(fit, nodeReports);
     }
+  }
+
+  /** The successor needs a near standby too, or its commits would cross the distance. */
+  private boolean mayReturnHomeTo(List<Member> nodes) {
+    return self.isFar(self.member())
+        && nodes.stream().filter(node -> !self.isFar(node)).count() >= 2
+        && self.loop().nanos() - trialBeganNanos >= TRIAL.toNanos();
   }
 
   private boolean isSlow() {
@@ -185,7 +202,8 @@ final class PrimaryHealth {
                 .orElse(ownMillis);
     List<Member> quicker =
         fit.stream()
-            .filter(each -> !self.isFar(each) && waitMillis.applyAsLong(each) < ownMillis / QUICKER)
+            .filter(each -> self.isFar(self.member()) || !self.isFar(each))
+            .filter(each -> waitMillis.applyAsLong(each) < ownMillis / QUICKER)
             .sorted(Comparator.comparingLong(waitMillis))
             .toList();
     if (quicker.size() < 2) {

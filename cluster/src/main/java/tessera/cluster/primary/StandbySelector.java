@@ -87,7 +87,7 @@ final class StandbySelector {
         node -> present.contains(node) ? rooms.staysShort(node) : rooms.isShort(node);
     long sound =
         nodes.stream()
-            .filter(lacksRoom.or(self::isFar).negate())
+            .filter(lacksRoom.or(node -> self.isFar(node) && !self.isFar(self.member())).negate())
             .map(Member::name)
             .distinct()
             .count();

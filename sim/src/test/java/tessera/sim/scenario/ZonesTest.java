@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.cluster.api.Caller;
 import tessera.cluster.api.ClusterStatus.Tolerance;
 import tessera.cluster.api.Service;
 import tessera.cluster.env.Message;
@@ -79,6 +80,119 @@ class ZonesTest extends Scenario {
     assertThat(cluster.standbys()).noneMatch(this::isFar);
     cluster.runFor(ofSeconds(8));
     assertOneCrossing();
+  }
+
+  @Test
+  void aFarStandbyLeavesTheTakeoverToANearOneThoughItsLogIsLonger() {
+    startWithAFarStandby();
+    var loss = drop(carrying(Append.class).and(packet -> !far.contains(packet.to())));
+    var _ = cluster.put(p, W);
+    cluster.runFor(ofMillis(300));
+    p.kill();
+    loss.lift();
+
+    cluster.awaitPrimaryOtherThan(p);
+
+    assertThat(cluster.primary().name()).isNotIn(far);
+  }
+
+  @Test
+  void aFarNodeThatHadToTakeOverHandsTheRoleBack() {
+    startWithAFarStandby();
+    List<Machine> near = cluster.machines().stream().filter(each -> !isFar(each)).toList();
+    for (Machine node : near) {
+      node.kill();
+      cluster.runFor(A_WHILE);
+    }
+    cluster.runFor(ofSeconds(60));
+    assertThat(cluster.primary().name()).isIn(far);
+
+    near.forEach(Machine::start);
+    cluster.runFor(ofSeconds(30));
+
+    assertThat(cluster.primary()).isIn(near);
+    assertThat(timeToSave(cluster.primary(), W)).isLessThan(ofMillis(60));
+  }
+
+  @Test
+  void theRoleStaysNearThroughRestartsAndHandoversThatNameNobody() {
+    startWithAFarStandby();
+    for (int round = 0; round < 3; round++) {
+      Machine stopped = cluster.primary();
+      cluster.await(stopped.stop());
+      cluster.awaitPrimaryOtherThan(stopped);
+      assertThat(cluster.primary().name()).as("after a stop").isNotIn(far);
+      cluster.runFor(ofSeconds(3));
+      stopped.start();
+      cluster.runFor(ofSeconds(8));
+
+      cluster.await(cluster.primary().call(service -> service.handOver(null, Caller.PATIENT)));
+      assertThat(cluster.primary().name()).as("after a handover").isNotIn(far);
+      cluster.runFor(ofSeconds(8));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theRoleIsNearAfterAPowerCut(boolean everywhere) {
+    startWithAFarStandby();
+    for (int round = 0; round < 2; round++) {
+      List<Machine> struck =
+          cluster.machines().stream().filter(each -> everywhere || !isFar(each)).toList();
+      struck.forEach(Machine::cutPower);
+      cluster.runFor(ofSeconds(3));
+      struck.forEach(Machine::start);
+      cluster.runFor(ofSeconds(40));
+
+      assertThat(cluster.primary().name()).isNotIn(far);
+    }
+  }
+
+  @Test
+  void aFarNodeThatAnOperatorNamesKeepsTheRole() {
+    startWithAFarStandby();
+    Machine named = cluster.standbys().stream().filter(this::isFar).findAny().orElseThrow();
+
+    cluster.await(p.call(service -> service.handOver(named.name(), Caller.PATIENT)));
+    cluster.runFor(ofSeconds(60));
+
+    assertThat(cluster.primary()).isEqualTo(named);
+  }
+
+  @Test
+  void aPartitionsBuilderStaysNearUnlessAFarOneIsNamed() {
+    Layout usual = Layout.of(6);
+    start(new Layout(6, 2, usual.limits(), usual.tuning(), usual.schema()).withPartitions(2));
+    var partition = cluster.partition(0);
+    Machine builder = partition.leader();
+    separateFromTheZoneOf(builder);
+
+    builder.kill();
+    cluster.runFor(ofSeconds(3));
+    assertThat(partition.leader().name()).isNotIn(far).isNotEqualTo(builder.name());
+    builder.start();
+    cluster.runFor(ofSeconds(10));
+    Machine named = partition.standbys().stream().filter(this::isFar).findAny().orElseThrow();
+    cluster.await(p.call(service -> service.handOver(named.name(), Caller.PATIENT)));
+    cluster.runFor(ofSeconds(30));
+
+    assertThat(partition.leader()).isEqualTo(named);
+  }
+
+  /** Three nodes are near each other, so the third standby is one of the three far ones. */
+  private void startWithAFarStandby() {
+    startInZones(6, 2);
+    separateFromTheZoneOf(p);
+  }
+
+  private void separateFromTheZoneOf(Machine leader) {
+    far =
+        cluster.machines().stream()
+            .filter(each -> !zoneOf(each).equals(zoneOf(leader)))
+            .map(Machine::name)
+            .toList();
+    separate();
+    writeFor(ofSeconds(25));
   }
 
   @Test
