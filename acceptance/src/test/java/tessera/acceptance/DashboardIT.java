@@ -284,19 +284,27 @@ class DashboardIT {
                   toMap(
                       node -> node.path("role").asString(), node -> node.path("name").asString()));
 
-      assertThat(
-              browser.executeScript(
-                  """
+      String judgeWithTrouble =
+          """
                   const { judge } = await import(new URL("health.js", document.querySelector("script[src]").src));
                   const cluster = await (await fetch("/v1/cluster")).json();
-                  cluster.nodes.find((node) => node.name === arguments[0]).trouble = "cannot commit: no standby takes its log";
+                  cluster.nodes.find((node) => node.name === arguments[0]).trouble = arguments[1];
                   return judge(cluster, { serving: true }, 1);
-                  """,
-                  namesByRole.get("builder")))
+                  """;
+      assertThat(
+              browser.executeScript(
+                  judgeWithTrouble,
+                  namesByRole.get("builder"),
+                  "cannot commit: no standby takes its log"))
           .isEqualTo(
               List.of(
                   "Writes have stopped: partition 1 cannot commit: no standby takes its log",
                   "bad"));
+      assertThat(
+              browser.executeScript(
+                  judgeWithTrouble, namesByRole.get("standby"), "is short of disk"))
+          .isEqualTo(
+              List.of("Only deletes are taken: partition 1 has no standby with room", "bad"));
 
       cluster.node(namesByRole.get("standby")).kill();
       await("#health.bad", List.of("Writes have stopped: partition 1 has no standby")::equals);

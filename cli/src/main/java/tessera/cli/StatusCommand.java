@@ -3,6 +3,8 @@ package tessera.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -68,10 +70,13 @@ final class StatusCommand implements Callable<Integer> {
         } else {
           JsonNode cluster = target.ask(NodeClient::cluster);
           JsonNode reason = cluster.path("cannot_fail_over_because");
+          Optional<String> stopped = stoppedLeader(cluster);
           if (!cluster.path("can_fail_over").asBoolean()) {
             complaint =
                 "the cluster cannot fail over"
                     + (reason.isString() ? ", because " + reason.asString() : "");
+          } else if (stopped.isPresent()) {
+            complaint = stopped.get();
           } else if (lacksASpare(cluster.path("coordinators"))) {
             complaint = "a coordinator is down, and the others could not lose one";
           } else {
@@ -86,6 +91,17 @@ final class StatusCommand implements Callable<Integer> {
       }
       Thread.sleep(POLL);
     }
+  }
+
+  /** Such a leader goes on vouching, and its standbys could still replace it. */
+  private static Optional<String> stoppedLeader(JsonNode cluster) {
+    return cluster
+        .path("nodes")
+        .valueStream()
+        .filter(node -> Set.of("primary", "builder").contains(node.path("role").asString()))
+        .filter(node -> node.path("trouble").asString("").startsWith("cannot "))
+        .map(node -> node.path("name").asString() + " " + node.path("trouble").asString())
+        .findFirst();
   }
 
   /** A balancer sends a node nothing until then, so the next must not be stopped before. */

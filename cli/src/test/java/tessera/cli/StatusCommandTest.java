@@ -26,13 +26,33 @@ class StatusCommandTest {
     assertThat(statusOfAWait("+++", 503)).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "primary, cannot commit: no standby takes its log, 1",
+    "builder, cannot go on: it lacks a round, 1",
+    "primary, has no link to b, 0",
+    "replica, cannot read the cluster's formats, 0"
+  })
+  void aWaitGoesOnWhileALeaderCannotCommit(String role, String trouble, int status)
+      throws IOException {
+    String cluster =
+        """
+        {"serving":true,"can_fail_over":true,"nodes":[{"name":"a","role":"%s","trouble":"%s"}]}"""
+            .formatted(role, trouble);
+    assertThat(statusOfAWaitThatIsTold(cluster, 200)).isEqualTo(status);
+  }
+
   private static int statusOfAWait(String up, int readiness) throws IOException {
-    byte[] answer =
+    return statusOfAWaitThatIsTold(
         up.chars()
             .mapToObj(each -> "{\"address\":\"h:1\",\"up\":" + (each == '+') + "}")
             .collect(
-                joining(",", "{\"serving\":true,\"can_fail_over\":true,\"coordinators\":[", "]}"))
-            .getBytes(UTF_8);
+                joining(",", "{\"serving\":true,\"can_fail_over\":true,\"coordinators\":[", "]}")),
+        readiness);
+  }
+
+  private static int statusOfAWaitThatIsTold(String json, int readiness) throws IOException {
+    byte[] answer = json.getBytes(UTF_8);
     var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     node.createContext(
         "/",

@@ -13,6 +13,8 @@ function lackOfLeader(cluster) {
   return `${lack} that can commit${cluster.waiting_for.length ? `; waiting for ${cluster.waiting_for.join(", ")}` : ""}`;
 }
 
+const isShortOfDisk = (node) => node.trouble === "is short of disk";
+
 function barToWrites(cluster, group) {
   const name = cluster.partitions > 1 ? groupName(group) : "the primary";
   const present = cluster.nodes.filter((node) => node.partition === group.partition && !node.missing);
@@ -20,10 +22,15 @@ function barToWrites(cluster, group) {
     return `Writes have stopped: ${name} has no standby`;
   }
   const leader = present.find((node) => node.name === group.leader);
-  if (leader?.trouble?.startsWith("cannot commit")) {
+  if (leader?.trouble?.startsWith("cannot ")) {
     return `Writes have stopped: ${name} ${leader.trouble}`;
   }
-  return leader?.trouble === "is short of disk" ? `Only deletes are taken: ${name} is short of disk` : undefined;
+  if (leader && isShortOfDisk(leader)) {
+    return `Only deletes are taken: ${name} is short of disk`;
+  }
+  // A leader keeps to its standbys' room.
+  const standbys = present.filter((node) => node.role === "standby");
+  return standbys.length && standbys.every(isShortOfDisk) ? `Only deletes are taken: ${name} has no standby with room` : undefined;
 }
 
 /** Returns the line, and the class of its badge. */
