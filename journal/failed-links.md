@@ -42,3 +42,15 @@ A connection that delivers nothing for 2 s is now closed even if its signs of li
 **What is left.** Until the formats have risen there are no detours, so `PrimaryRoute` and `WriteRelay` stay. They can go with support for 0.4.0.
 `gather.Peer` and `CoordinatorClient` watch connections of their own, and still judge those themselves. Readiness does not read `Reachability`: a node with a detour works, and one that no large packet leaves stays ready while it can read.
 Writes that were on their way when the link failed wait their 10 s.
+
+**The other timers,** as a model later read them. None was removed.
+
+| class | what it judges |
+| --- | --- |
+| `gather.Peer` | Whether a node has said within 0.6 s that it serves, and at which seq. A node that is reached well may not serve, and asks have connections of their own. |
+| `CoordinatorClient` | Whether a quorum of ZooKeeper has answered. Those servers are no peers. `can_fail_over` and `can_lose_nodes` read this same judgement. |
+| `GroupDirectory.Watch` | Whether a leader has lately said that it still leads. That sets only how often the others are asked. |
+| `PrimaryRoute` | **Whether the link to the primary works, so this is a second copy.** Beside 0.4.0 there are no pings, and only its timer notices that the primary's answers are lost. |
+
+The random runs have the sweep's single faults: `BROKEN_LINK` both ways and one way, `LARGE_PACKETS_LOST`, `SLOW_SYNCS` and `FULL_DISK`.
+The simulated coordinators are one service, so a cut from them is `COORDINATOR_CUT_OFF` and a lost answer `COORDINATOR_UNRELIABLE`. One server's disk or MTU is not simulated.
