@@ -55,6 +55,7 @@ import tessera.store.part.Blobs;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
+import tessera.store.read.Snapshot;
 import tessera.store.read.SnapshotRegistry;
 import tessera.store.read.SnapshotState;
 import tessera.store.read.Snapshots;
@@ -588,12 +589,14 @@ public final class Store implements AutoCloseable {
     blobs.dropSparesOtherThan(wanted);
   }
 
-  /**
-   * The blobs of the newest state that have a file of their own: worth copying before taking an
-   * image.
-   */
+  /** The blobs of the newest state that have a file of their own. */
   public List<Blob> largeBlobs() {
-    return manifestLog().committed().parts().stream()
+    return largeBlobs(0);
+  }
+
+  /** Those of {@linkplain SnapshotRegistry#back a snapshot}: worth copying before its image. */
+  public List<Blob> largeBlobs(int percentBack) {
+    return kept.back(percentBack).orElse(manifestLog().committed()).parts().stream()
         .map(StoredPart::part)
         .filter(part -> !part.inline())
         .map(Part::blob)
@@ -606,6 +609,17 @@ public final class Store implements AutoCloseable {
    */
   public void image(Consumer<Optional<Image>> done) {
     maintenance.image(manifestLog().committed(), /* isForPeer= */ true, done);
+  }
+
+  /** The same of {@linkplain SnapshotRegistry#back a snapshot}, which is in use meanwhile. */
+  public void image(int percentBack, Consumer<Optional<Image>> done) {
+    Optional<Manifest> state = kept.back(percentBack);
+    if (state.isEmpty()) {
+      image(done);
+      return;
+    }
+    Snapshot meanwhile = kept.at(state.get().seq());
+    maintenance.image(state.get(), /* isForPeer= */ true, done.andThen(_ -> meanwhile.close()));
   }
 
   /** As {@link #image}, but its blobs stay until the backup is released. */

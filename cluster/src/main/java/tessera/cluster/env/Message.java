@@ -336,13 +336,14 @@ public sealed interface Message {
       implements Message {}
 
   @JsonTypeName("AskListing")
-  record AskFileList(long id) implements Message {}
+  record AskFileList(long id, @Nullable Integer percentBack) implements Message {}
 
   /** A node's large files. */
   @JsonTypeName("Listing")
   record FileList(long id, List<Blob> blobs, Formats formats) implements Message {}
 
-  record AskImage(long id) implements Message {}
+  /** Of the snapshot that lies so far from the newest to the oldest. 0.4.0 gives the newest. */
+  record AskImage(long id, @Nullable Integer percentBack) implements Message {}
 
   @JsonTypeName("Imaged")
   record ImageReply(long id, Image image, Formats formats) implements Message {}

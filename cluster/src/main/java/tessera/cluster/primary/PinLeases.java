@@ -13,8 +13,9 @@ import tessera.store.read.Snapshots;
  * <i>closing</i>, and nodes begin no further read of it. It may be reclaimed once the reads that
  * they began before they knew have had time to be reported.
  *
- * <p>A node that falls silent may have begun reads that it will never report. So what was open then
- * is kept for a lease. It closes as usual, or one silence after another would keep it for ever.
+ * <p>A node that falls silent serves reads until the lag limit, and may never report them. So what
+ * was open then is kept for that time and a lease. It closes as usual, or one silence after another
+ * would keep it for ever.
  *
  * <p>With partitions a use in any group keeps a state open, and none is reclaimed past the {@link
  * PinHorizon}.
@@ -30,16 +31,27 @@ final class PinLeases {
   private final LocalNode self;
   private final Window used = new Window();
   private final Window open = new Window();
+  private final Window openAtSilence = new Window();
   private final Window inDoubt = new Window();
+
+  /** The oldest position that a silent node may still begin to read. */
+  private LogPosition servedUnheard = NOTHING;
+
   private LogPosition closingBefore = LogPosition.START;
   private LeasedSeqs ofOwnGroup = new LeasedSeqs(0, 0, 0);
   private long usedAnywhereSeq;
   private long horizonSeq;
 
-  /** A new primary has not heard what is in use, so it begins with a lease on everything. */
+  /**
+   * A new primary has not heard what is in use, so it begins with a lease on everything. Nor does
+   * it know who has fallen silent, as the last primary may have.
+   */
   PinLeases(LocalNode self) {
     this.self = self;
     report(LogPosition.START);
+    if (self.store().config().isPresent()) {
+      openAtSilence.add(LogPosition.START);
+    }
   }
 
   void report(LogPosition oldestUsed) {
@@ -57,8 +69,11 @@ final class PinLeases {
     LogPosition leased = used.oldestWithin(lease);
     closingBefore = noLaterThan(usedAnywhereSeq, leased);
     LogPosition readable = open.oldestWithin(ROUND_TRIP).min(closingBefore);
-    inDoubt.add(silence ? readable : NOTHING);
-    LogPosition kept = readable.min(inDoubt.oldestWithin(lease.plus(ROUND_TRIP)));
+    openAtSilence.add(silence ? readable : NOTHING);
+    inDoubt.add(servedUnheard);
+    servedUnheard = openAtSilence.oldestWithin(maxLag());
+    LogPosition kept =
+        readable.min(servedUnheard).min(inDoubt.oldestWithin(lease.plus(ROUND_TRIP)));
     Snapshots snapshots = self.store().snapshots();
     ofOwnGroup = new LeasedSeqs(snapshots.seqAt(leased), snapshots.seqAt(kept), horizonSeq);
     return noLaterThan(horizonSeq, kept);
@@ -72,6 +87,11 @@ final class PinLeases {
   void hear(LeasedSeqs ofAllGroups) {
     usedAnywhereSeq = ofAllGroups.used();
     horizonSeq = Math.max(horizonSeq, ofAllGroups.horizon());
+  }
+
+  /** Not a pending limit, which a silent node may not have heard of. */
+  private Duration maxLag() {
+    return self.store().config().orElseThrow().limits().maxLag();
   }
 
   private LogPosition noLaterThan(long seq, LogPosition own) {

@@ -26,6 +26,7 @@ import tessera.cluster.env.Message.SubtreeReport;
 import tessera.cluster.env.Message.TakeOver;
 import tessera.cluster.fresh.SentTimes;
 import tessera.cluster.group.Member;
+import tessera.cluster.replication.CopyAttempts;
 import tessera.cluster.role.NodeContext;
 import tessera.cluster.role.RoleState;
 import tessera.store.id.LogPosition;
@@ -45,6 +46,7 @@ public final class Replica implements RoleState {
   private final SentTimes probes;
   private final IntervalTimer heartbeat;
   private final PinReports pins;
+  private final CopyAttempts copies = new CopyAttempts();
   private @Nullable Uplink uplink;
   private long lastAnswered;
   private SubtreeReport reported = SubtreeReport.EMPTY;
@@ -209,7 +211,9 @@ public final class Replica implements RoleState {
             .min(Comparator.naturalOrder());
     Duration lease =
         self.store().config().map(config -> config.limits().pinLease()).orElse(Duration.ZERO);
-    boolean silence = pin.isPresent() && context.children().silentChildren().take();
+    // A parent that still hears this node cannot tell that it is about to stop reporting its reads.
+    boolean silence =
+        pin.isPresent() && (context.children().silentChildren().take() || uplink.isFallingSilent());
     pins.note(pin, context.children().pinGossip().takeRead(), silence, uplink.isWell(), lease);
     // A node that is heard but hears nothing stays where it is, and must not hold the others there.
     report(uplink, /* withPins= */ uplink.isAnswering());
@@ -322,7 +326,7 @@ public final class Replica implements RoleState {
   private void follow(Member parent) {
     leaveParent();
     LOG.info("Following {} from record {}", parent.name(), self.store().committed());
-    uplink = new Uplink(context, parent);
+    uplink = new Uplink(context, parent, copies);
     slowLinks.moved();
     pins.parentChanged();
     report(uplink, /* withPins= */ true);

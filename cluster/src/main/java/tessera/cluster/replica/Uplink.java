@@ -15,6 +15,8 @@ import tessera.cluster.env.Message.Decline;
 import tessera.cluster.env.Message.ImageReply;
 import tessera.cluster.env.Message.ProbeReply;
 import tessera.cluster.group.Member;
+import tessera.cluster.replication.CopyAttempts;
+import tessera.cluster.replication.SilentChildren;
 import tessera.cluster.replication.StateTransfer;
 import tessera.cluster.replication.Subscription;
 import tessera.cluster.role.NodeContext;
@@ -39,6 +41,7 @@ final class Uplink {
   private final NodeContext context;
   private final LocalNode self;
   private final Member parent;
+  private final CopyAttempts copies;
   private final IntervalTimer resubscribing;
   private final IntervalTimer complaints;
   private final UnusedBlobCleaner unusedBlobs;
@@ -50,10 +53,11 @@ final class Uplink {
   private long answeredAt;
   private boolean diverged;
 
-  Uplink(NodeContext context, Member parent) {
+  Uplink(NodeContext context, Member parent, CopyAttempts copies) {
     this.context = context;
     this.self = context.self();
     this.parent = parent;
+    this.copies = copies;
     this.resubscribing = new IntervalTimer(self, Duration.ofMillis(50));
     this.complaints = new IntervalTimer(self, Duration.ofSeconds(10));
     this.unusedBlobs = new UnusedBlobCleaner(self);
@@ -92,6 +96,11 @@ final class Uplink {
         && !self.isUnreachable(parent);
   }
 
+  /** Whether the parent's answers have stopped so lately that it still counts as answering. */
+  boolean isFallingSilent() {
+    return isAnswering() && self.passed(SilentChildren.SILENT, answeredAt);
+  }
+
   /** Whether the parent answers probes, but its records or its files have stopped coming. */
   boolean isStuck() {
     if (transfer != null) {
@@ -104,7 +113,7 @@ final class Uplink {
   /** The oldest position that this node needs others to keep. */
   Optional<LogPosition> takePin() {
     if (transfer != null) {
-      return transfer.goal().map(LogId::position);
+      return transfer.lacksRoom() ? Optional.empty() : transfer.goal().map(LogId::position);
     }
     return subscription.isAccepted()
         ? Optional.of(
@@ -122,6 +131,9 @@ final class Uplink {
     if (transfer == null && subscription.isAccepted()) {
       boolean waits = subscription.upcoming().findAny().isPresent();
       unusedBlobs.review(ahead(), waits ? Long.MAX_VALUE : context.freshness().lagNanos());
+      if (context.freshness().isServing()) {
+        copies.succeeded();
+      }
     }
     // Ids rise, so this probe went out after the subscription, and the parent has lost that.
     if (probeReply.id() > subscription.session()
@@ -240,7 +252,7 @@ final class Uplink {
             parent.name(),
             self.store().committed());
         diverged = false;
-        transfer = new StateTransfer(self, parent);
+        transfer = new StateTransfer(self, parent, copies);
       }
       case DIVERGED -> diverge();
     }

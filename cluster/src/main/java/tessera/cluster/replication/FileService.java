@@ -1,6 +1,9 @@
 package tessera.cluster.replication;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import tessera.cluster.env.LocalNode;
@@ -17,6 +20,7 @@ import tessera.store.blob.MergeDelta;
 import tessera.store.checkpoint.Image;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
+import tessera.store.part.Blob;
 import tessera.store.part.Blobs;
 
 /** Answers peers that copy files or a whole image from this node. */
@@ -52,13 +56,14 @@ public final class FileService {
   }
 
   public void onAskFileList(Member from, AskFileList ask) {
-    self.send(from, new Message.FileList(ask.id(), self.store().largeBlobs(), formats()));
+    List<Blob> blobs = self.store().largeBlobs(requireNonNullElse(ask.percentBack(), 0));
+    self.send(from, new Message.FileList(ask.id(), blobs, formats()));
   }
 
   public void onAskImage(Member from, AskImage ask) {
     Asker asker = new Asker(from, ask.id());
     if (awaitingImages.add(asker)) {
-      self.store().image(made -> answer(asker, made));
+      self.store().image(requireNonNullElse(ask.percentBack(), 0), made -> answer(asker, made));
     }
   }
 

@@ -13,7 +13,7 @@ import tessera.cluster.group.Member;
  */
 public final class SilentChildren {
   /** Three heartbeats. The news must reach the primary while what was read is still closing. */
-  private static final Duration SILENT = Duration.ofMillis(300);
+  public static final Duration SILENT = Duration.ofMillis(300);
 
   private final LocalNode self;
   private final Map<Member, Long> reportedAt = new HashMap<>();
@@ -31,7 +31,10 @@ public final class SilentChildren {
   }
 
   void onReport(Member from, SubtreeReport report) {
-    reportedAt.put(from, self.now());
+    // A report with no pin says nothing of what the node reads.
+    if (report.oldestUsed() != null) {
+      reportedAt.put(from, self.now());
+    }
     any |= Boolean.TRUE.equals(report.silence());
   }
 

@@ -18,7 +18,8 @@ import tessera.store.id.LogId;
 import tessera.store.part.Blob;
 
 /**
- * Brings a node that is behind its parent's reclaim point to the parent's state.
+ * Brings a node that is behind its parent's reclaim point to a state that the parent keeps: see
+ * {@link CopyAttempts}.
  *
  * <p>It fetches the parent's large files in rounds, without a pin, until little is lacking. Only
  * the last round, which fetches the rest of one image, holds anything back on other nodes.
@@ -44,15 +45,18 @@ public final class StateTransfer {
 
   private final LocalNode self;
   private final Member peer;
+  private final CopyAttempts attempts;
   private Stage stage;
   private int rounds;
   private long listedBytes;
   private boolean refused;
 
-  public StateTransfer(LocalNode self, Member peer) {
+  public StateTransfer(LocalNode self, Member peer, CopyAttempts attempts) {
     this.self = self;
     this.peer = peer;
+    this.attempts = attempts;
     this.stage = asking(false);
+    attempts.begin();
   }
 
   /** The blobs to fetch now, largest and so longest-lived first. */
@@ -63,8 +67,7 @@ public final class StateTransfer {
   /** Whether the copy would fit the disk in place of this node's own state, but not beside it. */
   public boolean needsTheRoomOfTheOldState() {
     StoreStats own = self.store().stats();
-    long arrivedBytes = wanted().stream().mapToLong(self.store().blobs()::received).sum();
-    return bytesOf(wanted()) - arrivedBytes > own.freeBytes() + own.pinnedBytes()
+    return lacksRoom()
         && (self.store().hasFallback()
             || (own.segments() > 0 && bytesOf(round()) < own.freeBytes() + own.diskBytes()));
   }
@@ -76,11 +79,20 @@ public final class StateTransfer {
 
   /** Moves on if it can, and gives the image once all of it is here. */
   public Optional<Image> advance() {
+    if (percentBack() > 0 && lacksRoom()) {
+      // Deletes may have made a later state smaller.
+      attempts.failed();
+      stage = asking(false);
+    }
     if (stage instanceof Unpinned && wanted().isEmpty()) {
       stage = asking(false);
     }
     if (stage instanceof Asking asking && asking.timer().isDue()) {
-      self.send(peer, asking.forImage() ? new AskImage(asking.id()) : new AskFileList(asking.id()));
+      self.send(
+          peer,
+          asking.forImage()
+              ? new AskImage(asking.id(), percentBack())
+              : new AskFileList(asking.id(), percentBack()));
     }
     return stage instanceof Pinned pinned && wanted().isEmpty()
         ? Optional.of(pinned.image())
@@ -123,6 +135,7 @@ public final class StateTransfer {
         && self.canRead(imageReply.formats())) {
       stage = new Pinned(imageReply.image());
       refused = false;
+      attempts.gotImage();
     }
   }
 
@@ -135,8 +148,23 @@ public final class StateTransfer {
     if (stage instanceof Unpinned round) {
       stage = new Unpinned(round.blobs().stream().filter(blob -> !blob.equals(gone)).toList());
     } else if (stage instanceof Pinned) {
+      attempts.failed();
       stage = asking(false);
     }
+  }
+
+  /** A node must know the image of an unfinished recovery for one, to keep its log beside it. */
+  private int percentBack() {
+    return self.roster().isOfUnfinishedRecovery(self.roster().epoch()) ? 0 : attempts.percentBack();
+  }
+
+  /** Whether the rest of this round does not fit the disk. */
+  public boolean lacksRoom() {
+    StoreStats own = self.store().stats();
+    List<Blob> wanted = wanted();
+    long arrivedBytes = wanted.stream().mapToLong(self.store().blobs()::received).sum();
+    return !wanted.isEmpty()
+        && bytesOf(wanted) - arrivedBytes > own.freeBytes() + own.pinnedBytes();
   }
 
   private List<Blob> round() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.around;
 import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.onChannel;
+import static tessera.sim.cluster.Cluster.sentBy;
 import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.time.Duration;
@@ -19,8 +20,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.cluster.env.Message.AskImage;
 import tessera.cluster.env.Message.Channel;
 import tessera.cluster.env.Message.ImageReply;
+import tessera.cluster.env.Message.Probe;
+import tessera.cluster.env.Network.Envelope;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
@@ -41,6 +45,10 @@ import tessera.verify.oracle.Json;
 class PinsTest extends Scenario {
   private static final Duration LEASE = ofSeconds(3);
   private static final Duration TWO_LEASES = LEASE.plusSeconds(1).multipliedBy(2);
+
+  /** A node that has fallen silent may serve for this long, and each such read begins a lease. */
+  private static final Duration LAG = ofSeconds(5);
+
   private static final Duration FOR_EVER = ofMinutes(60);
 
   @Test
@@ -192,6 +200,8 @@ class PinsTest extends Scenario {
     start(6, FOR_EVER, 0);
     Machine leaf = leaf();
     Machine relay = parentOf(leaf);
+    // Or what was put in doubt as the tree formed would keep the pin.
+    cluster.runFor(LAG.plus(TWO_LEASES));
     try (Snapshot scan = cluster.read(leaf, after(saveBatch()))) {
       writeFor(LEASE);
       relay.cutPower();
@@ -262,7 +272,7 @@ class PinsTest extends Scenario {
   void aNodeThatKeepsFallingSilentCostsOneMoreLeaseAtMost() {
     start(5, FOR_EVER, 0);
     Token unused = saveBatch();
-    for (int second = 0; second < TWO_LEASES.toSeconds() + 2; second++) {
+    for (int second = 0; second < LAG.plus(TWO_LEASES).toSeconds() + 2; second++) {
       r.pause();
       writeFor(ofMillis(500));
       r.resume();
@@ -287,7 +297,7 @@ class PinsTest extends Scenario {
     writeFor(ofMillis(4500));
 
     cluster.machines().forEach(machine -> assertKept(cursor, machine));
-    writeFor(ofSeconds(12));
+    writeFor(LAG.plusSeconds(12));
     assertThat(refusalOf(p, at(cursor))).contains(Code.SNAPSHOT_EXPIRED);
   }
 
@@ -296,7 +306,7 @@ class PinsTest extends Scenario {
     start(5, FOR_EVER, 0);
     drop(sentTo(r));
     Token unseen = saveBatch();
-    writeFor(LEASE.plusMillis(2500));
+    writeFor(LAG.plus(LEASE).plusMillis(2500));
 
     assertThat(refusalOf(p, at(unseen))).contains(Code.SNAPSHOT_EXPIRED);
   }
@@ -343,8 +353,14 @@ class PinsTest extends Scenario {
     assertKept(cursor, leaf);
     writeFor(ofMillis(200));
     cut.lift();
+    List<Packet> told =
+        watch(
+            sentBy(leaf).and(Scenario::isHeartbeat).and(each -> cluster.machine(each.to()).isUp()));
     writeFor(ofSeconds(7));
 
+    assertThat(told.stream().map(each -> ((Probe) each.message()).report().read()))
+        .as("a snapshot in use")
+        .anyMatch(read -> read != null && read.contains(cursor.seq()));
     assertKept(cursor, p);
   }
 
@@ -354,7 +370,7 @@ class PinsTest extends Scenario {
     try (Snapshot scan = cluster.read(r, after(saveBatch()))) {
       writeFor(ofSeconds(1));
       r.pause();
-      writeFor(TWO_LEASES);
+      writeFor(LAG.plus(LEASE).plusMillis(2500));
 
       assertThat(refusalOf(p, at(scan.token())))
           .as("an unused snapshot")
@@ -474,13 +490,11 @@ class PinsTest extends Scenario {
 
   @Test
   void aCopiedReplicaSendsTheReaderOfAKeptSnapshotElsewhere() {
-    start(5, FOR_EVER, 0);
-    r.wipe();
-    writeFor(TWO_LEASES);
+    startWithoutTheReplica(FOR_EVER, 0);
     try (Snapshot scan = cluster.read(s1, after(saveBatch()))) {
       writeFor(ofSeconds(1));
       List<Packet> images = watch(sentTo(r).and(carrying(ImageReply.class)));
-      recover();
+      copyTheNewestState();
 
       assertThat(images).isNotEmpty();
       assertThat(refusalOf(r, at(scan.token())))
@@ -536,7 +550,7 @@ class PinsTest extends Scenario {
       writeFor(ofSeconds(1));
       copyTheReplicaAndLetItLead();
       first.close();
-      writeFor(TWO_LEASES);
+      writeFor(LAG.plus(TWO_LEASES));
 
       assertThat(refusalOf(s2, at(first.token())))
           .as("an unused snapshot")
@@ -598,7 +612,7 @@ class PinsTest extends Scenario {
   void aSlowCopyPinsItsImageAndSoEndsUnderWrites() {
     start(5, FOR_EVER, 0);
     r.wipe();
-    writeFor(TWO_LEASES);
+    writeFor(LAG.plus(TWO_LEASES));
     List<Packet> images = watch(sentTo(r).and(carrying(ImageReply.class)));
     var slowly = drop(sentTo(r).and(onChannel(Channel.BULK)));
     r.start();
@@ -665,18 +679,37 @@ class PinsTest extends Scenario {
   }
 
   private void start(int nodes, Duration maxPinAge, long maxPinnedBytes) {
-    start(Layout.of(nodes).with(new Limits(ofSeconds(5), LEASE, maxPinAge, maxPinnedBytes, 1)));
+    start(Layout.of(nodes).with(new Limits(LAG, LEASE, maxPinAge, maxPinnedBytes, 1)));
   }
 
   /** By the time that it returns, the others no longer have the log from its start. */
   private void startWithoutTheReplica(Duration maxPinAge, long maxPinnedBytes) {
     start(5, maxPinAge, maxPinnedBytes);
     r.wipe();
-    writeFor(TWO_LEASES);
+    writeFor(LAG.plus(TWO_LEASES));
+  }
+
+  /** It is given only the newest state, as by a parent of 0.4.0. */
+  private void copyTheNewestState() {
+    List<Packet> asks = watch(carrying(AskImage.class));
+    drop(packet -> packet.message() instanceof AskImage ask && ask.percentBack() != null);
+    r.start();
+    while (!r.isServing()) {
+      for (Packet ask : List.copyOf(asks)) {
+        var ofTheNewest = new AskImage(((AskImage) ask.message()).id(), null);
+        var envelope =
+            new Envelope(
+                r.store().clusterId(), r.self().orElseThrow(), r.store().promised(), ofTheNewest);
+        cluster.network().from(r.name()).send(ask.to(), envelope);
+      }
+      asks.clear();
+      cluster.await(r + " asks or serves", () -> !asks.isEmpty() || r.isServing());
+    }
+    recover();
   }
 
   private void copyTheReplicaAndLetItLead() {
-    recover();
+    copyTheNewestState();
     takeOver(r);
     assertThat(r.store().stats().oldestSnapshot())
         .as("the new primary's oldest snapshot")

@@ -1,7 +1,6 @@
 package tessera.sim.scenario;
 
 import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.sentTo;
@@ -70,7 +69,7 @@ class RepeatedKeyTest extends Scenario {
     s1.wipe();
     Saved first = cluster.save(W);
     LogPosition position = p.store().last().position();
-    writeFor(ofSeconds(8));
+    writeFor(limits().maxLag().plusSeconds(8));
     assertThat(p.store().retainedAfter()).isGreaterThan(position);
     recover();
     takeOver(s1);

@@ -237,7 +237,7 @@ class SettleTest extends Scenario {
 
   private void takeOverFromAnImage() {
     LogPosition position = p.store().last().position();
-    writeFor(ofSeconds(8));
+    writeFor(limits().maxLag().plusSeconds(8));
     assertThat(p.store().retainedAfter()).isGreaterThan(position);
     recover();
     takeOver(s1);

@@ -240,6 +240,15 @@ public final class SnapshotRegistry implements Snapshots {
     return Optional.ofNullable(byPosition.firstEntry()).map(entry -> entry.getValue().manifest());
   }
 
+  /** The snapshot that lies so far from the newest to the oldest. */
+  public Optional<Manifest> back(int percent) {
+    if (newestBySeq.isEmpty()) {
+      return Optional.empty();
+    }
+    List<SnapshotState> all = List.copyOf(newestBySeq.descendingMap().values());
+    return Optional.of(all.get((all.size() - 1) * Math.clamp(percent, 0, 100) / 100).manifest());
+  }
+
   /** The segments and log that only older snapshots need. */
   public long pinnedBytes() {
     Map.Entry<LogPosition, SnapshotState> oldest = byPosition.firstEntry();
