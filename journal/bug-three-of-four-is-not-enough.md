@@ -9,3 +9,6 @@
 The group now waits for all four, the manual says so, and the waiting nodes' log line names `tessera recover`.
 
 **Tests.** `GroupOfFourTest.afterAPowerCutTheOthersWaitUntilAStandbyIsGivenUp` and `afterAPowerCutTheStandbysWaitUntilThePrimaryIsGivenUp`: the cluster names the missing node, and a recovery without it keeps every write.
+
+**The two runs.** In the first, the power fails and the primary is lost for good. In the second, the primary and two standbys have acknowledged one more write, those standbys return with disks from before it, and the primary is only slow to boot.
+The three disks are the same in both, and so is the record, if the write came after the coordinators last heard of a commit. A rule that goes on in the first loses, in the second, a write that a sound disk holds.
