@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.spi.ToolProvider;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import tessera.bench.cluster.Await;
 
@@ -20,6 +21,7 @@ final class Kafka implements AutoCloseable {
   private final String workerSettings;
   private final List<Integer> ports = FreePorts.inARow(3);
   private final List<Process> processes = new ArrayList<>();
+  private Process broker;
   private Process worker;
 
   Kafka(Path directory) throws IOException, InterruptedException {
@@ -51,7 +53,7 @@ final class Kafka implements AutoCloseable {
     String id = "--cluster-id=" + Uuid.randomUuid();
     assertThat(java("kafka.tools.StorageTool", "format", id, "-c", "broker.properties").waitFor())
         .isZero();
-    java("kafka.Kafka", "broker.properties");
+    startBroker();
     Path archive = BUILT.resolve("tessera-kafka-" + System.getProperty("tessera.version") + ".zip");
     String[] unpack = {"-xf", archive.toString(), "-C", directory.resolve("plugins").toString()};
     assertThat(ToolProvider.findFirst("jar").orElseThrow().run(System.out, System.err, unpack))
@@ -69,6 +71,19 @@ final class Kafka implements AutoCloseable {
 
   void awaitWorker() throws InterruptedException {
     Await.until("the worker", Testbed.PATIENCE, this::isWorkerHealthy);
+  }
+
+  /** The first file of a partition's log. */
+  Path logOf(TopicPartition partition) {
+    return directory.resolve("data/%s/%020d.log".formatted(partition, 0));
+  }
+
+  void killBroker() throws InterruptedException {
+    broker.destroyForcibly().waitFor();
+  }
+
+  void startBroker() throws IOException {
+    broker = java("kafka.Kafka", "broker.properties");
   }
 
   void killWorker() throws InterruptedException {

@@ -6,7 +6,10 @@ import static tessera.acceptance.Sink.DEAD_LETTERS;
 import static tessera.acceptance.Sink.FIRST_PARTITION;
 import static tessera.acceptance.Sink.TOPIC;
 
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -221,6 +224,26 @@ class KafkaTopicIT {
     sink.expireBefore(5);
     sink.ask("PUT", "resume", "");
     sink.awaitFailure(FIRST_PARTITION + " from offset 0, where retention");
+  }
+
+  @Test
+  void aTailThatKafkaLostAndWroteAgainStopsTheTask() throws Exception {
+    sink.send(0, 10, "first");
+    long syncedBytes = Files.size(sink.kafka.logOf(FIRST_PARTITION));
+    sink.send(0, 5, "lost");
+    sink.start();
+    sink.awaitRightIndex();
+    sink.stop();
+
+    sink.kafka.killBroker();
+    try (var log = FileChannel.open(sink.kafka.logOf(FIRST_PARTITION), StandardOpenOption.WRITE)) {
+      log.truncate(syncedBytes);
+    }
+    sink.kafka.startBroker();
+    sink.send(0, 10, "last");
+    sink.ask("PUT", "resume", "");
+
+    sink.awaitFailure("the index has records that Kafka has lost");
   }
 
   @Test

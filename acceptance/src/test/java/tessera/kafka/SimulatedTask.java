@@ -22,6 +22,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
+import tessera.kafka.Checkpoint.End;
 import tessera.kafka.Checkpoint.Layout;
 
 /** The sink's own {@link Feed}, with a simulated worker and consumer around it. */
@@ -124,16 +125,19 @@ final class SimulatedTask implements Brokers, SinkTaskContext {
   }
 
   @Override
-  public Map<TopicPartition, Long> endOffsets(
-      Collection<TopicPartition> partitions, IsolationLevel isolation) {
+  public Map<TopicPartition, End> ends(
+      Collection<TopicPartition> partitions, IsolationLevel isolation, long nowMillis) {
     return partitions.stream()
         .collect(
             toMap(
                 each -> each,
                 each ->
-                    isolation == IsolationLevel.READ_COMMITTED
-                        ? stableEnd(each.partition())
-                        : endOffset(each)));
+                    new End(
+                        isolation == IsolationLevel.READ_COMMITTED
+                            ? stableEnd(each.partition())
+                            : endOffset(each),
+                        nowMillis,
+                        End.ANY_EPOCH)));
   }
 
   @Override

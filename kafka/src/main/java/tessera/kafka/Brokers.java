@@ -9,6 +9,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import tessera.kafka.Checkpoint.End;
 import tessera.kafka.Checkpoint.Layout;
 
 /** What a task asks of Kafka. */
@@ -34,8 +35,8 @@ interface Brokers {
 
   long startOffset(TopicPartition partition);
 
-  Map<TopicPartition, Long> endOffsets(
-      Collection<TopicPartition> partitions, IsolationLevel isolation);
+  Map<TopicPartition, End> ends(
+      Collection<TopicPartition> partitions, IsolationLevel isolation, long nowMillis);
 
   /** Past any open transaction. */
   long endOffset(TopicPartition partition);

@@ -77,9 +77,19 @@ record Checkpoint(
     }
   }
 
-  /** The records from this offset on were sent after this time. */
+  /**
+   * The records from this offset on were sent after this time.
+   *
+   * @param leaderEpoch those before it were written by this leader or an earlier one
+   */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  record End(long offset, long seenAtMillis) {}
+  record End(long offset, long seenAtMillis, int leaderEpoch) {
+    static final int ANY_EPOCH = Integer.MAX_VALUE;
+
+    static End unseen(long offset) {
+      return new End(offset, 0, ANY_EPOCH);
+    }
+  }
 
   /**
    * The records from this offset on were sent after all that was read by this time under a former
@@ -112,7 +122,7 @@ record Checkpoint(
   Checkpoint(Layout layout, List<Move> moves, long inheritedUpTo, Position first) {
     this(
         layout,
-        new End(first.offset, 0),
+        End.unseen(first.offset),
         newest(moves),
         inheritedUpTo,
         0,
@@ -178,7 +188,7 @@ record Checkpoint(
   Checkpoint forAnotherCluster() {
     return new Checkpoint(
         layout,
-        new End(end.offset, 0),
+        End.unseen(end.offset),
         moves,
         inheritedUpTo,
         lostUpTo,

@@ -41,6 +41,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkTaskContext;
+import tessera.kafka.Checkpoint.End;
 import tessera.kafka.Checkpoint.Layout;
 
 /** Kafka itself. It uses the settings of the task's consumer, and needs none of its own. */
@@ -161,10 +162,17 @@ final class ConnectedBrokers implements Brokers, AutoCloseable {
   }
 
   @Override
-  public Map<TopicPartition, Long> endOffsets(
-      Collection<TopicPartition> partitions, IsolationLevel isolation) {
+  public Map<TopicPartition, End> ends(
+      Collection<TopicPartition> partitions, IsolationLevel isolation, long nowMillis) {
     return find(partitions, OffsetSpec.latest(), isolation).entrySet().stream()
-        .collect(toMap(Map.Entry::getKey, each -> each.getValue().offset()));
+        .collect(
+            toMap(
+                Map.Entry::getKey,
+                each ->
+                    new End(
+                        each.getValue().offset(),
+                        nowMillis,
+                        each.getValue().leaderEpoch().orElse(End.ANY_EPOCH))));
   }
 
   @Override

@@ -22,8 +22,7 @@ import tessera.kafka.PartitionProgress.Step;
 
 /** Keeps the index in step with a task's Kafka partitions. */
 final class Feed {
-  private record Ends(
-      Map<TopicPartition, Long> readable, Map<TopicPartition, Long> sent, long seenAtMillis) {}
+  private record Ends(Map<TopicPartition, End> readable, Map<TopicPartition, End> sent) {}
 
   private final SinkTaskContext context;
   private final SinkConfig config;
@@ -100,9 +99,8 @@ final class Feed {
       // In this order, the records and the ends are known to be of the layout.
       var ends =
           new Ends(
-              brokers.endOffsets(partitions.keySet(), IsolationLevel.READ_COMMITTED),
-              brokers.endOffsets(partitions.keySet(), IsolationLevel.READ_UNCOMMITTED),
-              nowMillis);
+              brokers.ends(partitions.keySet(), IsolationLevel.READ_COMMITTED, nowMillis),
+              brokers.ends(partitions.keySet(), IsolationLevel.READ_UNCOMMITTED, nowMillis));
       followLayouts();
       if (!clusterIsProven) {
         rewindAll(honoured());
@@ -111,6 +109,8 @@ final class Feed {
       if (!allAreCopied) {
         saveCopies();
       }
+      partitions.forEach(
+          (each, progress) -> progress.requireSameLog(requireNonNull(ends.sent.get(each))));
       write(plan(records, nowMillis), ends);
     } catch (TesseraException failure) {
       // A client keeps to its cluster, which may have given way to a restored one.
@@ -223,8 +223,8 @@ final class Feed {
     progress.advance(
         step,
         tokens.isEmpty() ? progress.checkpoint().position().token() : tokens.get(tokens.size() - 1),
-        new End(requireNonNull(ends.readable.get(partition)), ends.seenAtMillis),
-        new End(requireNonNull(ends.sent.get(partition)), ends.seenAtMillis));
+        requireNonNull(ends.readable.get(partition)),
+        requireNonNull(ends.sent.get(partition)));
   }
 
   /** Asks about each token once. */

@@ -37,6 +37,9 @@ final class PartitionProgress {
   /** What a first reading of a compacted topic may take, beside its delete.retention.ms. */
   private static final Duration FIRST_READ = Duration.ofMinutes(1);
 
+  /** The last few may be transactions' markers or aborted records, which a reader is not given. */
+  private static final int CHECKED_OFFSETS = 1000;
+
   /** Some records, and the offset at which the partition stands once they are written. */
   record Step(List<Reading> records, long offset) {
     Step first(int count) {
@@ -121,6 +124,27 @@ final class PartitionProgress {
     LOG.warn("The cluster has lost writes: {} goes back to {}", partition, held.offset());
     checkpoint = checkpoint.rewoundTo(held);
     return true;
+  }
+
+  /** A new leader may have lost records that were read, and have given their offsets to others. */
+  void requireSameLog(End now) {
+    End seen = checkpoint.end();
+    if (now.leaderEpoch() <= seen.leaderEpoch()) {
+      return;
+    }
+    long read = Math.min(checkpoint.position().offset(), seen.offset());
+    if (now.offset() < read) {
+      throw wentBack(read, now.offset());
+    }
+    brokers.read(
+        partition,
+        Math.max(brokers.startOffset(partition), read - CHECKED_OFFSETS),
+        read,
+        each -> {
+          if (each.leaderEpoch().orElse(0) > seen.leaderEpoch()) {
+            throw wentBack(read, each.offset());
+          }
+        });
   }
 
   /** Call it with the partition's records of the last poll, even if there are none. */

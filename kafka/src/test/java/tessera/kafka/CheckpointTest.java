@@ -21,7 +21,8 @@ class CheckpointTest {
     List<Move> moves = Collections.nCopies(100, Move.afterAllOf(layout, offset));
     var checkpoint = new Checkpoint(layout, moves, offset, at(0));
     for (int now = 1; now <= MINUTES; now++) {
-      checkpoint = checkpoint.advancedTo(at(now), new End(0, at(now).reachedAtMillis()));
+      checkpoint =
+          checkpoint.advancedTo(at(now), new End(0, at(now).reachedAtMillis(), End.ANY_EPOCH));
     }
     List<Position> kept = checkpoint.positions();
     assertThat(kept).startsWith(at(0)).endsWith(at(MINUTES));
@@ -37,7 +38,7 @@ class CheckpointTest {
     var checkpoint =
         new Checkpoint(
             new Layout("id", 2),
-            new End(3, 4),
+            new End(3, 4, 5),
             List.of(new Move(1, new Layout("id", 1), 2)),
             5,
             0,
