@@ -11,4 +11,4 @@ long as the last one took, from 1 s to 8 s.
 
 **Cost.** After several failed claims, one that cannot succeed holds the others back for up to 30 s. While the coordinators are down a call fails after 8 s.
 
-**Left.** ZooKeeper itself loses its quorum when syncs take over a second.
+**Left.** ZooKeeper itself lost its quorum when syncs took over a second, which was [mended later](bug-slow-coordinators-lose-quorum.md).

@@ -1,5 +1,7 @@
 package tessera.cluster.zookeeper;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -16,6 +18,8 @@ import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
@@ -33,12 +37,20 @@ public final class CoordinatorServer implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorServer.class);
 
+  /** How long the members get to store a new epoch. It doubles for as long as that fails. */
+  private static final int FIRST_INIT_TICKS = 25;
+
+  private static final int MOST_INIT_TICKS = 8 * FIRST_INIT_TICKS;
+
+  /** How long a follower that answers pings may take to sync a proposal. */
+  private static final int ACKNOWLEDGEMENT_MILLIS = 30_000;
+
   private static final Map<String, String> SETTINGS =
       Map.ofEntries(
-          // A frozen leader is replaced in a second. At half this, one slow fsync starts a vote.
+          // A frozen leader is replaced in a second.
           Map.entry("tickTime", "200"),
           Map.entry("syncLimit", "5"),
-          Map.entry("initLimit", "25"),
+          Map.entry("initLimit", Integer.toString(FIRST_INIT_TICKS)),
           // Or sessions are silently cut to 20 ticks.
           Map.entry("maxSessionTimeout", "60000"),
           Map.entry("maxClientCnxns", "0"),
@@ -240,6 +252,11 @@ public final class CoordinatorServer implements AutoCloseable {
     }
   }
 
+  /** For tests. */
+  QuorumPeer peer() {
+    return started.join();
+  }
+
   @Override
   public void close() {
     purger.shutdown();
@@ -254,6 +271,7 @@ public final class CoordinatorServer implements AutoCloseable {
   private static final class Peer extends QuorumPeer {
     private final DurableData data;
     private final CompletableFuture<QuorumPeer> started;
+    private volatile long electedNanos;
 
     Peer(DurableData data, CompletableFuture<QuorumPeer> started) throws SaslException {
       this.data = data;
@@ -263,6 +281,20 @@ public final class CoordinatorServer implements AutoCloseable {
     @Override
     public void setTxnFactory(FileTxnSnapLog notDurable) {
       super.setTxnFactory(data);
+    }
+
+    /**
+     * ZooKeeper has one limit for silence and for syncs. This parts them: whether a quorum is alive
+     * still goes by pings, which wait for no disk.
+     */
+    @Override
+    protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
+      return new Leader(this, new LeaderZooKeeperServer(log, this, getZkDb())) {
+        @Override
+        public int syncTimeout() {
+          return ACKNOWLEDGEMENT_MILLIS;
+        }
+      };
     }
 
     @Override
@@ -315,11 +347,27 @@ public final class CoordinatorServer implements AutoCloseable {
 
     @Override
     public void setZabState(ZabState state) {
+      fitInitLimitTo(state);
       super.setZabState(state);
       if (state == ZabState.BROADCAST) {
         LOG.info("Serving as {}", getPeerState() == ServerState.LEADING ? "leader" : "follower");
       } else if (state == ZabState.ELECTION && isRunning()) {
         LOG.info("Looking for a quorum");
+      }
+    }
+
+    /** A short limit soon passes a leader that froze when elected. Slow disks need a long one. */
+    private void fitInitLimitTo(ZabState next) {
+      if (next == ZabState.DISCOVERY) {
+        electedNanos = System.nanoTime();
+      } else if (next == ZabState.BROADCAST) {
+        setInitLimit(FIRST_INIT_TICKS);
+      } else if (next == ZabState.ELECTION
+          && (getZabState() == ZabState.DISCOVERY || getZabState() == ZabState.SYNCHRONIZATION)) {
+        long ticks = NANOSECONDS.toMillis(System.nanoTime() - electedNanos) / getTickTime();
+        if (ticks >= getInitLimit() / 2) {
+          setInitLimit(Math.min(2 * getInitLimit(), MOST_INIT_TICKS));
+        }
       }
     }
   }

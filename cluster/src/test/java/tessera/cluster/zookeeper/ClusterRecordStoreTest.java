@@ -11,10 +11,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +65,35 @@ class ClusterRecordStoreTest {
     var answer = new AtomicReference<T>();
     eventually("an answer", () -> answer.compareAndSet(null, call.call()));
     return answer.get();
+  }
+
+  @Test
+  void followersThatTakeSecondsToSyncStayInTheQuorum() throws Exception {
+    var session = new ZooKeeper(ensemble.addresses.getFirst().toString(), 60_000, _ -> {});
+    try {
+      answered(
+          () -> ClusterRecordStore.readIn(session, ClusterRecordStore.pathOf(1, FIRST.group())));
+      var outcome = new CompletableFuture<Code>();
+      synchronized (logOf(1)) {
+        synchronized (logOf(2)) {
+          synchronized (logOf(3)) {
+            session.setData(
+                "/", new byte[0], -1, (code, _, _, _) -> outcome.complete(Code.get(code)), "");
+            Thread.sleep(3_000);
+          }
+        }
+      }
+      assertThat(outcome.get()).isEqualTo(Code.OK);
+    } finally {
+      session.close();
+    }
+  }
+
+  /** ZooKeeper holds this object's monitor while it writes and syncs. */
+  private Object logOf(int id) throws ReflectiveOperationException {
+    var log = FileTxnSnapLog.class.getDeclaredField("txnLog");
+    log.setAccessible(true);
+    return log.get(ensemble.peer(id).getTxnFactory());
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
 import tessera.cluster.net.Address;
 import tessera.cluster.net.Loopback;
 
@@ -38,6 +39,10 @@ final class Ensemble implements AutoCloseable {
         id,
         CoordinatorServer.start(
             new CoordinatorServer.Options(id, addresses, data, isNew, CoordinatorTls.NONE)));
+  }
+
+  QuorumPeer peer(int id) {
+    return running.get(id).peer();
   }
 
   void stop(int id) {
