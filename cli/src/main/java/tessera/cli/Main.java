@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.net.URL;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -22,6 +23,7 @@ import picocli.CommandLine.TypeConversionException;
 import tessera.cli.backup.BackupRepository;
 import tessera.cli.local.ParentWatchdog;
 import tessera.cluster.net.Address;
+import tessera.cluster.net.RememberingResolverProvider;
 
 /** The {@code tessera} command. */
 @Command(
@@ -82,6 +84,9 @@ public final class Main {
   public static void main(String[] arguments) {
     Locale.setDefault(Locale.ROOT);
     Address.forgetLookUpsSoon();
+    if (arguments.length > 0 && List.of("node", "coordinator").contains(arguments[0])) {
+      RememberingResolverProvider.enable();
+    }
     var status = new CompletableFuture<Integer>();
     Thread command = Thread.currentThread();
     Runnable onSignal =

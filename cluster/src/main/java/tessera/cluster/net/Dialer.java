@@ -18,11 +18,28 @@ import org.slf4j.LoggerFactory;
 import tessera.cluster.net.OutboundConnection.End;
 
 /** Makes one connection to a peer. Either callback runs on the I/O thread. */
-record Dialer(EventLoop thread, Consumer<Channel> connected, Consumer<End> failed) {
+public record Dialer(EventLoop thread, Consumer<Channel> connected, Consumer<End> failed) {
   private static final Logger LOG = LoggerFactory.getLogger(Dialer.class);
 
   /** No longer than TCP waits to repeat its first packet, after which it backs off. */
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
+  private static volatile boolean mayUseRemembered;
+
+  /**
+   * Another node may have got a remembered address, so allow those only while every peer turns away
+   * what is not meant for it. Like the addresses, this belongs to the JVM.
+   */
+  public static void useRememberedAddresses(boolean isSafe) {
+    mayUseRemembered = isSafe;
+  }
+
+  private static InetSocketAddress find(Address peer) throws UnknownHostException {
+    return mayUseRemembered
+        ? peer.resolve()
+        : new InetSocketAddress(
+            RememberingResolverProvider.lookUpAfresh(peer.host()).getFirst(), peer.port());
+  }
 
   /** Connects after the delay. Looking up a name may block, so it has a thread of its own. */
   static void dial(
@@ -36,7 +53,7 @@ record Dialer(EventLoop thread, Consumer<Channel> connected, Consumer<End> faile
         () -> {
           try {
             Thread.sleep(delay);
-            InetSocketAddress address = Address.parse(peer).resolve();
+            InetSocketAddress address = find(Address.parse(peer));
             PeerNetwork.runUnlessClosed(thread, () -> dialer.connect(address));
           } catch (UnknownHostException | IllegalArgumentException | InterruptedException e) {
             LOG.debug("Cannot find {}", peer, e);

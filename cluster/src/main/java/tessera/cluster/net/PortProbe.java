@@ -2,6 +2,8 @@ package tessera.cluster.net;
 
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import tessera.cluster.env.Network.Door;
@@ -21,7 +23,10 @@ final class PortProbe {
   /** Blocks for some seconds at most, unless looking up the name does. */
   static Door at(String peerAddress) {
     try (var socket = new Socket()) {
-      socket.connect(Address.parse(peerAddress).resolve(), CONNECT_MILLIS);
+      Address peer = Address.parse(peerAddress);
+      // A refusal at a remembered address would make a node that has moved look stopped.
+      InetAddress host = RememberingResolverProvider.lookUpAfresh(peer.host()).getFirst();
+      socket.connect(new InetSocketAddress(host, peer.port()), CONNECT_MILLIS);
       return staysOpen(socket) ? Door.OPEN : Door.SHUT;
     } catch (ConnectException refused) {
       return Door.SHUT;

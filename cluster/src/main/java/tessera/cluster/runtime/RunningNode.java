@@ -3,6 +3,7 @@ package tessera.cluster.runtime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import tessera.cluster.api.Service;
 import tessera.cluster.env.Environment;
 import tessera.cluster.env.NodeSettings;
 import tessera.cluster.net.Address;
+import tessera.cluster.net.Dialer;
 import tessera.cluster.net.PeerNetwork;
 import tessera.cluster.net.PeerTls;
 import tessera.cluster.zookeeper.CoordinatorTls;
@@ -55,9 +57,20 @@ public final class RunningNode implements AutoCloseable {
             () -> {
               Node started = Node.start(options.settings, environment);
               network.deliverTo(started);
+              followFormats(started);
               return started;
             },
             loop::execute);
+  }
+
+  /** The previous release acts on whatever reaches it. */
+  private void followFormats(Node started) {
+    started
+        .store()
+        .config()
+        .ifPresent(
+            config -> Dialer.useRememberedAddresses(!config.formats().mayHavePreviousRelease()));
+    loop.schedule(Duration.ofMillis(500), () -> followFormats(started));
   }
 
   /** Returns once the store is recovered, which may be long before the node serves. */

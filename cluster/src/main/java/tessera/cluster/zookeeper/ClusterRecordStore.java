@@ -1,7 +1,6 @@
 package tessera.cluster.zookeeper;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static org.apache.zookeeper.CreateMode.PERSISTENT;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -46,7 +45,11 @@ public final class ClusterRecordStore {
   private final List<ACL> acl;
 
   public ClusterRecordStore(List<Address> coordinators, CoordinatorTls tls) {
-    sessions = new FreshSessions(coordinators, tls);
+    this(coordinators, tls, new EnsembleCheck());
+  }
+
+  ClusterRecordStore(List<Address> coordinators, CoordinatorTls tls, EnsembleCheck ensemble) {
+    sessions = new FreshSessions(coordinators, tls, ensemble);
     acl = tls.acl();
   }
 
@@ -106,11 +109,7 @@ public final class ClusterRecordStore {
     byte[] frame = encode(first);
     return sessions.race(
         session -> {
-          create(session, ROOT, new byte[0]);
-          if (!first.group().ordersWrites()) {
-            create(session, PARTITIONS, new byte[0]);
-          }
-          create(session, path, frame);
+          Znode.createIfAbsent(session, path, frame, acl);
           return readIn(session, path).orElseThrow().record();
         });
   }
@@ -166,18 +165,6 @@ public final class ClusterRecordStore {
       session.multi(List.of(Op.check(PATH, ANY_VERSION)));
     } catch (KeeperException.NoNodeException e) {
       // The cluster has not been created.
-    }
-  }
-
-  private void create(ZooKeeper session, String path, byte[] data)
-      throws KeeperException, InterruptedException {
-    try {
-      // A parent that this client may not add to refuses even the creation of what exists.
-      if (session.exists(path, false) == null) {
-        session.create(path, data, acl, PERSISTENT);
-      }
-    } catch (KeeperException.NodeExistsException e) {
-      // The first creation stands.
     }
   }
 

@@ -2,8 +2,11 @@ package tessera.cluster.zookeeper;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static tessera.cluster.net.RememberingResolverProvider.isUnconfirmed;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.client.FourLetterWordMain;
@@ -28,11 +31,13 @@ final class EnsembleMonitor {
 
   private final List<Address> addresses;
   private final CoordinatorTls tls;
+  private final EnsembleCheck ensemble;
   private CompletableFuture<List<Server>> latest = CompletableFuture.completedFuture(List.of());
   private CompletableFuture<List<Server>> before = latest;
   private long startedNanos = System.nanoTime() - USABLE_NANOS;
 
-  EnsembleMonitor(List<Address> addresses, CoordinatorTls tls) {
+  EnsembleMonitor(List<Address> addresses, CoordinatorTls tls, EnsembleCheck ensemble) {
+    this.ensemble = ensemble;
     this.addresses = addresses;
     this.tls = tls;
   }
@@ -60,12 +65,38 @@ final class EnsembleMonitor {
         .thenApply(up -> new Server(address.toString(), up));
   }
 
+  /**
+   * The answer does not say whose it is. So a server at a remembered address counts only if it is
+   * of this ensemble, and is not counted under another name.
+   */
+  private boolean mayStillBeAt(Address remembered) throws IOException {
+    InetSocketAddress place = remembered.resolve();
+    for (Address other : addresses) {
+      if (!other.equals(remembered)
+          && leadsTo(other, place)
+          && (!isUnconfirmed(other.host())
+              || addresses.indexOf(other) < addresses.indexOf(remembered))) {
+        return false;
+      }
+    }
+    return new FreshSessions(List.of(remembered), tls, ensemble).race(_ -> true);
+  }
+
+  private static boolean leadsTo(Address address, InetSocketAddress place) {
+    try {
+      return address.resolve().equals(place);
+    } catch (UnknownHostException nowhere) {
+      return false;
+    }
+  }
+
   /** A server outside a quorum answers with one sentence, which names no mode. */
   private boolean isUp(Address address) {
     try {
       return FourLetterWordMain.send4LetterWord(
-              address.host(), address.port(), "srvr", tls.clientConfig(), PATIENCE_MILLIS)
-          .contains("Mode: ");
+                  address.host(), address.port(), "srvr", tls.clientConfig(), PATIENCE_MILLIS)
+              .contains("Mode: ")
+          && (!isUnconfirmed(address.host()) || mayStillBeAt(address));
     } catch (IOException | SSLContextException | RuntimeException e) {
       LOG.debug("No answer from the coordinator at {}", address, e);
       return false;

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.net.Address;
+import tessera.cluster.zookeeper.EnsembleCheck.Session;
 
 /**
  * Runs a call on every server at once, each in a new session, and takes the first answer. A lasting
@@ -42,16 +43,22 @@ final class FreshSessions {
   }
 
   private record Server(
-      Address address, Semaphore openSessions, AtomicReference<@Nullable ZooKeeper> idle) {}
+      Address address, Semaphore openSessions, AtomicReference<@Nullable Session> idle) {}
 
   private final List<Server> servers;
   private final CoordinatorTls tls;
+  private final EnsembleCheck ensemble;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
   /** Twice what the last call took. One takes three syncs, on however slow disks. */
   private volatile int patienceMillis = LEAST_PATIENCE_MILLIS;
 
   FreshSessions(List<Address> addresses, CoordinatorTls tls) {
+    this(addresses, tls, new EnsembleCheck());
+  }
+
+  FreshSessions(List<Address> addresses, CoordinatorTls tls, EnsembleCheck ensemble) {
+    this.ensemble = ensemble;
     this.tls = tls;
     servers =
         addresses.stream()
@@ -108,23 +115,26 @@ final class FreshSessions {
   private <T> T attempt(Server server, Call<T> call)
       throws IOException, KeeperException, InterruptedException {
 
-    ZooKeeper idle = server.idle.getAndSet(null);
-    ZooKeeper session = idle != null ? idle : open(server);
+    Session idle = server.idle.getAndSet(null);
+    Session session = idle != null ? idle : open(server);
     try {
+      if (!ensemble.passes(session, List.of(server.address))) {
+        throw new IOException("another ensemble answers at the last address of " + server.address);
+      }
       T answer = call.run(session);
       keepBriefly(session, server);
       return answer;
-    } catch (KeeperException | InterruptedException | RuntimeException e) {
+    } catch (IOException | KeeperException | InterruptedException | RuntimeException e) {
       // Closing is another write, and waits for the session's timeout if the server is frozen.
       threads.execute(() -> close(session, server));
       throw e;
     }
   }
 
-  private ZooKeeper open(Server server) throws IOException, InterruptedException {
+  private Session open(Server server) throws IOException, InterruptedException {
     server.openSessions.acquire();
     try {
-      return new ZooKeeper(
+      return new Session(
           server.address.toString(), 2 * patienceMillis, _ -> {}, tls.clientConfig());
     } catch (IOException | RuntimeException e) {
       server.openSessions.release();
@@ -132,7 +142,7 @@ final class FreshSessions {
     }
   }
 
-  private void keepBriefly(ZooKeeper session, Server server) {
+  private void keepBriefly(Session session, Server server) {
     boolean isKept = server.idle.compareAndSet(null, session);
     CompletableFuture.delayedExecutor(isKept ? IDLE_MILLIS : 0, MILLISECONDS, threads)
         .execute(

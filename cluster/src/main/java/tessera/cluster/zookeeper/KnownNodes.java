@@ -5,8 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import org.apache.curator.framework.CuratorFramework;
-import org.apache.zookeeper.KeeperException;
+import java.util.concurrent.Callable;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Stat;
@@ -30,7 +29,7 @@ final class KnownNodes {
   /** All the nodes together write no more than ten times a second. */
   private static final Duration INTERVAL_PER_NODE = Duration.ofMillis(100);
 
-  private final CuratorFramework curator;
+  private final Callable<ZooKeeper> sessions;
   private final List<ACL> acl;
   private @Nullable Member written;
 
@@ -38,8 +37,8 @@ final class KnownNodes {
   private long writtenMillis = System.currentTimeMillis();
   private long writtenNanos = System.nanoTime();
 
-  KnownNodes(CuratorFramework curator, List<ACL> acl) {
-    this.curator = curator;
+  KnownNodes(Callable<ZooKeeper> sessions, List<ACL> acl) {
+    this.sessions = sessions;
     this.acl = acl;
   }
 
@@ -50,29 +49,18 @@ final class KnownNodes {
       return;
     }
 
-    var stat = new Stat();
-    try {
-      stat = curator.setData().forPath(pathOf(self.name()), CODEC.encode(self));
-    } catch (KeeperException.NoNodeException first) {
-      create(self, stat);
-    }
+    ZooKeeper session = sessions.call();
+    String path = pathOf(self.name());
+    byte[] frame = CODEC.encode(self);
+    Znode.createIfAbsent(session, path, frame, acl);
+    Stat stat = session.setData(path, frame, Znode.ANY_VERSION);
     written = self;
     writtenMillis = stat.getMtime();
     writtenNanos = System.nanoTime();
   }
 
-  private void create(Member node, Stat into) throws Exception {
-    curator
-        .create()
-        .orSetData()
-        .storingStatIn(into)
-        .creatingParentsIfNeeded()
-        .withACL(acl, /* applyToParents= */ true)
-        .forPath(pathOf(node.name()), CODEC.encode(node));
-  }
-
   List<Sighting> sightings(Set<String> except) throws Exception {
-    ZooKeeper session = curator.getZookeeperClient().getZooKeeper();
+    ZooKeeper session = sessions.call();
     if (session.exists(PATH, false) == null) {
       return List.of();
     }
@@ -89,7 +77,7 @@ final class KnownNodes {
   }
 
   void forget(String name) throws Exception {
-    curator.delete().quietly().forPath(pathOf(name));
+    Znode.deleteIfPresent(sessions.call(), pathOf(name));
   }
 
   private static String pathOf(String name) {

@@ -2,6 +2,7 @@ package tessera.cluster.zookeeper;
 
 import static java.util.stream.Collectors.joining;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ import org.slf4j.LoggerFactory;
 import tessera.cluster.group.Member;
 import tessera.cluster.net.Address;
 import tessera.cluster.net.FrameCodec;
+import tessera.cluster.zookeeper.EnsembleCheck.Session;
 
 /**
  * The list of running nodes, and this node's place in it. One thread uses it, and its calls block.
@@ -41,7 +43,12 @@ final class NodeRegistry implements AutoCloseable {
 
   private record Entry(Member member, long createdZxid, long sessionId) {}
 
+  private final List<Address> coordinators;
+  private final EnsembleCheck ensemble;
+
+  /** It only keeps a session open. Calls take that from {@link #session}, which checks it. */
   private final CuratorFramework curator;
+
   private final List<ACL> acl;
   private final KnownNodes known;
   private final Map<String, Entry> entries = new HashMap<>();
@@ -53,18 +60,27 @@ final class NodeRegistry implements AutoCloseable {
   private long refreshesDisplaced;
 
   NodeRegistry(List<Address> coordinators, CoordinatorTls tls, Duration session) {
+    this(coordinators, tls, session, new EnsembleCheck());
+  }
+
+  NodeRegistry(
+      List<Address> coordinators, CoordinatorTls tls, Duration session, EnsembleCheck ensemble) {
+    this.coordinators = coordinators;
+    this.ensemble = ensemble;
     acl = tls.acl();
     curator =
         CuratorFrameworkFactory.builder()
             .connectString(coordinators.stream().map(Address::toString).collect(joining(",")))
-            .zkClientConfig(tls.clientConfig())
+            .zookeeperFactory(
+                (servers, timeoutMillis, watcher, _) ->
+                    new Session(servers, timeoutMillis, watcher, tls.clientConfig()))
             .sessionTimeoutMs(Math.toIntExact(session.toMillis()))
             .connectionTimeoutMs(CONNECT_MILLIS)
             .retryPolicy(new RetryNTimes(0, 0))
             .ensembleTracker(false)
             .build();
     curator.start();
-    known = new KnownNodes(curator, acl);
+    known = new KnownNodes(this::session, acl);
   }
 
   /** Takes effect at the next {@link #refresh} that succeeds. */
@@ -91,7 +107,7 @@ final class NodeRegistry implements AutoCloseable {
     }
     list(session);
     if (self != null && needsEntry(self, session.getSessionId())) {
-      replaceEntries(self);
+      replaceEntries(session, self);
       mayDisplace = false;
       list(session);
     }
@@ -112,7 +128,12 @@ final class NodeRegistry implements AutoCloseable {
 
   /** The session that lasts, and holds this node's entry. */
   ZooKeeper session() throws Exception {
-    return curator.getZookeeperClient().getZooKeeper();
+    var session = (Session) curator.getZookeeperClient().getZooKeeper();
+    if (!ensemble.passes(session, coordinators)) {
+      curator.getZookeeperClient().reset();
+      throw new IOException("another ensemble answers at a coordinator's last address");
+    }
+    return session;
   }
 
   private void list(ZooKeeper session) throws Exception {
@@ -163,18 +184,14 @@ final class NodeRegistry implements AutoCloseable {
     return mayDisplace;
   }
 
-  private void replaceEntries(Member member) throws Exception {
+  private void replaceEntries(ZooKeeper session, Member member) throws Exception {
     for (Map.Entry<String, Entry> child : entries.entrySet()) {
       if (child.getValue().member.name().equals(member.name())) {
-        curator.delete().quietly().forPath(PATH + "/" + child.getKey());
+        Znode.deleteIfPresent(session, PATH + "/" + child.getKey());
       }
     }
-    curator
-        .create()
-        .creatingParentsIfNeeded()
-        .withMode(CreateMode.EPHEMERAL)
-        .withACL(acl, /* applyToParents= */ true)
-        .forPath(PATH + "/" + childName(member), CODEC.encode(member));
+    Znode.createIfAbsent(session, PATH, new byte[0], acl);
+    session.create(PATH + "/" + childName(member), CODEC.encode(member), acl, CreateMode.EPHEMERAL);
   }
 
   private static String childName(Member member) {

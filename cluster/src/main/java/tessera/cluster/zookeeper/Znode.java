@@ -5,17 +5,45 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.stream.Gatherers;
+import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Stat;
 
 /** What one child of a path held when it was read. */
 @SuppressWarnings("ArrayRecordComponent")
 record Znode(String name, byte[] data, Stat stat) {
+  static final int ANY_VERSION = -1;
+
   private static final int READS_AT_ONCE = 256;
 
   private record Answer(Code code, Znode found) {}
+
+  /** Creates its parents too. The first creation stands. */
+  static void createIfAbsent(ZooKeeper session, String path, byte[] data, List<ACL> acl)
+      throws KeeperException, InterruptedException {
+    // A parent that this client may not add to refuses even the creation of what exists.
+    if (path.isEmpty() || session.exists(path, false) != null) {
+      return;
+    }
+    createIfAbsent(session, path.substring(0, path.lastIndexOf('/')), new byte[0], acl);
+    try {
+      session.create(path, data, acl, CreateMode.PERSISTENT);
+    } catch (KeeperException.NodeExistsException e) {
+      // Another call came first.
+    }
+  }
+
+  static void deleteIfPresent(ZooKeeper session, String path)
+      throws KeeperException, InterruptedException {
+    try {
+      session.delete(path, ANY_VERSION);
+    } catch (KeeperException.NoNodeException e) {
+      // It has gone already.
+    }
+  }
 
   /**
    * Reads those of the children that still exist. The reads are sent together, but not as a {@code

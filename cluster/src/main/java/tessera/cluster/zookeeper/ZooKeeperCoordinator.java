@@ -26,6 +26,7 @@ import tessera.cluster.group.Coordinator;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Placements;
 import tessera.cluster.net.Address;
+import tessera.cluster.net.NamePrefetcher;
 import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
 
@@ -51,6 +52,9 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   private final NodeRegistry registry;
   private final EnsembleMonitor checks;
   private final List<ACL> acl;
+  private final List<Address> coordinators;
+  private final NamePrefetcher<Address> coordinatorNames = new NamePrefetcher<>(Address::toString);
+  private final NamePrefetcher<Member> nodeNames = new NamePrefetcher<>(Member::peer);
   private final ScheduledThreadPoolExecutor registryThread =
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("registry").daemon().factory(), (_, _) -> {});
@@ -75,10 +79,12 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
       List<Address> coordinators, CoordinatorTls tls, Executor loop, Duration session) {
     this.loop = loop;
     this.acl = tls.acl();
-    this.record = new ClusterRecordStore(coordinators, tls);
-    this.checks = new EnsembleMonitor(coordinators, tls);
+    this.coordinators = coordinators;
+    var ensemble = new EnsembleCheck();
+    this.record = new ClusterRecordStore(coordinators, tls, ensemble);
+    this.checks = new EnsembleMonitor(coordinators, tls, ensemble);
     ClusterRecordStore.warmUp();
-    this.registry = new NodeRegistry(coordinators, tls, session);
+    this.registry = new NodeRegistry(coordinators, tls, session, ensemble);
     var _ = registryThread.scheduleWithFixedDelay(this::keepUp, 500, 500, MILLISECONDS);
   }
 
@@ -262,6 +268,7 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   }
 
   private void keepUp() {
+    coordinatorNames.keep(coordinators);
     if (System.nanoTime() - maintenanceDueNanos >= 0) {
       refresh();
     }
@@ -279,6 +286,7 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   private Optional<List<Member>> refresh() {
     try {
       List<Member> members = registry.refresh();
+      nodeNames.keep(members);
       maintenanceDueNanos = System.nanoTime() + MAINTENANCE_AFTER.toNanos();
       return Optional.of(members);
     } catch (Exception e) {
