@@ -19,3 +19,5 @@ Both were undone, since a cluster that takes no delete is worse than a higher pe
 Or hold the room only where the kernel cannot rule out a quota, which needs a native call and a list of file systems.
 
 **Test.** `known-issues/run ballast-raises-disk-peak` is expected to fail.
+
+**A lead, from reading only.** A spent ballast was once not refilled with about 1 MiB free, so deletes stayed refused. `DiskSpace.refresh` keeps it spent until what it lacks and a quarter of the margin, up to 1 MiB, are free, and meanwhile no merge gets room. This was not reproduced.

@@ -26,7 +26,7 @@ import tessera.store.id.LogId;
 
 /**
  * The records of the cluster's groups. Any thread may call it. A call blocks for a second at most,
- * or for up to eight after slow or failed ones, and throws an {@link IOException} if no quorum
+ * or for up to 30 after slow or failed ones, and throws an {@link IOException} if no quorum
  * answered, when a write may yet land, or a {@link CoordinatorRefusal}.
  */
 public final class ClusterRecordStore {

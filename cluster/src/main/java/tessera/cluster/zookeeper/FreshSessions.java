@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
@@ -35,6 +36,12 @@ final class FreshSessions {
   private static final long IDLE_MILLIS = 500;
   private static final int LEAST_PATIENCE_MILLIS = 1000;
   private static final int MOST_PATIENCE_MILLIS = 8000;
+
+  /**
+   * A quorum that opens sessions is slow and not down, and a call that is cut short starts over.
+   */
+  private static final int MOST_PATIENCE_IN_SESSION_MILLIS = 30_000;
+
   private static final int MAX_OPEN_PER_SERVER = 16;
 
   /** Must be safe to run several times, even at once. It throws when it has learnt nothing. */
@@ -71,8 +78,14 @@ final class FreshSessions {
 
   <T> T race(Call<T> call) throws IOException {
     var refusal = new AtomicReference<@Nullable CoordinatorRefusal>();
+    var hasBegun = new AtomicBoolean();
+    Call<T> noted =
+        session -> {
+          hasBegun.set(true);
+          return call.run(session);
+        };
     List<Callable<T>> runners =
-        servers.stream().<Callable<T>>map(server -> () -> persist(server, call, refusal)).toList();
+        servers.stream().<Callable<T>>map(server -> () -> persist(server, noted, refusal)).toList();
     long startNanos = System.nanoTime();
     try {
       return threads.invokeAny(runners, patienceMillis, MILLISECONDS);
@@ -89,7 +102,8 @@ final class FreshSessions {
       throw new InterruptedIOException("interrupted while waiting for the coordinators");
     } finally {
       long tookMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-      patienceMillis = Math.clamp(2 * tookMillis, LEAST_PATIENCE_MILLIS, MOST_PATIENCE_MILLIS);
+      int most = hasBegun.get() ? MOST_PATIENCE_IN_SESSION_MILLIS : MOST_PATIENCE_MILLIS;
+      patienceMillis = Math.clamp(2 * tookMillis, LEAST_PATIENCE_MILLIS, most);
     }
   }
 

@@ -147,6 +147,17 @@ class ClusterRecordStoreTest {
   }
 
   @Test
+  void aCallThatBeginsAndTakesNineSecondsEndsInTheEnd() throws Exception {
+    var sessions = new FreshSessions(ensemble.addresses, CoordinatorTls.NONE);
+    FreshSessions.Call<String> slow =
+        _ -> {
+          Thread.sleep(9_000);
+          return "done";
+        };
+    assertThat(answered(() -> sessions.race(slow))).isEqualTo("done");
+  }
+
+  @Test
   void aFrozenServerIsNotWaitedFor() throws Exception {
     try (var frozen = new CuttableLink(ensemble.addresses.get(0))) {
       frozen.cut();
