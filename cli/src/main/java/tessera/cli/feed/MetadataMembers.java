@@ -122,7 +122,7 @@ public final class MetadataMembers {
       throw unmappable(FieldMapping.ID);
     }
     JsonNode versions = Cells.readTyped(JsonValues.text(row.get(VERSIONS)));
-    for (String part : List.of("fields", "held")) {
+    for (String part : List.of("fields", "origins", "held")) {
       if (versions.path(part) instanceof ObjectNode byName) {
         ObjectNode renamed = row.objectNode();
         byName.forEachEntry(

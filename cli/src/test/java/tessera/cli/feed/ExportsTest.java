@@ -161,7 +161,7 @@ class ExportsTest {
   void versionsGoWithAFieldThatIsRenamedOrDropped() throws IOException {
     String rows =
         """
-        {"id":"a","qty":2,"x":1,"tessera:versions":{"whole":1,"fields":{"qty":5,"x":6}}}
+        {"id":"a","qty":2,"x":1,"tessera:versions":{"whole":1,"fields":{"qty":5,"x":6},"origins":{"qty":"AAICAAAAAA","x":"AAIEAAAAAA"}}}
         {"tessera:deleted":"b","tessera:versions":{"deleted":true,"whole":1,"fields":{"qty":5},"held":{"qty":1.0}}}
         {"id":"c","hue":"red","tessera:versions":{"fields":{"hue":5}}}
         """;
