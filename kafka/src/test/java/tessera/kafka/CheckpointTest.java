@@ -45,7 +45,7 @@ class CheckpointTest {
             10,
             List.of(new Position(6, 8, 9, "t")));
     assertThat(checkpoint.committedAt(6).metadata())
-        .isEqualTo("tessera-3 [[\"id\",2],[3,4],[[1,[\"id\",1],2]],5,0,10,[[6,8,9,\"t\"]]]");
+        .isEqualTo("tessera-3 [[\"id\",2],[3,4,5],[[1,[\"id\",1],2]],5,0,10,[[6,8,9,\"t\"]]]");
     assertThat(Checkpoint.in(new OffsetAndMetadata(6))).isEmpty();
   }
 

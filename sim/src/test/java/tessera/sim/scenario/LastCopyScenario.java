@@ -344,6 +344,8 @@ abstract class LastCopyScenario extends Scenario {
   private void copyFromAStandbyWithUnfoundDamage() {
     p.kill();
     cluster.runFor(A_WHILE);
+    // A copy is of the oldest snapshot, which must have the damaged part.
+    cluster.runFor(limits().maxPinAge());
     flipCheckpoint(p);
     s1.loop().stall(Lane.MAINTENANCE);
     try (Snapshot newest = s1.store().snapshots().newest()) {
