@@ -1,5 +1,6 @@
 package tessera.store;
 
+import tessera.store.recovery.DoubtedCopies;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -93,6 +94,7 @@ public final class Store implements AutoCloseable {
   private final SnapshotRegistry kept;
   private final StoreRecovery recovery;
   private final Repairer repairs;
+  private final DoubtedCopies doubtedCopies;
   private volatile Maintenance maintenance;
 
   /**
@@ -137,6 +139,7 @@ public final class Store implements AutoCloseable {
             new SegmentCache(context.directory().memoryBudget()::newSharedArena));
     blobs = new BlobStore(context, () -> manifestLog().committed().parts(), kept::newestIndex);
     recovery = new StoreRecovery(context, identity, commitMarker, blobs, kept, random);
+    doubtedCopies = new DoubtedCopies(context, disk);
     recovery.switchToFallback();
     context.directory().spareNone();
     if (identity.diskId() == 0) {
@@ -189,6 +192,10 @@ public final class Store implements AutoCloseable {
 
   public Repairer repairs() {
     return repairs;
+  }
+
+  public DoubtedCopies doubtedCopies() {
+    return doubtedCopies;
   }
 
   /** The cluster that this disk belongs to, or 0 before {@link #join}. */

@@ -119,10 +119,45 @@ class LastCopyTest extends LastCopyScenario {
     assertThat(r.store().committed()).isLessThan(write);
     cluster.runFor(A_WHILE);
 
+    assertHasRejoinedBesideACopyOf(r, write);
+  }
+
+  @Test
+  void withNoRoomForACopyItKeepsItsLogAndServesNothing() {
+    start(5);
+    LogId write = leaveTheWriteOnlyOnTheReplica(() -> {});
+    r.disk().fill(0);
+    r.start();
+    cluster.runFor(A_WHILE);
+
     assertThat(r.store().contains(write)).as("the last copy is kept").isTrue();
     assertThat(r.isServing()).isFalse();
     assertThat(cluster.await(r.call(Service::cluster)).nodes())
         .anyMatch(node -> "keeps writes that the cluster may have lost".equals(node.trouble()));
+
+    r.disk().makeRoom();
+    cluster.runFor(ofSeconds(20));
+    assertHasRejoinedBesideACopyOf(r, write);
+  }
+
+  @Test
+  void aPrimaryThatStartsEmptyAndThenOnItsOwnDiskRejoins() {
+    start(3);
+    var unsent = drop(logTo(s1, s2));
+    Pending open = log("open");
+    cluster.await("it is synced", () -> hasSynced(p, open.position()));
+    LogId write = p.store().last();
+    cutPower();
+    unsent.lift();
+    Backup own = p.backup();
+    p.wipe();
+    recover();
+
+    p.rollBack(own);
+    p.start();
+    cluster.runFor(A_WHILE);
+
+    assertHasRejoinedBesideACopyOf(p, write);
   }
 
   @Test
@@ -134,7 +169,7 @@ class LastCopyTest extends LastCopyScenario {
     r.start();
     cluster.runFor(A_WHILE);
 
-    assertThat(r.store().contains(write)).as("the last copy is kept").isTrue();
+    assertHasRejoinedBesideACopyOf(r, write);
   }
 
   @Test
