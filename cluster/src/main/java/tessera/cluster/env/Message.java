@@ -617,13 +617,17 @@ public sealed interface Message {
 
   record Progress(long id, PartitionReport report, boolean canCommit) implements Message {}
 
-  // The beginning of a new cluster with partitions, which has no node of an earlier release.
+  // Aligning the groups of a new cluster, or after a salvage. No node is of an earlier release.
 
   record AskStanding(long id) implements Message {}
 
   /** What a builder's group has committed. */
   record Standing(long id, RoundHistory rounds, SharedState state) implements Message {}
 
-  /** The cluster's first state, which the primary has committed. */
-  record Align(SharedState first) implements Message {}
+  /**
+   * The state from which all groups go on, which the primary has committed.
+   *
+   * @param builderEpoch after a salvage, the one epoch of the partition in which it may be taken
+   */
+  record Align(SharedState first, @Nullable Epoch builderEpoch) implements Message {}
 }

@@ -70,6 +70,7 @@ final class BuilderLink implements Builders.Builder {
 
   private boolean hasReported;
   private boolean isAble;
+private boolean canCommit;
   private boolean hasOtherRound;
   private boolean lacksTrimmedRound;
   private long ableAt;
@@ -164,9 +165,9 @@ final class BuilderLink implements Builders.Builder {
 
   /** If the builder has a round that this log lacks, this primary is deposed or has lost writes. */
   Optional<String> contradiction() {
-    RoundsEnd logged = report.logged();
-    if (logged != null && logged.isSalvaged()) {
-      return Optional.of(group + " has given up a piece, so run `tessera recover --new-cluster`");
+    if (isSalvaged()) {
+      boolean cannotAlign = self.store().config().orElseThrow().formats().mayHavePreviousRelease();
+      return Optional.of(group + " has given up a piece" + (cannotAlign ? " during an upgrade, so run `tessera recover --new-cluster`" : ""));
     }
     return hasOtherRound
         ? Optional.of(group + " has writes that the primary lacks")
@@ -175,6 +176,25 @@ final class BuilderLink implements Builders.Builder {
 
   Optional<String> loss() {
     return lacksTrimmedRound ? Optional.of(group + " has lost writes") : contradiction();
+  }
+
+  GroupId group() {
+    return group;
+  }
+
+  boolean isSalvaged() {
+    RoundsEnd logged = report.logged();
+    return logged != null && logged.isSalvaged();
+  }
+
+  /** By its last report. */
+  boolean canCommit() {
+    return canCommit;
+  }
+
+  /** Whether the builder's log ends with this round of the primary's. */
+  boolean hasLogged(long round) {
+    return hasReported && !hasOtherRound && report.loggedRound() == round;
   }
 
   boolean isIdle() {
@@ -248,6 +268,7 @@ final class BuilderLink implements Builders.Builder {
   private void onReport(Message.Progress progress) {
     reportId = progress.id();
     report = progress.report();
+canCommit = progress.canCommit();
     long last = self.store().committedRound();
     long trimmed = last - self.store().untrimmedRounds().size();
     RoundsEnd logged = report.logged();
@@ -322,7 +343,7 @@ final class BuilderLink implements Builders.Builder {
     return proposal == null || vote != null ? null : proposal.attempt();
   }
 
-  private void send(Message message) {
+  void send(Message message) {
     if (builder != null) {
       self.send(builder.member(), message);
     }

@@ -1,5 +1,6 @@
 package tessera.cluster.primary;
 
+import tessera.store.round.RoundHistory;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,13 +20,13 @@ import tessera.store.write.StoreWriter;
 final class BuilderLinks implements Builders {
   private final List<BuilderLink> links;
   private final @Nullable GroupAligner aligner;
-  private Runnable onNews = () -> {};
+  private final SalvageAligner salvages;
+private Runnable onNews = () -> {};
   private @Nullable KeptBatch kept;
 
   BuilderLinks(LocalNode self, ClusterRecord record, PrimaryLease lease, LongSupplier confirmedAt) {
-    boolean isNew =
-        !self.group().holdsListings()
-            && record.awaitsAlignment(self.store().rounds().logged().lastEpoch());
+    RoundHistory logged = self.group().holdsListings() ? null : self.store().rounds().logged();
+    boolean isNew = logged != null && record.awaitsAlignment(logged.lastEpoch());
     aligner = isNew ? new GroupAligner(self, Objects.requireNonNull(record.origin())) : null;
     links =
         self.group().holdsListings()
@@ -33,6 +34,7 @@ final class BuilderLinks implements Builders {
             : self.group().partitionGroups().stream()
                 .map(group -> new BuilderLink(self, group, lease, confirmedAt))
                 .toList();
+salvages = new SalvageAligner(self, links, logged != null && !isNew && logged.endsInAlignment());
   }
 
   @Override
@@ -57,6 +59,10 @@ final class BuilderLinks implements Builders {
         .or(() -> links.stream().flatMap(link -> link.contradiction().stream()).findFirst());
   }
 
+  boolean isAligningAfterSalvage() {
+    return salvages.obstacle().isPresent();
+  }
+
   Optional<String> hardship() {
     return unaligned()
         .or(() -> links.stream().flatMap(link -> link.loss().stream()).findFirst())
@@ -64,6 +70,10 @@ final class BuilderLinks implements Builders {
   }
 
   private Optional<String> unaligned() {
+    return foundingObstacle().or(salvages::obstacle);
+  }
+
+  private Optional<String> foundingObstacle() {
     return aligner == null ? Optional.empty() : aligner.obstacle();
   }
 
@@ -71,8 +81,8 @@ final class BuilderLinks implements Builders {
     if (aligner != null) {
       aligner.tick(writer);
     }
-    if (unaligned().isEmpty()) {
-      links.forEach(link -> link.tick(kept));
+    if (foundingObstacle().isEmpty()) { links.forEach(link -> link.tick(kept));
+salvages.tick(writer);
     }
     onNews.run();
   }
@@ -83,8 +93,9 @@ final class BuilderLinks implements Builders {
   }
 
   void onMessage(Member from, Message message) {
-    if (aligner != null && message instanceof Message.Standing standing) {
-      aligner.onStanding(from, standing);
+    if (message instanceof Message.Standing standing) {
+Optional.ofNullable(aligner).ifPresent(founding -> founding.onStanding(from, standing));
+salvages.onStanding(from.group(), standing);
     } else if (!links.isEmpty() && from.group().holdsListings()) {
       links.get(from.group().partition()).onMessage(from, message);
       onNews.run();

@@ -106,7 +106,7 @@ final class GroupAligner {
         return Optional.of(describeLoss(isAligned ? self.group() : group));
       }
       if (!isAligned) {
-        send(group, new Message.Align(own));
+        send(group, new Message.Align(own, null));
         awaited = Optional.of(group).map(ASKING::formatted);
       }
     }

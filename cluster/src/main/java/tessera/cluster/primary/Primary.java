@@ -196,6 +196,11 @@ public final class Primary implements RoleState {
   }
 
   @Override
+  public boolean awaitsOnlyOtherGroups() {
+    return builders.isAligningAfterSalvage() && !lacksStandbys();
+  }
+
+  @Override
   public OptionalLong publishedByIdleBuilder(int partition) {
     BuilderLink link = builders.all().get(partition);
     return isListed() && link.isIdle()

@@ -1,5 +1,6 @@
 package tessera.cluster.primary;
 
+import tessera.store.id.Epoch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -81,7 +82,7 @@ final class RoundVoter {
       }
       case Message.AskStanding(long id) when leader.role() == Role.PRIMARY ->
           tellStanding(from, id);
-      case Message.Align(SharedState first) -> writer.align(first);
+      case Message.Align(SharedState first, Epoch meant) when meant == null || meant.equals(self.epoch()) -> writer.align(first);
       default -> {}
     }
   }

@@ -332,16 +332,13 @@ public final class ForcedRecovery {
       return Optional.empty();
     }
     return Optional.of(
-        "no node that runs has a sound copy of %s. %s; or, to go on without it and keep the rest, add %s%s"
+        "no node that runs has a sound copy of %s. %s; or, to go on without it and keep the rest, add %s"
             .formatted(
                 lost.stream().map(ForcedRecovery::describe).collect(Collectors.joining(", ")),
                 Repairer.OWN_FILES.containsAll(lost)
                     ? "No backup or other node has that file. Put this node's own back and restart it"
                     : "Put a backup's file of that name in this node's directory",
-                option(Stream.concat(mayGiveUp.stream(), lost.stream().map(Blob::name))),
-                self.group().isPartitioned()
-                    ? " and afterwards run `tessera recover --new-cluster`"
-                    : ""));
+                option(Stream.concat(mayGiveUp.stream(), lost.stream().map(Blob::name)))));
   }
 
   private static String describe(Map.Entry<Member, NodeReport> node) {

@@ -118,7 +118,7 @@ public final class GroupAgreement {
           from,
           theirs == null
               ? answer.agrees()
-              : asked.own.has(theirs) || wasGivenUp(theirs, asked.own));
+              : asked.own.has(theirs) || wasGivenUp(theirs, asked.own) || isSalvageWithin(theirs, asked.own));
     }
   }
 
@@ -134,6 +134,8 @@ public final class GroupAgreement {
       self.store().fencePrimariesBefore(ask.claimed());
       ownRounds()
           .map(RoundHistory::end)
+// A salvage that may yet be undone hides the rounds behind the damage.
+.filter(end -> !end.isSalvaged() || !self.store().hasFallback())
           .ifPresent(
               end ->
                   self.send(from, new Agreement(ask.id(), end.round() <= ask.end().round(), end)));
@@ -158,6 +160,11 @@ public final class GroupAgreement {
     } catch (CorruptDataException reported) {
       return Optional.empty();
     }
+  }
+
+  /** Of a log that has given up a piece, only the number of the last round is known. */
+  private static boolean isSalvageWithin(RoundsEnd theirs, RoundHistory own) {
+    return theirs.isSalvaged() && theirs.round() <= own.end().round();
   }
 
   /** A node that has been away since an earlier recovery may still have what that gave up. */

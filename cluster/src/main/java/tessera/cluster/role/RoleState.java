@@ -38,7 +38,7 @@ public interface RoleState extends LogSource, BlobFetcher.Listener {
     return OptionalLong.empty();
   }
 
-  /** Whether it is a candidate that has evidence, and has adopted its group's best log. */
+  /** Whether it is known to have its group's best log, and cannot vouch for want of the others. */
   default boolean awaitsOnlyOtherGroups() {
     return false;
   }

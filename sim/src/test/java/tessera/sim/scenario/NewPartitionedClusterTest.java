@@ -28,7 +28,7 @@ import tessera.store.write.WriteOutcome.Refused;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** All groups go on together under a new id, with each write that some named disk has. */
-class NewPartitionedClusterTest extends PartitionScenario {
+class NewPartitionedClusterTest extends LostSegmentScenario {
   private static final String WRITES_OF_A = "last-writes-of-partition-0";
 
   @Test
@@ -249,15 +249,18 @@ class NewPartitionedClusterTest extends PartitionScenario {
     start();
     Token saved = save(put(B, 1));
     LostSegment lost = loseASegment();
+    // Or the primary would align the groups under the old id, as in PartitionSalvageTest.
+    long oldId = saved.clusterId();
+    drop(carrying(Message.Align.class).and(packet -> packet.envelope().clusterId() == oldId));
 
     assertThatThrownBy(() -> recoverWithout(builder))
-        .hasMessageContainingAll("--give-up " + lost.name, "--new-cluster");
-    cluster.await(builder.call(service -> service.forceRecovery(Set.of(lost.name))));
+        .hasMessageContaining("--give-up " + lost.name());
+    cluster.await(builder.call(service -> service.forceRecovery(Set.of(lost.name()))));
     cluster.runFor(A_WHILE);
     assertThat(cluster.machines()).as("the nodes that serve").noneMatch(Machine::isServing);
     found(p, WRITES_OF_A);
 
-    assertGoesOnWith(lost.listingsLeft);
+    assertGoesOnWith(lost.listingsLeft());
     assertEveryNode(saved, Optional.of(Code.WRITE_LOST));
   }
 
@@ -269,9 +272,9 @@ class NewPartitionedClusterTest extends PartitionScenario {
 
     assertThatThrownBy(() -> found(p)).hasMessageContaining("--give-up " + WRITES_OF_A);
     assertThatThrownBy(() -> found(p, WRITES_OF_A)).hasMessageContaining("is founded");
-    cluster.await(groupOf(A).leader().call(service -> service.forceRecovery(Set.of(lost.name))));
+    cluster.await(groupOf(A).leader().call(service -> service.forceRecovery(Set.of(lost.name()))));
 
-    assertGoesOnWith(lost.listingsLeft);
+    assertGoesOnWith(lost.listingsLeft());
   }
 
   @Test
@@ -421,46 +424,6 @@ class NewPartitionedClusterTest extends PartitionScenario {
     assertEveryNode(saved, Optional.empty());
   }
 
-  private record LostSegment(String name, long listingsLeft) {}
-
-  private LostSegment loseASegment() {
-    while (segmentFiles().isEmpty()) {
-      writeFor(ofSeconds(1));
-    }
-    cluster.runFor(A_WHILE);
-    saveBatch();
-    cluster.awaitHealthy();
-    StorageReport.Segment lost = segmentFiles().getFirst();
-    long left = listings() - lost.listings();
-    cluster.checkOnlySeqs();
-    for (Machine machine : groupOf(A).machines()) {
-      machine.kill();
-      machine.disk().delete(lost.name());
-      machine.start();
-    }
-    cluster.runFor(A_WHILE);
-    return new LostSegment(lost.name(), left);
-  }
-
-  private List<StorageReport.Segment> segmentFiles() {
-    return builder.store().storage().segments().stream()
-        .filter(segment -> builder.disk().list().contains(segment.name()))
-        .toList();
-  }
-
-  private long listings() {
-    return Stream.of(A, B).mapToLong(id -> groupOf(id).leader().store().stats().listings()).sum();
-  }
-
-  private void assertGoesOnWith(long listings) {
-    cluster.awaitHealthy();
-    assertThat(listings()).as("the listings").isEqualTo(listings);
-    Token later = save(put(A, 1), put(B, 1));
-    cluster.machines().forEach(Machine::cutPower);
-    recover();
-    assertEveryNode(later, Optional.empty());
-  }
-
   private void loseTheRecordsAndADiskOfEachGroup() {
     cluster.groups().forEach(group -> group.standbys().getFirst().wipe());
     cluster.machines().forEach(Machine::kill);
@@ -493,13 +456,4 @@ class NewPartitionedClusterTest extends PartitionScenario {
         .containsExactly(Optional.of(ofA), Optional.of(ofB));
   }
 
-  private void assertEveryNode(Token token, Optional<Code> verdict) {
-    cluster.runFor(A_MOMENT);
-    assertThat(cluster.machines())
-        .allSatisfy(
-            each ->
-                assertThat(refusalOf(each, after(token)))
-                    .as("the verdict on %s", token)
-                    .isEqualTo(verdict));
-  }
 }

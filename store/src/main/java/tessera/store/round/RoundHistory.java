@@ -21,6 +21,11 @@ public record RoundHistory(List<RoundTerm> terms, List<Round> recent, RoundsEnd 
     return terms.isEmpty() ? Epoch.NONE : terms.getLast().epoch();
   }
 
+  /** Of the primary's group, whose last round only an {@code ALIGN} trims. */
+  public boolean endsInAlignment() {
+    return end.round() > 0 && recent.isEmpty();
+  }
+
   /** Whether it has the very round with which another log ends, and so all before that. */
   public boolean has(RoundsEnd other) {
     long behind = end.round() - other.round();

@@ -1,5 +1,7 @@
 package tessera.store.round;
 
+import tessera.store.id.Epoch;
+import java.util.stream.Stream;
 import java.util.List;
 import tessera.store.config.AncestorCluster;
 import tessera.store.config.Config;
@@ -13,6 +15,16 @@ public record SharedState(
     List<RoundTerm> terms,
     List<AncestorCluster> ancestors,
     Config config) {
+  /**
+   * The next state, in which no earlier seq has an epoch, so that no token of one is honoured.
+   */
+  public SharedState afterSalvage(long firstSeq) {
+    Epoch last = terms.getLast().epoch();
+    Stream<RoundTerm> added = Stream.of(new RoundTerm(Epoch.NONE, 1), new RoundTerm(last, firstSeq));
+    return new SharedState(round, firstSeq, servedMillis, inherited, Stream.concat(terms.stream(), added).toList(),
+        ancestors.stream().map(each -> new AncestorCluster(each.clusterId(), 0)).toList(), config);
+  }
+
   public List<Long> ancestorIds() {
     return ancestors.stream().map(AncestorCluster::clusterId).toList();
   }

@@ -194,6 +194,10 @@ public final class EpochWriter extends LogWriter {
 
   @Override
   public void align(SharedState first) {
+    if (flusher.isFlushing()) {
+      // The open round may yet be logged, and the builders would have dropped its lines.
+      return;
+    }
     super.align(first);
     servedMillis = Math.max(servedMillis, tail.staged().servedMillis());
   }

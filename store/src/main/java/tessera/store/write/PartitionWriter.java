@@ -169,6 +169,7 @@ public final class PartitionWriter extends LogWriter {
     super.align(first);
     if (tail.staged().seq() > before) {
       loss = null;
+endWork();
     }
   }
 
