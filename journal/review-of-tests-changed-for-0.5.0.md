@@ -1,0 +1,62 @@
+# Review of the tests that were changed for 0.5.0
+
+A model that had written none of the changes read them, from `d6ce4bc0` to `e06984d8`. It ran no test, script or weakening.
+
+## Weaker than before
+
+| change | what is lost | verdict |
+| --- | --- | --- |
+| `slow_coordinators_lose_quorum.py` is deleted | It required a takeover within 100 s while every sync took 1.2 s. The two new cases of `ClusterRecordStoreTest` each check one limit. Neither has a takeover, and the election's limit has no test. | Not as strict. Keep the script as a case that must pass. |
+| `name_lookups_have_no_fallback.py` is deleted | In `FailedLookupsIT` a lookup fails at once. It has no silent first server and no write through a standby during the failure, and allows a takeover 90 s where the script allowed 15 s. | Not as strict. The same remedy. |
+| Five bounds of `PinsTest` | A snapshot may expire later, as listed below. | Accepted, as the [cost of a fix](bug-unheard-use-not-counted.md). A cut-off node serves until `--max-lag`, and each read begins a lease, so the old bounds contradicted that promise. The manual's bound on a silent node's pins grew with them. |
+| `ASK_ONLY_THE_NAMESAKE` | It also accepts "a takeover is in doubt", so it need no longer show conflicting commits. | Accepted. The scenario is unchanged, and forbids any takeover. |
+| `NEW_PRIMARY_RECLAIMS_AT_ONCE` | It removes two guards, so it no longer shows that the first lease is needed by itself. | Accepted. The new guard keeps the same snapshots. |
+| `LargeRecordTest` | A standby now holds the record too. No case of this class restarts with it on the primary alone. | Accepted. That record was never acknowledged, so it was wrong to require its commit. The slow links and the 90 s remain. The old set-up deserves a case that requires only that the cluster heals. |
+
+| case of `PinsTest` | before | now |
+| --- | --- | --- |
+| `aNodeThatKeepsFallingSilentCostsOneMoreLeaseAtMost` | 10 s | 15 s |
+| `aPageReadDuringACutKeepsItsSnapshot` | 12 s | 17 s |
+| `aReplicaThatHearsNothingHoldsNothingPastItsLease` | 5.5 s | 10.5 s |
+| `thePinOfAPausedReplicaEndsWithItsLease` | 8 s | 10.5 s |
+| `aPinEndsWithItsLeaseUnderALatelyCopiedPrimary` | 8 s | 13 s |
+
+None grew by more than the lag limit of 5 s. Four of the names still state the old bound.
+
+## As strict as before
+
+| change | why |
+| --- | --- |
+| `SettleTest`, `RepeatedKeyTest` | Only the set-up waits longer, and it still asserts that the log is reclaimed. The flood of keys is four times as long, and four more deletes follow it. |
+| The rest of `PinsTest` | Longer set-ups, one more assertion, and a copy of the newest state, which keeps four cases' premise. |
+| `MovedMembersTest` | It requires one more refusal, and the same outcome. The operator must now give up both standbys' old machines. |
+| `PeerNetworkTest` | It requires exactly two reports, and still none for a quiet link. `SimulatedNetwork` makes the same earlier report. |
+| `stopped_cluster_gives_no_backup.py`, replaced in `BackupIT` | The script was wrong: a waiting cluster cannot show that a backup is whole, so a plain `take` is still refused. The new case takes one with `--best-effort`, restores it and reads the last write. `BestEffortBackupTest` has the script's three nodes. |
+| `FreshnessTest`, `LastCopyTest` | Refusing `NOTE_COMMIT` keeps their premise, a reused seq. The assertions are unchanged. |
+| `SickLinkTest` | Every node must now write and read before the detour's name is checked. That check comes 0.5 s a node later. |
+| `GroupRecoveryTest` | It has one more assertion. `assertGoesOn` is as it was before `7342ea80`: the last write must show at once, and health is checked before that write only. |
+| `FoundingRaceTest` | It has more racing restores, and the same assertions. |
+| `OneFloor` | After a recovery the oracle learns of committed floors that it had missed. No check is removed. As before, this invariant compares no floors after a recovery. |
+| `GroupRecovery` | It gives up old machines only if they have moved, so other recoveries must succeed without that. |
+| `RollingUpgradeIT` | It compares the logs' commit flags again. |
+| `ACK_AFTER_FENCE`, `MEMBER_ONLY_POLLED`, `ONE_STANDBY_RENEWS` | They follow the code, with the same scenarios and symptoms. |
+| `DashboardIT`, `StatusCommandTest`, `CheckpointTest`, `MixedUpBackupTest`, `JointBackupTest` | Only added cases and changed signatures. |
+
+`FLAPPING_LINK` is a new fault of the random runs. So seeds 6386 and 7795 of `FoundBySimulationTest` may no longer reach their bugs, and need scripts.
+
+## Five testers' scripts that can no longer tell
+
+Each one's set-up is outdated. The causes are inferred from the scripts, their logs and the fixes.
+
+| script | why it is wrong | the project's test |
+| --- | --- | --- |
+| `swapped_addresses_tear_batch.py` | It waits for builders while the primary's group is paused, and a restarted partition now waits for that group. | `SwappedAddressesTest.aBatchIsWholeThoughEachBuilderGetsTheOthersProposal`, and `aBuilderRefusesAnotherPartitionsProposalFromThePreviousRelease` for one way. As strict about the batch, but simulated. |
+| `restart_forgets_fence.py` | It waits for a builder while the partition is cut off from the new primary. | `GroupRecoveryTest.aPromiseOutlivesARestart` hands the late round to the restarted builder. As strict about the fence, but simulated, and it does not end with a write as the script does. |
+| `keep_after_partitioned_recovery.py` | Past a lost record, `recover` now requires `--new-cluster`. | **None is as strict.** `GroupRecoveryTest.aRoundThatNoPartitionHasIsGivenUpWholeAndItsSeqIsPassed` checks the seqs given up, and `BackupDownloadTest` checks `--keep` against a fake node. No test runs `take --keep` after a partitioned recovery. Port the script with `--new-cluster`. |
+| `releases_answer_differently.py` | It was run beside 0.3.0, and only 0.4.0 may run beside this release. | `MixedAnswersIT` is stricter: whole answers to nine queries, beside the real 0.4.0. |
+| `floor_outlasts_poll.py` | It gives no verdict if all is committed after more than 45 s, and that took 98 s. | `KafkaVersionsIT.recordsBelowTheFloorAreCommittedAsTheyAreWorkedOff` requires a commit in the midst of 300,000 records. As strict about the cause, though it does not wait for the last record. |
+
+## Not reviewed
+
+Six more scripts left `known-issues`, and were not compared with any replacement: `copied_node_lacks_leased_snapshot.py`, `flapping_link_gets_no_detour.py`, `primary_moves_to_far_zone.py`, `returned_standby_renews_no_lease.py`, `unheard_use_not_counted.py` and `lone_standby_stops_reads.py`.
+The last was closed by [changing the manual](bug-lone-standby-stops-reads.md), and the cluster behaves as it did.
