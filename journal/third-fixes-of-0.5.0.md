@@ -5,7 +5,9 @@ Testers and fixers are models.
 ## The whole run failed
 
 On `9bce4d59` it failed `CheckpointTest`, five weakenings, and seeds 2104 and 2641 of `partitions`. So it ran no acceptance test. Seed 2641 says "n1 lost 2:11, which it had synced", while n1 wants record 12.
-`LastCopyScenario` then got a longer wait, three weakenings were edited, and `CheckpointTest` expects the leader's epoch. **No changed test has been reviewed:** nor `PinsTest`, `SettleTest` and `RepeatedKeyTest`, whose bounds grew by `--max-lag`, `MovedMembersTest`, `PeerNetworkTest` and `FailedLookupsIT`.
+`LastCopyScenario` then got a longer wait, three weakenings were edited, and `CheckpointTest` expects the leader's epoch. Nobody has reviewed those, and **`COPY_OVERWRITES_THE_OLD_LOGS_FILE` is still not caught.** [The earlier changes were reviewed](review-of-tests-changed-for-0.5.0.md).
+
+In both seeds `SyncedIsKept` fails for a node that restarts and takes the second record of its newest log file for damaged. The cause is not traced.
 
 ## Found, and with no row or script in the known issues yet
 
