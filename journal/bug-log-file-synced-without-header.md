@@ -9,3 +9,15 @@
 **Test.** The seed is in `FoundBySimulationTest`. It has no script yet, so later changes may lead it elsewhere.
 
 **Cost.** One write of 20 bytes, in that case alone.
+
+## The same, on a full disk
+
+**Found by** the simulator, in `partitions` seeds 2104 and 2641, with the same words. They failed a whole run of CI.
+
+**Cause.** A file that was begun on a full disk got no header, which was thought harmless as it had no record. When room came, it took a record, and the frame of a second that did not fit. The sync kept both. The header was written only after it, and a power cut lost that.
+
+**Fix.** A file takes no record until its header has been written. The first fix had mended one of the two ways to a file without a header, and had not looked for the other.
+
+**Test.** `FullDiskTest.aLogFileBegunWithoutRoomTellsATornRecordFromDamage` failed before the fix. Both seeds pass.
+
+**Wrong guess.** The new fault of flapping links and the identity file's third version were suspected. They had only led the seeds elsewhere.

@@ -2,6 +2,7 @@ package tessera.store;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.index.Refusal.Code.TOO_STALE;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 import static tessera.store.Rig.put;
@@ -88,6 +89,37 @@ class FullDiskTest {
     assertThat(replica.stock()).isEqualTo(primary.stock());
     Rig.assertRefused(TOO_STALE, () -> replica.stockAt(1));
     assertThat(replica.stockAt(35)).isEqualTo(primary.stockAt(35));
+  }
+
+  @Test
+  void aLogFileBegunWithoutRoomTellsATornRecordFromDamage(@TempDir Path directory)
+      throws IOException {
+    try (Rig full = new Rig(directory)) {
+      full.follow(primary);
+      full.restart();
+      primary.save(put("a", 1));
+      primary.save(put("b", 1));
+      LogRecord kept = primary.store.read(full.store.last().position().next());
+      LogRecord torn = primary.store.read(kept.id().position().next());
+      full.quota.leaveFree(0);
+      assertThatThrownBy(() -> full.store.append(kept)).isInstanceOf(DiskFullException.class);
+      full.quota.leaveFree(1 << 20);
+      full.store.append(kept);
+      full.quota.leaveFree(20);
+      assertThatThrownBy(() -> full.store.append(torn)).isInstanceOf(DiskFullException.class);
+      Path newest = directory.resolve(full.files("log-").stream().sorted().toList().getLast());
+      byte[] synced = Files.readAllBytes(newest);
+      full.store.sync(() -> {});
+      full.loop.settle();
+
+      full.store.close();
+      // As a power cut does, which loses the header that was written after the sync.
+      Files.write(newest, synced);
+      full.open();
+
+      assertThat(full.store.isDamaged()).isFalse();
+      assertThat(full.store.last()).isEqualTo(kept.id());
+    }
   }
 
   @Test

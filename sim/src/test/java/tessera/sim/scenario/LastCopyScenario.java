@@ -79,7 +79,8 @@ abstract class LastCopyScenario extends Scenario {
   void soTheyDoIfTheSoundPieceHasTheNameOfTheCopy() {
     startWithoutTheFirstRecords(2);
     cluster.save(W);
-    // An image gives each small part a file of its own.
+    // An image is of the oldest snapshot, and gives each of its small parts a file of its own.
+    cluster.runFor(limits().maxPinAge().plus(A_WHILE));
     p.wipe();
     p.start();
     cluster.awaitHealthy();

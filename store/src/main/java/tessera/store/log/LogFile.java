@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.io.CorruptDataException;
@@ -62,6 +63,9 @@ final class LogFile {
   private final List<Extent> records = new ArrayList<>();
   private long endOffset = HEADER.sizeBytes();
   private long capacityBytes = UNSIZED;
+
+  /** What the header is to say, if there was no room for one. */
+  private @Nullable LogPosition unwrittenMark;
 
   /** Whether its name is sure to survive a power cut. */
   boolean isListed;
@@ -165,6 +169,10 @@ final class LogFile {
 
   /** The first record fixes the file's length, so that one mapping serves for all of them. */
   void append(LogRecord record, boolean isCommitted, long usualBytes) {
+    if (unwrittenMark != null) {
+      // In a synced file without a header, a torn record would pass for a damaged one.
+      writeMark(unwrittenMark);
+    }
     int length = record.bytes().length;
     if (capacityBytes == UNSIZED) {
       long wanted = Math.max(usualBytes, endOffset + FRAME_BYTES + length);
@@ -504,10 +512,16 @@ final class LogFile {
 
   void markSynced(LogPosition synced) {
     try {
-      file.overwrite(0, HEADER.encode(synced.value()));
+      writeMark(synced);
     } catch (DiskFullException full) {
       // Only a file with no record yet can lack the room, and the mark before it still stands.
+      unwrittenMark = synced;
     }
+  }
+
+  private void writeMark(LogPosition synced) {
+    file.overwrite(0, HEADER.encode(synced.value()));
+    unwrittenMark = null;
   }
 
   private List<RepairUnit> pieces(List<Extent> extents) {
