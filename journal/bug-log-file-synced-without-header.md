@@ -6,7 +6,7 @@
 
 **Fix.** Recovery gives such a file the header that it was created with, before the first sync.
 
-**Test.** The seed is in `FoundBySimulationTest`. It has no script yet, so later changes may lead it elsewhere.
+**Test.** `TornLogFileTest` fails without the fix. At first only the seed was kept, and after later changes it passed without the fix.
 
 **Cost.** One write of 20 bytes, in that case alone.
 

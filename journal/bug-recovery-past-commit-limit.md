@@ -12,6 +12,6 @@
 **Fix.** Under a forced claim, or a new cluster's first, a node reports its whole log. A candidate also counts its whole log if only that covers one which was set aside.
 Having the forced epoch overlook those records would have passed the first two seeds, and kept the loss.
 
-**Tests.** All three cases of `RecoveryPastCommitLimitTest` fail without the fix. 6386 is in `FoundBySimulationTest` only as a seed, which later changes may lead elsewhere.
+**Tests.** All three cases of `RecoveryPastCommitLimitTest` fail without the fix. 6386 was at first kept only as a seed. Later changes led it elsewhere, and it passed without the fix. A fourth case took its place, and stalls without the fix as the seed did.
 
 **Cost.** In these cases a batch that fits no standby's quota is kept, as it was before there was a limit. Nothing then commits until a quota is raised.

@@ -11,8 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.Ack;
 import tessera.cluster.env.Message.Append;
@@ -21,7 +19,6 @@ import tessera.cluster.env.Message.Chunk;
 import tessera.cluster.env.Message.Decline;
 import tessera.cluster.env.Message.ImageReply;
 import tessera.cluster.env.Network.Envelope;
-import tessera.sim.Simulation;
 import tessera.sim.world.SimulatedCoordinator;
 import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedCoordinator.Kind;
@@ -41,13 +38,6 @@ class FoundBySimulationTest {
       new Tuning(ofMillis(10), 32 << 10, 1, 2, 8 << 10);
 
   @AutoClose private final World world = new World(1);
-
-  /** These two have no script yet: a set-aside log past a commit limit, and a missing header. */
-  @ParameterizedTest
-  @ValueSource(longs = {6386, 7795})
-  void aSeedThatOnceFailedPasses(long seed) {
-    assertThat(Simulation.CLUSTER.run(seed, null).failure()).isNull();
-  }
 
   @Test
   void aTakeoverWastesNoPollOnAGroupThatHasJustGrown() {

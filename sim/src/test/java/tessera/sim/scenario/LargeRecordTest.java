@@ -105,6 +105,22 @@ class LargeRecordTest extends Scenario {
   }
 
   @Test
+  void soDoesOneWhosePrimaryAloneHasIt() {
+    startOnThePreviousFormats(Layout.of(3).with(Tuning.DEFAULT));
+    cluster.save("saved");
+    var loss = drop(logTo(s1, s2));
+    logIt();
+    cluster.machines().forEach(Machine::kill);
+    loss.discard();
+
+    cluster.machines().forEach(this::slowTheLogTo);
+    cluster.machines().forEach(Machine::start);
+    cluster.runFor(ofSeconds(90));
+
+    assertRecoversWith("saved");
+  }
+
+  @Test
   void aStreamThatKeepsBreakingGoesOnWhereItStopped() {
     start(Layout.of(2).with(Tuning.DEFAULT));
     long[] pieces = {0};

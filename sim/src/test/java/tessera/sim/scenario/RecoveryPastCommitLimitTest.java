@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.sentTo;
 
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,8 +27,11 @@ class RecoveryPastCommitLimitTest extends Scenario {
       new Tuning(ofMillis(10), 512 << 10, 16 << 10, 4, 1 << 20);
 
   @BeforeEach
-  void stopThePrimaryWithABatchPastItsLimit() {
+  void startWithASmallMargin() {
     start(Layout.of(5).with(SMALL_MARGIN));
+  }
+
+  private void stopThePrimaryWithABatchPastItsLimit() {
     r.kill();
     drop(sentTo(p).and(carrying(Ack.class)));
     var _ = p.call(node -> node.write(largeBatch(), null));
@@ -40,6 +44,7 @@ class RecoveryPastCommitLimitTest extends Scenario {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aForcedRecoveryKeepsIt(boolean throughItsHolder) {
+    stopThePrimaryWithABatchPastItsLimit();
     Stream.of(s1, s2, s3).forEach(Machine::kill);
     boot(p, r);
 
@@ -50,6 +55,7 @@ class RecoveryPastCommitLimitTest extends Scenario {
 
   @Test
   void aNewClusterKeepsIt() {
+    stopThePrimaryWithABatchPastItsLimit();
     cluster.await("it is committed", () -> !roster().lists(p.name()));
     cluster.runFor(ofSeconds(3));
     assertThat(cluster.holds(cluster.primary(), "k0")).isTrue();
@@ -60,6 +66,20 @@ class RecoveryPastCommitLimitTest extends Scenario {
 
     cluster.awaitHealthy();
     assertThat(cluster.holds(cluster.primary(), "k0")).isTrue();
+  }
+
+  @Test
+  void aTakeoverKeepsItIfTheStandbysHaveSetItsOtherCopiesAside() {
+    List<String> first = s1.disk().list().stream().filter(name -> name.startsWith("log-")).toList();
+    while (Stream.of(s1, s2, s3).map(LastCopyScenario::checkpointsOf).anyMatch(List::isEmpty)
+        || s1.disk().list().containsAll(first)) {
+      writeFor(ofSeconds(2));
+    }
+    cluster.runFor(limits().maxPinAge());
+    stopThePrimaryWithABatchPastItsLimit();
+    Stream.of(s1, s2, s3).forEach(LastCopyScenario::flipCheckpoint);
+
+    assertRecoversWith("k0");
   }
 
   private static byte[] largeBatch() {
