@@ -125,9 +125,13 @@ final class FailedLink {
     return isFresh(detourAt);
   }
 
+  Optional<Member> workingDetour() {
+    return Optional.ofNullable(detour).filter(_ -> hasWorkingDetour());
+  }
+
   /** A detour that has fallen silent is still no worse than a cut link. */
   Optional<Member> detour() {
-    return Optional.ofNullable(detour).filter(_ -> hasWorkingDetour() || isCut());
+    return isCut() ? Optional.ofNullable(detour) : workingDetour();
   }
 
   /** Whether the peer has answered by some way for all this time, so the link is to blame. */

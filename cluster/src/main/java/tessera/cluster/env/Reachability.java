@@ -130,7 +130,11 @@ public final class Reachability {
     switch (message) {
       case Message.Via(Network.Envelope passed) -> self.passOn(passed);
       case Message.Ping ping -> {
-        Member via = ping.via() != null ? ping.via() : detourTo(from).orElse(null);
+        // Not by a silent detour: if both ends did that, neither would learn that the link is back.
+        Member via =
+            ping.via() != null
+                ? ping.via()
+                : linkTo(from).flatMap(FailedLink::workingDetour).orElse(null);
         self.sendVia(via, from, new Message.Pong(ping.id(), ping.via(), ping.isLarge()));
       }
       case Message.Pong pong -> {

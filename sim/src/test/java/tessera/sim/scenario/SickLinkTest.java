@@ -223,6 +223,34 @@ class SickLinkTest extends PartitionScenario {
   }
 
   @Test
+  void aLinkThatHealsIsUsedAgainThoughItsOnlyRelayIsLost() {
+    start(3);
+    var down = strike(Fault.CUT, s1, p);
+    loadFor(ofSeconds(8));
+    assertAllWork(cluster.running());
+
+    s2.cutPower();
+    down.lift();
+
+    loadFor(A_WHILE);
+    assertAllWork(cluster.running());
+  }
+
+  @Test
+  void aLinkBetweenGroupsThatHealsIsUsedAgainThoughEveryDetourIsCut() {
+    start();
+    var down = strike(Fault.CUT, p, builder);
+    loadFor(ofSeconds(8));
+    assertAllWork(cluster.running());
+
+    drop(carrying(Via.class));
+    down.lift();
+
+    loadFor(ofSeconds(4));
+    assertAllWork(cluster.running());
+  }
+
+  @Test
   void aStandbyThatReachesOnlyTheCoordinatorsDeposesNobody() {
     assertNobodyIsDeposedBy(standby -> around(standby));
   }
