@@ -60,3 +60,13 @@ Each one's set-up is outdated. The causes are inferred from the scripts, their l
 
 Six more scripts left `known-issues`, and were not compared with any replacement: `copied_node_lacks_leased_snapshot.py`, `flapping_link_gets_no_detour.py`, `primary_moves_to_far_zone.py`, `returned_standby_renews_no_lease.py`, `unheard_use_not_counted.py` and `lone_standby_stops_reads.py`.
 The last was closed by [changing the manual](bug-lone-standby-stops-reads.md), and the cluster behaves as it did.
+
+## What was done about it
+
+Three scripts are in `known-issues/fixed.txt`, whose cases must pass. A model that had not written the review ran them on four busy cores.
+
+| script | result | in `bin/test` |
+| --- | --- | --- |
+| `slow_coordinators_lose_quorum.py`, unchanged | Writes were back after 46 s, of 100 s allowed. | No: it judges by the clock, so it runs by name. |
+| `name_lookups_have_no_fallback.py`, unchanged, with and without `--first` | The takeover took 1 s, of 15 s allowed. | No, for the same reason. |
+| `keep_after_partitioned_recovery.py`, with `--new-cluster` | It passes, and fails once `sharesHistoryWith` ignores the last inherited seq. It also requires that `--keep` removes the new cluster's older backup. | Yes. A wait that runs out gives no verdict. |
