@@ -73,3 +73,20 @@ The first two commands above, by turns on a quiet machine. The first run of `b04
 | Acknowledgement p99 there, ms | 67, 69 | 71, 73, 74 |
 
 The top rate seems to have fallen by about a sixth. The cause was not traced. Each commit now also writes a marker.
+
+## 0.5.0 with three partitions
+
+`b0401fef` and `50d07ca4` took turns on such a machine. The market's swells and lulls were left in, so the measured half minute offered about 47,000 updates and 1,550 searches a second, and both releases took them.
+
+    bin/tessera-bench run --partitions 3 --replicas 1 --primary-cores 6 --replica-cores 3 --driver-cores 6 --listings 4000000 \
+      --updates 60000 --searches 2000 --checked-searches 20 --exports 1 --warm-up 30s --duration 30s
+
+| | `b0401fef` | `50d07ca4` | ratio of the medians |
+| --- | --- | --- | --- |
+| Acknowledgement p99, ms | 573, 246, 239 | 268, 376, 324 | 1.32 |
+| Search p50, ms | 5.14, 3.05, 2.77 | 3.86, 3.50, 3.04 | 1.15 |
+| Search p99, ms | 63.8, 23.8, 19.4 | 38.8, 29.2, 24.1 | 1.23 |
+| Searches for each second of CPU | 122, 141, 149 | 129, 134, 144 | 0.95 |
+| Wrong answers, of those checked in full | 0 of 6,707 | 0 of 6,659 | |
+
+The host was busy during the first pair. In the other two the new code has the longer latencies. Both releases refused tens of thousands of requests as `overloaded` in the warm-up.
