@@ -10,3 +10,5 @@ and the badge looked only at the leader. It is now red if all of a group's stand
 
 **What is left.** "is short of disk" hides any other `trouble`, so `--wait` still passes a full leader that cannot commit. The badge infers what the leader knows, and misses two full standbys of three.
 Both would go if the leader's report said whether it takes writes.
+
+**Mended later.** A leader's "cannot commit" or "cannot go on" now comes before "is short of disk". `SmallDiskTest.aFullPrimarySaysThatItCannotCommit` fails without that. It was not run on real processes.

@@ -13,11 +13,11 @@ In both seeds `SyncedIsKept` fails for a node that restarts and takes the second
 
 | bug | seen | likely cause |
 | --- | --- | --- |
-| **Since `257588d8`,** a new node whose disk fits the oldest snapshot, but not the replay, never gets ready. | 4 nodes of 4 | Only `StateTransfer` counts a lack of room in `CopyAttempts`, and the node goes on pinning. |
+| **Since `257588d8`,** a new node whose disk fits the oldest snapshot, but not the replay, never gets ready. | 4 nodes of 4 | Only `StateTransfer` counts a lack of room in `CopyAttempts`, and the node goes on pinning. [Fixed since.](bug-copy-has-no-room-to-replay.md) |
 | **Since `16bb0146`,** a replay of patches fails with "its log has gone back" after one fast timestamp. | 2 of 2 | `FieldVersions.conflictWith` compares fields that the patch does not name. |
 | **Since `16bb0146`,** a filtered sink of compacted patches stays failed once `min.compaction.lag.ms` is raised. | 2 of 2 | The checkpoint keeps the 0. |
 | Deleting the offsets hides a tail that Kafka lost and wrote again. | 2 of 2 | `resume` resets the position before `requireSameLog`. |
-| A disk of 24 MiB stays full after large batches, though nearly all is deleted. | 2 of 2 | Inline parts keep whole log files, and no room is left to move them. |
+| A disk of 24 MiB stays full after large batches, though nearly all is deleted. | 2 of 2 | Inline parts keep whole log files, and no room is left to move them. [Fixed since.](bug-large-batch-leaves-no-room-to-free-it.md) |
 | `settle` says `never_applied` of acknowledged writes whose records a recovery gave up. | once | The keys go with the records. |
 | A restored partition with a zeroed log file cannot be recovered as advised. | once | `RoundsEnd.isSalvaged` needs a round above 0. |
 | A held patch that is nested to the limit fails `tessera export`. | repeated | Its row is one level deeper. |

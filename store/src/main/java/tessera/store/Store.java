@@ -603,6 +603,19 @@ public final class Store implements AutoCloseable {
         .toList();
   }
 
+  /** All that a copy of that snapshot must write to reach the newest: log, and further files. */
+  public long replayBytes(int percentBack) {
+    Manifest newest = manifestLog().committed();
+    long turnoverBytes =
+        newest.turnoverBytes() - kept.back(percentBack).orElse(newest).turnoverBytes();
+    // The turnover has the files that were retired, of which the copy brings some.
+    return turnoverBytes + largeBytes(0) - largeBytes(percentBack);
+  }
+
+  private long largeBytes(int percentBack) {
+    return largeBlobs(percentBack).stream().mapToLong(Blob::lengthBytes).sum();
+  }
+
   /**
    * Makes an image of the newest committed state, off the loop. Its blobs stay until it is
    * reclaimed.

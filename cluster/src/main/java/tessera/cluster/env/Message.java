@@ -338,9 +338,14 @@ public sealed interface Message {
   @JsonTypeName("AskListing")
   record AskFileList(long id, @Nullable Integer percentBack) implements Message {}
 
-  /** A node's large files. */
+  /**
+   * A node's large files.
+   *
+   * @param replayBytes the log and the files that have come since, if they are of an older snapshot
+   */
   @JsonTypeName("Listing")
-  record FileList(long id, List<Blob> blobs, Formats formats) implements Message {}
+  record FileList(long id, List<Blob> blobs, Formats formats, @Nullable Long replayBytes)
+      implements Message {}
 
   /** Of the snapshot that lies so far from the newest to the oldest. 0.4.0 gives the newest. */
   record AskImage(long id, @Nullable Integer percentBack) implements Message {}

@@ -56,8 +56,10 @@ public final class FileService {
   }
 
   public void onAskFileList(Member from, AskFileList ask) {
-    List<Blob> blobs = self.store().largeBlobs(requireNonNullElse(ask.percentBack(), 0));
-    self.send(from, new Message.FileList(ask.id(), blobs, formats()));
+    int percentBack = requireNonNullElse(ask.percentBack(), 0);
+    List<Blob> blobs = self.store().largeBlobs(percentBack);
+    Long replayBytes = percentBack > 0 ? self.store().replayBytes(percentBack) : null;
+    self.send(from, new Message.FileList(ask.id(), blobs, formats(), replayBytes));
   }
 
   public void onAskImage(Member from, AskImage ask) {

@@ -1,5 +1,7 @@
 package tessera.cluster.replication;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -49,6 +51,7 @@ public final class StateTransfer {
   private Stage stage;
   private int rounds;
   private long listedBytes;
+  private long replayBytes;
   private boolean refused;
 
   public StateTransfer(LocalNode self, Member peer, CopyAttempts attempts) {
@@ -79,8 +82,8 @@ public final class StateTransfer {
 
   /** Moves on if it can, and gives the image once all of it is here. */
   public Optional<Image> advance() {
-    if (percentBack() > 0 && lacksRoom()) {
-      // Deletes may have made a later state smaller.
+    if (percentBack() > 0 && lacksRoomWith(replayBytes)) {
+      // Judged now, since a node that has installed a state has no way on but through its log.
       attempts.failed();
       stage = asking(false);
     }
@@ -106,6 +109,7 @@ public final class StateTransfer {
       // Whatever the peer has retired would otherwise fill the disk for as long as the copy lasts.
       self.store().dropSparesOtherThan(fileList.blobs());
       listedBytes = bytesOf(fileList.blobs());
+      replayBytes = requireNonNullElse(fileList.replayBytes(), 0L);
       long lackingBytes = bytesOf(lacking(fileList.blobs()));
       boolean last =
           lackingBytes <= LAST_ROUND_LOG_FILES * self.tuning().logFileBytes()
@@ -160,11 +164,15 @@ public final class StateTransfer {
 
   /** Whether the rest of this round does not fit the disk. */
   public boolean lacksRoom() {
+    return lacksRoomWith(0);
+  }
+
+  private boolean lacksRoomWith(long moreBytes) {
     StoreStats own = self.store().stats();
     List<Blob> wanted = wanted();
     long arrivedBytes = wanted.stream().mapToLong(self.store().blobs()::received).sum();
     return !wanted.isEmpty()
-        && bytesOf(wanted) - arrivedBytes > own.freeBytes() + own.pinnedBytes();
+        && bytesOf(wanted) - arrivedBytes + moreBytes > own.freeBytes() + own.pinnedBytes();
   }
 
   private List<Blob> round() {

@@ -23,6 +23,7 @@ import tessera.sim.cluster.Machine;
 import tessera.store.config.Limits;
 import tessera.store.config.Tuning;
 import tessera.store.env.Loop.Lane;
+import tessera.store.read.Snapshot;
 import tessera.store.read.StorageReport;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
@@ -65,6 +66,32 @@ class SmallDiskTest extends Scenario {
           .isInstanceOf(Saved.class);
     }
     cluster.runFor(ofSeconds(10));
+    assertThat(grow()).isInstanceOf(Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void soDoesOneThatTookTheLargestBatchThatItCould(int partitions) {
+    // As with the real sizes, the batch's segments lie in its record.
+    start(
+        Layout.of(3)
+            .withPartitions(partitions)
+            .with(new Tuning(ofMillis(10), 128 << 10, 8 << 10, 4, 32 << 10)));
+    cluster.machines().forEach(machine -> machine.disk().fill(DISK_BYTES / 8));
+    cluster.runFor(ofSeconds(1));
+    listings = 1500 * partitions;
+    while (!(write(listings, this::put) instanceof Saved)) {
+      listings -= 10 * partitions;
+    }
+    cluster.runFor(ofSeconds(5));
+
+    // One in five is left, in every segment.
+    for (int from = 0; from < listings; from += BATCH) {
+      int first = from;
+      write(4 * BATCH / 5, i -> "{\"delete\":{\"id\":\"k%d\"}}".formatted(first + i));
+    }
+    cluster.runFor(ofSeconds(10));
+
     assertThat(grow()).isInstanceOf(Saved.class);
   }
 
@@ -117,6 +144,22 @@ class SmallDiskTest extends Scenario {
 
     assertThat(segmentBytes()).isGreaterThan(DISK_BYTES * 2 / 3);
     assertDeletesMakeRoom();
+  }
+
+  @Test
+  void aFullPrimarySaysThatItCannotCommit() {
+    start(3);
+    cluster.machines().forEach(machine -> machine.disk().fill(0));
+    cluster.await("it is short", () -> p.store().isShortOfDisk());
+    List.of(s1, s2).forEach(Machine::kill);
+    cluster.runFor(A_WHILE);
+
+    assertThat(cluster.await(p.call(Service::cluster)).nodes())
+        .filteredOn(node -> node.name().equals(p.name()))
+        .extracting(ClusterStatus.Entry::trouble)
+        .singleElement()
+        .asString()
+        .startsWith("cannot commit");
   }
 
   @Test
@@ -271,6 +314,28 @@ class SmallDiskTest extends Scenario {
     cluster.await(r + " catches up", () -> r.isServing() && cluster.holds(r, W));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aNewNodeWithRoomForTheOldestSnapshotButNotForTheLogBeginsLater(int partitions) {
+    start(Layout.of(3).withPartitions(partitions));
+    Machine late = partitions == 1 ? s2 : cluster.partition(0).standbys().getLast();
+    late.wipe();
+    cluster.await("writes go on", () -> grow() instanceof Saved);
+    cluster.runFor(A_WHILE);
+    try (Snapshot _ = cluster.read(p, after(((Saved) grow()).token()))) {
+      for (int batch = 0; batch < 30 * partitions; batch++) {
+        grow();
+      }
+      write(listings, i -> "{\"delete\":{\"id\":\"k%d\"}}".formatted(i));
+      cluster.runFor(ofSeconds(2));
+      late.disk().fill(100 << 10);
+      late.start();
+      cluster.runFor(ofSeconds(5));
+
+      assertThat(late.isServing()).as("a node that has room for the newest state").isTrue();
+    }
+  }
+
   private void assertDeletesMakeRoom() {
     for (int from = 0; from < listings - 5 * BATCH; from += 5 * BATCH) {
       int first = from;
@@ -328,8 +393,12 @@ class SmallDiskTest extends Scenario {
   }
 
   private WriteOutcome write(IntFunction<String> line) {
+    return write(BATCH, line);
+  }
+
+  private WriteOutcome write(int lines, IntFunction<String> line) {
     byte[] body =
-        IntStream.range(0, BATCH).mapToObj(line).collect(Collectors.joining("\n")).getBytes(UTF_8);
+        IntStream.range(0, lines).mapToObj(line).collect(Collectors.joining("\n")).getBytes(UTF_8);
     WriteOutcome outcome = cluster.await(p.call(node -> node.write(body, null)));
     cluster.runFor(ofMillis(200));
     return outcome;

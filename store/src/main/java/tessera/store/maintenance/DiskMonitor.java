@@ -52,7 +52,9 @@ final class DiskMonitor {
     long lastingBytes = lasting.stream().mapToLong(DataFile::usedBytes).sum();
     space.setPatchBytes(patchBytesSince(checkpointed));
     space.keepFree(
-        newest.parts().stream().mapToLong(this::rewriteBytes).max().orElse(0),
+        newest.parts().stream()
+            .mapToLong(this::rewriteBytes)
+            .reduce(newest.mostBytesInALogFile(), Math::max),
         filesBytes,
         Math.max(0, filesBytes - lastingBytes));
     space.setLogBytes(logBytes(newest));

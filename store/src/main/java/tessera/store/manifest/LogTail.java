@@ -236,7 +236,9 @@ public final class LogTail {
    * record that no standby can take stops all after it.
    */
   private boolean hasRoomFor(Edit.Commit commit) {
-    return !(context.space().isDownToHeadroom() && takesRoom(commit)) && manifestLog.fits(commit);
+    return !(context.space().isDownToHeadroom() && takesRoom(commit))
+        && manifestLog.fits(commit)
+        && manifestLog.leavesRoomToFreeALogFile(commit);
   }
 
   private static long bytesOf(List<byte[]> parts) {

@@ -1,5 +1,8 @@
 package tessera.store.manifest;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -78,6 +81,20 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
 
   public long seq() {
     return log.seq();
+  }
+
+  /** The largest sum of the parts in one log file, which goes only when all have left it. */
+  public long mostBytesInALogFile() {
+    return parts().stream()
+        .filter(stored -> !stored.hasOwnFile())
+        .collect(
+            groupingBy(
+                stored -> stored.extent().file(),
+                summingLong(stored -> stored.part().lengthBytes())))
+        .values()
+        .stream()
+        .max(Long::compare)
+        .orElse(0L);
   }
 
   public long turnoverBytes() {

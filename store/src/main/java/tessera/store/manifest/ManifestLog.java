@@ -109,13 +109,30 @@ public final class ManifestLog {
 
   /** Whether its record would leave the room that must stay free. */
   public boolean fits(Edit edit) {
-    long partsBytes = edit.parts().stream().filter(Part::inline).mapToLong(Part::lengthBytes).sum();
-    boolean onlyDeletes =
-        edit.patchBytes() == 0
-            && edit.parts().stream().noneMatch(part -> part.id().kind() == PartId.Kind.SEGMENT);
-    return onlyDeletes
-        ? context.space().fitsDeletes(partsBytes)
-        : context.space().fitsListings(partsBytes, edit.patchBytes());
+    return onlyDeletes(edit)
+        ? context.space().fitsDeletes(inlineBytes(edit))
+        : context.space().fitsListings(inlineBytes(edit), edit.patchBytes());
+  }
+
+  /**
+   * Whether the parts of any log file could still be moved out of it, the edit's own included.
+   * Otherwise no deletes would free that file, short of all its listings.
+   */
+  boolean leavesRoomToFreeALogFile(Edit edit) {
+    long partsBytes = inlineBytes(edit);
+    return onlyDeletes(edit)
+        || context
+            .space()
+            .leavesRoomToMove(partsBytes, Math.max(partsBytes, staged().mostBytesInALogFile()));
+  }
+
+  private static long inlineBytes(Edit edit) {
+    return edit.parts().stream().filter(Part::inline).mapToLong(Part::lengthBytes).sum();
+  }
+
+  private static boolean onlyDeletes(Edit edit) {
+    return edit.patchBytes() == 0
+        && edit.parts().stream().noneMatch(part -> part.id().kind() == PartId.Kind.SEGMENT);
   }
 
   public void append(LogRecord record, boolean isCommitted) {

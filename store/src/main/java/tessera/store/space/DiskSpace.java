@@ -13,7 +13,8 @@ import tessera.store.file.FileOutput;
 
 /**
  * Accounts for free space. Only a merge can free the room of a deleted listing, and it needs room
- * itself, so new listings may not take the <em>headroom</em>: enough to rewrite the largest part.
+ * itself, so new listings may not take the <em>headroom</em>: enough to rewrite the largest part,
+ * or all the parts that keep one log file.
  *
  * <p>A ballast file of zeros holds room for the writes that free a full disk: control records and a
  * checkpoint. Once any of it is spent, no data is written until it can be refilled. It follows the
@@ -170,6 +171,11 @@ public final class DiskSpace {
   public boolean fitsListings(long partsBytes, long morePatchBytes) {
     return usableBytes() - unwrittenBytes() - partsBytes - morePatchBytes
         >= owedToBallast(morePatchBytes) + (hasQuota() ? 2 : 1) * leastBytes();
+  }
+
+  /** Whether a record of these parts leaves room to move so many bytes out of a log file. */
+  public boolean leavesRoomToMove(long partsBytes, long movedBytes) {
+    return usableBytes() + passingBytes - partsBytes >= movedBytes + leastBytes();
   }
 
   /** A record of deletes may take all that there is. A small one is always worth a try. */
