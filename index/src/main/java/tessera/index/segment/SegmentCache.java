@@ -59,8 +59,11 @@ public final class SegmentCache {
     return (T) value;
   }
 
-  /** Takes over what holds for the segments whose terms were merged into this one. */
+  /** Takes over what holds for the segments whose terms were merged into this one: all, or none. */
   public void inherit(List<SegmentCache> inputs) {
+    if (inputs.isEmpty()) {
+      return;
+    }
     for (int i = 0; i < MAX_KEYS; i++) {
       if (inputs.getFirst().values.get(i) instanceof Heritable first) {
         int index = i;
