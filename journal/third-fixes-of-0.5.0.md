@@ -27,7 +27,7 @@ Also open: a recovery can keep a batch that fits no quota, and reachability has 
 
 ## In the history, and not in the tree
 
-- `0f62cb21`, for `remounted-disk-never-rejoins`. Its script holds, and one new test fails.
+- `0f62cb21`, for `remounted-disk-never-rejoins`. Its script held, and one new test failed. It has [since been finished](bug-remounted-disk-never-rejoins.md).
 - `81baca19`, for `damaged-record-needs-new-cluster`. Seven of its 23 scenarios fail.
 
 ## What held, before these fixes

@@ -1,4 +1,4 @@
-"""A node whose own disk comes back late never serves again, and says that the cluster has lost writes, though none was lost.
+"""A node whose own disk came back late never served again, and said that the cluster had lost writes, though none was lost.
 
 Every node stops while the primary has logged a write that no standby has. The primary first starts on an empty directory, as when
 its volume is not mounted yet, and then on its own. The other disks are sound throughout.

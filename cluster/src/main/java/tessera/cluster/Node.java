@@ -519,6 +519,7 @@ public final class Node implements Network.Listener, AutoCloseable {
                 .hardship()
                 .or(this::misplacement)
                 .or(self.reachability()::trouble)
+                .or(this::doubtedCopies)
                 .orElse(null)),
         end.beforeOpening(),
         store.isUnderQuota() ? true : null,
@@ -537,6 +538,13 @@ public final class Node implements Network.Listener, AutoCloseable {
   private List<String> unheard() {
     Stream<String> cut = self.reachability().badlyLinked().stream().map(Member::name);
     return Stream.concat(cut, roleState.unheardStandbys().stream()).distinct().toList();
+  }
+
+  private Optional<String> doubtedCopies() {
+    return Optional.of(store.doubtedCopies().names())
+        .filter(names -> !names.isEmpty())
+        .map(
+            names -> "keeps writes that the cluster may have lost, in " + String.join(", ", names));
   }
 
   private Optional<String> misplacement() {

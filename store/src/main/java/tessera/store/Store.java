@@ -61,6 +61,7 @@ import tessera.store.read.SnapshotState;
 import tessera.store.read.Snapshots;
 import tessera.store.read.StorageReport;
 import tessera.store.recovery.DamagedStore;
+import tessera.store.recovery.DoubtedCopies;
 import tessera.store.recovery.Repartition;
 import tessera.store.recovery.StoreRecovery;
 import tessera.store.repair.Repairer;
@@ -93,6 +94,7 @@ public final class Store implements AutoCloseable {
   private final SnapshotRegistry kept;
   private final StoreRecovery recovery;
   private final Repairer repairs;
+  private final DoubtedCopies doubtedCopies;
   private volatile Maintenance maintenance;
 
   /**
@@ -137,6 +139,7 @@ public final class Store implements AutoCloseable {
             new SegmentCache(context.directory().memoryBudget()::newSharedArena));
     blobs = new BlobStore(context, () -> manifestLog().committed().parts(), kept::newestIndex);
     recovery = new StoreRecovery(context, identity, commitMarker, blobs, kept, random);
+    doubtedCopies = new DoubtedCopies(context, disk);
     recovery.switchToFallback();
     context.directory().spareNone();
     if (identity.diskId() == 0) {
@@ -189,6 +192,10 @@ public final class Store implements AutoCloseable {
 
   public Repairer repairs() {
     return repairs;
+  }
+
+  public DoubtedCopies doubtedCopies() {
+    return doubtedCopies;
   }
 
   /** The cluster that this disk belongs to, or 0 before {@link #join}. */

@@ -275,7 +275,9 @@ public sealed interface Message {
       /** The parent no longer has the next record. */
       RECLAIMED,
       /** The child's committed record is not in the parent's log. */
-      DIVERGED
+      DIVERGED,
+      /** That record is, but a takeover in doubt has passed over the child's last write. */
+      PASSED_OVER
     }
   }
 

@@ -255,12 +255,24 @@ final class Uplink {
         transfer = new StateTransfer(self, parent, copies);
       }
       case DIVERGED -> diverge();
+      case PASSED_OVER -> {
+        // Until a group is listed the takeover may fail, and the next may adopt this log.
+        if (self.primary().isPresent() && !context.fallback().isKept() && !wasGivenUp()) {
+          subscription.uncopiedWrite().ifPresent(self.store().doubtedCopies()::keep);
+        }
+        diverge();
+      }
     }
+  }
+
+  private boolean wasGivenUp() {
+    LogId committed = self.store().committed();
+    return self.roster().forcedIn().isAfter(committed.epoch()) || self.holdsOnlyASalvage();
   }
 
   private void diverge() {
     LogId committed = self.store().committed();
-    if (self.roster().forcedIn().isAfter(committed.epoch()) || self.holdsOnlyASalvage()) {
+    if (wasGivenUp()) {
       context.fallback().replaceLog("a forced recovery gave up record " + committed);
       return;
     }
@@ -269,7 +281,8 @@ final class Uplink {
     resubscribing.postpone(Duration.ofSeconds(1));
     if (complaints.isDue()) {
       LOG.error(
-          "Refusing reads: record {} is committed here, but {} has another history",
+          "Refusing reads: this log ends at {}, and is committed to {}, but {} has another history",
+          self.store().last(),
           committed,
           parent.name());
     }

@@ -224,7 +224,7 @@ public final class Child {
       }
     }
     if (follow.lastWrite() != null && wasPassedOver(follow.lastWrite())) {
-      return Optional.of(Decline.Reason.DIVERGED);
+      return Optional.of(Decline.Reason.PASSED_OVER);
     }
     if (store.retainedAfter().isAfter(sent)) {
       return Optional.of(Decline.Reason.RECLAIMED);

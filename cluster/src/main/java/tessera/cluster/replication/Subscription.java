@@ -44,6 +44,7 @@ public final class Subscription {
   private final Member parent;
   private final Runnable onCommit;
   private final long session;
+  private final @Nullable LogId uncopiedWrite;
 
   /** Records that wait for a file or for room. The parent's window bounds them. */
   private final Deque<LogRecord> waiting = new ArrayDeque<>();
@@ -82,7 +83,14 @@ public final class Subscription {
     this.received = start;
     this.matched = start.position();
     this.anyOrder = self.isFarFrom(parent);
-    self.send(parent, new Follow(session, start, tail, anyOrder, true, lastWriteInDoubt()));
+    LogId write = lastWriteInDoubt();
+    this.uncopiedWrite = write == null || self.store().doubtedCopies().has(write) ? null : write;
+    self.send(parent, new Follow(session, start, tail, anyOrder, true, uncopiedWrite));
+  }
+
+  /** The write that this subscription may not drop, since it may be its last copy. */
+  public Optional<LogId> uncopiedWrite() {
+    return Optional.ofNullable(uncopiedWrite);
   }
 
   /** The last write that is not known to be committed, if a takeover since may have lost one. */

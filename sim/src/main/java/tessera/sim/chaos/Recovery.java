@@ -24,7 +24,6 @@ final class Recovery {
     this.world = cluster.world();
     this.dice = dice;
     this.model = new FaultModel(cluster);
-    DoubtedTails.attendTo(cluster);
   }
 
   /**

@@ -40,7 +40,6 @@ import tessera.store.config.ConfigChange;
 import tessera.store.config.Formats;
 import tessera.store.config.Limits;
 import tessera.store.id.GroupId;
-import tessera.store.id.LogId;
 import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
@@ -78,7 +77,7 @@ public final class Cluster {
   private final Map<SimulatedGroup, OneHistory> partitionHistories = new LinkedHashMap<>();
   private long clusterId = CLUSTER_ID;
   private final SeqJumpsOnlyInDoubt doubts = new SeqJumpsOnlyInDoubt(this);
-  private final Map<SimulatedGroup, SeqJumpsOnlyInDoubt> partitionDoubts = new HashMap<>();
+
   private final OneSchema schemas = new OneSchema(this);
   private final OneThesaurus synonyms = new OneThesaurus(this);
   private final OneFloor floors = new OneFloor(this);
@@ -125,9 +124,7 @@ public final class Cluster {
       partitionHistories.put(partition, own);
       watchThisCluster(within(partition, own));
       watchDurability(partition, own);
-      var ownDoubts = new SeqJumpsOnlyInDoubt(this);
-      partitionDoubts.put(partition, ownDoubts);
-      invariants.add(within(partition, ownDoubts));
+      invariants.add(within(partition, new SeqJumpsOnlyInDoubt(this)));
       coordinator.observe(
           partition.id(), roster -> check(clusterId, partition, each -> each.afterRoster(roster)));
     }
@@ -495,21 +492,6 @@ public final class Cluster {
   /** Whether a forced recovery gave this write up; empty in the few cases that are not known. */
   public Optional<Boolean> wasGivenUp(Token token) {
     return history.wasGivenUp(token, token.clusterId() != clusterId);
-  }
-
-  /**
-   * Whether the machine's log is the cluster's but for a tail up to this record, which was never
-   * committed, and whose place a takeover in doubt has taken.
-   */
-  public boolean hasDoubtedTail(Machine machine, LogId record) {
-    OneHistory ofGroup = partitionHistories.getOrDefault(groupOf(machine), history);
-    SeqJumpsOnlyInDoubt claims = partitionDoubts.getOrDefault(groupOf(machine), doubts);
-    return machine.store().contains(record)
-        && ofGroup.contains(machine.store().committed())
-        && ofGroup
-            .epochThatPassedOver(record)
-            .filter(epoch -> claims.hasClaimBetween(record.epoch(), epoch))
-            .isPresent();
   }
 
   /** A failure that shows where every node stands. */

@@ -91,18 +91,6 @@ final class OneHistory implements Invariant {
         && (id.equals(LogId.START) || entry(id.position()).id().equals(id));
   }
 
-  /** The first later epoch to commit in the place of a record that no node has ever committed. */
-  Optional<Epoch> epochThatPassedOver(LogId record) {
-    if (everCommitted.stream().anyMatch(entry -> entry.id().equals(record))) {
-      return Optional.empty();
-    }
-    return entries.stream()
-        .limit(record.position().value())
-        .map(entry -> entry.id().epoch())
-        .filter(epoch -> epoch.isAfter(record.epoch()))
-        .findFirst();
-  }
-
   Optional<Boolean> wasGivenUp(Token token, boolean isOfAnAncestor) {
     if (!(isOfAnAncestor || forcedIn.isAfter(token.epoch())) || token.seq() <= surelyKeptSeq) {
       return Optional.of(false);

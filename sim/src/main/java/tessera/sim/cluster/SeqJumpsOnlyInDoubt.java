@@ -31,11 +31,6 @@ final class SeqJumpsOnlyInDoubt implements Invariant {
     return List.copyOf(jumps.values());
   }
 
-  /** Whether there was such a claim after one epoch, and up to another. */
-  boolean hasClaimBetween(Epoch after, Epoch upTo) {
-    return inDoubt.stream().anyMatch(epoch -> epoch.isAfter(after) && !epoch.isAfter(upTo));
-  }
-
   @Override
   public void afterTask(Machine machine) {
     Store store = machine.store();

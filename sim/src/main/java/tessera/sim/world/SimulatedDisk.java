@@ -36,6 +36,7 @@ public final class SimulatedDisk implements Disk {
     public static final Backup EMPTY = new Backup();
 
     private final SortedMap<String, Content> files = new TreeMap<>();
+    private final SortedMap<String, Backup> copies = new TreeMap<>();
 
     private Backup() {}
   }
@@ -58,6 +59,7 @@ public final class SimulatedDisk implements Disk {
   private final Dice dice;
   private final SortedMap<String, Inode> visible = new TreeMap<>();
   private final SortedMap<String, Inode> durable = new TreeMap<>();
+  private final SortedMap<String, Backup> copies = new TreeMap<>();
   private final List<Naming> unsynced = new ArrayList<>();
   private final Set<Handle> handles = new LinkedHashSet<>();
 
@@ -121,6 +123,30 @@ public final class SimulatedDisk implements Disk {
     countOperation();
     unsynced.forEach(naming -> naming.applyTo(durable));
     unsynced.clear();
+  }
+
+  /** A copy takes no room here, and no fault reaches it. */
+  @Override
+  public Copy beginCopy(String name, List<String> linked, List<String> copied) {
+    requirePower();
+    SortedMap<String, Inode> links = new TreeMap<>(visible);
+    links.keySet().removeIf(file -> !linked.contains(file) && !copied.contains(file));
+    return () -> {
+      countOperation();
+      Backup copy = new Backup();
+      links.forEach((file, inode) -> copy.files.put(file, inode.content().copy()));
+      copies.put(name, copy);
+    };
+  }
+
+  @Override
+  public List<String> subdirectories() {
+    return List.copyOf(copies.keySet());
+  }
+
+  /** What a disk would hold that had just the files of this subdirectory. */
+  public Backup subdirectory(String name) {
+    return Objects.requireNonNull(copies.get(name), name);
   }
 
   @Override
@@ -221,6 +247,7 @@ public final class SimulatedDisk implements Disk {
     tear.ofNames(unsynced, dice).forEach(naming -> naming.applyTo(directory));
     Backup backup = new Backup();
     directory.forEach((name, inode) -> backup.files.put(name, inode.afterPowerCut(tear, dice)));
+    backup.copies.putAll(copies);
     return backup;
   }
 
@@ -232,6 +259,8 @@ public final class SimulatedDisk implements Disk {
     durable.clear();
     backup.files.forEach((name, content) -> visible.put(name, new Inode(content.copy())));
     durable.putAll(visible);
+    copies.clear();
+    copies.putAll(backup.copies);
   }
 
   /** Damages one byte of one file, while no process uses the disk. Returns the file's name. */

@@ -277,8 +277,25 @@ abstract class LastCopyScenario extends Scenario {
     cluster.await("it is dropped", () -> !roster().lists(s2.name()));
     rollBack.run();
 
-    assertReturnsAndKeeps(s2, write);
+    s2.start();
+    cluster.runFor(A_WHILE);
+    assertHasRejoinedBesideACopyOf(s2, write);
     assertThat(saveNext().seq()).as("the next seq").isGreaterThan(lost.seq());
+  }
+
+  /** It ends with the node started on that copy. */
+  void assertHasRejoinedBesideACopyOf(Machine holder, LogId write) {
+    List<String> copies = holder.disk().subdirectories();
+    assertThat(copies).as("the last copy is kept").hasSize(1);
+    assertThat(holder.isServing()).as("it has rejoined").isTrue();
+    assertThat(holder.store().contains(write)).isFalse();
+    String trouble = "keeps writes that the cluster may have lost, in " + copies.getFirst();
+    assertThat(cluster.await(holder.call(Service::cluster)).nodes())
+        .anyMatch(node -> trouble.equals(node.trouble()));
+
+    holder.rollBack(holder.disk().subdirectory(copies.getFirst()));
+    holder.start();
+    assertThat(holder.store().contains(write)).as("the last copy is kept").isTrue();
   }
 
   private Runnable rollBackOfAllBut(Machine holder) {
@@ -297,7 +314,10 @@ abstract class LastCopyScenario extends Scenario {
   private void assertReturnsAndKeeps(Machine holder, LogId write) {
     holder.start();
     cluster.runFor(A_WHILE);
+    assertKeepsAndServesNothing(holder, write);
+  }
 
+  void assertKeepsAndServesNothing(Machine holder, LogId write) {
     assertThat(holder.store().contains(write)).as("the last copy is kept").isTrue();
     assertThat(holder.isServing()).isFalse();
     assertThat(cluster.await(holder.call(Service::cluster)).nodes())

@@ -18,6 +18,7 @@ import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedCoordinator.Kind;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.env.Loop.Lane;
 import tessera.store.id.LogId;
 import tessera.store.id.Token;
 
@@ -119,10 +120,61 @@ class LastCopyTest extends LastCopyScenario {
     assertThat(r.store().committed()).isLessThan(write);
     cluster.runFor(A_WHILE);
 
+    assertHasRejoinedBesideACopyOf(r, write);
+  }
+
+  @Test
+  void withNoRoomForACopyItKeepsItsLogAndServesNothing() {
+    start(5);
+    LogId write = leaveTheWriteOnlyOnTheReplica(() -> {});
+    r.disk().fill(0);
+    r.start();
+    cluster.runFor(A_WHILE);
+
     assertThat(r.store().contains(write)).as("the last copy is kept").isTrue();
     assertThat(r.isServing()).isFalse();
     assertThat(cluster.await(r.call(Service::cluster)).nodes())
-        .anyMatch(node -> "keeps writes that the cluster may have lost".equals(node.trouble()));
+        .anyMatch(
+            node -> node.name().equals(r.name()) && "is short of disk".equals(node.trouble()));
+
+    r.disk().makeRoom();
+    cluster.runFor(ofSeconds(20));
+    assertHasRejoinedBesideACopyOf(r, write);
+  }
+
+  @Test
+  void untilTheCopyIsWholeItKeepsItsLogThroughAPowerCut() {
+    start(5);
+    LogId write = leaveTheWriteOnlyOnTheReplica(() -> {});
+    r.start();
+    r.loop().stall(Lane.COPY);
+    cluster.runFor(A_WHILE);
+    assertKeepsAndServesNothing(r, write);
+
+    r.cutPower();
+    r.start();
+    cluster.runFor(A_WHILE);
+    assertHasRejoinedBesideACopyOf(r, write);
+  }
+
+  @Test
+  void aPrimaryThatStartsEmptyAndThenOnItsOwnDiskRejoins() {
+    start(3);
+    var unsent = drop(logTo(s1, s2));
+    Pending open = log("open");
+    cluster.await("it is synced", () -> hasSynced(p, open.position()));
+    LogId write = p.store().last();
+    cutPower();
+    unsent.lift();
+    Backup own = p.backup();
+    p.wipe();
+    recover();
+
+    p.rollBack(own);
+    p.start();
+    cluster.runFor(A_WHILE);
+
+    assertHasRejoinedBesideACopyOf(p, write);
   }
 
   @Test
@@ -134,7 +186,7 @@ class LastCopyTest extends LastCopyScenario {
     r.start();
     cluster.runFor(A_WHILE);
 
-    assertThat(r.store().contains(write)).as("the last copy is kept").isTrue();
+    assertHasRejoinedBesideACopyOf(r, write);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package tessera.store.env;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -38,6 +39,28 @@ public interface Disk {
   }
 
   void syncDirectory();
+
+  /**
+   * Begins a subdirectory with these files, which are then free to be deleted here. A failure harms
+   * nothing else, and so is a checked one.
+   *
+   * @param linked files that will never be changed
+   * @param copied files that will not be until the copy is finished
+   */
+  default Copy beginCopy(String name, List<String> linked, List<String> copied) throws IOException {
+    throw new IOException("this disk has no subdirectories");
+  }
+
+  /** The names of the finished copies and any other subdirectories, sorted. */
+  default List<String> subdirectories() {
+    return List.of();
+  }
+
+  /** The slow part of a copy. */
+  interface Copy {
+    /** Durably gives it its name, once it is whole. */
+    void finish() throws IOException;
+  }
 
   long freeBytes();
 

@@ -17,6 +17,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A directory of the real file system, which one process holds at a time. */
@@ -94,12 +95,26 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public List<String> list() {
+    return namesOf(Files::isRegularFile);
+  }
+
+  @Override
+  public List<String> subdirectories() {
+    return namesOf(Files::isDirectory);
+  }
+
+  @Override
+  public Copy beginCopy(String name, List<String> linked, List<String> copied) throws IOException {
+    return DirectoryCopy.begin(directory, name, linked, copied);
+  }
+
+  private List<String> namesOf(Predicate<Path> kind) {
     return FileCalls.get(
         directory,
         () -> {
           try (Stream<Path> entries = Files.list(directory)) {
             return entries
-                .filter(Files::isRegularFile)
+                .filter(kind)
                 .map(entry -> entry.getFileName().toString())
                 .filter(name -> !name.equals(LOCK_FILE))
                 .sorted()

@@ -4,11 +4,13 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,6 +38,35 @@ class FileDiskTest {
     byte[] bytes = new byte[count];
     new Random(count).nextBytes(bytes);
     return MemorySegment.ofArray(bytes);
+  }
+
+  @Test
+  void aCopyOutlastsItsFilesAndAnEarlierTryThatWasCutShort() throws IOException {
+    byte[] log = new byte[100_001];
+    log[3] = log[70_000] = 1;
+    Files.write(directory.resolve("log"), log);
+    Files.writeString(directory.resolve("part"), "listings");
+    Files.writeString(directory.resolve("gone"), "garbage");
+    disk.beginCopy("kept", List.of("gone"), List.of("log"));
+    assertThat(disk.subdirectories()).doesNotContain("kept");
+
+    Disk.Copy copy = disk.beginCopy("kept", List.of("part"), List.of("log"));
+    assertThat(disk.hasOneLink("part")).isFalse();
+    disk.delete("part");
+    copy.finish();
+    Files.writeString(directory.resolve("log"), "changed");
+
+    assertThat(disk.subdirectories()).containsExactly("kept");
+    assertThat(directory.resolve("kept").toFile().list()).containsExactlyInAnyOrder("log", "part");
+    assertThat(directory.resolve("kept/log")).hasBinaryContent(log);
+    assertThat(directory.resolve("kept/part")).hasContent("listings");
+  }
+
+  @Test
+  void aCopyThatFailsLeavesNothing() {
+    assertThatThrownBy(() -> disk.beginCopy("kept", List.of("absent"), List.of()))
+        .isInstanceOf(IOException.class);
+    assertThat(disk.subdirectories()).isEmpty();
   }
 
   @Test
