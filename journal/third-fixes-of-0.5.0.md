@@ -18,12 +18,12 @@ In both seeds `SyncedIsKept` fails for a node that restarts and takes the second
 | **Since `16bb0146`,** a filtered sink of compacted patches stays failed once `min.compaction.lag.ms` is raised. | 2 of 2 | The checkpoint keeps the 0. |
 | Deleting the offsets hides a tail that Kafka lost and wrote again. | 2 of 2 | `resume` resets the position before `requireSameLog`. |
 | A disk of 24 MiB stays full after large batches, though nearly all is deleted. | 2 of 2 | Inline parts keep whole log files, and no room is left to move them. [Fixed since.](bug-large-batch-leaves-no-room-to-free-it.md) |
-| `settle` says `never_applied` of acknowledged writes whose records a recovery gave up. | once | The keys go with the records. |
-| A restored partition with a zeroed log file cannot be recovered as advised. | once | `RoundsEnd.isSalvaged` needs a round above 0. |
+| `settle` says `never_applied` of acknowledged writes whose records a recovery gave up. | once | The keys go with the records. [Fixed since.](bug-lost-writes-settle-never-applied.md) |
+| A restored partition with a zeroed log file cannot be recovered as advised. | once | `RoundsEnd.isSalvaged` needs a round above 0. [Fixed since.](bug-salvage-before-first-round.md) |
 | A held patch that is nested to the limit fails `tessera export`. | repeated | Its row is one level deeper. |
 | After a flapping link healed and its relay died, a standby served no fresh read for 40 s. | once | `d5f0489a` may keep the dead relay. |
 
-Also open: a recovery can keep a batch that fits no quota, and reachability has no single owner. The fixes of the lease, far zones, names and slow coordinators have had no real test by anyone else.
+Also open: a recovery can keep [a batch that fits no quota](bug-recovery-keeps-batch-over-quota.md), and reachability has no single owner. The fixes of the lease, far zones, names and slow coordinators have had no real test by anyone else.
 
 ## In the history, and not in the tree
 

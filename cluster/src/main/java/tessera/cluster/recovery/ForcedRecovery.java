@@ -52,6 +52,9 @@ public final class ForcedRecovery {
   static final String OR_NEW_CLUSTER =
       "; or go on under a new cluster id, with `tessera recover --new-cluster --accept-data-loss --nodes NAME,...`";
 
+  private static final String EMPTY_THE_GROUP =
+      "start this group's damaged nodes on empty directories, and run `tessera recover --new-cluster`";
+
   private static final Duration POLL = Duration.ofSeconds(3);
   private static final int MOST_TRIES = 3;
   private static final int MOST_REPAIRS = 8;
@@ -320,6 +323,9 @@ public final class ForcedRecovery {
               + Optional.ofNullable(own).map(NodeReport::trouble).orElse("is mending its log")
               + elsewhere);
     }
+    if (salvaged && self.group().isPartitioned() && self.store().config().isEmpty()) {
+      return Optional.of("nothing would be left of this log, so " + EMPTY_THE_GROUP);
+    }
     LogId end = context.coordination().worthOf(best.getValue());
     if (end.equals(LogId.START) && !mayGiveUp.contains(EVERYTHING)) {
       return Optional.of(
@@ -344,8 +350,8 @@ public final class ForcedRecovery {
     if (self.group().isPartitioned()
         && (self.group().ordersWrites() || lost.contains(Repairer.CHECKPOINT))) {
       return Optional.of(
-          "no node that runs has a sound copy of %s. Bring back a node that has one; or start this group's damaged nodes on empty directories, and run `tessera recover --new-cluster`"
-              .formatted(lost.stream().map(Blob::name).toList()));
+          "no node that runs has a sound copy of %s. Bring back a node that has one; or %s"
+              .formatted(lost.stream().map(Blob::name).toList(), EMPTY_THE_GROUP));
     }
     if (lost.stream().map(Blob::name).allMatch(mayGiveUp::contains)) {
       return Optional.empty();

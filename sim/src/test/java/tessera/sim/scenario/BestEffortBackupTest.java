@@ -163,6 +163,7 @@ class BestEffortBackupTest extends PartitionScenario {
               install(backup, group),
               store -> {
                 store.commit(store.last().position());
+                assertThat(store.keysKeptMillis()).as("the time since keys were lost").hasValue(0);
                 addStocks(store, stocks);
                 return honours(store, token);
               }));

@@ -1,5 +1,6 @@
 package tessera.sim.scenario;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +15,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.Message;
 import tessera.index.Refusal.Code;
@@ -21,7 +24,9 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.store.config.Formats;
+import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
+import tessera.store.log.Edit;
 import tessera.store.read.Snapshot;
 import tessera.store.read.StorageReport;
 import tessera.store.write.WriteOutcome.Refused;
@@ -207,13 +212,16 @@ class NewPartitionedClusterTest extends PartitionScenario {
   }
 
   @Test
-  void aNewClusterThatHasAllKeysVouchesForThem() {
+  void aNewClusterVouchesForTheKeysSinceItsFounding() {
     start();
     loseTheRecordsAndADiskOfEachGroup();
+    long askedNanos = world.nanos();
     found(p);
     recover();
+    cluster.runFor(A_WHILE);
 
-    assertThat(keysKeptMillis()).isNull();
+    assertThat(keysKeptMillis())
+        .isBetween(A_WHILE.toMillis(), (world.nanos() - askedNanos) / 1_000_000);
   }
 
   @Test
@@ -272,6 +280,66 @@ class NewPartitionedClusterTest extends PartitionScenario {
     cluster.await(groupOf(A).leader().call(service -> service.forceRecovery(Set.of(lost.name))));
 
     assertGoesOnWith(lost.listingsLeft);
+  }
+
+  /** No round precedes the damage, as none does in the first state of a restored cluster. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPartitionThatKeepsNoRoundGoesOnAsAdvised(boolean foundsFirst) {
+    Set<String> lost = damageTheFirst(Edit.OfRound.class);
+
+    if (foundsFirst) {
+      assertThatThrownBy(() -> found(p, WRITES_OF_A)).hasMessageContaining("is founded");
+    }
+    cluster.await(builder.call(service -> service.forceRecovery(lost)));
+    if (!foundsFirst) {
+      cluster.runFor(A_WHILE);
+      found(p, WRITES_OF_A);
+    }
+
+    assertGoesOnWithoutA();
+  }
+
+  @Test
+  void soDoesOneThatKeepsNothing() {
+    Set<String> lost = damageTheFirst(Edit.Configure.class);
+    assertThatThrownBy(() -> found(p, WRITES_OF_A)).hasMessageContaining("is founded");
+
+    assertThatThrownBy(() -> cluster.await(builder.call(service -> service.forceRecovery(lost))))
+        .hasMessageContaining("on empty directories");
+    builder.wipe();
+    builder.start();
+    cluster.runFor(A_WHILE);
+    found(p, WRITES_OF_A);
+
+    assertGoesOnWithoutA();
+  }
+
+  /** Damages the only copy of that record of the first partition, and gives the piece's name. */
+  private Set<String> damageTheFirst(Class<? extends Edit> kind) {
+    start();
+    save(put(A, 1), put(B, 1));
+    cluster.awaitHealthy();
+    cluster.checkOnlySeqs();
+    byte[] record =
+        recordsAfter(builder, LogPosition.START)
+            .filter(each -> kind.isInstance(each.edit()))
+            .findFirst()
+            .orElseThrow()
+            .bytes();
+    groupOf(A).machines().forEach(Machine::kill);
+    groupOf(A).standbys().forEach(Machine::wipe);
+    damageInTheLog(builder, new String(record, ISO_8859_1));
+    cluster.machines().forEach(Machine::start);
+    cluster.runFor(A_WHILE);
+    return Set.of(builder.store().repairs().wanted().getFirst().name());
+  }
+
+  private void assertGoesOnWithoutA() {
+    recover();
+    assertThat(stock(A)).isEmpty();
+    save(put(A, 2), sell(B));
+    assertStocks(2, 0);
   }
 
   @Test

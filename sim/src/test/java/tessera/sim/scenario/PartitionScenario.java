@@ -1,5 +1,6 @@
 package tessera.sim.scenario;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -116,6 +117,16 @@ abstract class PartitionScenario extends Scenario {
   void found(Machine asked, String... givenUp) {
     Set<String> names = Set.copyOf(cluster.running().stream().map(Machine::name).toList());
     cluster.await(asked.call(service -> service.foundCluster(names, Set.of(givenUp))));
+  }
+
+  /** Flips a byte in the middle of these, which are given as one character each. */
+  static void damageInTheLog(Machine machine, String bytes) {
+    for (String file : machine.disk().list()) {
+      int at = new String(machine.disk().bytes(file), ISO_8859_1).indexOf(bytes);
+      if (file.startsWith("log-") && at >= 0) {
+        machine.flipByte(file, at + bytes.length() / 2);
+      }
+    }
   }
 
   static void restartOn(List<Machine> machines, List<Backup> disks) {

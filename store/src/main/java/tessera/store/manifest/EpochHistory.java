@@ -218,10 +218,12 @@ public record EpochHistory(
 
   /**
    * The latest served time at which keys may have been given up, for a state of this served time
-   * whose formats do not record that. Only a salvage gives up keys under those.
+   * whose formats do not record that. Every recovery and restore may have given up keys.
    */
   public OptionalLong keysLostByMillis(long servedMillis) {
-    return isSalvaged(1) ? OptionalLong.of(servedMillis) : OptionalLong.empty();
+    return givenUp().isEmpty() && ancestors.isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(servedMillis);
   }
 
   /** The epoch in which a seq up to the newest was logged, unless a jump passed over it. */

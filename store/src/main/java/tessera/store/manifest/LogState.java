@@ -20,7 +20,7 @@ import tessera.store.round.RoundList;
  * @param reclaimed the group's reclaim point
  * @param round the number of the last round that was decided or published here, or 0
  * @param untrimmed in the primary's group, the last rounds, which some partition may lack
- * @param keysLostAtMillis the served time when a recovery last kept writes without their keys.
+ * @param keysLostAtMillis the served time of the last recovery or restore that may have lost keys.
  *     Before log format 5 it may be any later time, and differs between nodes.
  */
 public record LogState(

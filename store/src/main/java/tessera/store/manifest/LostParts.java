@@ -30,10 +30,6 @@ public final class LostParts {
     return true;
   }
 
-  public boolean hasKeys() {
-    return lost.stream().anyMatch(part -> part.kind() == PartId.Kind.KEYS);
-  }
-
   void add(PartId part) {
     lost.add(part);
   }

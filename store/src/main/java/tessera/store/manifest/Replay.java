@@ -127,6 +127,9 @@ public final class Replay {
       case Edit.Ancestors(List<Long> clusterIds) -> {
         history = history.descendingFrom(clusterIds);
         seq++;
+        if (!clusterIds.isEmpty()) {
+          noteLostKeys();
+        }
       }
       case Edit.Align(SharedState state) -> align(state);
       case Edit.Group next -> group = Optional.of(next);
@@ -217,17 +220,16 @@ public final class Replay {
     require(state.seq() > seq, "takes a seq again");
     dropPrepared();
     setConfig(state.config());
-    boolean skipsRounds =
-        round != state.round()
-            || (!state.terms().isEmpty()
-                && !state.terms().getLast().epoch().equals(history.lastRoundEpoch()));
-    if (skipsRounds) {
-      keysLostAtMillis = OptionalLong.of(state.servedMillis());
-    }
     round = state.round();
     untrimmed = List.of();
     history = history.alignedTo(state);
     advanceTo(state.seq(), state.servedMillis());
+    noteLostKeys();
+  }
+
+  /** No log can show that it lacks no later write, and each of those took its key with it. */
+  private void noteLostKeys() {
+    keysLostAtMillis = OptionalLong.of(servedMillis);
   }
 
   private void requireNext(Round next) {
@@ -253,8 +255,12 @@ public final class Replay {
       setConfig(config);
     }
     round = ended.number();
+    boolean isForced = SeqJump.isForcedBetween(history.lastRoundEpoch(), ended.epoch());
     history = history.with(ended);
     advanceTo(ended.lastSeq(), ended.servedMillis());
+    if (isForced) {
+      noteLostKeys();
+    }
   }
 
   private void advanceTo(long lastSeq, long millis) {
@@ -368,6 +374,9 @@ public final class Replay {
     EpochHistory.Term term = new EpochHistory.Term(record.id(), seq, jump);
     history = history.with(term);
     seq = term.openingSeq();
+    if (jump != SeqJump.NONE) {
+      noteLostKeys();
+    }
   }
 
   /** Removes parts, and returns how many. Inline ones were counted as log when they came. */

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.store.file.Extent;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
@@ -37,14 +38,16 @@ public final class Salvage implements Replay.Parts {
   }
 
   /** Takes an epoch that {@link SeqJump} chose. */
-  public Manifest from(Manifest checkpoint, Epoch epoch) {
+  public Manifest from(Manifest checkpoint, Epoch epoch, GroupId group) {
     Manifest left = Replay.applyRest(checkpoint, log, this);
     var start = new LogId(epoch, LogPosition.START.next());
     // A partition has no seqs of its own, so it is before them all until a new cluster aligns it.
     var term =
-        left.round() > 0
+        group.isPartitioned()
             ? new EpochHistory.Term(start, 0, SeqJump.NONE)
             : new EpochHistory.Term(start, left.seq(), SeqJump.BY_EPOCH);
+    // Only a round without an epoch tells it from a partition that is new: see RoundsEnd.
+    long round = group.isPartitioned() ? Math.max(1, left.round()) : left.round();
     return new Manifest(
         new LogState(
             new LogId(epoch, left.position()),
@@ -55,17 +58,11 @@ public final class Salvage implements Replay.Parts {
             new EpochHistory(List.of(term), left.history().ancestors(), List.of()),
             left.group(),
             left.keyRuns(),
-            left.round(),
+            round,
             left.log().untrimmed(),
-            keysLostAtMillis(left)),
+            OptionalLong.of(left.servedMillis())),
         left.settings(),
         left.index());
-  }
-
-  private OptionalLong keysLostAtMillis(Manifest left) {
-    return lostParts.hasKeys()
-        ? OptionalLong.of(left.servedMillis())
-        : left.log().keysLostAtMillis();
   }
 
   @Override

@@ -172,7 +172,8 @@ public final class StoreRecovery {
       if (!mayGiveUp.contains(LogRecovery.HOLE)) {
         found.requireNoHole(log);
       }
-      Manifest left = new Salvage(log, this::recover, lostParts).from(checkpoint, epoch);
+      Manifest left =
+          new Salvage(log, this::recover, lostParts).from(checkpoint, epoch, identity.groupId());
       if (left.isReadable()) {
         switchTo(left);
       } else {
