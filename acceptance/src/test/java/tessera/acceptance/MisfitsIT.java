@@ -38,6 +38,8 @@ class MisfitsIT {
           "[{\"id\":\"x\",\"title\":\"y\"}]",
           "{\"a\":\"b\"}",
           "{\"a\":2}",
+          "[".repeat(tessera.index.Json.MAX_DEPTH - 2)
+              + "]".repeat(tessera.index.Json.MAX_DEPTH - 2),
           "{\"$numberInt\":\"5\"}");
 
   @TempDir Path directory;

@@ -46,7 +46,7 @@ final class JsonRows {
   /** An array of objects, or objects one after another. */
   Rows byValue() {
     return sink -> {
-      JsonParser parser = Json.FACTORY.createParser(ObjectReadContext.empty(), text);
+      JsonParser parser = JsonValues.FACTORY.createParser(ObjectReadContext.empty(), text);
       try {
         while (parser.nextToken() != null) {
           if (parser.hasToken(JsonToken.START_ARRAY)) {

@@ -6,6 +6,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -17,10 +18,25 @@ import tools.jackson.databind.util.RawValue;
 final class JsonValues {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
+  /**
+   * A held value lies a level deeper in its row than in its patch, and a file may be an array of
+   * rows. The line that a row comes to is checked against the cluster's own limit.
+   */
+  static final JsonFactory FACTORY =
+      Json.FACTORY
+          .rebuild()
+          .streamReadConstraints(
+              Json.FACTORY
+                  .streamReadConstraints()
+                  .rebuild()
+                  .maxNestingDepth(Json.MAX_DEPTH + 2)
+                  .build())
+          .build();
+
   private JsonValues() {}
 
   static JsonParser parser(String json) {
-    return Json.FACTORY.createParser(ObjectReadContext.empty(), json);
+    return FACTORY.createParser(ObjectReadContext.empty(), json);
   }
 
   /** Throws a {@link JacksonException}, or gives a missing node, unless it is one JSON value. */

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.index.Json;
 import tessera.index.schema.Schema;
 
 /** Exports as an import finds them: whole, cut, or only seeming to be exports. */
@@ -184,6 +185,19 @@ class ExportsTest {
     assertThat(run.operations)
         .singleElement()
         .hasToString("{\"restore\":{\"id\":\"a\"},\"versions\":{\"deleted\":true,\"fields\":{}}}");
+  }
+
+  @Test
+  void aHeldValueMayNestAsDeepAsItsPatchAndNoDeeper() throws IOException {
+    String deepest = "[".repeat(Json.MAX_DEPTH - 2) + "]".repeat(Json.MAX_DEPTH - 2);
+    String row =
+        """
+        {"tessera:deleted":"a","tessera:versions":{"deleted":true,"fields":{"x":3},"held":{"x":%s}}}
+        """;
+    run.of("a.json", "[" + row.formatted(deepest) + "]");
+    run.of("a.ndjson", row.formatted(deepest) + row.formatted("[" + deepest + "]"));
+    assertThat(run.operations).hasSize(2).allMatch(it -> it.toString().contains(":" + deepest));
+    assertThat(run.said()).contains("line 2", "nesting depth");
   }
 
   @Test
