@@ -78,6 +78,26 @@ class OriginsTest {
     assertThat(rig.stock()).isEqualTo(Map.of("a", 9L));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1000})
+  void aFastClocksPatchComesAgainBesideALaterOneOfAnotherField(int base) {
+    rig.lead();
+    write(Rig.put("a", 0), patch("stock", 1, 500, 0), patch("other", 2, 100, 0));
+
+    assertThat(write(patch("stock", 1, 500, base), patch("other", 2, 100, base)))
+        .isInstanceOf(Saved.class);
+    assertThat(rig.stock()).isEqualTo(Map.of("a", 1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stock", "other"})
+  void aNewPatchOfAnyFieldIsRefusedThatWasSentAfterALaterOffsetWasRead(String field) {
+    rig.lead();
+    write(Rig.put("a", 0), patch("stock", 9, 100, 0));
+
+    assertThat(write(patch(field, 5, 200, 0)).toString()).contains("its log has gone back");
+  }
+
   @Test
   void noneIsStoredWhileANodeMayRunThePreviousRelease() {
     rig.formats = Formats.PREVIOUS;
@@ -107,6 +127,11 @@ class OriginsTest {
   private static String record(String id, int offset) {
     return "{'put':{'id':'%s','stock':%d},'version':5,'origin':{'log':1,'offset':%d}}"
         .formatted(id, offset, offset);
+  }
+
+  private static String patch(String field, int offset, int time, int base) {
+    return "{'patch':{'id':'a','%s':%d},'version':%d,'origin':{'log':1,'offset':%2$d,'time':%4$d,'read':110,'overrides':true}}"
+        .formatted(field, offset, base + time, time);
   }
 
   private WriteOutcome write(String... lines) {

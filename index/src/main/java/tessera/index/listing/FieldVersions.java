@@ -242,17 +242,31 @@ public final class FieldVersions {
   }
 
   /** Why a feed's record cannot be ordered against them, if it cannot. */
-  public Optional<String> conflictWith(Stamp stamp) {
-    if (stamp.origin() == null) {
+  public Optional<String> conflictWith(Operation operation, Schema schema) {
+    if (operation.origin() == null) {
       return Optional.empty();
     }
-    return stamp
-        .conflictWith(whole)
-        .or(
-            () ->
-                newer.values().stream()
-                    .flatMap(field -> stamp.conflictWith(field.stamp).stream())
-                    .findFirst());
+    Stamp stamp = operation.stamp();
+    return evidenceFor(operation, schema)
+        .flatMap(stored -> stamp.conflictWith(stored).stream())
+        .findFirst();
+  }
+
+  /**
+   * A patch that may have come before says nothing of the fields that it does not name. Their later
+   * records were not raised above its time.
+   */
+  private Stream<Stamp> evidenceFor(Operation operation, Schema schema) {
+    if (operation instanceof Operation.Patch patch) {
+      Stamp stamp = patch.stamp();
+      List<Stamp> named =
+          MemberCursor.decode(patch.changes()).stream().map(it -> of(it.nameIn(schema))).toList();
+      if (named.isEmpty()
+          || named.stream().anyMatch(it -> stamp.over(it) == null || stamp.equalsStored(it))) {
+        return named.stream();
+      }
+    }
+    return Stream.concat(Stream.of(whole), newer.values().stream().map(Newer::stamp));
   }
 
   /** Whether the last put or delete came from a feed. */

@@ -218,7 +218,7 @@ final class Versioning {
       if (!canJudge(operation.version(), now)) {
         throw belowFloor(line, operation.version());
       }
-      Optional<String> conflict = now.versions().conflictWith(operation.stamp());
+      Optional<String> conflict = now.versions().conflictWith(operation, schema);
       if (conflict.isPresent()) {
         throw Refusal.Code.INVALID_REQUEST.because(
             "line " + operation.line() + ": " + conflict.get());
