@@ -247,6 +247,51 @@ class KafkaTopicIT {
   }
 
   @Test
+  void aReplayHidesNoTailThatKafkaLostAndWroteAgain() throws Exception {
+    sink.send(0, 10, "first");
+    long syncedBytes = Files.size(sink.kafka.logOf(FIRST_PARTITION));
+    sink.send(0, 5, "lost");
+    sink.start();
+    sink.awaitRightIndex();
+    sink.stop();
+    Sink.await(() -> assertThat(sink.copiedOffset()).isEqualTo(15));
+
+    sink.kafka.killBroker();
+    try (var log = FileChannel.open(sink.kafka.logOf(FIRST_PARTITION), StandardOpenOption.WRITE)) {
+      log.truncate(syncedBytes);
+    }
+    sink.kafka.startBroker();
+    sink.send(10, 20, "other listings");
+    sink.followManual("Starting over");
+
+    sink.awaitFailure("went back from offset 15 to 10");
+  }
+
+  @Test
+  void aFilteredPatchIsNotTakenForACompactedOne() throws Exception {
+    sink.send(0, 1, "first");
+    sink.start();
+    sink.awaitRightIndex();
+
+    sink.stop();
+    sink.setForTopic(TOPIC, "cleanup.policy", "compact");
+    sink.ask(
+        "PATCH",
+        "config",
+        """
+        {"operation": "patch",
+         "transforms": "f", "transforms.f.predicate": "p", "predicates": "p",
+         "transforms.f.type": "org.apache.kafka.connect.transforms.Filter",
+         "predicates.p.type": "org.apache.kafka.connect.transforms.predicates.RecordIsTombstone"}""");
+    for (String title : List.of("patched", "patched again")) {
+      sink.send(1, 3, null);
+      sink.send(0, 1, title);
+    }
+    sink.ask("PUT", "resume", "");
+    sink.awaitRightIndex();
+  }
+
+  @Test
   void aPatchThatIsCompactedUnreadStopsTheTask() throws Exception {
     sink.send(0, 1, "first");
     sink.start();

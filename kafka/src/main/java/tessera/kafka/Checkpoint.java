@@ -28,6 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param moves oldest first
  * @param inheritedUpTo the offset from which this sink may have taken over from 0.4.0's
  * @param lostUpTo the greatest offset from which it has gone back, since the cluster lost writes
+ * @param writtenUpTo the cluster may have the records before it, though the sink has gone back
  * @param deleteRetentionMillis the setting that failed a task, since raising it brings nothing back
  * @param positions oldest first. The last is the present one, and the others are to go back to.
  */
@@ -38,9 +39,10 @@ record Checkpoint(
     List<Move> moves,
     long inheritedUpTo,
     long lostUpTo,
+    long writtenUpTo,
     long deleteRetentionMillis,
     List<Position> positions) {
-  private static final String PREFIX = "tessera-3 ";
+  private static final String PREFIX = "tessera-4 ";
   private static final JsonMapper JSON = new JsonMapper();
 
   /** A broker takes 4,096 characters of metadata by default. */
@@ -126,6 +128,7 @@ record Checkpoint(
         newest(moves),
         inheritedUpTo,
         0,
+        0,
         Long.MAX_VALUE,
         List.of(first));
   }
@@ -163,6 +166,11 @@ record Checkpoint(
     return positions.get(positions.size() - 1);
   }
 
+  /** The cluster has no record from this offset on. */
+  long furthestOffset() {
+    return Math.max(writtenUpTo, position().offset);
+  }
+
   /** The last position whose token a cluster honours. */
   Optional<Position> lastHonoured(Predicate<String> honoured) {
     return IntStream.iterate(positions.size() - 1, i -> i >= 0, i -> i - 1)
@@ -184,16 +192,17 @@ record Checkpoint(
         .map(each -> new Move(0, each.from, each.readByMillis));
   }
 
-  /** That cluster was not yet fed when the end was seen. */
-  Checkpoint forAnotherCluster() {
+  /** That cluster was not yet fed when the end was seen, and has missed nothing. */
+  Checkpoint forAnotherCluster(Position first, long inherited) {
     return new Checkpoint(
         layout,
         End.unseen(end.offset),
         moves,
-        inheritedUpTo,
-        lostUpTo,
-        deleteRetentionMillis,
-        positions);
+        inherited,
+        isMakingUpALoss() ? lostUpTo : 0,
+        0,
+        Long.MAX_VALUE,
+        List.of(first));
   }
 
   /** The records since the end that was last seen may have been sent before the growth. */
@@ -204,7 +213,14 @@ record Checkpoint(
         .filter(each -> moves.stream().noneMatch(known -> known.from.equals(each.from)))
         .forEach(all::add);
     return new Checkpoint(
-        grown, end, newest(all), inheritedUpTo, lostUpTo, deleteRetentionMillis, positions);
+        grown,
+        end,
+        newest(all),
+        inheritedUpTo,
+        lostUpTo,
+        writtenUpTo,
+        deleteRetentionMillis,
+        positions);
   }
 
   boolean isMakingUpALoss() {
@@ -212,25 +228,36 @@ record Checkpoint(
   }
 
   /** After an operator's rewind. */
-  Checkpoint resetTo(Position first, long inherited) {
+  Checkpoint resetTo(Position first) {
     long lost = isMakingUpALoss() ? lostUpTo : 0;
     return new Checkpoint(
-        layout, end, moves, inherited, lost, deleteRetentionMillis, List.of(first));
+        layout,
+        end,
+        moves,
+        inheritedUpTo,
+        lost,
+        furthestOffset(),
+        deleteRetentionMillis,
+        List.of(first));
   }
 
   Checkpoint withDeleteRetention(long millis) {
-    return new Checkpoint(layout, end, moves, inheritedUpTo, lostUpTo, millis, positions);
+    return new Checkpoint(
+        layout, end, moves, inheritedUpTo, lostUpTo, writtenUpTo, millis, positions);
   }
 
+  /** The cluster may have some of the records up to the position after that one. */
   Checkpoint rewoundTo(Position earlier) {
+    int next = positions.indexOf(earlier) + 1;
     return new Checkpoint(
         layout,
         end,
         moves,
         inheritedUpTo,
         Math.max(lostUpTo, position().offset),
+        Math.max(writtenUpTo, positions.get(next).offset),
         deleteRetentionMillis,
-        List.copyOf(positions.subList(0, positions.indexOf(earlier) + 1)));
+        List.copyOf(positions.subList(0, next)));
   }
 
   Checkpoint advancedTo(Position next, End seen) {
@@ -243,7 +270,14 @@ record Checkpoint(
       kept.remove(leastNeeded(kept, next.reachedAtMillis));
     }
     return new Checkpoint(
-        layout, seen, moves, inheritedUpTo, lostUpTo, deleteRetentionMillis, List.copyOf(kept));
+        layout,
+        seen,
+        moves,
+        inheritedUpTo,
+        lostUpTo,
+        writtenUpTo,
+        deleteRetentionMillis,
+        List.copyOf(kept));
   }
 
   private static List<Move> newest(List<Move> moves) {

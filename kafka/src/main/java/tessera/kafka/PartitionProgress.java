@@ -8,11 +8,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -33,6 +36,8 @@ final class PartitionProgress {
 
   static final String START_OVER =
       "To start over, stop the connector, delete its offsets, and resume it on an empty cluster with a topic that has every listing.";
+
+  private static final String EXPIRED = "retention has removed records";
 
   /** What a first reading of a compacted topic may take, beside its delete.retention.ms. */
   private static final Duration FIRST_READ = Duration.ofMinutes(1);
@@ -132,7 +137,7 @@ final class PartitionProgress {
     if (now.leaderEpoch() <= seen.leaderEpoch()) {
       return;
     }
-    long read = Math.min(checkpoint.position().offset(), seen.offset());
+    long read = Math.min(checkpoint.furthestOffset(), seen.offset());
     if (now.offset() < read) {
       throw wentBack(read, now.offset());
     }
@@ -243,13 +248,12 @@ final class PartitionProgress {
 
   /** The offset was changed or deleted, or has expired. */
   private Checkpoint resume(Checkpoint copy, long offset, Index index) {
-    Position reached = copy.position();
     boolean isSameCluster = index.honours(copy.positions().get(0).token());
     long end = brokers.endOffset(partition);
-    if (isSameCluster && end < reached.offset()) {
-      throw wentBack(reached.offset(), end);
+    if (isSameCluster && end < copy.furthestOffset()) {
+      throw wentBack(copy.furthestOffset(), end);
     }
-    Position held = copy.lastHonoured(index::honours).orElse(reached);
+    Position held = copy.lastHonoured(index::honours).orElse(copy.position());
     if (offset > held.offset()
         && (isSameCluster || brokers.hasCommitted(partition))
         && !config.acceptsGapsAt(Instant.now())) {
@@ -257,11 +261,9 @@ final class PartitionProgress {
       return copy;
     }
     Position first = startAt(offset, index);
-    boolean hasUnread = isSameCluster && end > held.offset();
-    return (isSameCluster ? copy : copy.forAnotherCluster())
-        .resetTo(
-            hasUnread ? first.asFarBehindAs(held) : first,
-            isSameCluster ? copy.inheritedUpTo() : inheritedUpTo(offset, index));
+    return isSameCluster
+        ? copy.resetTo(end > held.offset() ? first.asFarBehindAs(held) : first)
+        : copy.forAnotherCluster(first, inheritedUpTo(offset, index));
   }
 
   /**
@@ -286,8 +288,11 @@ final class PartitionProgress {
     }
     boolean wasReadToItsEnd =
         brokers.hasCommitted(partition) && brokers.endOffset(partition) == offset;
-    if (offset > 0 && offset <= brokers.startOffset(partition) && !wasReadToItsEnd) {
-      requireNothingMissedAt(0);
+    if (offset > 0
+        && offset <= brokers.startOffset(partition)
+        && !wasReadToItsEnd
+        && !config.acceptsGapsAt(Instant.now())) {
+      throw gap(0, EXPIRED);
     }
     long readUpToMillis =
         brokers.newestTimestampBefore(partition, offset, RecordConverter.LATEST_MILLIS);
@@ -304,19 +309,19 @@ final class PartitionProgress {
       }
       if (offset > expected && !gapSeen) {
         gapSeen = true;
-        requireNothingMissedAt(expected);
+        requireNothingMissed(expected, position, records);
       }
       expected = offset + 1;
     }
   }
 
   /** Most gaps are harmless: transactions, filters and superseded records leave them too. */
-  private void requireNothingMissedAt(long offset) {
+  private void requireNothingMissed(long offset, long position, List<SinkRecord> delivered) {
     if (config.acceptsGapsAt(Instant.now())) {
       return;
     }
     if (offset < brokers.startOffset(partition)) {
-      throw gap(offset, "retention has removed records");
+      throw gap(offset, EXPIRED);
     }
     // A later patch does not make up for an earlier one, as a later put does.
     List<String> settings =
@@ -327,7 +332,7 @@ final class PartitionProgress {
     long behindMillis = System.currentTimeMillis() - checkpoint.position().caughtUpAtMillis();
     long leastMillis =
         Math.min(keptMillis.orElse(Long.MAX_VALUE), checkpoint.deleteRetentionMillis());
-    if (behindMillis > leastMillis) {
+    if (behindMillis > leastMillis && !areAllGapsInKafka(offset, position, delivered)) {
       // A rewind is not committed with it, since a newer backup may yet be restored.
       Checkpoint committed =
           brokers
@@ -340,6 +345,14 @@ final class PartitionProgress {
           "compaction may have removed records older than the topic's "
               + String.join(" or ", settings));
     }
+  }
+
+  /** A record that Kafka still has was read, and Connect has filtered it out or reported it. */
+  private boolean areAllGapsInKafka(long from, long to, List<SinkRecord> delivered) {
+    Set<Long> known = new HashSet<>();
+    delivered.forEach(each -> known.add(each.originalKafkaOffset()));
+    brokers.read(partition, from, to, each -> known.add(each.offset()));
+    return LongStream.range(from, to).allMatch(known::contains);
   }
 
   private ConnectException gap(long offset, String cause) {

@@ -42,11 +42,40 @@ class CheckpointTest {
             List.of(new Move(1, new Layout("id", 1), 2)),
             5,
             0,
+            7,
             10,
             List.of(new Position(6, 8, 9, "t")));
     assertThat(checkpoint.committedAt(6).metadata())
-        .isEqualTo("tessera-3 [[\"id\",2],[3,4,5],[[1,[\"id\",1],2]],5,0,10,[[6,8,9,\"t\"]]]");
+        .isEqualTo("tessera-4 [[\"id\",2],[3,4,5],[[1,[\"id\",1],2]],5,0,7,10,[[6,8,9,\"t\"]]]");
     assertThat(Checkpoint.in(new OffsetAndMetadata(6))).isEmpty();
+  }
+
+  @Test
+  void goingBackForgetsNoRecordThatTheClusterMayHave() {
+    Checkpoint replaying = after(0, 5, 9).resetTo(at(0)).advancedTo(at(1), End.unseen(0));
+
+    assertThat(replaying.furthestOffset()).isEqualTo(at(9).offset());
+    assertThat(replaying.resetTo(at(0)).furthestOffset()).isEqualTo(at(9).offset());
+    assertThat(replaying.rewoundTo(at(0)).furthestOffset()).isEqualTo(at(9).offset());
+    assertThat(after(0, 5, 9).rewoundTo(at(0)).furthestOffset()).isEqualTo(at(5).offset());
+  }
+
+  @Test
+  void anotherClusterHasNoRecordAndHasMissedNone() {
+    Checkpoint failed = after(0, 5).resetTo(at(1)).withDeleteRetention(0);
+
+    assertThat(failed.resetTo(at(0)).deleteRetentionMillis()).isZero();
+    assertThat(failed.forAnotherCluster(at(0), 0).furthestOffset()).isZero();
+    assertThat(failed.forAnotherCluster(at(0), 0).deleteRetentionMillis())
+        .isEqualTo(Long.MAX_VALUE);
+  }
+
+  private static Checkpoint after(long firstMinute, long... others) {
+    var checkpoint = new Checkpoint(new Layout("id", 1), List.of(), 0, at(firstMinute));
+    for (long minute : others) {
+      checkpoint = checkpoint.advancedTo(at(minute), End.unseen(0));
+    }
+    return checkpoint;
   }
 
   private static Position at(long minute) {
