@@ -109,12 +109,12 @@ public final class JsonLines {
           if (!names.fieldOf(name).equals(name) || isUnderAttributes(name)) {
             return true;
           }
-          if (value.isScalarValue()
-              && isAnotherDenomination(name, parser.getString())
+          String text = JsonValues.text(JsonValues.read(parser));
+          if (isAnotherDenomination(name, text)
               && !line.contains('"' + MetadataMembers.VERSIONS + "\":")) {
             return true;
           }
-          mayWrap |= value.isStructStart() || parser.getString().startsWith("{");
+          mayWrap |= value.isStructStart() || text.startsWith("{");
         }
         parser.skipChildren();
       }

@@ -187,6 +187,19 @@ class ExportsTest {
         .hasToString("{\"restore\":{\"id\":\"a\"},\"versions\":{\"deleted\":true,\"fields\":{}}}");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"code\":\"%s\"}", "[\"%s\"]"})
+  void severalCurrenciesImportWhateverTheirShape(String shape) throws IOException {
+    var lines = new JsonLines(run.schema, null);
+    String row = "{\"id\":\"%1$s\",\"title\":\"Mug\",\"price\":3,\"currency\":%2$s}";
+    run.of(
+        "a.ndjson",
+        lines.marked(row.formatted("a", shape.formatted("EUR")))
+            + "\n"
+            + lines.marked(row.formatted("b", shape.formatted("USD"))));
+    assertThat(run.listings()).hasSize(2);
+  }
+
   @Test
   void aHeldValueMayNestAsDeepAsItsPatchAndNoDeeper() throws IOException {
     String deepest = "[".repeat(Json.MAX_DEPTH - 2) + "]".repeat(Json.MAX_DEPTH - 2);
