@@ -12,7 +12,10 @@ That includes a takeover in doubt. Under 0.4.0's formats [the bound](bug-salvage
 
 Answering `write_lost` is not possible, since nothing is left that names those keys. They get `settled` with `never_applied: false`.
 
-**Tests.** Seven cases of `LostKeysTest` failed before, and the other two are its control. `BestEffortBackupTest` checks each restored group. The tester's script now gets `never_applied: false` for those 27 keys.
+**What failed.** The first version passed every scenario, and failed 4 of 64 random seeds, among them `cluster` 31 and `partitions` 21. The `detail` of `settled` changed while keys were lost, so a key had two answers.
+That was so since the earlier fix, but those runs had not met it. The text is now the same always, and leaves the past to `never_applied`. `aKeyThatWasSettledBeforeARecoveryKeepsItsAnswer` has the case.
+
+**Tests.** Seven cases of `LostKeysTest` failed before, and two are its control. `BestEffortBackupTest` checks each restored group. The tester's script now gets `never_applied: false` for those 27 keys.
 
 `NewPartitionedClusterTest.aNewClusterThatHasAllKeysVouchesForThem` was wrong: its new cluster cannot be told from the one in `LostKeysTest.inANewClusterFromOlderLogs`, which has lost a key.
 It now requires that all keys since the founding are vouched for. `LOST_KEYS_PASS_FOR_UNUSED` removes the note where it is now made.

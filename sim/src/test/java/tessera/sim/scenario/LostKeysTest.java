@@ -89,6 +89,24 @@ class LostKeysTest extends PartitionScenario {
     assertThat(settle(cluster.primary()).keysKeptMillis()).isNull();
   }
 
+  @Test
+  void aKeyThatWasSettledBeforeARecoveryKeepsItsAnswer() {
+    start(3);
+    Refused before = settle(p);
+    cluster.awaitHealthy();
+    cluster.checkOnlySeqs();
+    cluster.machines().forEach(Machine::kill);
+    s2.wipe();
+    boot(s1, s2);
+    cluster.runFor(A_WHILE);
+
+    recoverWithout(s1, p);
+    recover();
+
+    assertThat(settle(s1).keysKeptMillis()).isNotNull();
+    assertThat(settle(s1).detail()).isEqualTo(before.detail());
+  }
+
   private List<Backup> disksBeforeTheWrite() {
     cluster.awaitHealthy();
     cluster.runFor(ofSeconds(1));

@@ -44,7 +44,7 @@ public record Receipt(
       of(
           0,
           Refusal.Code.SETTLED.because(
-              "this Idempotency-Key was settled, with nothing applied under it in the 10 minutes before; to write, take a new key"));
+              "this Idempotency-Key was settled, so no try is applied from now on. Whether one was before, settle says in never_applied; to write, take a new key"));
 
   public Receipt(long digest, long seq, List<String> missing, @Nullable List<String> stale) {
     this(digest, seq, missing, stale, null);

@@ -60,11 +60,7 @@ public sealed interface WriteOutcome {
       if (remembered == null || keysKeptMillis != null || millis.isEmpty()) {
         return this;
       }
-      String warned =
-          code == Refusal.Code.SETTLED
-              ? "this Idempotency-Key was settled, but a recovery may have given up keys, so a try before that may have been applied; read its listings"
-              : detail;
-      return new Refused(code, warned, remembered, millis.getAsLong());
+      return new Refused(code, detail, remembered, millis.getAsLong());
     }
   }
 }
