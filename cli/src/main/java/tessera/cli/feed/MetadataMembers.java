@@ -1,6 +1,7 @@
 package tessera.cli.feed;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.client.Listing;
@@ -141,6 +142,19 @@ public final class MetadataMembers {
       }
     }
     row.set(VERSIONS, versions);
+  }
+
+  /** The values of the patches that a row holds for a later put. Changing them changes the row. */
+  static Optional<ObjectNode> heldIn(ObjectNode row) {
+    if (!row.has(VERSIONS)) {
+      return Optional.empty();
+    }
+    JsonNode versions = Cells.readTyped(JsonValues.text(row.get(VERSIONS)));
+    if (!(versions.path("held") instanceof ObjectNode held)) {
+      return Optional.empty();
+    }
+    row.set(VERSIONS, versions);
+    return Optional.of(held);
   }
 
   private static BadRow unmappable(String name) {

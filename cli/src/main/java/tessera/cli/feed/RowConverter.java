@@ -70,10 +70,32 @@ final class RowConverter {
           "has " + MetadataMembers.WAS + ", so it is only part of a listing: give --patch");
     }
     ObjectNode row = draft.members();
-    if (!mode.noVersions) {
+    if (!mode.noVersions && (names.hasRenames() || !names.separators().isEmpty())) {
       MetadataMembers.rename(row, names);
+      MetadataMembers.heldIn(row).map(draft::withMembers).ifPresent(this::convert);
     }
     Versions versions = MetadataMembers.take(row);
+    convert(draft);
+    JsonNode id = row.path(FieldMapping.ID);
+    if (id.isContainer()) {
+      throw BadRow.value(
+          FieldMapping.ID, id.toString(), "is an object or a list, not a text or an integer");
+    }
+    if (!id.isString()) {
+      throw new BadRow("has no id: a text or an integer, called id or named by --map NAME=id");
+    }
+    Operation operation = operation(id.asString(), row, versions, draft.misfits());
+    try {
+      var _ = OperationReader.parse(operation.toString().getBytes(UTF_8), schema);
+    } catch (Refusal refusal) {
+      throw new BadRow(withoutLine(refusal.detail()));
+    }
+    return draft.was().isEmpty() ? operation : operation.onlyIfStored(draft.was());
+  }
+
+  /** Splits and types its values. */
+  private void convert(RowDraft draft) {
+    ObjectNode row = draft.members();
     names
         .separators()
         .forEach(
@@ -97,21 +119,6 @@ final class RowConverter {
         throw fault.in(field.name());
       }
     }
-    JsonNode id = row.path(FieldMapping.ID);
-    if (id.isContainer()) {
-      throw BadRow.value(
-          FieldMapping.ID, id.toString(), "is an object or a list, not a text or an integer");
-    }
-    if (!id.isString()) {
-      throw new BadRow("has no id: a text or an integer, called id or named by --map NAME=id");
-    }
-    Operation operation = operation(id.asString(), row, versions, draft.misfits());
-    try {
-      var _ = OperationReader.parse(operation.toString().getBytes(UTF_8), schema);
-    } catch (Refusal refusal) {
-      throw new BadRow(withoutLine(refusal.detail()));
-    }
-    return draft.was().isEmpty() ? operation : operation.onlyIfStored(draft.was());
   }
 
   private Operation operation(

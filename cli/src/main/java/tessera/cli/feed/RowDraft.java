@@ -89,6 +89,11 @@ record RowDraft(
     return new RowDraft(members.deepCopy(), partial, was, isVerbatim, misfits);
   }
 
+  /** The same for other values of its listing, such as those of held patches. */
+  RowDraft withMembers(ObjectNode others) {
+    return new RowDraft(others, Set.of(), was, isVerbatim, misfits);
+  }
+
   /** In a put, no value is the same as none given. */
   RowDraft withoutNulls() {
     for (String field : partial) {

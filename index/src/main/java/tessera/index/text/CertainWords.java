@@ -38,13 +38,19 @@ public final class CertainWords {
   private static final Pattern QUANTITY = Pattern.compile("\\d[\\p{L}\\d./]*");
   private static final Pattern NUMBER = Pattern.compile("\\d[\\d./]*");
 
+  /** The point of 1.500, which is indexed as 1500 and as 1.5. The second is a guess. */
+  private static final Pattern DOUBTFUL_POINT =
+      Pattern.compile("(?<![\\d.]|\\d,)([1-9]\\d{0,2})\\.(?=\\d\\d0(?![.,]?\\d))");
+
   private final Analysis analysis;
   private final int count;
   private final List<AsWritten> written = new ArrayList<>();
   private final List<Respelt> respelt = new ArrayList<>();
 
-  public CertainWords(String text, Analysis analysis) {
+  /** The words may have HTML, as a listing's text may. */
+  public CertainWords(String words, Analysis analysis) {
     this.analysis = analysis;
+    String text = asThousands(new Value(words, null).shownBy(analysis));
     QueryText query = QueryText.withStopWords(analysis, Analysis.wellFormed(text));
     count = query.words().size();
     written.add(new AsWritten(0, count, new PhraseMatcher(analysis.lowered(query.written))));
@@ -122,7 +128,13 @@ public final class CertainWords {
     respelt.add(new Respelt(from, to, word, new PhraseMatcher(Language.isStem(word) ? "" : word)));
   }
 
-  public boolean areIn(List<Value> values) {
+  private static String asThousands(String text) {
+    return text.indexOf('.') < 0 ? text : DOUBTFUL_POINT.matcher(text).replaceAll("$1");
+  }
+
+  public boolean areIn(List<Value> stored) {
+    List<Value> values =
+        stored.stream().map(each -> new Value(asThousands(each.text()), each.language())).toList();
     List<List<String>> foldings =
         values.stream().map(each -> PhraseMatcher.foldingsOf(each.shownBy(analysis))).toList();
     BitSet held = new BitSet();

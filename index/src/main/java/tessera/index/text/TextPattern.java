@@ -41,12 +41,12 @@ public record TextPattern(
 
   /** Every word of a text, by any spelling, stem or part that the index has. */
   public static TextPattern ofWords(String text, Analysis analysis) {
-    return new TextPattern(analysis, spellingsOf(analysis.parseEveryWord(text)), null);
+    return new TextPattern(analysis, spellingsOf(everyWordOf(text, analysis)), null);
   }
 
   /** The same, and also with any two joined or any one split. */
   public static TextPattern ofGuessedWords(String text, Analysis analysis) {
-    ParsedQuery query = analysis.parseEveryWord(text);
+    ParsedQuery query = everyWordOf(text, analysis);
     return new TextPattern(analysis, spellingsOf(query), null, query);
   }
 
@@ -113,6 +113,11 @@ public record TextPattern(
   /** As {@link #isIn}, for values that are known to have the words. */
   public boolean passesCheck(List<Value> values) {
     return check == null || check.test(values);
+  }
+
+  /** Its HTML is read as a listing's is, since it may be copied from one. */
+  private static ParsedQuery everyWordOf(String text, Analysis analysis) {
+    return analysis.parseEveryWord(new Value(text, null).shownBy(analysis));
   }
 
   private static List<List<List<String>>> spellingsOf(ParsedQuery query) {

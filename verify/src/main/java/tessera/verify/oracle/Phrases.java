@@ -64,7 +64,7 @@ record Phrases(Schema schema) {
                   .map(value -> phrase.in(shown(value.text())))
                   .anyMatch(found -> found.compareTo(least) >= 0);
     }
-    ParsedQuery query = analysisOf(fields).parseEveryWord(text);
+    ParsedQuery query = analysisOf(fields).parseEveryWord(shown(text));
     CertainWords words = new CertainWords(text, analysisOf(fields));
     return item ->
         hasWords(item, fields, query)

@@ -165,6 +165,16 @@ class GuessesTest extends ShopFixture {
           title | 2x3m          | 2m x 3m                    | YES
           title | 500 watt      | 1\u00a0500 W               | GUESS
           title | 1500 watt     | 1\u00a0500 W               | YES
+          title | 1.5           | Kettle 1.500 W             | GUESS
+          title | 1,25 kg       | Flour 1.250kg              | GUESS
+          title | 1.500         | Kettle 1.5 l               | GUESS
+          title | 1500 watt     | Kettle 1.500 W             | YES
+          title | 1.500 watt    | Kettle 1.500 W             | YES
+          title | 0.5 kg        | Flour 0.500 kg             | YES
+          title | A &amp; B pan | A &amp; B pan              | YES
+          title | Men&#39;s hat | Men's hat                  | YES
+          title | <b>red</b> pan | Pan, red                  | YES
+          title | &amp;lt; pan  | &amp;lt; pan               | YES
           """)
   void wordsTakeAGuessOnlyToShowOrSpare(String field, String words, String text, Has has) {
     ObjectNode filter = filter(field, "words", words);
