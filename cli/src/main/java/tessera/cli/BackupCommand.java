@@ -52,7 +52,11 @@ final class BackupCommand {
             ? ""
             : ", and some partition lacks those from seq " + backup.firstTornSeq();
     String kind =
-        backup.bestEffort() ? " (best effort: it may lack acknowledged writes" + torn + ")" : "";
+        backup.bestEffort()
+            ? " (best effort: it may lack acknowledged writes"
+                + torn
+                + "; a repeated batch may apply twice)"
+            : "";
     return "snapshot %d of %s%s, %,d listings in %s"
         .formatted(
             backup.snapshot(),

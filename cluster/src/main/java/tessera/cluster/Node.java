@@ -390,7 +390,7 @@ public final class Node implements Network.Listener, AutoCloseable {
       return false;
     }
     return sender.equals(self.group())
-        ? context.coordination().believes(envelope.epoch())
+        ? context.coordination().believes(envelope.from(), envelope.epoch())
         : envelope.message().crossesGroups() && context.agreement().heeds(envelope);
   }
 

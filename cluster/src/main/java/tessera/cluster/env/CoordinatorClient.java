@@ -201,10 +201,12 @@ public final class CoordinatorClient {
 
   /**
    * Whether to heed a node that is in this epoch. An earlier release's restore kept the cluster's
-   * id, so a leap may be another history's, and is believed only from the coordinators.
+   * id, so a leap may be another history's. It is believed only from the coordinators, and from the
+   * very process whose claim this node is under: that claims again if its evidence is in doubt.
    */
-  public boolean believes(Epoch heard) {
-    boolean doubtful = heard.leapsFrom(self.epoch()) && !lost;
+  public boolean believes(Member from, Epoch heard) {
+    boolean doubtful =
+        heard.leapsFrom(self.epoch()) && !lost && !from.equals(self.roster().candidate());
     if (doubtful) {
       doubt();
     }

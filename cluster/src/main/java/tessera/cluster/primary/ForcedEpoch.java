@@ -79,6 +79,12 @@ final class ForcedEpoch {
     if (!over && polling.isDue()) {
       long askedAt = self.now();
       context.poller().ask(self.everyone().toList(), POLL, answers -> polled(answers, askedAt));
+      if (awaitsOldLease()) {
+        // That poll waits for the silent nodes, which have no say in when the lease is over.
+        context
+            .poller()
+            .ask(fencedRuns(), POLL, answers -> watchOldLease(answers.keySet(), askedAt));
+      }
     }
   }
 
@@ -128,6 +134,12 @@ final class ForcedEpoch {
     } else if (self.passed(ALONE, accompaniedAt)) {
       giveUp("no node is left to be the standby");
     }
+  }
+
+  private List<Member> fencedRuns() {
+    return self.everyone()
+        .filter(node -> admittedAt.keySet().stream().anyMatch(node::sharesAddressWith))
+        .toList();
   }
 
   private void admit(Member run) {

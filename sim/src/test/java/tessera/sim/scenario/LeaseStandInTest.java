@@ -1,5 +1,6 @@
 package tessera.sim.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +20,7 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.SimulatedNetwork;
+import tessera.store.id.Epoch;
 import tessera.store.write.WriteOutcome.Saved;
 
 /**
@@ -58,6 +60,24 @@ class LeaseStandInTest extends GroupOfThreeScenario {
     cluster.runFor(OVER_A_TERM);
 
     assertTheGroupWorks();
+  }
+
+  @InBothGroups
+  void aRecoveryEndsSoonAfterTheTermThoughOthersAreSilent() {
+    startTheFirst(standbys + 2, 5);
+    Epoch before = roster().epoch();
+    Stream.of(andS3(p, s1)).forEach(Machine::pause);
+    cluster.runFor(ofSeconds(2));
+    var recovery =
+        s2.call(
+            node ->
+                node.forceRecovery(
+                    Stream.of(andS3(p, s1)).map(Machine::name).collect(Collectors.toSet())));
+    cluster.await("it is claimed", () -> roster().epoch().leapsFrom(before));
+
+    cluster.runFor(ofMillis(35_000));
+
+    assertThat(recovery).isCompleted();
   }
 
   @InBothGroups

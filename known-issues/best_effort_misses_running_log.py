@@ -1,0 +1,34 @@
+"""With the coordinators down, --best-effort through a node that was away copies its stale log, though a running node has every write.
+
+With --control the coordinators run.
+"""
+import glob
+import json
+import time
+
+from rig import CONTROL, main, must, puts, until
+
+
+def test(c):
+    names = c.plain(3)
+    c.write(names[0], puts("old", 3))
+    time.sleep(1)
+    stale = names[2]
+    c.stop(stale)
+    c.node("n3")
+    c.settle(["n3"])
+    until(lambda: c.status("n3").get("role") == "standby", 30, "a standby")
+    c.write(names[0], puts("new", 20))
+    time.sleep(1)
+    c.kill(names[0], names[1], "n3", *([] if CONTROL else c.zs))
+    c.node(stale)
+    c.node("n3")
+    until(lambda: c.status(stale) and c.status("n3"), 60, "both to start")
+    time.sleep(8)
+    must("backup", "take", "--to", c.to(stale), "--dir", c.path("shelf"), "--best-effort")
+    with open(glob.glob(c.path("shelf") + "/backup-*.json")[0]) as description:
+        listings = json.load(description)["listings"]
+    return listings != 23, "the backup has %d of the 23 listings that n3 has" % listings
+
+
+main(test)
