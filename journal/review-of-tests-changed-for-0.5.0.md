@@ -70,3 +70,34 @@ Three scripts are in `known-issues/fixed.txt`, whose cases must pass. A model th
 | `slow_coordinators_lose_quorum.py`, unchanged | Writes were back after 46 s, of 100 s allowed. | No: it judges by the clock, so it runs by name. |
 | `name_lookups_have_no_fallback.py`, unchanged, with and without `--first` | The takeover took 1 s, of 15 s allowed. | No, for the same reason. |
 | `keep_after_partitioned_recovery.py`, with `--new-cluster` | It passes, and fails once `sharesHistoryWith` ignores the last inherited seq. It also requires that `--keep` removes the new cluster's older backup. | Yes. A wait that runs out gives no verdict. |
+
+## Second review, from `e06984d8` to `591fa96e`
+
+A model that had written none of these changes read them, and wrote this section. On `b155b19d` it ran the `LastCopy` tests, `NewPartitionedClusterTest`, `LostKeysTest`, `TornLogFileTest`, `RecoveryPastCommitLimitTest` and eleven weakenings.
+The tests passed, and the weakenings were caught. It also made edits of its own to copies of the product, to see what the tests notice. It ran no test of `kafka`, `cli`, `verify` or `acceptance`.
+
+### Weaker than before
+
+| change | was the old one wrong? | what is lost | smallest remedy |
+| --- | --- | --- | --- |
+| Three scenarios of `LastCopyTest` now look for the write in a copy | Yes. They required that the node serves nothing, which was [the bug](bug-remounted-disk-never-rejoins.md). | They used to find the write in the node's whole store. Their stores hold only a log, so nothing shows that the copy has the checkpoint and the parts. With those left out of `DoubtedCopies.keep`, all three pass, and so do the three new ones. | Begin `aPrimaryThatStartsEmptyAndThenOnItsOwnDiskRejoins` with `startWithoutTheFirstRecords(3)`. Tried: it passes, and fails with that edit. Add the edit as a weakening. |
+| `DoubtedTails` is deleted, with `hasDoubtedTail`, `epochThatPassedOver` and `hasClaimBetween` | Its emptying of disks is obsolete, and it is stricter that nodes rejoin unaided. The two invariants lost only queries, and no check. | It helped only a node whose write a takeover in doubt had passed over, so any other that was declined failed the run. Such a node now makes a copy and rejoins unnoticed. With the tests for doubt removed from `Child` and `Subscription`, `cluster` seeds 0 to 38 pass, though 2, 25 and 26 make copies that they otherwise do not. So do 87 cases of five classes, `CommitTest` and `LastCopyTest` among them. The harm would be disk space and a false alarm, not a lost write. | Require that no disk has a subdirectory in a scenario where a plain takeover drops a tail. For the random runs, an invariant: a copy needs a claim in doubt after its write's epoch, which is the deleted `hasClaimBetween`. Not tried. |
+| The port of `keep_after_partitioned_recovery.py` | Yes. Its recovery, past a lost record, is now refused. | The faults and the final check are the original's, and it also checks the cluster id and a removal. But a new cluster's backups are spared by `sharesHistoryWith`, and [the bug](bug-keep-after-partitioned-recovery.md) was in `EpochHistory.givenUp`. Only the simulator and a fake node test that path, each its own half. The port also retries the later backups for 90 s, where the original tried once. It passed on an unpacked release, in 38 s, and was not run without the fix. | A second case that keeps the coordinator's disk, and recovers without `--new-cluster`. Not tried. |
+| `LOST_KEYS_PASS_FOR_UNUSED` | Its text no longer matched. | It now removes the note at all four places, so it no longer shows that the one in `align` is needed. Without that one alone, all 44 cases of `LostKeysTest`, `BestEffortBackupTest` and `NewPartitionedClusterTest` pass. | Accepted, since the keys' answers stay right in those cases. That note is either redundant or untested. |
+
+### As strict as before
+
+| change | why |
+| --- | --- |
+| The two waits in `LastCopyScenario` | The old set-up had lost its premise, since a copy now begins at the oldest snapshot. With it the three scenarios still pass, but `COPY_OVERWRITES_THE_OLD_LOGS_FILE` and `LOG_STAYS_ASIDE` are not caught. With the waits both are. No assertion or limit changed. |
+| `withNoRoomForACopyItKeepsItsLogAndServesNothing` | It keeps the old assertions for a node that cannot copy, with "is short of disk" as the trouble. `untilTheCopyIsWholeItKeepsItsLogThroughAPowerCut` keeps them all. |
+| `PROMISE_NOT_STORED` | With the first edit alone the scenario passes, since `barEarlierReleases` stores the promise by the way. The second edit closes that path. The scenario and the symptom are the same. |
+| `SAME_INCARNATION_AFTER_RESTART`, `TORN_BATCH_IS_HONOURED` | The same edits, matched to the new text. Both are caught by the same symptoms. |
+| `aNewClusterThatHasAllKeysVouchesForThem`, renamed | It was wrong: no new cluster can know that it has all keys, and `LostKeysTest.inANewClusterFromOlderLogs` has one that has not. The new case bounds the time on both sides, and a plain takeover must still vouch for all keys. |
+| Seeds 6386 and 7795 | Both still pass, so no failure was hidden. Without `keepRecordsToCover` the new case of `RecoveryPastCommitLimitTest` stalls, and without `supplyFirstMark` `TornLogFileTest` fails. |
+| `CheckpointTest` | It still compares the exact text, which has two more numbers and the prefix `tessera-4`. 0.4.0 wrote no `tessera-3`. |
+| The oracle's `Phrases` | It reads HTML in `words` as it did in a phrase. The old reading was [the product's bug](bug-words-with-entities.md). As before it borrows `shown` and `CertainWords` from the product, so the independent check is the ten new rows of `GuessesTest`. |
+| `ExportsTest` | One input gained origins, and the expected output is the same. |
+| `known-issues/run`, and `remounted_disk_never_rejoins.py` in `fixed.txt` | A fixed case that shows its bug now fails the command. The script changed only in its description. It is `slow`, so it runs only by name. The two restored scripts are as they were at `d6ce4bc0`. |
+| `SimulatedDisk` | It only gained copies. No fault reaches one, and `FileDiskTest` has no power cut, so nothing tests the syncs of `DirectoryCopy`. |
+| Every other changed test | Only added cases, inputs and assertions. `RecoveryPastCommitLimitTest` makes the same set-up in two steps. |
