@@ -4,7 +4,7 @@ With --control that node is not behind.
 """
 import time
 
-from rig import CONTROL, main, must, puts, restored, until
+from rig import CONTROL, Cluster, main, must, puts, until
 
 SALE = [{"patch": {"id": "x0"}, "add": {"stock": -1}}]
 
@@ -34,7 +34,13 @@ def test(c):
     must("backup", "take", "--to", c.to(left), "--dir", c.path("shelf"), "--best-effort")
     c.kill(*c.procs)
 
-    new = restored(c.path("shelf"), 1, c.port)
+    new = Cluster(c.port)
+    new.coordinators()
+    must("restore", "--from", c.path("shelf"), "--partitions", 1, "--name", "p0", "--data", new.path("p0"), "--coordinators", new.ensemble)
+    new.names = ["p0", "p1"]
+    for name in new.names:
+        new.node(name)
+    new.settle(new.names)
     new.write("p0", puts("z", 1))
     new.try_write("p0", SALE, "sale-1")
     stock = new.get("p0", "/v1/listings/x0?fresh=true")["listing"]["stock"]

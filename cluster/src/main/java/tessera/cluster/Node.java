@@ -515,12 +515,8 @@ public final class Node implements Network.Listener, AutoCloseable {
         trouble,
         self.reads(),
         readiness.health(
-            roleState
-                .hardship()
-                .or(this::misplacement)
-                .or(self.reachability()::trouble)
-                .or(this::doubtedCopies)
-                .orElse(null)),
+            roleState.hardship().orElse(null),
+            misplacement().or(self.reachability()::trouble).or(this::doubtedCopies).orElse(null)),
         end.beforeOpening(),
         store.isUnderQuota() ? true : null,
         context.stalls().meanWaitMillis(),

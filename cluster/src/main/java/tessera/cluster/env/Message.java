@@ -196,8 +196,13 @@ public sealed interface Message {
    *
    * @param unready why it is not ready for shoppers, if so
    * @param hardship what keeps it from doing its role's work, if anything does
+   * @param remark what else an operator should know, though the node works
    */
-  record Health(Condition condition, @Nullable String unready, @Nullable String hardship) {}
+  record Health(
+      Condition condition,
+      @Nullable String unready,
+      @Nullable String hardship,
+      @Nullable String remark) {}
 
   /** The token names every write that was acknowledged more than this long ago. */
   record FreshnessProof(Token token, long ageNanos) {

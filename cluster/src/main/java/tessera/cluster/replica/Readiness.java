@@ -124,8 +124,9 @@ public final class Readiness {
     return condition;
   }
 
-  public Health health(@Nullable String hardship) {
-    return new Health(condition, freshness.isServing() ? unready().orElse(null) : null, hardship);
+  public Health health(@Nullable String hardship, @Nullable String remark) {
+    return new Health(
+        condition, freshness.isServing() ? unready().orElse(null) : null, hardship, remark);
   }
 
   public void tick(int levelsBelowPrimary) {

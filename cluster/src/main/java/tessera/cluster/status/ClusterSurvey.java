@@ -236,13 +236,14 @@ public final class ClusterSurvey {
   public static Entry entry(Member node, NodeReport nodeReport) {
     String unready = nodeReport.health().unready();
     String stuck = nodeReport.health().hardship();
+    String remark = nodeReport.health().remark();
     // A full leader still takes deletes, so it is the worse news that it takes nothing.
     boolean hasStopped =
         nodeReport.role() == Role.PRIMARY && stuck != null && stuck.startsWith("cannot ");
     String hardship =
         nodeReport.shortOfDisk() && !hasStopped
             ? "is short of disk"
-            : stuck != null ? stuck : unready;
+            : stuck != null ? stuck : remark != null ? remark : unready;
     return new Entry(
         node.name(),
         nodeReport.role(),

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.api.Service;
 import tessera.cluster.env.Message;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
@@ -41,6 +42,21 @@ class NewPartitionedClusterTest extends PartitionScenario {
     start();
 
     assertThatThrownBy(() -> found(builder)).hasMessageContaining("not waiting");
+  }
+
+  @Test
+  void soIsOneThatWorksThoughItsLeadersNameATrouble() {
+    start();
+    drop(sentBy(p).and(sentTo(builder)).or(sentBy(builder).and(sentTo(p))));
+    for (int i = 0; i < 10; i++) {
+      var _ = write(put(A, i), put(B, i));
+      cluster.runFor(ofSeconds(1));
+    }
+    save(put(A, 1), put(B, 1));
+    assertThat(cluster.await(s1.call(Service::cluster)).nodes())
+        .anyMatch(node -> node.name().equals(p.name()) && node.trouble() != null);
+
+    assertThatThrownBy(() -> found(s1)).hasMessageContaining("not waiting");
   }
 
   @Test
