@@ -13,7 +13,10 @@ import tessera.store.manifest.EpochHistory.Term;
 import tessera.store.read.Snapshot;
 import tessera.verify.history.History;
 
-/** A takeover is in doubt only if a fault has struck a member's disk, or that has another id. */
+/**
+ * A takeover is in doubt only if a fault has struck a member's disk, or that has another id. Only
+ * such a one makes a node keep a copy of its store.
+ */
 final class SeqJumpsOnlyInDoubt implements Invariant {
   private final Cluster cluster;
   private final Set<Member> withAnotherDisk = new HashSet<>();
@@ -38,6 +41,9 @@ final class SeqJumpsOnlyInDoubt implements Invariant {
       if (member.diskId() != store.diskId() && member.name().equals(machine.name())) {
         withAnotherDisk.add(member);
       }
+    }
+    if (inDoubt.isEmpty() && !machine.disk().subdirectories().isEmpty()) {
+      throw cluster.stuck(machine + " keeps a doubted copy, though no takeover was in doubt");
     }
     if (!inDoubt.isEmpty()
         && store.committed().epoch().isAfter(examined)

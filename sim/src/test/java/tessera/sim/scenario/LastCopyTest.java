@@ -159,7 +159,7 @@ class LastCopyTest extends LastCopyScenario {
 
   @Test
   void aPrimaryThatStartsEmptyAndThenOnItsOwnDiskRejoins() {
-    start(3);
+    startWithoutTheFirstRecords(3);
     var unsent = drop(logTo(s1, s2));
     Pending open = log("open");
     cluster.await("it is synced", () -> hasSynced(p, open.position()));

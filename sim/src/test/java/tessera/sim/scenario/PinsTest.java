@@ -269,7 +269,7 @@ class PinsTest extends Scenario {
   }
 
   @Test
-  void aNodeThatKeepsFallingSilentCostsOneMoreLeaseAtMost() {
+  void aNodeThatKeepsFallingSilentCostsTheLagAndOneMoreLeaseAtMost() {
     start(5, FOR_EVER, 0);
     Token unused = saveBatch();
     for (int second = 0; second < LAG.plus(TWO_LEASES).toSeconds() + 2; second++) {
@@ -302,7 +302,7 @@ class PinsTest extends Scenario {
   }
 
   @Test
-  void aReplicaThatHearsNothingHoldsNothingPastItsLease() {
+  void aReplicaThatHearsNothingHoldsNothingPastTheLagAndALease() {
     start(5, FOR_EVER, 0);
     drop(sentTo(r));
     Token unseen = saveBatch();
@@ -365,7 +365,7 @@ class PinsTest extends Scenario {
   }
 
   @Test
-  void thePinOfAPausedReplicaEndsWithItsLease() {
+  void thePinOfAPausedReplicaEndsAfterTheLagAndALease() {
     start(5, FOR_EVER, 0);
     try (Snapshot scan = cluster.read(r, after(saveBatch()))) {
       writeFor(ofSeconds(1));
@@ -542,7 +542,7 @@ class PinsTest extends Scenario {
   }
 
   @Test
-  void aPinEndsWithItsLeaseUnderALatelyCopiedPrimary() {
+  void aPinEndsInTimeUnderALatelyCopiedPrimary() {
     startWithoutTheReplica(FOR_EVER, 0);
     Snapshot first = cluster.read(s1, after(saveBatch()));
     writeFor(ofSeconds(1));
