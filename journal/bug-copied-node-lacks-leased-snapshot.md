@@ -25,3 +25,6 @@ The first form of its test of the age limit slowed all files by 300 ms, and no c
 
 **What it rests on.** A node gets only what its parent has, and a parent that is short of disk may have given some up. A parent of 0.4.0 sends its newest state.
 During a forced recovery the newest is asked for, since the image's epoch is what tells a node to keep its own log beside it.
+
+**Later: a takeover in doubt counted as forced.** A model that tested the core restarted all nodes, one with an empty disk. Seq jumped, and that node copied the newest state and refused a cursor.
+Only an operator's recovery makes a node keep its log, so only that now asks for the newest. `CopiedSnapshotsTest.soDoesOneAtANodeThatIsCopiedWhileSeqJumps` got `too_stale` before.

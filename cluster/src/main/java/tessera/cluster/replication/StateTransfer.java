@@ -157,9 +157,11 @@ public final class StateTransfer {
     }
   }
 
-  /** A node must know the image of an unfinished recovery for one, to keep its log beside it. */
+  /** A node must know the image of a forced recovery for one, to keep its log beside it. */
   private int percentBack() {
-    return self.roster().isOfUnfinishedRecovery(self.roster().epoch()) ? 0 : attempts.percentBack();
+    return self.roster().isOfUnfinishedRecovery(self.roster().forcedIn())
+        ? 0
+        : attempts.percentBack();
   }
 
   /** Whether the rest of this round does not fit the disk. */

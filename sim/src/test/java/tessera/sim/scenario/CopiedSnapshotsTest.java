@@ -63,6 +63,22 @@ class CopiedSnapshotsTest extends Scenario {
     assertAScanMoves(s1, s2);
   }
 
+  @Test
+  void soDoesOneAtANodeThatIsCopiedWhileSeqJumps() {
+    start(Layout.of(2).with(LIMITS));
+    writeFor(A_WHILE);
+    Token scanned = saveBatch();
+    saveBatch();
+    cluster.runFor(ofMillis(300));
+    List.of(p, s1).forEach(Machine::cutPower);
+    s1.wipe();
+    List.of(p, s1).forEach(Machine::start);
+    cluster.await("the copy ends", s1::isServing);
+
+    assertThat(refusalOf(p, at(scanned))).isEmpty();
+    assertThat(refusalOf(s1, at(scanned))).as("a snapshot that others keep").isEmpty();
+  }
+
   /** With no reader, the oldest snapshot is about to be reclaimed whenever it is asked for. */
   @ParameterizedTest
   @ValueSource(ints = {0, 300})
