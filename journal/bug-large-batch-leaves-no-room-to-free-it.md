@@ -21,3 +21,11 @@ My first form of the test wrote before the disk had been measured, and showed no
 
 **What is left,** from reading. A quota that no write has met yet shows no lack of room, so the rule cannot see it. A batch that is indexed ahead has files of its own, and is judged as before.
 Merges may spend the room on parts of several log files, and free none of them until more is deleted.
+
+## The fix caused a bug
+
+A model that tested it overwrote 3,000 listings, 1,200 at a time, on disks of 96 MiB. The batch was refused for good: the disk was mostly old log files, but had too much free to be short, and only a short disk was tidied.
+I had seen that trap, and took it for an old one that needed a still larger batch. Doubling the room that a batch needs brought it into plain use.
+
+A leader now tidies as if it were short for 10 s after it has refused any record for room. So a client that keeps sending a batch which can never fit keeps segments with over 2% deleted being rewritten.
+`SmallDiskTest.aBatchThatIsRefusedHasRoomFreedForItThoughTheDiskIsNotShort` fails without that. A scaled copy of the feed did not.

@@ -147,6 +147,25 @@ class SmallDiskTest extends Scenario {
   }
 
   @Test
+  void aBatchThatIsRefusedHasRoomFreedForItThoughTheDiskIsNotShort() {
+    start(Layout.of(3).with(new Tuning(ofMillis(10), 128 << 10, 8 << 10, 4, 32 << 10)));
+    growTo(DISK_BYTES / 4);
+    // Too few for the usual merges to shed.
+    write(listings / 7, i -> "{\"delete\":{\"id\":\"k%d\"}}".formatted(7 * i));
+    cluster.runFor(A_WHILE);
+    long freeBytes = segmentBytes() + (32 << 10);
+    cluster.machines().forEach(machine -> machine.disk().fill(freeBytes));
+    cluster.runFor(ofSeconds(1));
+    int lines = listings * 55 / 100;
+
+    assertThat(refusalOf(write(lines, i -> put(listings + i)))).isEqualTo(Code.UNAVAILABLE);
+    assertThat(p.store().takesOnlyDeletes()).isFalse();
+    cluster.runFor(A_WHILE);
+
+    assertThat(write(lines, i -> put(listings + i))).as("the second try").isInstanceOf(Saved.class);
+  }
+
+  @Test
   void aFullPrimarySaysThatItCannotCommit() {
     start(3);
     cluster.machines().forEach(machine -> machine.disk().fill(0));

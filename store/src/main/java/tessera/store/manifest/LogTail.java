@@ -1,5 +1,6 @@
 package tessera.store.manifest;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import tessera.index.io.CorruptDataException;
@@ -29,6 +30,9 @@ public final class LogTail {
   /** What a commit's parts take however little they hold, until they are merged. */
   private static final long PARTS_OVERHEAD_BYTES = 1 << 10;
 
+  /** Each refusal starts it anew, so a batch that can never fit causes no endless rewriting. */
+  private static final Duration TIDY_AFTER_REFUSAL = Duration.ofSeconds(10);
+
   private final StoreContext context;
   private final ManifestLog manifestLog;
   private final Epoch epoch;
@@ -38,6 +42,7 @@ public final class LogTail {
   /** The last of the records that opened the epoch. */
   private LogPosition opening = LogPosition.START;
 
+  private long tidyUntilNanos;
   private long partsMade;
   private long flushedBytes;
   private long changedListings;
@@ -55,6 +60,7 @@ public final class LogTail {
     this.manifestLog = manifestLog;
     this.epoch = epoch;
     this.onAppend = onAppend;
+    this.tidyUntilNanos = context.jobs().nanos();
   }
 
   /**
@@ -150,8 +156,14 @@ public final class LogTail {
     countFlushed(commit);
   }
 
+  /** Whether writes wait for room. A large batch may, on a disk that is far from short. */
+  public boolean wantsRoom() {
+    return context.space().takesOnlyDeletes() || context.jobs().nanos() - tidyUntilNanos < 0;
+  }
+
   private void requireRoom(boolean hasRoom) {
     if (!hasRoom) {
+      tidyUntilNanos = context.jobs().nanos() + TIDY_AFTER_REFUSAL.toNanos();
       context.space().refused();
       throw new DiskFullException("the log");
     }

@@ -121,7 +121,7 @@ public final class MergeScheduler {
             new MergeBackpressure.Family(ofKeys, plan(ofKeys, youngKeys, idle))),
         bulk);
     planEditions(inForce, committed);
-    if (context.space().takesOnlyDeletes() && context.jobs().nanos() - resumeNanos >= 0) {
+    if (tail.wantsRoom() && context.jobs().nanos() - resumeNanos >= 0) {
       freeRoom(ofSegments, committed.segments());
       freeRoom(ofSegments, committed.versions());
       freeRoom(ofKeys, committed.keyRuns());
@@ -452,7 +452,7 @@ public final class MergeScheduler {
     long patchBytes = inputs.stream().mapToLong(StoredPart::journalBytes).sum();
     return sizeBytes > context.tuning().inlineMergeBytes()
         || patchBytes > context.tuning().lateChangesBytes()
-        || context.space().takesOnlyDeletes()
+        || tail.wantsRoom()
         || (kind == PartId.Kind.KEYS && files > 2);
   }
 
