@@ -6,6 +6,10 @@
 
 **Fix.** With `--map` or `--split`, held values go through the same conversion as a listing's own. So a text that is mapped to a number is typed too, where its row was rejected.
 
-**Test.** Four of the five cases of `HeldValuesTest` failed before.
+A tester of the fix found that `--null` and blank numbers still passed them by. Those now hold a removal of the field.
+
+**Test.** Four of the first five cases of `HeldValuesTest` failed before.
+
+**Not mended.** A held `{"$oid": …}` that is mapped to a keyword was rejected, and a held member named `tessera:x` did not follow its `--map`. Each was seen once.
 
 **Cost.** None for an import without those options.

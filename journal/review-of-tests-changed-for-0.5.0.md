@@ -101,3 +101,8 @@ The tests passed, and the weakenings were caught. It also made edits of its own 
 | `known-issues/run`, and `remounted_disk_never_rejoins.py` in `fixed.txt` | A fixed case that shows its bug now fails the command. The script changed only in its description. It is `slow`, so it runs only by name. The two restored scripts are as they were at `d6ce4bc0`. |
 | `SimulatedDisk` | It only gained copies. No fault reaches one, and `FileDiskTest` has no power cut, so nothing tests the syncs of `DirectoryCopy`. |
 | Every other changed test | Only added cases, inputs and assertions. `RecoveryPastCommitLimitTest` makes the same set-up in two steps. |
+
+### What was done about it
+
+The scenario now begins without the first records, and `DOUBTED_COPY_HAS_ONLY_THE_LOG` is a weakening. `SeqJumpsOnlyInDoubt` fails any run in which a copy is made with no claim in doubt.
+The second case of the port was tried. With the coordinator's disk kept, `recover` is refused and names `--new-cluster`, so that set-up cannot reach the old path either.

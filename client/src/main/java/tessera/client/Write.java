@@ -100,7 +100,10 @@ final class Write {
       boolean definite = failure instanceof TesseraException && !call.mayHaveTakenEffect();
       if (isOfEveryTry(failure)) {
         cluster.unsettled.remove(key);
-        throw failure;
+        boolean hadTryInDoubt = unknown != null || call.mayHaveTakenEffect();
+        throw hadTryInDoubt && mayHaveLostKey(failure)
+            ? OutcomeUnknownException.forgotten(key)
+            : failure;
       }
       if (definite && unknown == null) {
         throw failure;
@@ -162,6 +165,12 @@ final class Write {
       }
       throw refusal;
     }
+  }
+
+  /** Whether a recovery since its first try may have given up the key of a try that was applied. */
+  private boolean mayHaveLostKey(RuntimeException failure) {
+    return failure instanceof RefusedException refusal
+        && refusal.problem().path("keys_kept_ms").asLong(Long.MAX_VALUE) < age.get().toMillis();
   }
 
   /** The time since its first try. */

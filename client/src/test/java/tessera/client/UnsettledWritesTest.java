@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.FakeCluster.Answer;
 
 /** Each test starts with a write, under the key "old", whose thread was interrupted. */
@@ -132,6 +134,33 @@ class UnsettledWritesTest {
     assertThat(tessera.settle("since", Instant.now())).isEmpty();
     assertThatThrownBy(() -> tessera.settle("old", Instant.now().minusSeconds(121)))
         .isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 120_000})
+  void aRepeatIsRefusedOnlyIfKeysAreKeptSinceItsFirstTry(long keptMillis) {
+    var nanos = new AtomicLong();
+    var write = new Write(tessera.cluster, "old", BATCH, done -> {}, nanos::get, () -> 0);
+    Thread writer = Thread.currentThread();
+    cluster.script =
+        request -> {
+          writer.interrupt();
+          Thread.sleep(Long.MAX_VALUE);
+          return FakeCluster.HANG_UP;
+        };
+    var unknown = catchThrowableOfType(OutcomeUnknownException.class, write::send);
+    assertThat(Thread.interrupted()).isTrue();
+    nanos.set(Duration.ofMinutes(1).toNanos());
+
+    cluster.script =
+        request ->
+            new Answer(
+                409,
+                "{\"code\":\"settled\",\"remembered\":true,\"keys_kept_ms\":%d}"
+                    .formatted(keptMillis));
+
+    assertThatThrownBy(unknown::repeat)
+        .isInstanceOf(keptMillis < 60_000 ? OutcomeUnknownException.class : RefusedException.class);
   }
 
   @Test

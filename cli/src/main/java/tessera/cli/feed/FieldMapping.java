@@ -176,6 +176,11 @@ final class FieldMapping {
     return separators;
   }
 
+  /** Whether an export is to be imported other than as it stands. */
+  boolean changesValues() {
+    return hasRenames() || !separators.isEmpty() || nulls != null;
+  }
+
   /** An object's members under their fields' names, or throws {@link BadRow}. */
   ObjectNode byField(JsonNode object) {
     ObjectNode members = JsonNodeFactory.instance.objectNode();

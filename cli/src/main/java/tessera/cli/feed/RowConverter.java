@@ -70,9 +70,11 @@ final class RowConverter {
           "has " + MetadataMembers.WAS + ", so it is only part of a listing: give --patch");
     }
     ObjectNode row = draft.members();
-    if (!mode.noVersions && (names.hasRenames() || !names.separators().isEmpty())) {
+    if (!mode.noVersions && names.changesValues()) {
       MetadataMembers.rename(row, names);
-      MetadataMembers.heldIn(row).map(draft::withMembers).ifPresent(this::convert);
+      MetadataMembers.heldIn(row)
+          .map(held -> draft.ofHeld(held, schema, names))
+          .ifPresent(this::convert);
     }
     Versions versions = MetadataMembers.take(row);
     convert(draft);

@@ -38,9 +38,7 @@ record RowDraft(
         new RowDraft(
             members, new HashSet<>(), MetadataMembers.takeWas(members), isVerbatim, misfits);
     for (Field field : schema.fields()) {
-      if (field.type().isNumeric()
-          || field.type() == FieldType.ATTRIBUTES
-          || names.separators().containsKey(field.name())) {
+      if (takesBlankForNone(field, names)) {
         draft.dropIfBlank(field.name());
       }
     }
@@ -89,9 +87,25 @@ record RowDraft(
     return new RowDraft(members.deepCopy(), partial, was, isVerbatim, misfits);
   }
 
-  /** The same for other values of its listing, such as those of held patches. */
-  RowDraft withMembers(ObjectNode others) {
-    return new RowDraft(others, Set.of(), was, isVerbatim, misfits);
+  /** The draft of the patches that are held for its listing. There no value removes a field. */
+  RowDraft ofHeld(ObjectNode held, Schema schema, FieldMapping names) {
+    for (String name : List.copyOf(held.propertyNames())) {
+      JsonNode value = held.get(name);
+      boolean isBlank =
+          value.isString()
+              && value.asString().isBlank()
+              && schema.field(name).filter(field -> takesBlankForNone(field, names)).isPresent();
+      if (!misfits.contains(name)) {
+        held.set(name, isBlank ? held.nullNode() : names.withNulls(value, name));
+      }
+    }
+    return new RowDraft(held, Set.of(), was, isVerbatim, misfits);
+  }
+
+  private static boolean takesBlankForNone(Field field, FieldMapping names) {
+    return field.type().isNumeric()
+        || field.type() == FieldType.ATTRIBUTES
+        || names.separators().containsKey(field.name());
   }
 
   /** In a put, no value is the same as none given. */

@@ -21,6 +21,8 @@ class HeldValuesTest {
           tags  | ["gift,sale"]      | --split=tags=,                 | "tags":["gift","sale"]
           specs | {"hue":"red,blue"} | --split=specs.hue=,            | "hue":["red","blue"]
           cost  | "19.99"            | --map=cost=price               | "price":19.99
+          brand | "N/A"              | --null=N/A                     | "brand":null
+          cost  | ""                 | --map=cost=price               | "price":null
           price | 19.99              | --split=tags=,                 | "price":19.99
           """)
   void theyAreSplitAndTyped(

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,17 @@ public final class CertainWords {
 
   /** A range that it has if it is indexed by a word, which is not just a part of one of its own. */
   private record Respelt(int from, int to, String word, PhraseMatcher phrase) {
+    /** 1.500 is indexed as 1500 and as 1.5, and the second is a guess. */
+    boolean mayBeThousandsIn(List<String> foldings) {
+      return NUMBER
+          .matcher(word)
+          .results()
+          .map(number -> SHORT_DECIMAL.matcher(number.group()))
+          .filter(Matcher::matches)
+          .map(number -> number.group() + "0".repeat(3 - number.group(1).length()))
+          .anyMatch(padded -> foldings.stream().anyMatch(text -> text.contains(padded)));
+    }
+
     boolean mayBePartIn(List<String> foldings) {
       Presence found = phrase.in(foldings, (_, _) -> false);
       if (found != Presence.ABSENT || !QUANTITY.matcher(word).matches()) {
@@ -37,20 +49,19 @@ public final class CertainWords {
 
   private static final Pattern QUANTITY = Pattern.compile("\\d[\\p{L}\\d./]*");
   private static final Pattern NUMBER = Pattern.compile("\\d[\\d./]*");
-
-  /** The point of 1.500, which is indexed as 1500 and as 1.5. The second is a guess. */
-  private static final Pattern DOUBTFUL_POINT =
-      Pattern.compile("(?<![\\d.]|\\d,)([1-9]\\d{0,2})\\.(?=\\d\\d0(?![.,]?\\d))");
+  private static final Pattern SHORT_DECIMAL = Pattern.compile("[1-9]\\d{0,2}\\.(\\d\\d?)");
 
   private final Analysis analysis;
   private final int count;
+  private final List<String> ownFoldings;
   private final List<AsWritten> written = new ArrayList<>();
   private final List<Respelt> respelt = new ArrayList<>();
 
   /** The words may have HTML, as a listing's text may. */
   public CertainWords(String words, Analysis analysis) {
     this.analysis = analysis;
-    String text = asThousands(new Value(words, null).shownBy(analysis));
+    String text = new Value(words, null).shownBy(analysis);
+    ownFoldings = PhraseMatcher.foldingsOf(text);
     QueryText query = QueryText.withStopWords(analysis, Analysis.wellFormed(text));
     count = query.words().size();
     written.add(new AsWritten(0, count, new PhraseMatcher(analysis.lowered(query.written))));
@@ -128,13 +139,7 @@ public final class CertainWords {
     respelt.add(new Respelt(from, to, word, new PhraseMatcher(Language.isStem(word) ? "" : word)));
   }
 
-  private static String asThousands(String text) {
-    return text.indexOf('.') < 0 ? text : DOUBTFUL_POINT.matcher(text).replaceAll("$1");
-  }
-
-  public boolean areIn(List<Value> stored) {
-    List<Value> values =
-        stored.stream().map(each -> new Value(asThousands(each.text()), each.language())).toList();
+  public boolean areIn(List<Value> values) {
     List<List<String>> foldings =
         values.stream().map(each -> PhraseMatcher.foldingsOf(each.shownBy(analysis))).toList();
     BitSet held = new BitSet();
@@ -151,7 +156,10 @@ public final class CertainWords {
       Set<String> indexed = wordsOf(values);
       List<String> all = foldings.stream().flatMap(List::stream).toList();
       for (Respelt range : respelt) {
-        if (indexed.contains(range.word) && !range.mayBePartIn(all)) {
+        if (indexed.contains(range.word)
+            && !range.mayBePartIn(all)
+            && !range.mayBeThousandsIn(all)
+            && !range.mayBeThousandsIn(ownFoldings)) {
           held.set(range.from, range.to);
         }
       }

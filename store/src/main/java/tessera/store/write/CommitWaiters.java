@@ -62,11 +62,15 @@ final class CommitWaiters {
     Refusal refusal = receipt.refusal();
     if (refusal != null) {
       return waiter.isRemembered
-          ? new WriteOutcome.Refused(refusal.code(), refusal.detail(), true)
-              .withKeysKept(tail.committed().log().keysKeptMillis())
+          ? outcomeOfRemembered(refusal, tail.committed())
           : new WriteOutcome.Refused(refusal.code(), refusal.detail());
     }
     return outcomeOfApplied(receipt, tail.committed(), clusterId);
+  }
+
+  static WriteOutcome outcomeOfRemembered(Refusal refusal, Manifest committed) {
+    return new WriteOutcome.Refused(refusal.code(), refusal.detail(), true)
+        .withKeysKept(committed.log().keysKeptMillis());
   }
 
   static WriteOutcome outcomeOfApplied(Receipt receipt, Manifest committed, long clusterId) {

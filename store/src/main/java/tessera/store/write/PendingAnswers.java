@@ -82,7 +82,7 @@ final class PendingAnswers {
       return;
     }
     var outcome =
-        waiter.sameBody ? new WriteOutcome.Refused(refusal.code(), refusal.detail(), true) : REUSED;
+        waiter.sameBody ? CommitWaiters.outcomeOfRemembered(refusal, tail.committed()) : REUSED;
     judged.add(new Judged(outcome, tail.staged().position(), waiter.done));
     release();
   }

@@ -166,6 +166,12 @@ class GuessesTest extends ShopFixture {
           title | 500 watt      | 1\u00a0500 W               | GUESS
           title | 1500 watt     | 1\u00a0500 W               | YES
           title | 1.5           | Kettle 1.500 W             | GUESS
+          title | 1.5           | Kettle ca.1.500 W          | GUESS
+          title | 1.5           | Kettle <b>1</b>.500 W      | GUESS
+          title | 1.5           | Kettle １．５００ W             | GUESS
+          title | 1.5           | Kettle 1.500,2.500 W       | GUESS
+          title | 1.5 l         | 1.5 l kettle, 1.500 W      | YES
+          title | 1500          | Kettle 1.500W              | YES
           title | 1,25 kg       | Flour 1.250kg              | GUESS
           title | 1.500         | Kettle 1.5 l               | GUESS
           title | 1500 watt     | Kettle 1.500 W             | YES
