@@ -68,7 +68,7 @@ final class CommitWaiters {
     return outcomeOfApplied(receipt, tail.committed(), clusterId);
   }
 
-  static WriteOutcome outcomeOfRemembered(Refusal refusal, Manifest committed) {
+  static WriteOutcome.Refused outcomeOfRemembered(Refusal refusal, Manifest committed) {
     return new WriteOutcome.Refused(refusal.code(), refusal.detail(), true)
         .withKeysKept(committed.log().keysKeptMillis());
   }
