@@ -1,6 +1,5 @@
 package tessera.sim.scenario;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -75,7 +74,7 @@ class LeaseStandInTest extends GroupOfThreeScenario {
                     Stream.of(andS3(p, s1)).map(Machine::name).collect(Collectors.toSet())));
     cluster.await("it is claimed", () -> roster().epoch().leapsFrom(before));
 
-    cluster.runFor(ofMillis(35_000));
+    cluster.runFor(ofSeconds(35));
 
     assertThat(recovery).isCompleted();
   }
