@@ -75,6 +75,16 @@ public class KafkaTool {
         for (var each : sent) at.add(new long[] {each.get().partition(), each.get().offset()});
         return at;
       }
+      case "transact" -> {
+        Map<String, Object> settings = new HashMap<>(base);
+        settings.put("transactional.id", "tool");
+        try (var once = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+          once.initTransactions();
+          once.beginTransaction();
+          for (JsonNode r : c.get("records")) once.send(new ProducerRecord<>(topic, bytes(r.get(0)), bytes(r.get(1))));
+          once.commitTransaction();
+        }
+      }
       case "lag" -> {
         var committed = admin.listConsumerGroupOffsets(c.get("group").asText()).partitionsToOffsetAndMetadata().get();
         Map<TopicPartition, OffsetSpec> ask = new HashMap<>();

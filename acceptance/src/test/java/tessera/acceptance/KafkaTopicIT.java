@@ -268,6 +268,35 @@ class KafkaTopicIT {
   }
 
   @Test
+  void aLostTailStopsTheTaskThoughItsOffsetsWereNeverCommitted() throws Exception {
+    sink.send(0, 10, "first");
+    long syncedBytes = Files.size(sink.kafka.logOf(FIRST_PARTITION));
+    sink.start();
+    sink.awaitRightIndex();
+    sink.stop();
+
+    // A refused dead letter stops the task between its write and its commit.
+    sink.setForTopic(DEAD_LETTERS.topic(), "max.message.bytes", "100");
+    sink.send(List.of(new ProducerRecord<>(TOPIC, "a0", "{\"price\":\"free\"}")));
+    sink.send(0, 5, "lost");
+    sink.ask("PUT", "resume", "");
+    sink.awaitFailure("max.request.size");
+    assertThat(sink.indexedTitles()).isEqualTo(sink.titles);
+    assertThat(sink.committed().get(FIRST_PARTITION).offset()).isEqualTo(10);
+    sink.ask("PUT", "stop", "");
+
+    sink.kafka.killBroker();
+    try (var log = FileChannel.open(sink.kafka.logOf(FIRST_PARTITION), StandardOpenOption.WRITE)) {
+      log.truncate(syncedBytes);
+    }
+    sink.kafka.startBroker();
+    sink.send(10, 20, "other listings");
+    sink.ask("PUT", "resume", "");
+
+    sink.awaitFailure("went back from offset 16 to 10");
+  }
+
+  @Test
   void aFilteredPatchIsNotTakenForACompactedOne() throws Exception {
     sink.send(0, 1, "first");
     sink.start();

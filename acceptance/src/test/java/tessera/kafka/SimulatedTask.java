@@ -175,6 +175,14 @@ final class SimulatedTask implements Brokers, SinkTaskContext {
     kafka.committed.put(partition, checkpoint.committedAt(checkpoint.position().offset()));
   }
 
+  /** An evicted task is taken to have stood still just after this, so that it still writes. */
+  @Override
+  public void commitAll(Map<TopicPartition, Checkpoint> checkpoints) {
+    if (layoutAtEviction == null) {
+      checkpoints.forEach(this::commit);
+    }
+  }
+
   @Override
   public Map<String, String> configs() {
     return Map.of();

@@ -52,5 +52,9 @@ interface Brokers {
 
   boolean hasCommitted(TopicPartition partition);
 
-  void commit(TopicPartition partition, Checkpoint checkpoint);
+  default void commit(TopicPartition partition, Checkpoint checkpoint) {
+    commitAll(Map.of(partition, checkpoint));
+  }
+
+  void commitAll(Map<TopicPartition, Checkpoint> checkpoints);
 }

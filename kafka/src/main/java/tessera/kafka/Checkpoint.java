@@ -28,7 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param moves oldest first
  * @param inheritedUpTo the offset from which this sink may have taken over from 0.4.0's
  * @param lostUpTo the greatest offset from which it has gone back, since the cluster lost writes
- * @param writtenUpTo the cluster may have the records before it, though the sink has gone back
+ * @param writtenUpTo the cluster may have the records before it, though the position is earlier
  * @param deleteRetentionMillis the setting that failed a task, since raising it brings nothing back
  * @param positions oldest first. The last is the present one, and the others are to go back to.
  */
@@ -239,6 +239,25 @@ record Checkpoint(
         furthestOffset(),
         deleteRetentionMillis,
         List.of(first));
+  }
+
+  /** The cluster may have the records before this offset too. */
+  Checkpoint reaching(long offset) {
+    long written = offset > furthestOffset() ? offset : writtenUpTo;
+    return new Checkpoint(
+        layout, end, moves, inheritedUpTo, lostUpTo, written, deleteRetentionMillis, positions);
+  }
+
+  Checkpoint withEnd(End seen) {
+    return new Checkpoint(
+        layout,
+        seen,
+        moves,
+        inheritedUpTo,
+        lostUpTo,
+        writtenUpTo,
+        deleteRetentionMillis,
+        positions);
   }
 
   Checkpoint withDeleteRetention(long millis) {

@@ -24,6 +24,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
@@ -216,9 +217,10 @@ final class ConnectedBrokers implements Brokers, AutoCloseable {
   }
 
   @Override
-  public void commit(TopicPartition partition, Checkpoint checkpoint) {
-    consumer.commitSync(
-        Map.of(partition, checkpoint.committedAt(checkpoint.position().offset())), TIMEOUT);
+  public void commitAll(Map<TopicPartition, Checkpoint> checkpoints) {
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    checkpoints.forEach((each, it) -> offsets.put(each, it.committedAt(it.position().offset())));
+    consumer.commitSync(offsets, TIMEOUT);
   }
 
   /** Connect pauses and stops a task by waking its consumer, and must get that signal itself. */

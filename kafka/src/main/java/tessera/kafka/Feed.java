@@ -109,9 +109,10 @@ final class Feed {
       if (!allAreCopied) {
         saveCopies();
       }
-      partitions.forEach(
-          (each, progress) -> progress.requireSameLog(requireNonNull(ends.sent.get(each))));
-      write(plan(records, nowMillis), ends);
+      followLeaders(ends);
+      Map<TopicPartition, Step> steps = plan(records, nowMillis);
+      commitAhead(steps, ends);
+      write(steps, ends);
     } catch (TesseraException failure) {
       // A client keeps to its cluster, which may have given way to a restored one.
       index.close();
@@ -164,6 +165,16 @@ final class Feed {
         });
   }
 
+  /** What a former leader gave is read again, since the new one may lack it. */
+  private void followLeaders(Ends ends) {
+    partitions.forEach(
+        (partition, progress) -> {
+          if (progress.followLeader(requireNonNull(ends.sent.get(partition)))) {
+            misplaced.add(partition);
+          }
+        });
+  }
+
   private void rewindAll(Predicate<String> honoured) {
     partitions.forEach(
         (partition, progress) -> {
@@ -188,6 +199,20 @@ final class Feed {
           }
         });
     return steps;
+  }
+
+  /** Kafka learns how far a write goes before the index has any of it. */
+  private void commitAhead(Map<TopicPartition, Step> steps, Ends ends) {
+    Map<TopicPartition, Checkpoint> begun = new HashMap<>();
+    steps.forEach(
+        (each, step) -> {
+          if (!step.records().isEmpty()) {
+            begun.put(each, progress(each).begin(step, requireNonNull(ends.sent.get(each))));
+          }
+        });
+    if (!begun.isEmpty()) {
+      brokers.commitAll(begun);
+    }
   }
 
   private void write(Map<TopicPartition, Step> steps, Ends ends) {

@@ -59,6 +59,9 @@ final class PartitionProgress {
   private Checkpoint checkpoint;
   private @Nullable End goal;
 
+  /** Where the records end that were sent to the cluster and not acknowledged, or 0. */
+  private long pendingUpTo;
+
   /** Goes on from the committed checkpoint, or if there is none, from this offset. */
   PartitionProgress(
       TopicPartition partition,
@@ -77,11 +80,19 @@ final class PartitionProgress {
       own = firstCheckpoint(offset, layout, committed.values(), copies, index);
       brokers.commit(partition, own);
     }
+    Checkpoint copy = copies.get(partition);
+    if (copy != null
+        && copy.layout().equals(own.layout())
+        && copy.furthestOffset() > own.furthestOffset()
+        && index.honours(copy.positions().get(0).token())) {
+      // Kafka may have lost the last commits. A task that outlived that saved this as it ended.
+      own = own.reaching(copy.furthestOffset()).withEnd(copy.end());
+    }
     checkpoint = own;
   }
 
   Checkpoint checkpoint() {
-    return checkpoint;
+    return checkpoint.reaching(pendingUpTo);
   }
 
   /** Takes note of added partitions. Returns whether the topic was replaced, and begins anew. */
@@ -94,7 +105,7 @@ final class PartitionProgress {
     known.add(checkpoint);
     List<Move> moves = movesTo(layout, known);
     boolean replaced = !layout.topicId().equals(checkpoint.layout().topicId());
-    Checkpoint next = checkpoint.grownTo(layout, moves);
+    Checkpoint next = checkpoint().grownTo(layout, moves);
     if (replaced) {
       requireNoLossOfFormerTopic(checkpoint.isMakingUpALoss());
       LOG.warn("The topic of {} was replaced, and is read from its start", partition);
@@ -109,6 +120,7 @@ final class PartitionProgress {
     }
     brokers.commit(partition, next);
     checkpoint = next;
+    pendingUpTo = 0;
     goal = null;
     return replaced;
   }
@@ -131,13 +143,16 @@ final class PartitionProgress {
     return true;
   }
 
-  /** A new leader may have lost records that were read, and have given their offsets to others. */
-  void requireSameLog(End now) {
+  /**
+   * A new leader may have lost records that were read, and have given their offsets to others.
+   * Returns whether there is one.
+   */
+  boolean followLeader(End now) {
     End seen = checkpoint.end();
     if (now.leaderEpoch() <= seen.leaderEpoch()) {
-      return;
+      return false;
     }
-    long read = Math.min(checkpoint.furthestOffset(), seen.offset());
+    long read = Math.min(checkpoint().furthestOffset(), seen.offset());
     if (now.offset() < read) {
       throw wentBack(read, now.offset());
     }
@@ -150,6 +165,8 @@ final class PartitionProgress {
             throw wentBack(read, each.offset());
           }
         });
+    checkpoint = checkpoint.withEnd(now);
+    return true;
   }
 
   /** Call it with the partition's records of the last poll, even if there are none. */
@@ -158,6 +175,13 @@ final class PartitionProgress {
     requireUnbroken(records, position);
     return new Step(
         records.stream().map(each -> new Reading(each, checkpoint, nowMillis)).toList(), position);
+  }
+
+  /** What must be committed before the step is written, for a later task to check the log by. */
+  Checkpoint begin(Step step, End sent) {
+    pendingUpTo = Math.max(pendingUpTo, step.offset);
+    checkpoint = checkpoint.withEnd(sent);
+    return checkpoint();
   }
 
   /** The end of what was sent lies past any open transaction. */
@@ -173,6 +197,9 @@ final class PartitionProgress {
     }
     var next = new Position(step.offset, caughtUpAtMillis, end.seenAtMillis(), token);
     checkpoint = checkpoint.advancedTo(next, sent);
+    if (step.offset >= pendingUpTo) {
+      pendingUpTo = 0;
+    }
   }
 
   /** What follows from the topic's having this layout now, after those that the others know. */

@@ -89,6 +89,21 @@ class OriginsTest {
     assertThat(rig.stock()).isEqualTo(Map.of("a", 1L));
   }
 
+  @Test
+  void aReplayedDeleteWithAHigherBaseKeepsTheTimeThatALaterPatchWasRaisedTo() {
+    rig.lead();
+    String delete =
+        "{'delete':{'id':'a'},'version':%d,'origin':{'log':1,'offset':0,'time':90,'read':110,'overrides':true}}";
+    write(delete.formatted(90), patch("stock", 1, 500, 0), patch("stock", 2, 100, 0));
+
+    assertThat(
+            write(
+                delete.formatted(1090), patch("stock", 1, 500, 1000), patch("stock", 2, 100, 1000)))
+        .isInstanceOf(Saved.class);
+    write("{'put':{'id':'a','stock':0},'version':1095}");
+    assertThat(rig.stock()).isEqualTo(Map.of("a", 2L));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"stock", "other"})
   void aNewPatchOfAnyFieldIsRefusedThatWasSentAfterALaterOffsetWasRead(String field) {

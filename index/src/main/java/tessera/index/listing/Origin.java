@@ -168,7 +168,7 @@ public record Origin(
         && time - read < MAX_CLOCK_LEAD_MILLIS;
   }
 
-  /** With the stored one's time, which keeps out all that lost to that. */
+  /** With at least the stored one's time, which keeps out all that lost to that. */
   Origin raisedAbove(Origin stored) {
     Raise earlier = stored.raise;
     Raise next =
@@ -176,8 +176,9 @@ public record Origin(
             ? new Raise(time, stored.epoch, stored.read)
             : new Raise(Math.max(time, earlier.time), earlier.epoch, earlier.read);
     long tick = log != stored.log && stored.time < Long.MAX_VALUE ? 1 : 0;
-    return new Origin(
-        log, offset, stored.time + tick, checksum, epoch, read, after, overrides, formerly, next);
+    // Its own may be the later, if the stored one is above it by a raised base.
+    long raised = Math.max(time, stored.time + tick);
+    return new Origin(log, offset, raised, checksum, epoch, read, after, overrides, formerly, next);
   }
 
   /** Two records that both follow the one whose time was too late are ordered by their own. */
