@@ -90,3 +90,20 @@ The top rate seems to have fallen by about a sixth. The cause was not traced. Ea
 | Wrong answers, of those checked in full | 0 of 6,707 | 0 of 6,659 | |
 
 The host was busy during the first pair. In the other two the new code has the longer latencies. Both releases refused tens of thousands of requests as `overloaded` in the warm-up.
+
+## 0.5.0 with one partition
+
+`b0401fef` and `daa58ab6` took turns on such a machine. The first run of `b0401fef` met a busy host.
+
+    bin/tessera-bench capacity --listings 4000000 --phases flat,top --age 10s --warm-up 30s --duration 15s
+
+| | `b0401fef` | `daa58ab6` | ratio of the medians |
+| --- | --- | --- | --- |
+| Searches a second per core, flat out under 60,000 updates a second | 1,840, 3,360, 3,360 | 3,050, 3,610, 3,960 | 1.07 |
+| Acknowledgement p99 there, ms | 104, 69, 70 | 72, 72, 65 | 1.03 |
+| Acknowledgement p99 just after the first load, ms | 121, 115, 141 | 317, 377, 302 | 2.6 |
+| Top rate, thousands of updates a second | 182, 200, 221 | 224, 237, 232 | 1.16 |
+| First load, thousands of listings a second | 71, 130, 122 | 118, 118, 119 | 0.97 |
+| Wrong answers, of those checked in full | 0 of 9,713 | 0 of 11,386 | |
+
+The fall of the top rate that the earlier runs suggested does not show here. The one clear cost is the acknowledgements' tail in the seconds after the load, in every pair. Its cause was not traced, and nothing was tuned. The sync that a large commit now takes for its limit is a guess.
