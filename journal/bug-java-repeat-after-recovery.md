@@ -4,9 +4,10 @@
 
 **Cause.** Only the answer of `settle` said that keys had been lost. The client took any remembered refusal of a write for the fate of every try.
 
-**Fix.** Every remembered refusal has `keys_kept_ms` after a recovery. If an earlier try was in doubt and is older than that, the outcome stays unknown.
-The first form passed its test of the client and not the script: a second place in the store built the same refusal, without the time. There is now one.
+**Fix.** If an earlier try was in doubt, the client takes a refusal as final only once a settle has said that keys are kept since the first try. Otherwise the outcome stays unknown.
 
-**Tests.** `UnsettledWritesTest.aRepeatIsRefusedOnlyIfKeysAreKeptSinceItsFirstTry`, and `RecoveryTest.norIsItWhenItsBatchIsRepeatedAfterItWasSettled`.
+**What failed.** The first fix put `keys_kept_ms` into every remembered refusal. The core tester's record then had 51 repeats whose answer was not the first answer, by that member. It was undone.
 
-**Cost.** One more member in such answers. A node of 0.4.0 does not give it.
+**Test.** `UnsettledWritesTest.aRepeatIsRefusedOnlyIfKeysAreKeptSinceItsFirstTry`.
+
+**Cost.** One more request when a write is refused after a try in doubt, unless the client has settled it.

@@ -33,6 +33,9 @@ final class Write {
   private final Supplier<Duration> age;
   private @Nullable OutcomeUnknownException unknown;
 
+  /** Whether the cluster has kept all keys since the first try. Null until a settle has said. */
+  private volatile @Nullable Boolean wasKeyKept;
+
   /** The age after which no try can start. Null once later writes have relied on that. */
   private final AtomicReference<@Nullable Duration> lapsesAtAge =
       new AtomicReference<>(Duration.ZERO);
@@ -100,10 +103,10 @@ final class Write {
       boolean definite = failure instanceof TesseraException && !call.mayHaveTakenEffect();
       if (isOfEveryTry(failure)) {
         cluster.unsettled.remove(key);
-        boolean hadTryInDoubt = unknown != null || call.mayHaveTakenEffect();
-        throw hadTryInDoubt && mayHaveLostKey(failure)
-            ? OutcomeUnknownException.forgotten(key)
-            : failure;
+        if (unknown != null || call.mayHaveTakenEffect()) {
+          requireKeyKeptSinceFirstTry(timeLeft);
+        }
+        throw failure;
       }
       if (definite && unknown == null) {
         throw failure;
@@ -122,14 +125,14 @@ final class Write {
       return;
     }
     try {
-      settle(cluster, key, left, unused -> {}).ifPresent(onWritten);
+      settle(cluster, key, left, this::noteKeysKept).ifPresent(onWritten);
     } catch (RefusedException refusal) {
       if (refusal.isForFullDisk()) {
         awaitLapse(left, refusal);
         return;
       }
       // 0.3.0 cannot settle, but it remembers its refusal of an empty batch under the key.
-      finalAnswer(Call.write(cluster, Request.write(new byte[0], key), left), unused -> {})
+      finalAnswer(Call.write(cluster, Request.write(new byte[0], key), left), this::noteKeysKept)
           .ifPresent(onWritten);
     }
   }
@@ -167,10 +170,26 @@ final class Write {
     }
   }
 
-  /** Whether a recovery since its first try may have given up the key of a try that was applied. */
-  private boolean mayHaveLostKey(RuntimeException failure) {
-    return failure instanceof RefusedException refusal
-        && refusal.problem().path("keys_kept_ms").asLong(Long.MAX_VALUE) < age.get().toMillis();
+  /**
+   * A recovery may have given up the key of a try that was applied. Only a settle tells of that.
+   */
+  private void requireKeyKeptSinceFirstTry(Supplier<Duration> left) {
+    if (wasKeyKept == null) {
+      try {
+        settle(cluster, key, left, this::noteKeysKept);
+      } catch (TesseraException failure) {
+        unknown = new OutcomeUnknownException(key, this::send, failure);
+        throw unknown;
+      }
+    }
+    if (Boolean.FALSE.equals(wasKeyKept)) {
+      throw OutcomeUnknownException.forgotten(key);
+    }
+  }
+
+  private void noteKeysKept(RefusedException settled) {
+    wasKeyKept =
+        settled.problem().path("keys_kept_ms").asLong(Long.MAX_VALUE) >= age.get().toMillis();
   }
 
   /** The time since its first try. */

@@ -152,12 +152,11 @@ class UnsettledWritesTest {
     assertThat(Thread.interrupted()).isTrue();
     nanos.set(Duration.ofMinutes(1).toNanos());
 
-    cluster.script =
-        request ->
-            new Answer(
-                409,
-                "{\"code\":\"settled\",\"remembered\":true,\"keys_kept_ms\":%d}"
-                    .formatted(keptMillis));
+    var settlement =
+        new Answer(
+            409,
+            "{\"code\":\"settled\",\"remembered\":true,\"keys_kept_ms\":%d}".formatted(keptMillis));
+    cluster.script = request -> request.target().equals(SETTLE) ? settlement : SETTLED;
 
     assertThatThrownBy(unknown::repeat)
         .isInstanceOf(keptMillis < 60_000 ? OutcomeUnknownException.class : RefusedException.class);

@@ -70,7 +70,8 @@ class WritesTest {
   @MethodSource("openOutcomes")
   void aRefusalThatIsRememberedSettlesAnOpenOutcome(Answer first) {
     var refusal = new Answer(412, "{\"code\":\"precondition_failed\",\"remembered\":true}");
-    answer(first, refusal, first, problem(401, "unauthorized"), refusal);
+    // Each refusal is given again to the settle that asks whether a recovery has lost keys.
+    answer(first, refusal, refusal, first, problem(401, "unauthorized"), refusal, refusal);
 
     assertThatThrownBy(() -> tessera.delete("a")).isInstanceOf(RefusedException.class);
     var unknown = catchThrowableOfType(OutcomeUnknownException.class, () -> tessera.delete("b"));

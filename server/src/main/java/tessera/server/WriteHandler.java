@@ -84,8 +84,13 @@ final class WriteHandler {
   private static Response settlement(WriteOutcome outcome, long ageMillis) {
     if (outcome instanceof WriteOutcome.Refused refused
         && Boolean.TRUE.equals(refused.remembered())) {
-      ObjectNode members = membersOf(refused);
-      long keptMillis = members.path("keys_kept_ms").asLong(KEY_LIFE.toMillis());
+      long keptMillis = KEY_LIFE.toMillis();
+      var members = Json.MAPPER.createObjectNode().put("remembered", true);
+      Long sinceLoss = refused.keysKeptMillis();
+      if (sinceLoss != null && sinceLoss < keptMillis) {
+        keptMillis = sinceLoss;
+        members.put("keys_kept_ms", keptMillis);
+      }
       return Problem.of(refused.code(), refused.detail())
           .toResponse(members.put("never_applied", ageMillis <= keptMillis));
     }
@@ -128,20 +133,11 @@ final class WriteHandler {
     };
   }
 
-  private static ObjectNode membersOf(WriteOutcome.Refused refused) {
-    ObjectNode members = Json.MAPPER.createObjectNode();
-    if (refused.remembered() != null) {
-      members.put("remembered", refused.remembered());
-    }
-    Long sinceLoss = refused.keysKeptMillis();
-    if (sinceLoss != null && sinceLoss < KEY_LIFE.toMillis()) {
-      members.put("keys_kept_ms", sinceLoss);
-    }
-    return members;
-  }
-
   static Response refusal(WriteOutcome.Refused refused) {
-    ObjectNode more = membersOf(refused);
+    ObjectNode more = Json.MAPPER.createObjectNode();
+    if (refused.remembered() != null) {
+      more.put("remembered", refused.remembered());
+    }
     return Problem.of(refused.code(), refused.detail()).toResponse(more);
   }
 }

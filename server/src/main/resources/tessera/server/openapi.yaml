@@ -1339,7 +1339,7 @@ components:
           description: From `settle`. False unless `age_ms` shows that no applied try can have been forgotten.
         keys_kept_ms:
           type: integer
-          description: With `remembered`, after a recovery or restore. Older tries may have been forgotten.
+          description: From `settle`, after a recovery or restore. Older tries may have been forgotten.
         snapshot: {$ref: "#/components/schemas/Seq"}
         token: {$ref: "#/components/schemas/Token"}
 

@@ -123,6 +123,17 @@ class FullDiskTest {
   }
 
   @Test
+  void aStoreOpensThoughTheSecondCopyOfAFenceHasNoRoom() {
+    replica.quota.leaveFree(0);
+    assertThatThrownBy(() -> replica.store.fencePrimariesBefore(new Epoch(3)))
+        .isInstanceOf(DiskFullException.class);
+
+    replica.restart();
+
+    assertThat(replica.store.oldestPrimary()).isEqualTo(new Epoch(3));
+  }
+
+  @Test
   void aSmallDiskHasSmallLogFiles(@TempDir Path directory) throws IOException {
     rewrite(40);
     long diskBytes = 4 * primary.store.stats().diskBytes();

@@ -515,16 +515,6 @@ class RecoveryTest {
   }
 
   @Test
-  void norIsItWhenItsBatchIsRepeatedAfterItWasSettled() throws IOException {
-    giveUpARunOfKeys();
-    assertThat(keysKeptMillis()).isNotNull();
-
-    var repeat = (WriteOutcome.Refused) rig.write(puts(0, 40, 0), "key 0");
-
-    assertThat(repeat.keysKeptMillis()).isNotNull();
-  }
-
-  @Test
   void norIsItBeforeTheFormatsRiseOrAfterThat(@TempDir Path directory) throws IOException {
     leadOnThePreviousFormats(directory);
     giveUpARunOfKeys();

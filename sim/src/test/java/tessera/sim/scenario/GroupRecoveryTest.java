@@ -463,7 +463,10 @@ class GroupRecoveryTest extends PartitionScenario {
 
   private void assertGoesOn() {
     recover();
-    save(sell(A), sell(B));
+    Token sold = save(sell(A), sell(B));
+    for (String id : List.of(A, B)) {
+      cluster.read(groupOf(id).leader(), after(sold)).close();
+    }
     assertThat(List.of(stock(A), stock(B))).allSatisfy(stock -> assertThat(stock).contains(0L));
   }
 }

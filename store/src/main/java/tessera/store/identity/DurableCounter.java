@@ -2,6 +2,7 @@ package tessera.store.identity;
 
 import java.util.List;
 import tessera.store.env.Disk;
+import tessera.store.env.DiskFullException;
 import tessera.store.file.BadSectors;
 import tessera.store.file.FileSyncer;
 import tessera.store.file.HeaderFormat;
@@ -31,7 +32,17 @@ final class DurableCounter {
         .filter(found -> found[0] == scope)
         .mapToLong(found -> found[1])
         .max()
-        .ifPresent(found -> raise(scope, found));
+        .ifPresent(found -> writeBack(scope, found));
+  }
+
+  private void writeBack(long scope, long found) {
+    try {
+      raise(scope, found);
+    } catch (DiskFullException full) {
+      // The other copy never had room. This one stands, and the node must start to free some.
+      syncer.run();
+      count = new Count(scope, found);
+    }
   }
 
   long valueIn(long scope) {

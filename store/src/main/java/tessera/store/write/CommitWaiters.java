@@ -62,15 +62,11 @@ final class CommitWaiters {
     Refusal refusal = receipt.refusal();
     if (refusal != null) {
       return waiter.isRemembered
-          ? outcomeOfRemembered(refusal, tail.committed())
+          ? new WriteOutcome.Refused(refusal.code(), refusal.detail(), true)
+              .withKeysKept(tail.committed().log().keysKeptMillis())
           : new WriteOutcome.Refused(refusal.code(), refusal.detail());
     }
     return outcomeOfApplied(receipt, tail.committed(), clusterId);
-  }
-
-  static WriteOutcome.Refused outcomeOfRemembered(Refusal refusal, Manifest committed) {
-    return new WriteOutcome.Refused(refusal.code(), refusal.detail(), true)
-        .withKeysKept(committed.log().keysKeptMillis());
   }
 
   static WriteOutcome outcomeOfApplied(Receipt receipt, Manifest committed, long clusterId) {

@@ -82,7 +82,7 @@ final class PendingAnswers {
       return;
     }
     var outcome =
-        waiter.sameBody ? CommitWaiters.outcomeOfRemembered(refusal, tail.committed()) : REUSED;
+        waiter.sameBody ? new WriteOutcome.Refused(refusal.code(), refusal.detail(), true) : REUSED;
     judged.add(new Judged(outcome, tail.staged().position(), waiter.done));
     release();
   }
