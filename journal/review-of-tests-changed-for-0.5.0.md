@@ -106,3 +106,21 @@ The tests passed, and the weakenings were caught. It also made edits of its own 
 
 The scenario now begins without the first records, and `DOUBTED_COPY_HAS_ONLY_THE_LOG` is a weakening. `SeqJumpsOnlyInDoubt` fails any run in which a copy is made with no claim in doubt.
 The second case of the port was tried. With the coordinator's disk kept, `recover` is refused and names `--new-cluster`, so that set-up cannot reach the old path either.
+
+## Third review, from `d13bf54a` to `850d30e6`
+
+A model that had written none of these changes read them, and wrote this section. It ran `GroupRecoveryTest`, `LeapWithoutCoordinatorsTest`, `LeaseStandInTest`, `WritesTest`, `UnsettledWritesTest`, `OriginsTest` and `FullDiskTest`, which passed. It ran no weakening, and no test of `kafka`, `cli`, `verify` or `acceptance`.
+
+| change | was the old one wrong? | is the new one as strict? |
+| --- | --- | --- |
+| `GroupRecoveryTest.assertGoesOn` | Yes, and [the stated cause](bug-read-without-token-in-a-scenario.md) is true. In a trace of seed 1 the simulator draws 33.2 ms for the sync of the builder `n4`. After 20 ms its standbys have synced record 15 and it has not. It commits as that sync ends, and shows the sale with no read to prompt it. No product fault is behind it. | In what is promised: the stocks are the same, and both builders must honour the token. It allows 120 ms for 20, a bound that was never promised. Other scenarios still call `stock` 20 ms after `save`, and can fail in the same way when the draws shift. |
+| `WritesTest.aRefusalThatIsRememberedSettlesAnOpenOutcome` | Its script had no answer for the new settle. | Yes, the assertions are the same. It does not check that the added requests are settles, but `aRepeatIsRefusedOnlyIfKeysAreKeptSinceItsFirstTry` gives `keys_kept_ms` only to one. |
+| `SimulatedTask.commitAll` | No, `Brokers` gained a method. | Yes. An evicted task still writes, as before. Throwing there would have ended those writes, and weakened the test. So the model does not cover a refused commit before a write. |
+| `RecoveryTest.norIsItWhenItsBatchIsRepeatedAfterItWasSettled`, added and then deleted | It tested a fix that was undone. | A settle always answers through `CommitWaiters`, which still gives the time. |
+| Every other changed test | No. | Yes: added cases, renames, the same 35 s in another unit, and the second review's remedies. |
+
+Reading `591fa96e` and `29137749` showed no way to two primaries or a lost write. A believed leap raises the node's promise, and the candidate still checks its claim with the coordinators before it adopts a log. The added poll admits no node, and requires the same term. Three lesser points remain:
+
+- `Write.requireKeyKeptSinceFirstTry` ignores a settle that finds the batch applied. Against the fake cluster, a hang-up, a remembered 412 and then a settle's 200 gave `RefusedException`. A real cluster would have to lose the refusal in a recovery and apply a late try between those two requests. That was not shown. Unless the refusal is `key_reused`, the client should return that write.
+- That method lacks the fallback for 0.3.0, which cannot settle. With a 404 to the settle, the fake cluster's remembered refusal became `OutcomeUnknownException`. That is safe, but it used to be definite, and the fix's cost does not name it.
+- After `DurableCounter.writeBack` meets a full disk, the counter has one copy until it rises or the node restarts. Damage to that copy would lose it.
