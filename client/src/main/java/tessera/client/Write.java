@@ -104,7 +104,10 @@ final class Write {
       if (isOfEveryTry(failure)) {
         cluster.unsettled.remove(key);
         if (unknown != null || call.mayHaveTakenEffect()) {
-          requireKeyKeptSinceFirstTry(timeLeft);
+          // A key that is reused has another body's write.
+          Optional<Written> own = confirmRefusal(timeLeft).filter(written -> !isKeyReused(failure));
+          own.ifPresent(onWritten);
+          return own.orElseThrow(() -> failure);
         }
         throw failure;
       }
@@ -172,11 +175,15 @@ final class Write {
 
   /**
    * A recovery may have given up the key of a try that was applied. Only a settle tells of that.
+   * Gives what the settle finds written after all.
    */
-  private void requireKeyKeptSinceFirstTry(Supplier<Duration> left) {
+  private Optional<Written> confirmRefusal(Supplier<Duration> left) {
     if (wasKeyKept == null) {
       try {
-        settle(cluster, key, left, this::noteKeysKept);
+        Optional<Written> found = settle(cluster, key, left, this::noteKeysKept);
+        if (found.isPresent()) {
+          return found;
+        }
       } catch (TesseraException failure) {
         unknown = new OutcomeUnknownException(key, this::send, failure);
         throw unknown;
@@ -185,6 +192,7 @@ final class Write {
     if (Boolean.FALSE.equals(wasKeyKept)) {
       throw OutcomeUnknownException.forgotten(key);
     }
+    return Optional.empty();
   }
 
   private void noteKeysKept(RefusedException settled) {
@@ -215,8 +223,11 @@ final class Write {
   /** If the key is another body's, no try of this one can be applied. */
   private static boolean isOfEveryTry(RuntimeException failure) {
     return failure instanceof RefusedException refusal
-        && (refusal.problem().path("remembered").asBoolean(false)
-            || refusal.code().equals("key_reused"));
+        && (refusal.problem().path("remembered").asBoolean(false) || isKeyReused(refusal));
+  }
+
+  private static boolean isKeyReused(RuntimeException failure) {
+    return failure instanceof RefusedException refusal && refusal.code().equals("key_reused");
   }
 
   static Request request(List<Operation> operations, String key) {

@@ -163,6 +163,22 @@ class UnsettledWritesTest {
   }
 
   @Test
+  void aRefusalIsNotFinalIfTheSettleThenFindsTheWrite() {
+    settleWith(SETTLED);
+    tessera.write("first", BATCH);
+    var tries = new AtomicLong();
+    cluster.script =
+        request -> {
+          if (request.target().equals(SETTLE)) {
+            return written(7);
+          }
+          return tries.incrementAndGet() == 1 ? FakeCluster.HANG_UP : SETTLED;
+        };
+
+    assertThat(tessera.write("late", BATCH).seq()).isEqualTo(7);
+  }
+
+  @Test
   void theCallerMayGiveAKeysAge() {
     settleWith(SETTLED);
     assertThat(tessera.settle("theirs", Instant.now())).isEmpty();
