@@ -8,8 +8,8 @@
 
 **What failed.** The first fix put `keys_kept_ms` into every remembered refusal. The core tester's record then had 51 repeats whose answer was not the first answer, by that member. It was undone.
 
-A reviewer then showed, on a fake cluster, that a settle which found the write applied was ignored. The write is now returned.
+A reviewer then showed, on a fake cluster, that a settle which found the write applied was ignored. The write is now returned. A tester then found that on 0.3.0, which cannot settle, the outcome stayed unknown for good. There the refusal stands, as it did.
 
 **Test.** `UnsettledWritesTest.aRepeatIsRefusedOnlyIfKeysAreKeptSinceItsFirstTry`.
 
-**Cost.** One more request when a write is refused after a try in doubt, unless the client has settled it. A cluster of 0.3.0 cannot settle, so there the outcome stays unknown.
+**Cost.** One more request when a write is refused after a try in doubt, unless the client has settled it.

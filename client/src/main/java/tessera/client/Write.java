@@ -185,6 +185,9 @@ final class Write {
           return found;
         }
       } catch (TesseraException failure) {
+        if (failure instanceof RefusedException refusal && refusal.code().equals("not_found")) {
+          return Optional.empty(); // 0.3.0 cannot settle, and tells of no lost keys.
+        }
         unknown = new OutcomeUnknownException(key, this::send, failure);
         throw unknown;
       }

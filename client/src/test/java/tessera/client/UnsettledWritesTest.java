@@ -179,6 +179,22 @@ class UnsettledWritesTest {
   }
 
   @Test
+  void aRefusalStandsOnAClusterThatCannotSettle() {
+    settleWith(SETTLED);
+    tessera.write("first", BATCH);
+    var tries = new AtomicLong();
+    cluster.script =
+        request -> {
+          if (request.target().equals(SETTLE)) {
+            return problem(404, "not_found");
+          }
+          return tries.incrementAndGet() == 1 ? FakeCluster.HANG_UP : SETTLED;
+        };
+
+    assertThatThrownBy(() -> tessera.write("late", BATCH)).isInstanceOf(RefusedException.class);
+  }
+
+  @Test
   void theCallerMayGiveAKeysAge() {
     settleWith(SETTLED);
     assertThat(tessera.settle("theirs", Instant.now())).isEmpty();
