@@ -41,8 +41,9 @@ So no one commit has passed 20,000 new seeds in one run.
 
 Three new testers found twelve bugs: three in the core, five in the clients and connectors, and four in the operator's tools. Nine are fixed, two are known issues of best-effort backups, and for [one](bug-serving-without-partition.md) the manual was corrected.
 Testers of the fixes found eight more. Two were regressions: [a batch refused for good](bug-large-batch-leaves-no-room-to-free-it.md) and [a new cluster that was accepted](bug-new-cluster-on-working-cluster.md). Seven are fixed, but for [a rest](bug-tail-lost-with-its-commit.md) of one. The eighth is that with partitions a `doubted-*` copy gives no writes back by the manual's steps, which no longer promise that.
+A tester of the last fixes found two more: a regression of the Java client beside 0.3.0, which is fixed, and [a needless failure of the sink](bug-marker-fails-replay-after-leap.md).
 
-The bugs that [the third fixes](third-fixes-of-0.5.0.md) left without a row are all fixed, and its seeds and weakening pass. The dead relay came with `c9ad4411`, not as guessed there.
+The bugs that [the third fixes](third-fixes-of-0.5.0.md) left without a row are fixed, but for `recovery-keeps-batch-over-quota`, and its seeds and weakening pass. The dead relay came with `c9ad4411`, not as guessed there.
 
 ## Leads that have no script
 
