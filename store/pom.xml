@@ -5,7 +5,7 @@
   <parent>
     <groupId>tessera</groupId>
     <artifactId>tessera</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>tessera-store</artifactId>
   <description>The log, manifests, snapshots, flushes, merges and recovery</description>
@@ -18,6 +18,10 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-cbor</artifactId>
     </dependency>
   </dependencies>
 

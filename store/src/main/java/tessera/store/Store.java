@@ -392,7 +392,7 @@ public final class Store implements AutoCloseable {
   private boolean barEarlierReleasesIfDue() {
     Manifest committed = manifestLog().committed();
     return committed.isReadable()
-        && !committed.config().formats().mayHavePreviousRelease()
+        && committed.config().formats().hasLog(Formats.FIFTH_LOG)
         && identity.barEarlierReleases();
   }
 
@@ -564,7 +564,7 @@ public final class Store implements AutoCloseable {
     if (parent.isEmpty()) {
       tail.append(new Edit.Ancestors(List.of()), List.of());
     }
-    Config raised = config.raisedTo(Formats.PREVIOUS);
+    Config raised = config.raisedTo(Formats.LEAST_WRITTEN);
     if (!tail.staged().config().equals(raised)) {
       tail.append(new Edit.Configure(raised), List.of());
     }

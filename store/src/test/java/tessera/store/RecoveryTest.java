@@ -549,7 +549,7 @@ class RecoveryTest {
     load();
     rig.restart();
     rig.lead();
-    assertThat(rig.store.config().orElseThrow().formats().mayHavePreviousRelease()).isFalse();
+    assertThat(!rig.store.config().orElseThrow().formats().hasLog(Formats.SIXTH_LOG)).isFalse();
   }
 
   private void giveUpARunOfKeys() throws IOException {

@@ -51,7 +51,10 @@ public record BackupDescription(
   static final int SECOND_FORMAT = 2;
 
   /** Adds folders, the run and best-effort backups. */
-  static final int FORMAT = 3;
+  static final int THIRD_FORMAT = 3;
+
+  /** The newest that is read. What 0.6.0 adds to a description takes this one. */
+  static final int FORMAT = 4;
 
   /** What the name of every folder begins with. */
   static final String FOLDERS = "files/";
@@ -143,7 +146,7 @@ public record BackupDescription(
             .map(file -> shared.getOrDefault(file, file.in(FOLDERS + runId + "/")))
             .toList();
     return new BackupDescription(
-        FORMAT,
+        Math.max(format, THIRD_FORMAT),
         taken,
         snapshot,
         token,

@@ -166,7 +166,7 @@ public final class BackupDownload implements AutoCloseable {
             ? BackupDescription.FIRST_FORMAT
             : BackupDescription.SECOND_FORMAT);
     if (started.has("best_effort")) {
-      started.put("format", BackupDescription.FORMAT);
+      started.put("format", BackupDescription.THIRD_FORMAT);
     }
     started.put("taken", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
     return BackupDescription.of(started);

@@ -25,6 +25,7 @@ import tessera.cluster.replication.RelayTree;
 import tessera.cluster.role.ElectionReason;
 import tessera.cluster.role.GroupSize;
 import tessera.cluster.role.NodeContext;
+import tessera.store.config.Formats;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
@@ -281,7 +282,10 @@ public final class FailureDetector {
     }
     // 0.4.0 ranks by no zone, and two nodes that disagree would each wait for the other.
     boolean byZone =
-        self.store().config().filter(config -> config.formats().mayHavePreviousRelease()).isEmpty();
+        self.store()
+            .config()
+            .filter(config -> !config.formats().hasLog(Formats.FIFTH_LOG))
+            .isEmpty();
     Comparator<Map.Entry<Member, NodeReport>> fitness =
         Comparator.<Map.Entry<Member, NodeReport>, LogId>comparing(
                 entry -> entry.getValue().log().last())

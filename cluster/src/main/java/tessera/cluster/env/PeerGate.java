@@ -8,12 +8,12 @@ import tessera.cluster.env.Network.Envelope;
 import tessera.store.config.Formats;
 
 /**
- * Keeps out all messages from nodes older than 0.4.0, so that none is ever followed, counted or
+ * Keeps out all messages from nodes older than 0.5.0, so that none is ever followed, counted or
  * taken as evidence.
  */
 public final class PeerGate {
   public static final String TOO_OLD =
-      "a node older than 0.4.0 cannot run beside this one; stop all nodes, and start them on this release";
+      "a node older than 0.5.0 cannot run beside this one; stop all nodes, and start them on this release";
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerGate.class);
 

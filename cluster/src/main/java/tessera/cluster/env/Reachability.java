@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.group.Member;
+import tessera.store.config.Formats;
 
 /**
  * Which peers this node can send to, and by which way. The transport says when a connection has
@@ -176,7 +177,7 @@ public final class Reachability {
   private boolean mayPing() {
     return self.store()
         .config()
-        .filter(config -> !config.formats().mayHavePreviousRelease())
+        .filter(config -> config.formats().hasLog(Formats.FIFTH_LOG))
         .isPresent();
   }
 

@@ -1,8 +1,6 @@
 package tessera.cluster.net;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.annotation.Nulls;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
@@ -14,16 +12,10 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.MapperFeature;
+import tessera.store.config.NamedMembers;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
-import tools.jackson.databind.cfg.MapperConfig;
-import tools.jackson.databind.introspect.Annotated;
-import tools.jackson.databind.introspect.AnnotatedParameter;
-import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.dataformat.cbor.CBORMapper;
-import tools.jackson.dataformat.cbor.CBORWriteFeature;
 
 /**
  * Turns a record into a frame and back: a {@link FrameHeader}, then CBOR. A record is a map of its
@@ -44,12 +36,7 @@ public final class FrameCodec<T> {
   public FrameCodec(Class<T> root) {
     Set<Class<?>> types = new LinkedHashSet<>();
     collect(root, types);
-    CBORMapper.Builder builder =
-        CBORMapper.builder()
-            .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
-            // A refusal may quote half of a surrogate pair from a client's request.
-            .enable(CBORWriteFeature.LENIENT_UTF_ENCODING)
-            .annotationIntrospector(new DeclaredNulls());
+    CBORMapper.Builder builder = NamedMembers.builder();
     for (Class<?> type : types) {
       if (type.isSealed()) {
         builder.addMixIn(type, Tagged.class).registerSubtypes(type.getPermittedSubclasses());
@@ -111,22 +98,5 @@ public final class FrameCodec<T> {
       throw new CorruptedFrameException("a frame holds nothing");
     }
     return value;
-  }
-
-  /** Refuses a null or absent component that is not declared nullable, before it can do harm. */
-  private static final class DeclaredNulls extends JacksonAnnotationIntrospector {
-    private static final long serialVersionUID = 1;
-
-    @Override
-    public JsonSetter.Value findSetterInfo(MapperConfig<?> config, Annotated member) {
-      if (member instanceof AnnotatedParameter parameter
-          && parameter.getDeclaringClass().isRecord()) {
-        RecordComponent component =
-            parameter.getDeclaringClass().getRecordComponents()[parameter.getIndex()];
-        boolean nullable = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
-        return JsonSetter.Value.construct(nullable ? Nulls.SET : Nulls.FAIL, Nulls.FAIL);
-      }
-      return JsonSetter.Value.empty();
-    }
   }
 }

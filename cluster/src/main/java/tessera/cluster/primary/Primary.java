@@ -33,6 +33,7 @@ import tessera.cluster.role.NodeContext;
 import tessera.cluster.role.RoleState;
 import tessera.store.Store;
 import tessera.store.config.Config;
+import tessera.store.config.Formats;
 import tessera.store.id.LogPosition;
 import tessera.store.part.Blob;
 import tessera.store.read.Snapshot;
@@ -106,7 +107,7 @@ public final class Primary implements RoleState {
         new PrimaryLease(
             self.loop(),
             () ->
-                store.config().filter(now -> !now.formats().mayHavePreviousRelease()).isPresent());
+                store.config().filter(now -> now.formats().hasLog(Formats.FIFTH_LOG)).isPresent());
     this.pins = new PinLeases(self);
     this.vouchLink = new VouchLink(context, pins);
     this.farZoneDetector = new FarZoneDetector(self, context.poller());

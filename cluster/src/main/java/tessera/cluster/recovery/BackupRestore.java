@@ -146,7 +146,7 @@ public final class BackupRestore {
     Config config = saved.withLimits(saved.limits().withNodesPerDisk(plan.nodesPerDisk));
     if (plan.group.isPartitioned()) {
       // A further rise would take a seq, which only a round may.
-      config = config.raisedTo(Formats.PREVIOUS);
+      config = config.raisedTo(Formats.LEAST_WRITTEN);
     }
     store.promise(epoch);
     store.openRestored(config, parent);

@@ -16,6 +16,7 @@ import tessera.cluster.env.NodePoller;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.store.Store;
+import tessera.store.config.Formats;
 import tessera.store.id.LogId;
 import tessera.store.log.LogReach;
 
@@ -114,7 +115,7 @@ public final class LogFallback {
     NodeReport report = lastPoll.get(asker);
     return self.store().isLogSetAside()
         && report != null
-        && report.reads().newest().mayHavePreviousRelease()
+        && !report.reads().newest().hasLog(Formats.FIFTH_LOG)
         && report.trouble() == null
         && self.store().reach().isCoveredBy(coordination.worthOf(report));
   }

@@ -20,6 +20,7 @@ import tessera.cluster.net.PeerNetwork;
 import tessera.cluster.net.PeerTls;
 import tessera.cluster.zookeeper.CoordinatorTls;
 import tessera.cluster.zookeeper.ZooKeeperCoordinator;
+import tessera.store.config.Formats;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
 
@@ -69,7 +70,7 @@ public final class RunningNode implements AutoCloseable {
         .store()
         .config()
         .ifPresent(
-            config -> Dialer.useRememberedAddresses(!config.formats().mayHavePreviousRelease()));
+            config -> Dialer.useRememberedAddresses(config.formats().hasLog(Formats.FIFTH_LOG)));
     loop.schedule(Duration.ofMillis(500), () -> followFormats(started));
   }
 

@@ -29,6 +29,7 @@ import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.index.listing.OnInvalid;
 import tessera.store.config.ConfigChange;
+import tessera.store.config.Formats;
 import tessera.store.id.Epoch;
 import tessera.store.write.WriteOutcome;
 
@@ -198,7 +199,7 @@ public final class WriteForwarder {
         || refused.remembered() == null
         || self.store()
             .config()
-            .filter(own -> !own.formats().mayHavePreviousRelease())
+            .filter(own -> own.formats().hasLog(Formats.FIFTH_LOG))
             .isPresent()) {
       return settled;
     }

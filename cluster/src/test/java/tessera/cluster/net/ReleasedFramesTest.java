@@ -32,7 +32,7 @@ class ReleasedFramesTest {
   private static final Path FIXTURES = Path.of("../fixtures");
 
   /** The only release whose nodes talk to this one's. */
-  private static final Path PREVIOUS_RELEASE = FIXTURES.resolve("0.4.0");
+  private static final Path PREVIOUS_RELEASE = FIXTURES.resolve("0.5.0");
 
   sealed interface Released {
     record Ping(long id, @Nullable String note) implements Released {}

@@ -12,8 +12,6 @@ import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.text.Analysis;
-import tessera.index.text.PreviousTokens;
-import tessera.index.text.Tokens;
 
 /** The indexed fields of a cluster's listings. Immutable; equal schemas have equal JSON. */
 public final class Schema {
@@ -47,18 +45,12 @@ public final class Schema {
   private final byte[][] jsonLabels;
 
   Schema(List<Field> fields, Field rank, int analysisVersion) {
-    this(fields, rank, analysisVersion, false);
-  }
-
-  private Schema(
-      List<Field> fields, Field rank, int analysisVersion, boolean matchesAsPreviousRelease) {
     this.fields = List.copyOf(fields);
     this.rank = rank;
     analysis =
         new Analysis(
             analysisVersion,
-            fields.stream().map(Field::language).filter(Objects::nonNull).distinct().toList(),
-            matchesAsPreviousRelease);
+            fields.stream().map(Field::language).filter(Objects::nonNull).distinct().toList());
     fields.forEach(field -> byName.put(field.name(), field));
     json = SchemaFile.write(fields, rank, analysisVersion);
     // A schema's names have no character that JSON escapes.
@@ -147,27 +139,9 @@ public final class Schema {
     return analysis;
   }
 
-  /**
-   * This schema for a snapshot that a node of 0.4.0 may serve too, so that requests must mean what
-   * they mean there. It indexes alike, and so is equal to this one.
-   */
-  public Schema matchingAsPreviousRelease() {
-    return new Schema(fields, rank, analysis.version(), true);
-  }
-
-  public boolean matchesAsPreviousRelease() {
-    return analysis.matchesAsPreviousRelease();
-  }
-
-  /** The words of a text that has no HTML, in order, by which it is scored. */
-  public List<String> tokensOf(String shown) {
-    return matchesAsPreviousRelease() ? PreviousTokens.of(shown) : Tokens.of(shown);
-  }
-
   /** Whether a request that was read for the other need not be read again for this one. */
   public boolean readsRequestsAs(Schema other) {
-    return fingerprint == other.fingerprint
-        && matchesAsPreviousRelease() == other.matchesAsPreviousRelease();
+    return fingerprint == other.fingerprint;
   }
 
   @Override

@@ -23,12 +23,10 @@ import tessera.index.text.RaisedMarks.Reading;
  * @param version changes whenever any text would give other words, as it may after an upgrade of a
  *     library. Older versions are kept as they are, for the listings that were indexed by them.
  * @param languages those of the schema's fields, each once
- * @param matchesAsPreviousRelease whether queries must mean what they do in 0.4.0. It makes no
- *     difference to the stored words.
  */
-public record Analysis(int version, List<Language> languages, boolean matchesAsPreviousRelease) {
+public record Analysis(int version, List<Language> languages) {
   public static final int OLDEST_VERSION = 1;
-  public static final int VERSION = 5;
+  public static final int VERSION = 6;
 
   public static final Analysis OLDEST = new Analysis(OLDEST_VERSION, List.of());
 
@@ -46,12 +44,8 @@ public record Analysis(int version, List<Language> languages, boolean matchesAsP
   public static final int MAX_WORD_BYTES =
       WordSplitter.MAX_WORD_CHARS * UnicodeUtil.MAX_UTF8_BYTES_PER_CHAR;
 
-  public Analysis(int version, List<Language> languages) {
-    this(version, languages, false);
-  }
-
   public Analysis withLanguages(List<Language> others) {
-    return new Analysis(version, others, matchesAsPreviousRelease);
+    return new Analysis(version, others);
   }
 
   /**

@@ -97,9 +97,7 @@ final class QuerySpellings {
       int index = i;
       Consumer<String> stems = stem -> add(index, index + 1, List.of(stem));
       Stems.of(pieces.get(i), language, stems);
-      if (!query.analysis.matchesAsPreviousRelease()) {
-        Stems.ofOtherNumber(pieces.get(i), language).forEach(stems);
-      }
+      Stems.ofOtherNumber(pieces.get(i), language).forEach(stems);
     }
     if (!query.analysis.isRevised()) {
       addStemsAsWritten(language);

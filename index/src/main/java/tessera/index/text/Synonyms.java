@@ -165,9 +165,7 @@ public final class Synonyms {
           Consumer<Synonym> ofPart =
               one -> found.accept(new PartSynonym(at, split.first().typed(), isFirst, one.text()));
           addAsWritten(List.of(part), unfinished && !isFirst, ofPart, ofPart);
-          if (!analysis.matchesAsPreviousRelease()) {
-            forEachRespelt(ParsedQuery.ofPart(part.word(), analysis), ofPart, ofPart, context);
-          }
+          forEachRespelt(ParsedQuery.ofPart(part.word(), analysis), ofPart, ofPart, context);
         }
       }
     }

@@ -1,7 +1,6 @@
 package tessera.index.text;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -82,19 +81,6 @@ public record TextPattern(
         analysis, spellingsOf(query), inAny(hasAsPart).or(phrase::passesCheck), query);
   }
 
-  /** Words or a phrase as 0.4.0 matches them. */
-  public static TextPattern ofPreviousRelease(String text, boolean isPhrase, Analysis analysis) {
-    List<String> sequence = isPhrase ? previousTokens(new Value(text, null), analysis) : List.of();
-    return new TextPattern(
-        analysis,
-        spellingsOf(analysis.parse(text, false)),
-        sequence.size() < 2
-            ? null
-            : inAny(
-                value ->
-                    Collections.indexOfSubList(previousTokens(value, analysis), sequence) >= 0));
-  }
-
   /** The {@link #words} with any joins and splits, which are too many for a batch to keep. */
   public List<List<List<String>>> allSpellings() {
     if (guessedAt == null) {
@@ -146,10 +132,6 @@ public record TextPattern(
 
   private static Predicate<List<Value>> inAny(Predicate<Value> test) {
     return values -> values.stream().anyMatch(test);
-  }
-
-  private static List<String> previousTokens(Value value, Analysis analysis) {
-    return PreviousTokens.of(value.shownBy(analysis)).stream().map(Plurals::fold).toList();
   }
 
   private boolean hasWords(List<Value> values) {

@@ -306,9 +306,7 @@ public final class WordGuesses {
 
   /** A first part is not inflected, but a German compound has its parts only as stems. */
   static List<String> stemsOfFirst(String typed, Analysis analysis) {
-    return analysis.languages().contains(Language.GERMAN)
-            && GermanCompounds.mayBePart(typed)
-            && !analysis.matchesAsPreviousRelease()
+    return analysis.languages().contains(Language.GERMAN) && GermanCompounds.mayBePart(typed)
         ? Stems.ofWord(typed, List.of(Language.GERMAN))
         : List.of();
   }
@@ -316,12 +314,7 @@ public final class WordGuesses {
   private static List<String> formsOfLast(Alternative guess, Analysis analysis) {
     String typed = guess.words().getLast();
     List<String> forms = new ArrayList<>(List.of(Plurals.fold(typed)));
-    if (analysis.matchesAsPreviousRelease()) {
-      TextPiece singular = new TextPiece(TextPiece.Kind.WORD, 0, forms.getFirst(), "");
-      analysis.languages().forEach(language -> Stems.of(singular, language, forms::add));
-    } else {
-      forms.addAll(Stems.ofWord(typed, analysis.languages()));
-    }
+    forms.addAll(Stems.ofWord(typed, analysis.languages()));
     return forms;
   }
 

@@ -17,9 +17,7 @@ public record WordSplit(QueryWord first, QueryWord second, boolean needsHeadline
   }
 
   public List<String> secondStems(Analysis analysis) {
-    return analysis.matchesAsPreviousRelease()
-        ? List.of()
-        : Stems.ofWord(second.typed(), analysis.languages());
+    return Stems.ofWord(second.typed(), analysis.languages());
   }
 
   /** Whether the second part, if it is unfinished, may be completed outside the headline too. */

@@ -1,7 +1,6 @@
 package tessera.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -9,7 +8,6 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.Test;
 import tessera.index.Json;
-import tessera.index.Refusal;
 import tessera.index.SearchContext;
 import tessera.index.memory.HeapBudget;
 import tessera.index.schema.Schema;
@@ -73,20 +71,8 @@ class GatheredFacetsTest {
             "[{\"value\":\"a seller's name 0\",\"count\":4},{\"value\":\"a seller's name 1\",\"count\":4},");
   }
 
-  @Test
-  void besideThePreviousReleaseNoPiecesAreAskedFor() {
-    Schema previous = partition.schema().matchingAsPreviousRelease();
-    assertThat(gather("brand", previous)).isEqualTo(gather("brand"));
-    assertThatThrownBy(() -> gather("seller", previous))
-        .isInstanceOf(Refusal.class)
-        .hasMessageContaining("formats have risen");
-  }
-
   private String gather(String field) {
-    return gather(field, partition.schema());
-  }
-
-  private String gather(String field, Schema schema) {
+    Schema schema = partition.schema();
     JsonNode body =
         Json.MAPPER.readTree(
             "{\"facets\":[\"%s\"],\"count_up_to\":\"all\",\"limit\":0}".formatted(field));

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.index.Json;
@@ -33,26 +31,6 @@ class ScoredCursorsTest {
   void aReindexEndsItIfItChangesScores(String members, String field, boolean goesOn) {
     Schema next = SCHEMA.changedBy(("{'fields':{" + field + "}}").replace('\'', '"'));
     assertThat(meaning(members, next) == meaning(members, SCHEMA)).isEqualTo(goesOn);
-  }
-
-  @Test
-  void soDoesAnUpgrade() {
-    Schema before = SCHEMA.matchingAsPreviousRelease();
-    assertThat(meaning("'q':'kettle'", before)).isNotEqualTo(meaning("'q':'kettle'", SCHEMA));
-    assertThat(meaning("'q':''", before)).isEqualTo(meaning("'q':''", SCHEMA));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"kettle,, true", "kamera, de, false", "猫碗,, false"})
-  void anUpgradeEndsOneByBestMatchIfItsWordsMayMatchOtherwise(
-      String q, @Nullable String language, boolean goesOn) {
-    Schema after =
-        language == null
-            ? SCHEMA
-            : SCHEMA.with("{\"text\":{\"type\":\"text\",\"language\":\"%s\"}}".formatted(language));
-    JsonNode body = Json.MAPPER.createObjectNode().put("q", q);
-    assertThat(meaning(body, after.matchingAsPreviousRelease()) == meaning(body, after))
-        .isEqualTo(goesOn);
   }
 
   private static long meaning(String members, Schema schema) {

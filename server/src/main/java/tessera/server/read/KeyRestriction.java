@@ -73,7 +73,7 @@ final class KeyRestriction {
     }
     ObjectNode scope = key.limits().scope();
     if (scope != null && members.hasNonNull("scope")) {
-      members.set("scope", Scopes.join(scope, members.get("scope"), schema));
+      members.set("scope", Scopes.join(scope, members.get("scope")));
     } else if (scope != null) {
       members.set("scope", scope);
     }

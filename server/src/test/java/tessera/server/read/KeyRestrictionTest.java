@@ -74,7 +74,7 @@ class KeyRestrictionTest {
     Schema schema = Schema.listings().with("{\"place\":{\"type\":\"point\"}}");
     JsonNode ofKey = json("{'place':{'near':[48,11],'km':100}}");
     var search = json("{'sort':'place:asc'}").asObject();
-    search.set("scope", Scopes.join(ofKey, json("{'place':{'near':[49,12],'km':5}}"), schema));
+    search.set("scope", Scopes.join(ofKey, json("{'place':{'near':[49,12],'km':5}}")));
     JsonNode alone = json("{'sort':'place:asc','scope':{'place':{'near':[49,12],'km':5}}}");
 
     assertThat(centreOf(search, schema)).isEqualTo(centreOf(alone, schema));

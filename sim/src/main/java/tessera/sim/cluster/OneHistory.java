@@ -123,7 +123,7 @@ final class OneHistory implements Invariant {
       }
     }
     store.config().ifPresent(this::noteSeqsOf);
-    if (store.config().filter(config -> !config.formats().mayHavePreviousRelease()).isPresent()) {
+    if (store.config().filter(config -> config.formats().hasLog(Formats.SIXTH_LOG)).isPresent()) {
       risenBySeq = Math.min(risenBySeq, store.snapshots().newestSeq());
     }
     seqs.putIfAbsent(committed.position(), store.snapshots().newestSeq());
@@ -156,7 +156,7 @@ final class OneHistory implements Invariant {
   }
 
   private void noteSeqsOf(Config config) {
-    hadEarlierFormats |= config.formats().mayHavePreviousRelease();
+    hadEarlierFormats |= !config.formats().hasLog(Formats.SIXTH_LOG);
     if (config.pendingLag() != null) {
       lagSeqs.add(config.pendingLag().since());
     }

@@ -161,7 +161,7 @@ public final class SimulatedNetwork {
             sent.message(),
             wire,
             sent.leader(),
-            wire > Formats.PREVIOUS.wire() ? sent.to() : null);
+            sent.to());
       }
 
       @Override

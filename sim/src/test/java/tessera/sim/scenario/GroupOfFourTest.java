@@ -316,7 +316,7 @@ class GroupOfFourTest extends Scenario {
     }
     cluster.runFor(ofSeconds(50));
     assertNoWriteTakes(
-        ofMillis(100), () -> !s1.store().config().orElseThrow().formats().mayHavePreviousRelease());
+        ofMillis(100), () -> s1.store().config().orElseThrow().formats().hasLog(Formats.SIXTH_LOG));
 
     cluster.machines().forEach(this::restartUnderWrites);
   }

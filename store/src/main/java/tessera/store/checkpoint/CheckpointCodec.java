@@ -167,7 +167,7 @@ public final class CheckpointCodec {
     List<AncestorCluster> ancestors = manifest.history().ancestors();
     Prepared prepared = manifest.prepared();
     OptionalLong keysLostAtMillis =
-        manifest.config().formats().mayHavePreviousRelease()
+        !manifest.config().formats().hasLog(Formats.FIFTH_LOG)
             ? OptionalLong.empty()
             : manifest.log().keysLostAtMillis();
     boolean hasRounds = !CheckpointRounds.of(manifest.log()).equals(CheckpointRounds.NONE);
@@ -210,7 +210,7 @@ public final class CheckpointCodec {
         footer(
                 Math.max(
                     manifest.history().logFormat(),
-                    manifest.config().formats().max(Formats.PREVIOUS).log()))
+                    manifest.config().formats().max(Formats.LEAST_WRITTEN).log()))
             .encode(stream.written().checksum()));
     return stream.written();
   }
@@ -319,7 +319,7 @@ public final class CheckpointCodec {
     Prepared prepared = outline.prepare == null ? null : readPrepared(in, outline.prepare, locator);
     OptionalLong keysLostAtMillis =
         (head.has & HAS_LOST_KEYS) == 0 ? OptionalLong.empty() : OptionalLong.of(in.readVLong());
-    if (head.settings.config().formats().mayHavePreviousRelease()) {
+    if (!head.settings.config().formats().hasLog(Formats.FIFTH_LOG)) {
       keysLostAtMillis = outline.history.keysLostByMillis(head.servedMillis);
     }
     List<StoredSegment> segments = new ArrayList<>();

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * What a cluster is created with, and its log then carries. A {@link ConfigChange} gives the next.
  * Each snapshot has the one that was in force at its record. Schemas are their JSON.
  *
+ * <p>The log, the frames and the coordinators hold its members by name. So a new one must be
+ * nullable, and null until the formats have risen.
+ *
  * @param schemaSince the first snapshot that had this schema
  * @param nextSchema another schema, for which the listings are being indexed
  * @param skippedSecondRelease whether the log rose from its first format straight past the second.
@@ -95,11 +98,14 @@ public record Config(
         pendingLag);
   }
 
-  /** Whether a change from the other to this alters answers, or begins to lower the lag limit. */
+  /**
+   * Whether a change from the other to this alters answers or what a write means, or begins to
+   * lower the lag limit.
+   */
   public boolean takesSeqAfter(Config other) {
     return !schema.equals(other.schema)
         || !synonyms.equals(other.synonyms)
-        || (other.formats.log() <= Formats.FOURTH_LOG && formats.log() > Formats.FOURTH_LOG)
+        || (formats.hasLog(Formats.FIFTH_LOG) && formats.log() > other.formats.log())
         || limits.floor().value() != other.limits.floor().value()
         || (pendingLag != null && !pendingLag.equals(other.pendingLag));
   }

@@ -20,15 +20,22 @@ import tessera.index.text.Analysis;
  */
 public record Formats(int wire, int log, int segment, int analysis) {
   public static final int FIRST_WIRE = 1;
-  public static final int WIRE = 4;
+  public static final int WIRE = 5;
   public static final int FIRST_LOG = 1;
   public static final int SECOND_LOG = 2;
   public static final int THIRD_LOG = 3;
   public static final int FOURTH_LOG = 4;
-  public static final int LOG = 5;
+  public static final int FIFTH_LOG = 5;
+  public static final int SIXTH_LOG = 6;
 
-  /** Those of 0.4.0. No older ones are written, and no node that lacks them is heeded. */
-  public static final Formats PREVIOUS = new Formats(3, FOURTH_LOG, 5, 4);
+  /** The newest. It moves with each release, so a gate names one of the numbers above. */
+  public static final int LOG = SIXTH_LOG;
+
+  /** Those of 0.4.0. A log with older ones rises to these when it is opened, which takes no seq. */
+  public static final Formats LEAST_WRITTEN = new Formats(3, FOURTH_LOG, 5, 4);
+
+  /** Those of 0.5.0, the only other release that may run beside this one. */
+  public static final Formats PREVIOUS = new Formats(4, FIFTH_LOG, 5, 5);
 
   /** The versions that a release reads. */
   public record Range(Formats oldest, Formats newest) {
@@ -66,12 +73,12 @@ public record Formats(int wire, int log, int segment, int analysis) {
     }
   }
 
-  /** Whether the cluster may still have a node of 0.4.0, which must be able to read everything. */
-  public boolean mayHavePreviousRelease() {
-    return log < LOG;
+  /** Whether the log has risen to that format, so that every node reads what came with it. */
+  public boolean hasLog(int format) {
+    return log >= format;
   }
 
-  /** The refusal of something that such a node could not read. */
+  /** The refusal of something that a node of the previous release could not read. */
   public static Refusal needsThisRelease(String what) {
     return INVALID_REQUEST.because(
         what

@@ -17,6 +17,7 @@ import tessera.index.updates.PatchSet;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
 import tessera.store.config.Limits;
+import tessera.store.config.NamedMembers;
 import tessera.store.config.PendingLag;
 import tessera.store.config.SynonymRules;
 import tessera.store.config.VersionFloor;
@@ -46,6 +47,7 @@ import tessera.store.round.SharedState;
  * GROUP   = 6 bytes
  * MERGE   = 7 partId... part? rounds:part... positions patches         if it has rounds
  * CONFIG  = 8 as 4                                                     if the log skipped format 2
+ * CONFIG  = 16 bytes                                                   from format 6: a {@link Config} in CBOR
  * CONFIG  = 14 keys:part CONFIG                                        if the change had a key
  * ANCESTORS = 10 clusterId:i64...
  * PREPARE = 11 number attempt commit:part part... patchBytes
@@ -77,6 +79,7 @@ public final class EditCodec {
   private static final byte ROUND = 13;
   private static final byte CONFIG_WITH_KEY = 14;
   private static final byte ALIGN = 15;
+  private static final byte CONFIG_BY_NAME = 16;
 
   private static final List<VersionFloor.Unit> UNITS = List.of(VersionFloor.Unit.values());
 
@@ -136,13 +139,14 @@ public final class EditCodec {
       case COMMIT -> readCommit(in);
       case MERGE, MERGE_WITH_ROUNDS -> readMerge(in, type == MERGE_WITH_ROUNDS);
       case RECLAIM -> new Edit.Reclaim(new LogPosition(in.readVLong()), in.readVLong());
-      case CONFIG, CONFIG_PAST_SECOND_RELEASE -> new Edit.Configure(readConfig(in, type != CONFIG));
+      case CONFIG, CONFIG_PAST_SECOND_RELEASE, CONFIG_BY_NAME ->
+          new Edit.Configure(readConfig(in, type));
       case EPOCH -> new Edit.Lead(SeqJump.read(in));
       case ANCESTORS -> readAncestors(in);
       case ALIGN -> readAlign(in);
       case CONFIG_WITH_KEY -> {
         Optional<Part> keys = Optional.of(Part.read(in));
-        yield new Edit.Configure(readConfig(in, in.readByte() != CONFIG), keys);
+        yield new Edit.Configure(readConfig(in, in.readByte()), keys);
       }
       case GROUP -> new Edit.Group(LengthPrefixed.bytes(in));
       case PREPARE ->
@@ -200,7 +204,7 @@ public final class EditCodec {
     for (int left = in.readVInt(); left > 0; left--) {
       prepared.add(in.readVInt());
     }
-    Config config = in.readByte() == 0 ? null : readConfig(in, in.readByte() != CONFIG);
+    Config config = in.readByte() == 0 ? null : readConfig(in, in.readByte());
     return new Round(
         number, attempt, firstSeq, lastSeq, servedMillis, List.copyOf(prepared), config);
   }
@@ -234,7 +238,7 @@ public final class EditCodec {
             HistoryCodec.readInheritedTerms(in),
             HistoryCodec.readRoundTerms(in),
             HistoryCodec.readAncestors(in),
-            readConfig(in, in.readByte() != CONFIG)));
+            readConfig(in, in.readByte())));
   }
 
   private static Edit readAncestors(DataInput in) throws IOException {
@@ -306,6 +310,17 @@ public final class EditCodec {
   }
 
   private static void writeConfig(DataOutput out, Config config) throws IOException {
+    if (config.formats().hasLog(Formats.SIXTH_LOG)) {
+      byte[] members = NamedMembers.encode(config);
+      out.writeByte(CONFIG_BY_NAME);
+      out.writeVInt(members.length);
+      out.writeBytes(members, members.length);
+    } else {
+      writeConfigInOrder(out, config);
+    }
+  }
+
+  private static void writeConfigInOrder(DataOutput out, Config config) throws IOException {
     Limits limits = config.limits();
     out.writeByte(config.skippedSecondRelease() == null ? CONFIG : CONFIG_PAST_SECOND_RELEASE);
     out.writeString(config.schema());
@@ -355,7 +370,14 @@ public final class EditCodec {
     return since == 0 ? null : new PendingLag(Duration.ofNanos(in.readVLong()), since);
   }
 
-  private static Config readConfig(DataInput in, boolean skippedSecondRelease) throws IOException {
+  private static Config readConfig(DataInput in, byte type) throws IOException {
+    return type == CONFIG_BY_NAME
+        ? NamedMembers.decodeConfig(LengthPrefixed.bytes(in))
+        : readConfigInOrder(in, type != CONFIG);
+  }
+
+  private static Config readConfigInOrder(DataInput in, boolean skippedSecondRelease)
+      throws IOException {
     String schema = LengthPrefixed.text(in);
     long schemaSince = in.readVLong();
     String nextSchema = LengthPrefixed.text(in);

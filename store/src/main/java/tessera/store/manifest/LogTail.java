@@ -85,12 +85,12 @@ public final class LogTail {
       manifestLog.stage();
       tail.write(new Edit.Lead(jump), List.of());
       if (!manifestLog.staged().isReadable()) {
-        tail.write(new Edit.Configure(initial.raisedTo(Formats.PREVIOUS)), List.of());
+        tail.write(new Edit.Configure(initial.raisedTo(Formats.LEAST_WRITTEN)), List.of());
       }
       Config config = manifestLog.staged().config();
-      if (!config.raisedTo(Formats.PREVIOUS).equals(config)) {
+      if (!config.raisedTo(Formats.LEAST_WRITTEN).equals(config)) {
         // No node that lacks these formats is heeded, so there is none to wait for.
-        tail.write(new Edit.Configure(config.raisedTo(Formats.PREVIOUS)), List.of());
+        tail.write(new Edit.Configure(config.raisedTo(Formats.LEAST_WRITTEN)), List.of());
       }
       List<Long> logged = manifestLog.staged().history().ancestorIds();
       if (!logged.containsAll(ancestors)) {

@@ -53,9 +53,7 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
       LogPosition nextSchemaGivenUpAt) {
     /** Synonyms may be many, so those that have not changed are not parsed again. */
     public static Settings of(Config config, @Nullable Settings before, LogPosition at) {
-      Schema parsed = Schema.parse(config.schema());
-      Schema schema =
-          config.formats().mayHavePreviousRelease() ? parsed.matchingAsPreviousRelease() : parsed;
+      Schema schema = Schema.parse(config.schema());
       Schema next = config.nextSchema() == null ? null : Schema.parse(config.nextSchema());
       return new Settings(
           config,

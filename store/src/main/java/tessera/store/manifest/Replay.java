@@ -361,8 +361,8 @@ public final class Replay {
       segments.replaceAll(segment -> segment.under(next.schema()));
     }
     if (settings != null
-        && settings.config().formats().mayHavePreviousRelease()
-        && !config.formats().mayHavePreviousRelease()) {
+        && !settings.config().formats().hasLog(Formats.FIFTH_LOG)
+        && config.formats().hasLog(Formats.FIFTH_LOG)) {
       // So far each node has had a bound of its own, and from here on images hold it.
       keysLostAtMillis = history.keysLostByMillis(servedMillis);
     }

@@ -3,6 +3,7 @@ package tessera.store.write;
 import java.util.List;
 import java.util.Objects;
 import tessera.store.config.Config;
+import tessera.store.config.Formats;
 import tessera.store.round.Round;
 
 /**
@@ -30,7 +31,7 @@ final class RoundWindow {
         (double) (servedMillis - unpublished.getFirst().servedMillis())
             / (double) config.limits().maxLag().toMillis();
     long eachBytes =
-        config.formats().mayHavePreviousRelease() ? ROUND_BYTES_IN_PREVIOUS_RELEASE : ROUND_BYTES;
+        !config.formats().hasLog(Formats.FIFTH_LOG) ? ROUND_BYTES_IN_PREVIOUS_RELEASE : ROUND_BYTES;
     long bytes = unpublished.stream().mapToLong(round -> eachBytes + configBytes(round)).sum();
     return usedShare <= 1 && (double) bytes < (1 + usedShare) / 2 * (double) MOST_BYTES;
   }

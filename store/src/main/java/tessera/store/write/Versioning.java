@@ -65,7 +65,7 @@ final class Versioning {
     table = new VersionTable(base);
     schema = base.schema();
     format = base.config().formats().segment();
-    takesOrigins = !base.config().formats().mayHavePreviousRelease();
+    takesOrigins = base.config().formats().hasLog(Formats.FIFTH_LOG);
     // A lower rank would be that of a delete which 0.3.0 had forgotten.
     deleteRank = base.deletesKeptFromMillis() + base.seq();
   }

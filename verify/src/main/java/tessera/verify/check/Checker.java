@@ -50,9 +50,7 @@ public final class Checker {
     List<Read> reads = history.reads();
     Set<Long> configSeqs = new HashSet<>(history.configSeqs());
     if (history.earlierFormats().isPresent()) {
-      long rise = seqOfRise(history.earlierFormats().get());
-      configSeqs.add(rise);
-      oracle.matchAsPreviousReleaseBefore(rise);
+      configSeqs.add(seqOfRise(history.earlierFormats().get()));
     }
     Commits commits = new Commits(writes, configSeqs, history.seqJumps(), findings);
     Handles handles = new Handles(writes, reads);

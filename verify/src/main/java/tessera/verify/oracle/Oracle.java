@@ -148,12 +148,6 @@ public final class Oracle {
     isFromFirstRelease = is;
   }
 
-  /** Says at which seq the formats rose past those of 0.4.0. Call it once, before any batch. */
-  public void matchAsPreviousReleaseBefore(long rise) {
-    schemas.put(rise, schemaAt(rise));
-    schemas.headMap(rise).replaceAll((_, schema) -> schema.matchingAsPreviousRelease());
-  }
-
   public Schema schemaAt(long snapshot) {
     return Objects.requireNonNull(schemas.floorEntry(snapshot)).getValue();
   }
@@ -503,8 +497,7 @@ public final class Oracle {
 
   private JsonNode notingId(JsonNode request, Snapshot listings) {
     Schema schema = schemaAt(listings.at);
-    if (schema.matchesAsPreviousRelease()
-        || new Phrases(schema).read(request).operators().isEmpty()) {
+    if (new Phrases(schema).read(request).operators().isEmpty()) {
       return request;
     }
     ObjectNode byId = request.deepCopy().asObject().retain("scope");

@@ -95,10 +95,7 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
     ObjectNode byIds = request.deepCopy().asObject().retain("scope", "exclude");
     ObjectNode filter = byIds.putObject("filter").set("id", request.path("pinned"));
     filter.putArray("$and").addAll(Json.values(request.path("filter")));
-    List<Phrases.Operator> operators =
-        schema.matchesAsPreviousRelease()
-            ? List.of()
-            : new Phrases(schema).read(request).operators();
+    List<Phrases.Operator> operators = new Phrases(schema).read(request).operators();
     Stream<Placed> pinned =
         matcher.apply(byIds).stream()
             .filter(match -> operators.stream().allMatch(each -> each.admits(match.item())))

@@ -44,10 +44,6 @@ record Phrases(Schema schema) {
 
   /** What lies side by side in a text is the product's to say. PhrasePropertiesTest checks that. */
   Predicate<Item> in(List<Field> fields, String text, boolean isPhrase, Presence least) {
-    if (schema.matchesAsPreviousRelease()) {
-      TextPattern pattern = TextPattern.ofPreviousRelease(text, isPhrase, analysisOf(fields));
-      return item -> pattern.isIn(values(item, fields));
-    }
     if (least == Presence.GUESSED) {
       TextPattern pattern =
           isPhrase
@@ -106,7 +102,7 @@ record Phrases(Schema schema) {
                 in(
                     fields,
                     text,
-                    isPhrase || !schema.matchesAsPreviousRelease(),
+                    true,
                     typed.startsWith("-") ? Presence.CERTAIN : Presence.LIKELY)));
         lastMinusEnd = operators.getLast().isNegated() ? end : 0;
         words.append(operators.getLast().isNegated() ? "" : text + " ");
@@ -117,8 +113,7 @@ record Phrases(Schema schema) {
   }
 
   private boolean isOrdinaryHyphen(String q, int at) {
-    return !schema.matchesAsPreviousRelease()
-        && q.charAt(at) == '-'
+    return q.charAt(at) == '-'
         && Character.isLetter(q.codePointAt(at + 1))
         && q.substring(0, at).strip().matches("(?siU).*([&,/]|\\b(" + joiningWords() + "))");
   }

@@ -17,6 +17,7 @@ import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tessera.index.text.ParsedQuery;
 import tessera.index.text.Plurals;
+import tessera.index.text.Tokens;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -45,7 +46,7 @@ final class Scoring {
     this.request = request;
     this.schema = schema;
     String q = new Phrases(schema).read(request).words();
-    typed = schema.tokensOf(q);
+    typed = Tokens.of(q);
     words = typed.stream().map(Plurals::fold).toList();
     unfinished = request.path("prefix").asBoolean(false) && q.equals(q.stripTrailing());
     ParsedQuery query =
@@ -171,8 +172,7 @@ final class Scoring {
       if (field.headline() && (!onlyText || field.type() == FieldType.TEXT)) {
         new Filters(schema)
             .values(item, field.name())
-            .forEach(
-                value -> values.add(schema.tokensOf(schema.analysis().shown(value.stringValue()))));
+            .forEach(value -> values.add(Tokens.of(schema.analysis().shown(value.stringValue()))));
       }
     }
     return values;

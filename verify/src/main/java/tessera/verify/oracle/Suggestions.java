@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.text.Plurals;
+import tessera.index.text.Tokens;
 import tessera.index.text.WrittenWord;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -32,7 +33,7 @@ record Suggestions(
 
   void addTo(ObjectNode answer) {
     String q = request.path("q").asString("").replaceAll("\\p{Cs}", " ");
-    List<WrittenWord> typed = WrittenWord.allIn(q, schema::tokensOf);
+    List<WrittenWord> typed = WrittenWord.allIn(q, Tokens::of);
     ArrayNode suggestions = answer.putArray("suggestions");
     if (typed.isEmpty() || typed.size() > MAX_WORDS) {
       return;
@@ -74,7 +75,7 @@ record Suggestions(
         .put(Wording.KEEPS_LINKS, true)
         .putObject("scope")
         .put("id", hit.id());
-    return schema.matchesAsPreviousRelease() || !matcher.apply(search).isEmpty();
+    return !matcher.apply(search).isEmpty();
   }
 
   private Predicate<Item> hasAsSuggested(Wanted word) {
@@ -96,7 +97,7 @@ record Suggestions(
 
   private String corrected(String text) {
     StringBuilder corrected = new StringBuilder(text);
-    for (WrittenWord typed : WrittenWord.allIn(text, schema::tokensOf).reversed()) {
+    for (WrittenWord typed : WrittenWord.allIn(text, Tokens::of).reversed()) {
       selection
           .wordTyped(typed.folded())
           .filter(word -> hits.stream().noneMatch(hit -> word.isExactlyIn(selection.termsOf(hit))))
@@ -152,8 +153,7 @@ record Suggestions(
         String text = value.stringValue();
         if (chars + text.length() <= MAX_CHARS) {
           chars += text.length();
-          List<WrittenWord> words =
-              WrittenWord.allIn(schema.analysis().shown(text), schema::tokensOf);
+          List<WrittenWord> words = WrittenWord.allIn(schema.analysis().shown(text), Tokens::of);
           for (int i = 0; i < words.size(); i++) {
             all.add(new Occurrence(field, text, words.get(i), words.subList(i + 1, words.size())));
           }

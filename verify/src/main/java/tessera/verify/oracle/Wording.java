@@ -132,9 +132,7 @@ final class Wording {
     }
     List<Synonym> asTyped = rules.of(query);
     asTyped.forEach(synonym -> add(synonym, true, guesses, guesses && typos));
-    if (!analysis.matchesAsPreviousRelease()) {
-      query.runs().forEach(run -> addOfBothCharacters(run, asTyped, guesses, guesses && typos));
-    }
+    query.runs().forEach(run -> addOfBothCharacters(run, asTyped, guesses, guesses && typos));
     rules.completing(query).forEach(synonym -> add(synonym, true, guesses, false));
     if (guesses && typos) {
       addDespiteTypos(lacked);
@@ -254,8 +252,7 @@ final class Wording {
 
   private List<Synonym> synonymsOfPart(QueryWord part) {
     ParsedQuery alone = ParsedQuery.ofPart(part, analysis);
-    return new ArrayList<>(
-        analysis.matchesAsPreviousRelease() ? rules.of(alone.typed()) : rules.of(alone));
+    return new ArrayList<>(rules.of(alone));
   }
 
   /** Either part of a split, or both, may be had by a synonym. */

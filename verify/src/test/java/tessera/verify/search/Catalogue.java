@@ -142,26 +142,6 @@ final class Catalogue implements AutoCloseable {
         .isEqualTo(oracle.apply(prepared, saved.token().seq()));
   }
 
-  /** Raises the formats between two batches, of which the second is queued before the rise. */
-  void raiseFormatsBetween(JsonNode before, JsonNode after) {
-    Schema schema = snapshot().index().schema();
-    oracle.matchAsPreviousReleaseBefore(oracle.seq() + 2);
-    byte[] first = before.toString().getBytes(UTF_8);
-    byte[] second = after.toString().getBytes(UTF_8);
-    long last =
-        save(done -> {
-              writer.submit(Batch.parse(first, null, schema), _ -> {});
-              writer.reconfigure(
-                  new ConfigChange.RaiseFormats(Formats.Range.THIS_RELEASE.newest()), _ -> {});
-              writer.submit(Batch.parse(second, null, schema), done);
-            })
-            .token()
-            .seq();
-    oracle.apply(oracle.prepare(first), last - 2);
-    oracle.skipTo(last - 1);
-    oracle.apply(oracle.prepare(second), last);
-  }
-
   void raiseFloor(long floor) {
     var change = ConfigChange.SetLimits.ofFloor(floor, null);
     long since = save(done -> writer.reconfigure(change, done)).token().seq();

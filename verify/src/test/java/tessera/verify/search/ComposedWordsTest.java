@@ -8,9 +8,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.index.schema.Schema;
-import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
-import tools.jackson.databind.JsonNode;
 
 /** Compounds, plurals, stems and synonyms apply together. */
 class ComposedWordsTest extends ShopFixture {
@@ -56,7 +54,7 @@ class ComposedWordsTest extends ShopFixture {
           2 | 猫碗             | Pussycat bowls              | false
           4 | 猫猫             | ねこ                          | false
           """)
-  void oldListingsAreFoundFromTheRiseOfTheFormats(
+  void listingsOfAnOlderAnalysisAreFound(
       int analysis, String q, String title, boolean prefix, @TempDir Path directory) {
     catalogue.close();
     catalogue =
@@ -64,17 +62,8 @@ class ComposedWordsTest extends ShopFixture {
             directory, schema().changedBy("{\"analysis\":" + analysis + "}"));
     catalogue.setSynonyms(Json.parse(RULES));
     put("a", "'title':'" + title + "'");
-    Snapshot old = catalogue.snapshot();
-    JsonNode other = json("'put':{'id':'b'}");
-    catalogue.raiseFormatsBetween(other, other);
-
     String search = "'q':'%s','prefix':%s,'highlight':['title']".formatted(q, prefix);
     assertThat(ids(search)).containsExactly("a");
-    assertThat(Json.parse(new Reader().search(old, json(search), null).json()).required("hits"))
-        .isEmpty();
-    Comparison before = new Comparison(catalogue.oracle);
-    before.search(json(search), 1, () -> old);
-    before.check();
   }
 
   @ParameterizedTest

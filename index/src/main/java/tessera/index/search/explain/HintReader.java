@@ -26,6 +26,7 @@ import tessera.index.segment.ListingReader;
 import tessera.index.text.Analysis;
 import tessera.index.text.Plurals;
 import tessera.index.text.TextPattern;
+import tessera.index.text.Tokens;
 import tessera.index.text.WrittenWord;
 
 /** Finds the {@link Hint}s of hits in their stored text. */
@@ -79,9 +80,7 @@ public final class HintReader {
               typed.stream().map(word -> spellingOf(word, values, hit)).toList(),
               endsWithAWord ? endingIn(values) : ""));
     }
-    if (!view.schema().matchesAsPreviousRelease()) {
-      dropEndingsThatMiss(hints, hits);
-    }
+    dropEndingsThatMiss(hints, hits);
     return hints;
   }
 
@@ -177,7 +176,7 @@ public final class HintReader {
   }
 
   private List<WrittenWord> wordsOf(Value value) {
-    return WrittenWord.allIn(analysis.shown(value.text), view.schema()::tokensOf);
+    return WrittenWord.allIn(analysis.shown(value.text), Tokens::of);
   }
 
   /** A node's typos may include words that no listing is indexed by, so those must not count. */

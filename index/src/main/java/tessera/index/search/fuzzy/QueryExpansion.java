@@ -285,7 +285,7 @@ final class QueryExpansion {
     }
     StringBuilder all = new StringBuilder().append((char) text.length()).append(text);
     all.append(matchOptions.prefix() ? '*' : ' ');
-    all.append(view.schema().matchesAsPreviousRelease() ? '<' : ' ');
+
     distinct.forEach(term -> all.append(term.decisions()));
     long[] packed = new long[Math.ceilDiv(all.length(), CHARS_PER_LONG)];
     for (int at = 0; at < all.length(); at++) {
@@ -411,8 +411,7 @@ final class QueryExpansion {
     query.alternatives().forEach(this::addExact);
     if (hasSynonyms) {
       synonyms.forEach(this::addSynonym, this::addSynonym);
-    }
-    if (hasSynonyms && !view.schema().matchesAsPreviousRelease()) {
+
       pairs = PairSynonyms.of(query, synonyms, this::countAlternative);
       addPairs(term -> term.exact, (synonym, all) -> all.addAll(synonymForms.exactly(synonym)));
     }

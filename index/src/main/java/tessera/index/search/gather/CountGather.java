@@ -56,8 +56,8 @@ final class CountGather {
     return asks[partition];
   }
 
-  void readReply(int partition, MessageReader reply, boolean takesPieces) {
-    parts[partition] = takesPieces && !reply.flag() ? null : FacetCodec.read(reply, group.facets());
+  void readReply(int partition, MessageReader reply) {
+    parts[partition] = reply.flag() ? FacetCodec.read(reply, group.facets()) : null;
   }
 
   /** Puts the parts together, or else widens the asks of those that fall short. */

@@ -61,9 +61,9 @@ public interface Gather<T> {
       SearchRequest request,
       @Nullable SearchAfter after,
       int partitions) {
-    boolean takesPieces = !schema.matchesAsPreviousRelease();
+
     if (request.idReading.isEmpty()) {
-      return new SearchGather(Responder.encode(members), request, after, partitions, takesPieces);
+      return new SearchGather(Responder.encode(members), request, after, partitions);
     }
     IdReading id = request.idReading.get();
     return new ChainedGather<>(
@@ -73,8 +73,7 @@ public interface Gather<T> {
                 Responder.encode(members),
                 request.meant(found.isPresent(), after),
                 after,
-                partitions,
-                takesPieces));
+                partitions));
   }
 
   /**

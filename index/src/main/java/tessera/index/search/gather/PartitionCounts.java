@@ -1,9 +1,6 @@
 package tessera.index.search.gather;
 
-import static tessera.index.Refusal.Code.TOO_LARGE;
-
 import java.util.List;
-import java.util.Optional;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.SearchContext;
 import tessera.index.memory.HeapBudget;
@@ -19,23 +16,13 @@ import tessera.index.search.result.IndexSearch;
 record PartitionCounts(
     IndexSearch search,
     List<FacetGroup> groups,
-    boolean takesPieces,
     Share share,
     HeapBudget budget,
     SearchContext context) {
   private static final ValueLimit ALL_VALUES = new ValueLimit(1, Integer.MAX_VALUE);
 
   void write(int group, FacetPart.Ask ask, MessageWriter out) {
-    if (takesPieces) {
-      writeUnlessTooWide(groups.get(group), ask, out);
-      return;
-    }
-    Optional<FacetPart> part = search.part(groups.get(group), ask);
-    part.ifPresent(own -> FacetCodec.write(own, out));
-    if (part.isEmpty() || out.out().length() > maxBytes()) {
-      throw TOO_LARGE.because(
-          "facets: so many counts must wait until the cluster's formats have risen; lower count_up_to or facet_limit");
-    }
+    writeUnlessTooWide(groups.get(group), ask, out);
   }
 
   void write(CountPiece piece, MessageWriter out) {

@@ -58,16 +58,14 @@ final class PartitionSearch {
         in.optional(() -> CursorSynonyms.decode(ByteBuffer.wrap(in.array()), wordCount));
     census = new PartitionCensus(in);
     ask = SearchAsk.read(in, request, groups.size());
-    boolean takesPieces = in.hasMore();
-    piece = takesPieces ? in.optional(() -> CountPiece.read(in, groups)) : null;
+    piece = in.optional(() -> CountPiece.read(in, groups));
     in.end();
     if (ask.isOpening()) {
       FrequentRanges.of(view).note(request.query);
     }
     search = new IndexSearch(view, request, synonyms, census, buffers, context);
     source = search.hits(false);
-    counts =
-        new PartitionCounts(search, groups, takesPieces, census.share(), buffers.budget, context);
+    counts = new PartitionCounts(search, groups, census.share(), buffers.budget, context);
   }
 
   void reply(MessageWriter out) {

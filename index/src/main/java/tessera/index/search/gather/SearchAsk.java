@@ -65,22 +65,16 @@ record SearchAsk(
     return counts.isEmpty() && hits.count == 0 && fetched.isEmpty();
   }
 
-  /**
-   * @param takesPieces if not, it ends as the previous release's asks do, and counts that are too
-   *     wide are refused
-   */
-  void write(MessageWriter out, boolean takesPieces) {
+  void write(MessageWriter out) {
     out.list(
         counts.entrySet(), each -> FacetCodec.write(each.getValue(), out.count(each.getKey())));
     out.count(hits.count).optional(hits.after, after -> RemoteHit.writePlace(after, out));
     out.list(hits.skipped.values(), out::bytes).flag(hits.areScored).count(hits.shown);
     out.flag(isOpening).flag(wantsSynonyms).list(fetched, out::bytes);
-    if (takesPieces) {
-      out.optional(piece, own -> own.write(out));
-    }
+    out.optional(piece, own -> own.write(out));
   }
 
-  /** Leaves the piece, if the ask takes pieces, unread. */
+  /** Leaves the piece unread. */
   static SearchAsk read(MessageReader in, SearchRequest request, int groupCount) {
     SortedMap<Integer, FacetPart.Ask> counts = new TreeMap<>();
     for (int left = in.length(); left > 0; left--) {

@@ -38,7 +38,7 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
   private final BytesRef members;
   private final SearchRequest request;
   private final @Nullable SearchAfter after;
-  private final boolean takesPieces;
+
   private final Share share;
   private final Round round;
   private final CensusMerge census;
@@ -58,13 +58,9 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
   private @Nullable Page<RemoteHit> page;
 
   SearchGather(
-      BytesRef members,
-      SearchRequest request,
-      @Nullable SearchAfter after,
-      int partitions,
-      boolean takesPieces) {
+      BytesRef members, SearchRequest request, @Nullable SearchAfter after, int partitions) {
     this.members = members;
-    this.takesPieces = takesPieces;
+
     this.request = request;
     this.after = after;
     share = new Share(partitions);
@@ -241,15 +237,13 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
         after == null ? null : after.synonyms(),
         kept -> out.bytes(new BytesRef(kept.encodeBefore(new byte[0]))));
     census.writeAsk(out);
-    ask.write(out, takesPieces);
+    ask.write(out);
     return out.toArray();
   }
 
   /** Reads what {@link PartitionSearch#reply} wrote. */
   private void read(int partition, SearchAsk ask, MessageReader reply) {
-    ask.counts()
-        .keySet()
-        .forEach(group -> groups.get(group).readReply(partition, reply, takesPieces));
+    ask.counts().keySet().forEach(group -> groups.get(group).readReply(partition, reply));
     if (piecewise != null) {
       piecewise.readReply(partition, reply);
     }

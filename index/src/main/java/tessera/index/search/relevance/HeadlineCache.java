@@ -61,7 +61,7 @@ final class HeadlineCache {
   private static final long MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
   final TokenCodes codes;
-  private final boolean hasPreviousTokens;
+
   private final OffHeapInts slots;
 
   /** An entry may run past its end, into some spare room. */
@@ -73,8 +73,8 @@ final class HeadlineCache {
   private final AtomicBoolean isRetired = new AtomicBoolean();
 
   /** The size is a power of two. */
-  HeadlineCache(long sizeBytes, boolean hasPreviousTokens, Arena arena) {
-    this.hasPreviousTokens = hasPreviousTokens;
+  HeadlineCache(long sizeBytes, Arena arena) {
+
     ringLongs = (int) (sizeBytes / Long.BYTES);
     codes = new TokenCodes(Math.min(TokenCodes.MAX_SLOTS, ringLongs / LONGS_PER_TOKEN), arena);
     slots =
@@ -99,15 +99,11 @@ final class HeadlineCache {
         Long.highestOneBit(Math.min(wanted, HeapBudget.OF_THIS_JVM.headlineCacheBytes()));
     AtomicReference<@Nullable HeadlineCache> holder = view.cache().get(KEY, AtomicReference::new);
     HeadlineCache cache = holder.get();
-    boolean isPrevious = view.schema().matchesAsPreviousRelease();
-    if (cache == null
-        || ((cache.isOutgrown(sizeBytes) || (cache.hasPreviousTokens && !isPrevious))
-            && !cache.isRetired.getAndSet(true))) {
-      holder.compareAndSet(
-          cache, new HeadlineCache(sizeBytes, isPrevious, view.cache().newArena()));
+
+    if (cache == null || (cache.isOutgrown(sizeBytes) && !cache.isRetired.getAndSet(true))) {
+      holder.compareAndSet(cache, new HeadlineCache(sizeBytes, view.cache().newArena()));
     }
-    cache = holder.get();
-    return cache != null && cache.hasPreviousTokens == isPrevious ? cache : null;
+    return holder.get();
   }
 
   private boolean isOutgrown(long wantedBytes) {

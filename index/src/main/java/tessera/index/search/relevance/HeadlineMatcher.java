@@ -69,7 +69,7 @@ final class HeadlineMatcher {
   private int listing;
 
   HeadlineMatcher(String query, boolean prefix, Schema schema) {
-    List<String> tokens = schema.tokensOf(query);
+    List<String> tokens = Tokens.of(query);
     Map<String, Sought> forms = new HashMap<>();
     Map<String, Sought> words = new HashMap<>();
     for (String token : tokens) {

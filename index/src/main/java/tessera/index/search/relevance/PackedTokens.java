@@ -72,7 +72,7 @@ final class PackedTokens {
         for (String value : text.of(stored, field)) {
           if (charsLeft > 0 && !value.isEmpty()) {
             append(mark);
-            schema.tokensOf(schema.analysis().shown(takeStartOf(value))).forEach(this::add);
+            Tokens.of(schema.analysis().shown(takeStartOf(value))).forEach(this::add);
           }
         }
       }

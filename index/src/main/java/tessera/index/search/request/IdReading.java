@@ -23,9 +23,8 @@ public final class IdReading {
   }
 
   static Optional<IdReading> of(RequestBody body, Query query, Schema schema) {
-    if (query.operators().isEmpty()
-        || schema.matchesAsPreviousRelease()
-        || query.asTyped().strip().contains(" ")) {
+    if (query.operators().isEmpty() || query.asTyped().strip().contains(" ")) {
+
       return Optional.empty();
     }
     ParsedQuery text = schema.analysis().parse(query.asTyped(), false);

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRef;
-import tessera.index.schema.Schema;
 
 /**
  * The listings that a search puts first, whatever its words are.
@@ -16,16 +15,14 @@ import tessera.index.schema.Schema;
 public record PinnedIds(List<byte[]> ids, Query filters) {
   private static final int MAX_IDS = 100;
 
-  static Optional<PinnedIds> read(RequestBody body, Query query, Schema schema) {
+  static Optional<PinnedIds> read(RequestBody body, Query query) {
     return body.read("pinned", list -> RequestBody.ids(list, MAX_IDS))
         .filter(ids -> !ids.isEmpty())
         .map(
             ids ->
                 new PinnedIds(
                     ids.stream().distinct().map(id -> id.getBytes(UTF_8)).toList(),
-                    schema.matchesAsPreviousRelease()
-                        ? new Query(body.only("scope", "filter", "exclude"), schema, Slice.WHOLE)
-                        : query.withoutWords()));
+                    query.withoutWords()));
   }
 
   void addTo(Fingerprint fingerprint) {

@@ -17,6 +17,7 @@ import tessera.index.segment.IndexView;
 import tessera.index.terms.Term;
 import tessera.index.text.Analysis;
 import tessera.index.text.ParsedQuery;
+import tessera.index.text.Tokens;
 import tessera.index.text.WrittenWord;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -124,7 +125,7 @@ public final class Query {
   }
 
   public List<WrittenWord> writtenWords() {
-    return WrittenWord.allIn(typed, schema::tokensOf);
+    return WrittenWord.allIn(typed, Tokens::of);
   }
 
   /** One for every word of another text, finished and with no typo. Empty if that is too long. */
@@ -177,12 +178,10 @@ public final class Query {
     if (field.type() != FieldType.POINT) {
       return null;
     }
-    Stream<List<Condition>> own =
-        schema.matchesAsPreviousRelease() ? Stream.of(filter()) : filter.requiredByEach();
+    Stream<List<Condition>> own = filter.requiredByEach();
     for (List<Condition> required : Stream.concat(Stream.of(further), own).toList()) {
       List<Ring> rings = Condition.Near.within(required, field).toList();
-      if (rings.stream().anyMatch(ring -> ring.centre != rings.getLast().centre)
-          && !schema.matchesAsPreviousRelease()) {
+      if (rings.stream().anyMatch(ring -> ring.centre != rings.getLast().centre)) {
         throw RequestBody.badField(
             field.name(),
             "has two centres; keep in filter the one that distances count from, and move the other to scope");
@@ -252,12 +251,6 @@ public final class Query {
   /** The first release gives up words by the matches that pass the filters, and later ones not. */
   boolean variesByRelease(Schema schema) {
     return matchOptions.most() && isFiltered() && !schema.analysis().isExtended();
-  }
-
-  /** 0.4.0 tries fewer stems, and the synonyms of only one character in a run of two. */
-  boolean mayMatchOtherwiseInPreviousRelease() {
-    return (!words.isEmpty() && !schema.analysis().languages().isEmpty())
-        || parsed.runs().stream().anyMatch(run -> run.characters().size() == 2);
   }
 
   /** How many words and values each segment is asked about. */

@@ -66,7 +66,7 @@ record QueryOperators(
           conditions.of(
               fields,
               phrase == null ? found.group("word") : phrase,
-              phrase != null || !schema.matchesAsPreviousRelease(),
+              true,
               isWanted ? Effect.SHOWS : Effect.HIDES);
       if (!condition.pattern().words().isEmpty()) {
         (isWanted ? phrases : negated).add(new FilterReader.Entry(i, found.group(), condition));
@@ -80,7 +80,6 @@ record QueryOperators(
   private static boolean findNext(Matcher operator, String text, int lastMinusEnd, Schema schema) {
     for (int from = 0; operator.find(); from = operator.start()) {
       if (operator.group("word") == null
-          || schema.matchesAsPreviousRelease()
           || !followsJoiner(
               text.substring(Math.max(from, lastMinusEnd), operator.start()),
               lastMinusEnd >= from,

@@ -21,12 +21,8 @@ public final class Scopes {
         !members.path("scope").isArray(), "scope: " + FilterReader.MUST_BE_AN_OBJECT);
   }
 
-  /** A partition that runs the previous release reads no pair. */
-  public static JsonNode join(JsonNode ofKey, JsonNode own, Schema schema) {
-    JsonNode pair = Json.MAPPER.createArrayNode().add(ofKey).add(own);
-    return schema.matchesAsPreviousRelease()
-        ? Json.MAPPER.createObjectNode().set("$and", pair)
-        : pair;
+  public static JsonNode join(JsonNode ofKey, JsonNode own) {
+    return Json.MAPPER.createArrayNode().add(ofKey).add(own);
   }
 
   static List<FilterReader.Entry> withoutTheKeys(List<FilterReader.Entry> scope) {

@@ -121,7 +121,7 @@ public final class SearchRequest {
                     "sort",
                     keys -> Order.parseAll(keys, field -> query.ringOf(field, List.of()), schema))
                 .orElse(BEST_MATCH);
-    pins = PinnedIds.read(body, query, schema);
+    pins = PinnedIds.read(body, query);
     distinct = body.read("distinct", name -> distinctField(name, schema));
     offset = body.read("offset", value -> RequestBody.integer(value, 0, MAX_OFFSET)).orElse(0);
     limit = body.read("limit", value -> RequestBody.integer(value, 0, MAX_LIMIT)).orElse(20);
@@ -283,13 +283,7 @@ public final class SearchRequest {
     query.addMeaningIn(view, meaning);
     meaning.add(keyTypesOf(sort));
     distinct.ifPresent(meaning::addTypeOf);
-    // This also refuses a cursor from before an upgrade, which changed the tokens that are scored.
-    if (!view.schema().matchesAsPreviousRelease()) {
-      relevance.ifPresent(scoring -> scoring.addTypesTo(meaning, query, view.schema()));
-      if (isOrderedByMatching() && query.mayMatchOtherwiseInPreviousRelease()) {
-        meaning.add(1);
-      }
-    }
+    relevance.ifPresent(scoring -> scoring.addTypesTo(meaning, query, view.schema()));
     return meaning.value();
   }
 

@@ -56,9 +56,7 @@ final class TextConditions {
         schema.fields().stream().filter(needsHeadline ? Field::headline : Field::searched).count();
     StringBuilder meaning = new StringBuilder().append(schema.analysis().version());
     fields.forEach(field -> meaning.append(',').append(field.ordinal()).append(field.language()));
-    if (!schema.matchesAsPreviousRelease()) {
-      meaning.append(effect);
-    }
+    meaning.append(effect);
     meaning.append(isPhrase ? '"' : ' ').append(text);
     return new Condition.Text(
         fields,
@@ -70,9 +68,6 @@ final class TextConditions {
   }
 
   private TextPattern patternOf(String text, boolean isPhrase, Effect effect, Analysis analysis) {
-    if (schema.matchesAsPreviousRelease()) {
-      return TextPattern.ofPreviousRelease(text, isPhrase, analysis);
-    }
     return switch (effect) {
       case SHOWS ->
           isPhrase

@@ -93,7 +93,7 @@ class PackedTokensTest {
     LiveSegment live = new LiveSegment(segment, Deletes.allocate(titles.size(), arena), 0);
     TokenCodes codes = new TokenCodes(1 << 12, arena);
     List<PackedTokens> all = titles.stream().map(title -> coded(packed(title), codes)).toList();
-    HeadlineCache cache = new HeadlineCache(8 << 10, false, arena);
+    HeadlineCache cache = new HeadlineCache(8 << 10, arena);
     LongAdder found = new LongAdder();
 
     random
