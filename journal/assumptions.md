@@ -44,7 +44,7 @@ A test counts the transactions that reads take. Nobody has staged the deposed le
 ## What we rest on without proof
 
 - **After a failed sync** Linux may keep the unwritten pages in its cache, marked clean. A restarted node
-  [writes them again](bug-failed-sync-trusted.md), which is taken to make the next sync write them or fail.
+  [writes them again](bugs/failed-sync-trusted.md), which is taken to make the next sync write them or fail.
 - **A torn write spares its neighbours.** Appending to the log, and rewriting its header, touch sectors that hold synced records.
   A disk that garbles them loses power and data at once, which again is damage.
 - **Overwriting needs no room**, so a full disk can still promise an epoch. That is false on a file system that copies on write,

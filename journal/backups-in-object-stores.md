@@ -19,7 +19,7 @@ another object. The next backup lists its files just before it writes its descri
 A directory treats a failed read as damage. Left so, a broken connection would have made a description look damaged, and `take` would have gone on without its checks against that
 backup. So every failure of the store is a `FileSystemException`, which stops the command.
 
-Two of these choices lost backups, and were changed: [trusting the digest](bug-s3-take-trusts-damage.md), and [living with late deletes](backup-names-in-object-stores.md).
+Two of these choices lost backups, and were changed: [trusting the digest](bugs/s3-take-trusts-damage.md), and [living with late deletes](backup-names-in-object-stores.md).
 
 ## What failed
 

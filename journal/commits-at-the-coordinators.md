@@ -1,6 +1,6 @@
 # The coordinators keep a recent commit
 
-**Problem.** If every disk of a group [goes back in time](bug-old-disks-lose-write.md), none shows it. The lost seqs were issued again, so `at` gave other listings. That is what restoring all volumes from snapshots does.
+**Problem.** If every disk of a group [goes back in time](bugs/old-disks-lose-write.md), none shows it. The lost seqs were issued again, so `at` gave other listings. That is what restoring all volumes from snapshots does.
 
 | option | verdict |
 | --- | --- |

@@ -31,7 +31,7 @@ These were reasoned through, and only the rules above were built.
 It refuted the first form of rule 3 twice. A builder that promises alone passes nothing to standbys that take over without it. And one that takes over during the poll has promised nothing.
 [A lost record](lost-record-evidence.md#the-model) and changes of standbys have a model of their own.
 
-One old disk then gave [two more errors](bug-old-builder-hides-round.md), which are mended too.
+One old disk then gave [two more errors](bugs/old-builder-hides-round.md), which are mended too.
 
 | run | result |
 | --- | --- |

@@ -25,7 +25,7 @@ The further bytes are the merges that had been put off. This does nothing for a 
 
 ## The wait after a silence
 
-**Problem.** A write that follows 150 ms of silence [waits one and a half round trips](bug-late-on-far-link.md). The kernel's smoothed round trip counts the client's delayed acknowledgements, and reads 16 ms on loopback. So 7 to 82% of requests waited 24 ms.
+**Problem.** A write that follows 150 ms of silence [waits one and a half round trips](bugs/late-on-far-link.md). The kernel's smoothed round trip counts the client's delayed acknowledgements, and reads 16 ms on loopback. So 7 to 82% of requests waited 24 ms.
 
 The least round trip has no such error, but leaves out queues, so a late request on a congested far link could be applied again. `d56e93f9` took the smoothed figure, up to eight times the least.
 A link of 20 ms is then treated as before until its queues add 140 ms. A near link whose queues add more than seven times its round trip is covered only by the fixed 2 ms. No test with a delaying link was run again.

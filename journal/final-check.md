@@ -13,7 +13,7 @@ The machine had a load of 40 to 120, so no time target is judged.
 | An earlier tester's, with three rules brought up to date by us | No violation in 57,199 requests. |
 | The operator tester's upgrades from both releases, under load, and their directories and backups | They held, in 13,374 batches and 742 exports. |
 | The scripts of the 92 bugs of `7a438ea`, less the four large ones | 126 of 131 hold. |
-| The four large ones | Three hold. `merge_patches_fill_heap` stops at its own allowance of disk, which [this release passes](bug-spent-ballast-never-refills.md). |
+| The four large ones | Three hold. `merge_patches_fill_heap` stops at its own allowance of disk, which [this release passes](bugs/spent-ballast-never-refills.md). |
 | Simulation seeds 0 to 19,999 | They pass. |
 
 | the other five | why |
@@ -21,7 +21,7 @@ The machine had a load of 40 to 120, so no time target is judged.
 | `late_update_wins` | Two of its four cases are the known issue `early-patch-dropped`. |
 | `nginx_repeats_writes` | It could not catch its race. `proxy-repeats-write` is a known issue. |
 | `k27_cut_export_looks_whole` | The export is refused with 400, which the script counts as cut. |
-| `http_small_things` | It expects puts to be applied after their client has closed its side, which is [now refused](bug-late-request-applied.md). |
+| `http_small_things` | It expects puts to be applied after their client has closed its side, which is [now refused](bugs/late-request-applied.md). |
 | `large_write_stalls` | A change took 1.2 s to be searchable, against a limit of 1 s. On `5998b6da`, with less load, it took 0.57 s. |
 
 ## The bugs
@@ -46,7 +46,7 @@ The opening testers ran `5998b6da` or `7fd6a3b9`, so "held" is from those and fr
 | Q1, O12, O18 | `mixed-releases-differ`, during an upgrade |
 | Q32 | `highlights-time-out` |
 | F11 | `export-past-held-share` |
-| O8 | A node that the coordinators have lost [is called missing](bug-remove-takes-running-node.md). |
+| O8 | A node that the coordinators have lost [is called missing](bugs/remove-takes-running-node.md). |
 | O15 | `restore-below-forced-epoch` |
 
 | | promises |

@@ -13,11 +13,11 @@ Each fix had passed its own tests. Together they failed five tests of the simula
 ## What the second whole run found
 
 - The fuzzer's seeds recursed for ever on the new message that holds another.
-- A doubt about old primaries also struck a new cluster's first disk, and `recover` [missed a quick repair](bug-recover-ends-at-mendable-damage.md#it-came-back).
+- A doubt about old primaries also struck a new cluster's first disk, and `recover` [missed a quick repair](bugs/recover-ends-at-mendable-damage.md#it-came-back).
 - `KafkaRecoveryIT` once got HTML from a node's port. By reading, a test could be given the ports of a Kafka worker that was stopped. Ports now go out in turn.
-- Seed 2660 of `partitions` showed [a real race](bug-founding-leaves-partition-behind.md). In seed 3681 of `cluster` the checker ran while a write was on its way, and did not know of it. A reviewer found both changes to the checkers justified.
+- Seed 2660 of `partitions` showed [a real race](bugs/founding-leaves-partition-behind.md). In seed 3681 of `cluster` the checker ran while a write was on its way, and did not know of it. A reviewer found both changes to the checkers justified.
 - Three weakenings went uncaught. A detour now stood in for the relay, a noted proposal covered for the witnesses, and one scenario had assumed which node holds the best log. Each scenario again needs just its own rule. The reviewer found them as strict as before.
-- Watching a replaced cluster's records showed that a slow restore of a lost record can write the new cluster's roster there. That is [mended](bug-slow-restore-writes-foreign-roster.md). Two cases of `BackupDownloadTest` should also compare whole descriptions again.
+- Watching a replaced cluster's records showed that a slow restore of a lost record can write the new cluster's roster there. That is [mended](bugs/slow-restore-writes-foreign-roster.md). Two cases of `BackupDownloadTest` should also compare whole descriptions again.
 - `OtherClusterTest.theRefusalOfAListedNodeOfItsOwnIsFinalAtOnce` once saw two requests on a busy machine. By reading, the first was hedged. It now counts over 20 searches, which nobody else has reviewed.
 - `GatheredExportTest.passingRefusalsChangeNoLine` once counted an ask too many. A share also ends after 50 ms, so the count depends on load. It now requires that no ask is repeated, which nobody else has reviewed.
 - `FullLinkTest.aLinkWithRoomForAThirdOfTheCopiesCarriesEachFileOnce` failed, and passes again only because later changes moved its timing. It failed 2 of 94 other seeds before any of them: a standby may never begin to share merges' files. Commit `7d58c0bf` has a fix and its entry, and is in the history but not in the tree.

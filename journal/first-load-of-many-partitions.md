@@ -1,6 +1,6 @@
 # What bounded the first load of twenty partitions
 
-**Problem.** 400M listings must pass one primary at 222,000 a second. [Four partitions on one machine](partitions-on-one-machine.md) took 131,000.
+**Problem.** 400M listings must pass one primary at 222,000 a second. [Four partitions on one machine](runs/partitions-on-one-machine.md) took 131,000.
 
 I expected the primary's processor or the builders' merges to be the limit. Neither was. The figures below are single runs on virtual machines of 8 cores, with three loaders.
 

@@ -12,4 +12,4 @@ The simulator can no longer make either, so their scenarios became `LostRecordIT
 **A test that changed.** `GroupOfFourTest`'s rolling upgrade ran on a group of three beside a replica. As a group of four it stopped the third node 90 ms after the second had started, before it had heard of the first two's new runs, and that node left as a member.
 The manual says to wait for `can_fail_over`, and that loop now does. The second loop, which does not wait, is as it was.
 
-**Found on the way:** [the formats rose before the partitions were upgraded](bug-formats-ignore-partitions.md).
+**Found on the way:** [the formats rose before the partitions were upgraded](bugs/formats-ignore-partitions.md).

@@ -9,7 +9,7 @@ The options that are marked *not built* were judged by reasoning alone.
 | --- | --- |
 | In the task | Misses a recovery while the worker is down. Not built. |
 | In the index, with each batch | Would go back with a restore, and survive a reset of the offsets. But a listing shows in searches, and a held patch is forgotten by the floor, refused by a full disk, and read only by scanning all deletes. It also misses a segment that was given up. Not built. |
-| In a topic of its own | Survives a reset, but needs new rights and its own fencing. Built only for [copies](bug-expired-offsets-hide-gap.md). |
+| In a topic of its own | Survives a reset, but needs new rights and its own fencing. Built only for [copies](bugs/expired-offsets-hide-gap.md). |
 | **In the metadata of the committed offsets** | Changes at once with the offset, and the group fences it. Chosen. |
 
 Connect lets a task write that metadata but not read it, and does not tell it the brokers. A required setting would have stopped every existing connector, and could name the wrong brokers. So `ConnectInternals` reads private fields. That ties the sink to Connect's
@@ -36,7 +36,7 @@ When the layout changes, later records are also raised above all that was commit
 
 A version depends on earlier records, so a replay after compaction can give a lower one, and a backfill would skip the listing. For stale lines, `Delivery` therefore reads the stored version, and knows the same record by its last six digits.
 
-The new versions are above 0.4.0's, so all the writes of an old task that takes a partition over are stale. See [what guards against that](bug-upgrade-falls-back.md).
+The new versions are above 0.4.0's, so all the writes of an old task that takes a partition over are stale. See [what guards against that](bugs/upgrade-falls-back.md).
 
 ## Cost
 

@@ -2,9 +2,9 @@
 
 ## The problem
 
-Four bugs let a second history begin under the first one's id once the coordinators' record was gone or old: [`rolled-back-record`](bug-rolled-back-record.md),
-[`unnamed-group-is-passed`](bug-unnamed-group-is-passed.md), [`old-init-begins-empty-history`](bug-old-init-begins-empty-history.md) and
-[`old-node-rewrites-lost-record`](bug-old-node-rewrites-lost-record.md). Each trusted what the answering nodes knew, and those can all be stale.
+Four bugs let a second history begin under the first one's id once the coordinators' record was gone or old: [`rolled-back-record`](bugs/rolled-back-record.md),
+[`unnamed-group-is-passed`](bugs/unnamed-group-is-passed.md), [`old-init-begins-empty-history`](bugs/old-init-begins-empty-history.md) and
+[`old-node-rewrites-lost-record`](bugs/old-node-rewrites-lost-record.md). Each trusted what the answering nodes knew, and those can all be stale.
 
 ## The rule
 
@@ -35,7 +35,7 @@ The second is new: a group that restarts whole no longer needs an operator. It h
 - If the record is lost during a takeover, nobody can tell how that ended, and a new cluster is needed too.
 - A group that dies between listing a new standby and logging that does not know the standby. A recovery through that one, and then a lost record, could let the old group go on. This is reasoned, and was not seen.
 
-The last of these [was seen later, and is fixed](bug-unlogged-standby-second-history.md).
+The last of these [was seen later, and is fixed](bugs/unlogged-standby-second-history.md).
 
 ## The model
 

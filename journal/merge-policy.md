@@ -124,7 +124,7 @@ refusals, though not for starting merges, until the debt is down to half its lim
 
 ## Ten minutes
 
-At `c2455d2`, merge debt was flat at both rates ([benchmarks](first-release-writes.md#ten-minutes)). Flat out, 758 bytes an update were shipped. **At 60,000 a second
+At `c2455d2`, merge debt was flat at both rates ([benchmarks](runs/first-release-writes.md#ten-minutes)). Flat out, 758 bytes an update were shipped. **At 60,000 a second
 it was 1,080**, where the model gave 937 and we had measured 805 over one minute. The likely causes, not apportioned: a minute seldom holds the largest merges, the catalogue grows, and
 part of the load's deferred merge falls in the window. All of that merge would be under 60 bytes an update, so the aim of 1,000 is missed without it too. By the model, allowing 20% dead
 would save 76 bytes, and add 25 bytes a listing to a size that also misses its aim. We left it.

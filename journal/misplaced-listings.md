@@ -2,7 +2,7 @@
 
 ## The problem
 
-[That bug](bug-builder-takes-other-partitions-lines.md) left no error behind, and its listings outlast an upgrade. Each tool did something else with them.
+[That bug](bugs/builder-takes-other-partitions-lines.md) left no error behind, and its listings outlast an upgrade. Each tool did something else with them.
 
 | | 0.4.0 | now |
 | --- | --- | --- |
@@ -10,7 +10,7 @@
 | A backup, and a restore into as many partitions | Keeps them | The same, and the new nodes report them |
 | A restore into a divisor of that number | Keeps them unchecked, so one index can have an id twice | Refused, with the cure |
 | A restore into any other number | Drops most of them, silently | The same refusal |
-| An export in parts | [Leaves them out](bug-export-skips-misplaced.md) | Has them |
+| An export in parts | [Leaves them out](bugs/export-skips-misplaced.md) | Has them |
 
 ## Options
 

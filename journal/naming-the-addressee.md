@@ -3,7 +3,7 @@
 ## The problem
 
 An envelope named its cluster and its sender. Whoever accepted the connection took itself for the receiver.
-A model tester swapped two nodes' addresses, and got [a torn batch](bug-builder-takes-other-partitions-lines.md) and [nodes that never rejoined](bug-link-sticks-to-wrong-node.md).
+A model tester swapped two nodes' addresses, and got [a torn batch](bugs/builder-takes-other-partitions-lines.md) and [nodes that never rejoined](bugs/link-sticks-to-wrong-node.md).
 Going through the other messages gave two more victims. A backup filed one partition's image under another's number, and `status` took one group's survey for another's.
 
 ## The rule

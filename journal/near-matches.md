@@ -18,7 +18,7 @@ Thread CPU time from a request's bytes to the answer's, with no HTTP and no writ
 | C | 1M in 14 | `shop` with the text of WANDS and of Amazon and Google products, and 5,480 real queries | 39% |
 
 **The machine was overloaded. Two runs of one build at the same moment differed by 13%.** Searches without words, which none of this touches, served as a yardstick for that.
-The final answers of all 45,000 searches equalled those before this work. Beside 0.3.0, 13%, 1% and 15% differ, as they did once [joined words always matched](bug-joined-words-lose-hits.md).
+The final answers of all 45,000 searches equalled those before this work. Beside 0.3.0, 13%, 1% and 15% differ, as they did once [joined words always matched](bugs/joined-words-lose-hits.md).
 
 | µs, three runs | 0.3.0 | now | times |
 | --- | --- | --- | --- |

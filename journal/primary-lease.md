@@ -7,9 +7,9 @@ Testers, all of them models, broke that guess three times on real processes:
 
 | bug | the wrong belief |
 | --- | --- |
-| [`cut-off-group-looks-stopped`](bug-cut-off-group-looks-stopped.md) | A refused connection means an ended process. A firewall refuses too. |
-| [`recover-passes-paused-primary`](bug-recover-passes-paused-primary.md) | The kernel takes connections for a paused process. It does until the queue is full. |
-| [`clock-step-stops-cluster`](bug-clock-step-stops-cluster.md) | A primary that wakes can ask the coordinators whether it was passed. With them down it waited 8 s, learned nothing, and committed anyway. |
+| [`cut-off-group-looks-stopped`](bugs/cut-off-group-looks-stopped.md) | A refused connection means an ended process. A firewall refuses too. |
+| [`recover-passes-paused-primary`](bugs/recover-passes-paused-primary.md) | The kernel takes connections for a paused process. It does until the queue is full. |
+| [`clock-step-stops-cluster`](bugs/clock-step-stops-cluster.md) | A primary that wakes can ask the coordinators whether it was passed. With them down it waited 8 s, learned nothing, and committed anyway. |
 
 Each earlier fix refined the guess. None could succeed, because a cut and a death look alike.
 

@@ -33,7 +33,7 @@ These are the sums of six runs, which committed 3,764 batches. A short seventh, 
 
 | find | outcome |
 | --- | --- |
-| A backup that was taken under writes could not be restored. | [Mended](bug-backup-with-open-round.md). |
+| A backup that was taken under writes could not be restored. | [Mended](bugs/backup-with-open-round.md). |
 | `recover` of a partition called its builder the primary. | Mended: it answers as a handover does. `StoppedPartitionIT` asserts that, but was first run after the fix. |
 | `recover` is refused on a node without the best log, where the manual said any node. | The refusal names the node, and the manual now says so. |
 | After a forced recovery, a partitioned restore went from seq 10000000002016 to 10534176012000. Its listings were right. | **Open**, as `restore-after-recovery-jumps`. A restore counts rounds afresh, so `RoundLog.endOfEmptyRound` compares the epoch with none, and sees a forced one. |

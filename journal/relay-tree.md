@@ -2,7 +2,7 @@
 
 The tree was designed for 1,000 nodes and had run with 13. Its steady state was sound: each node talks to a parent and four
 children. Everything that happens *outside* the steady state went to the top. The figures of today's tree are in
-[Scale](first-release-scale.md).
+[Scale](runs/first-release-scale.md).
 
 ## How we knew
 
@@ -123,6 +123,6 @@ are always late may be part of that, as they were before the graces were cut. Th
 
 ## The ladder again
 
-At 286 one-core nodes this release [did worse](first-release-scale.md#020-at-286-nodes) than 0.1.0 had on other machines, and a failover held writes for 12 s. There were 42 verdicts of a slow link, where we suspect slow cores.
+At 286 one-core nodes this release [did worse](runs/first-release-scale.md#020-at-286-nodes) than 0.1.0 had on other machines, and a failover held writes for 12 s. There were 42 verdicts of a slow link, where we suspect slow cores.
 The new primary had 676 sockets. Two things may have sent them there, and neither is tested: strained nodes poll others for their fitness, and the driver now asks every node twice a second whether it is ready.
 The next run should have 0.1.0 on the same machines, and log who calls the primary.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A shop's traffic ran [1.46 times as fast as on 0.3.0](shop-against-0.3.0.md), and the aim is three times. So a search's CPU had to halve. **It fell by about a tenth in the engine, and the aim is missed.**
+A shop's traffic ran [1.46 times as fast as on 0.3.0](runs/shop-against-0.3.0.md), and the aim is three times. So a search's CPU had to halve. **It fell by about a tenth in the engine, and the aim is missed.**
 We expected the layout of a segment, or the many young segments, to be the limit. Neither is.
 
 ## How it was measured

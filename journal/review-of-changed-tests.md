@@ -35,7 +35,7 @@ Each of these was run after its change, and passes.
 ## Accepted, though they check less
 
 - **`proxy-rewrites-id`.** The script also failed if a bare `GET` of `a/../1` read the listing `1` through an nginx that tidies paths. That still happens, and the port does not assert it.
-  A node [cannot tell](bug-proxy-rewrites-id.md) it from a `GET` of `1`. The manual forbids the form, and it is refused without a proxy.
+  A node [cannot tell](bugs/proxy-rewrites-id.md) it from a `GET` of `1`. The manual forbids the form, and it is refused without a proxy.
 - **`mixed-releases-differ`.** Its scripts need 0.2.0, which is refused. But 0.3.0 and this release also answer some searches differently during an upgrade. That is [a limit](oldest-supported-release.md), and `CursorsTest` covers their cursors.
 - **`ProxiedTest`.** `X-Forwarded-For` alone no longer refuses an export or a chunked batch. The manual names the marks that do.
 - **`late-through-haproxy`.** The port settles the key. A client that does not is as exposed as before.

@@ -8,7 +8,7 @@ A model that had written none of the changes read them, from `d6ce4bc0` to `e069
 | --- | --- | --- |
 | `slow_coordinators_lose_quorum.py` is deleted | It required a takeover within 100 s while every sync took 1.2 s. The two new cases of `ClusterRecordStoreTest` each check one limit. Neither has a takeover, and the election's limit has no test. | Not as strict. Keep the script as a case that must pass. |
 | `name_lookups_have_no_fallback.py` is deleted | In `FailedLookupsIT` a lookup fails at once. It has no silent first server and no write through a standby during the failure, and allows a takeover 90 s where the script allowed 15 s. | Not as strict. The same remedy. |
-| Five bounds of `PinsTest` | A snapshot may expire later, as listed below. | Accepted, as the [cost of a fix](bug-unheard-use-not-counted.md). A cut-off node serves until `--max-lag`, and each read begins a lease, so the old bounds contradicted that promise. The manual's bound on a silent node's pins grew with them. |
+| Five bounds of `PinsTest` | A snapshot may expire later, as listed below. | Accepted, as the [cost of a fix](bugs/unheard-use-not-counted.md). A cut-off node serves until `--max-lag`, and each read begins a lease, so the old bounds contradicted that promise. The manual's bound on a silent node's pins grew with them. |
 | `ASK_ONLY_THE_NAMESAKE` | It also accepts "a takeover is in doubt", so it need no longer show conflicting commits. | Accepted. The scenario is unchanged, and forbids any takeover. |
 | `NEW_PRIMARY_RECLAIMS_AT_ONCE` | It removes two guards, so it no longer shows that the first lease is needed by itself. | Accepted. The new guard keeps the same snapshots. |
 | `LargeRecordTest` | A standby now holds the record too. No case of this class restarts with it on the primary alone. | Accepted. That record was never acknowledged, so it was wrong to require its commit. The slow links and the 90 s remain. The old set-up deserves a case that requires only that the cluster heals. |
@@ -59,7 +59,7 @@ Each one's set-up is outdated. The causes are inferred from the scripts, their l
 ## Not reviewed
 
 Six more scripts left `known-issues`, and were not compared with any replacement: `copied_node_lacks_leased_snapshot.py`, `flapping_link_gets_no_detour.py`, `primary_moves_to_far_zone.py`, `returned_standby_renews_no_lease.py`, `unheard_use_not_counted.py` and `lone_standby_stops_reads.py`.
-The last was closed by [changing the manual](bug-lone-standby-stops-reads.md), and the cluster behaves as it did.
+The last was closed by [changing the manual](bugs/lone-standby-stops-reads.md), and the cluster behaves as it did.
 
 ## What was done about it
 
@@ -80,9 +80,9 @@ The tests passed, and the weakenings were caught. It also made edits of its own 
 
 | change | was the old one wrong? | what is lost | smallest remedy |
 | --- | --- | --- | --- |
-| Three scenarios of `LastCopyTest` now look for the write in a copy | Yes. They required that the node serves nothing, which was [the bug](bug-remounted-disk-never-rejoins.md). | They used to find the write in the node's whole store. Their stores hold only a log, so nothing shows that the copy has the checkpoint and the parts. With those left out of `DoubtedCopies.keep`, all three pass, and so do the three new ones. | Begin `aPrimaryThatStartsEmptyAndThenOnItsOwnDiskRejoins` with `startWithoutTheFirstRecords(3)`. Tried: it passes, and fails with that edit. Add the edit as a weakening. |
+| Three scenarios of `LastCopyTest` now look for the write in a copy | Yes. They required that the node serves nothing, which was [the bug](bugs/remounted-disk-never-rejoins.md). | They used to find the write in the node's whole store. Their stores hold only a log, so nothing shows that the copy has the checkpoint and the parts. With those left out of `DoubtedCopies.keep`, all three pass, and so do the three new ones. | Begin `aPrimaryThatStartsEmptyAndThenOnItsOwnDiskRejoins` with `startWithoutTheFirstRecords(3)`. Tried: it passes, and fails with that edit. Add the edit as a weakening. |
 | `DoubtedTails` is deleted, with `hasDoubtedTail`, `epochThatPassedOver` and `hasClaimBetween` | Its emptying of disks is obsolete, and it is stricter that nodes rejoin unaided. The two invariants lost only queries, and no check. | It helped only a node whose write a takeover in doubt had passed over, so any other that was declined failed the run. Such a node now makes a copy and rejoins unnoticed. With the tests for doubt removed from `Child` and `Subscription`, `cluster` seeds 0 to 38 pass, though 2, 25 and 26 make copies that they otherwise do not. So do 87 cases of five classes, `CommitTest` and `LastCopyTest` among them. The harm would be disk space and a false alarm, not a lost write. | Require that no disk has a subdirectory in a scenario where a plain takeover drops a tail. For the random runs, an invariant: a copy needs a claim in doubt after its write's epoch, which is the deleted `hasClaimBetween`. Not tried. |
-| The port of `keep_after_partitioned_recovery.py` | Yes. Its recovery, past a lost record, is now refused. | The faults and the final check are the original's, and it also checks the cluster id and a removal. But a new cluster's backups are spared by `sharesHistoryWith`, and [the bug](bug-keep-after-partitioned-recovery.md) was in `EpochHistory.givenUp`. Only the simulator and a fake node test that path, each its own half. The port also retries the later backups for 90 s, where the original tried once. It passed on an unpacked release, in 38 s, and was not run without the fix. | A second case that keeps the coordinator's disk, and recovers without `--new-cluster`. Not tried. |
+| The port of `keep_after_partitioned_recovery.py` | Yes. Its recovery, past a lost record, is now refused. | The faults and the final check are the original's, and it also checks the cluster id and a removal. But a new cluster's backups are spared by `sharesHistoryWith`, and [the bug](bugs/keep-after-partitioned-recovery.md) was in `EpochHistory.givenUp`. Only the simulator and a fake node test that path, each its own half. The port also retries the later backups for 90 s, where the original tried once. It passed on an unpacked release, in 38 s, and was not run without the fix. | A second case that keeps the coordinator's disk, and recovers without `--new-cluster`. Not tried. |
 | `LOST_KEYS_PASS_FOR_UNUSED` | Its text no longer matched. | It now removes the note at all four places, so it no longer shows that the one in `align` is needed. Without that one alone, all 44 cases of `LostKeysTest`, `BestEffortBackupTest` and `NewPartitionedClusterTest` pass. | Accepted, since the keys' answers stay right in those cases. That note is either redundant or untested. |
 
 ### As strict as before
@@ -96,7 +96,7 @@ The tests passed, and the weakenings were caught. It also made edits of its own 
 | `aNewClusterThatHasAllKeysVouchesForThem`, renamed | It was wrong: no new cluster can know that it has all keys, and `LostKeysTest.inANewClusterFromOlderLogs` has one that has not. The new case bounds the time on both sides, and a plain takeover must still vouch for all keys. |
 | Seeds 6386 and 7795 | Both still pass, so no failure was hidden. Without `keepRecordsToCover` the new case of `RecoveryPastCommitLimitTest` stalls, and without `supplyFirstMark` `TornLogFileTest` fails. |
 | `CheckpointTest` | It still compares the exact text, which has two more numbers and the prefix `tessera-4`. 0.4.0 wrote no `tessera-3`. |
-| The oracle's `Phrases` | It reads HTML in `words` as it did in a phrase. The old reading was [the product's bug](bug-words-with-entities.md). As before it borrows `shown` and `CertainWords` from the product, so the independent check is the ten new rows of `GuessesTest`. |
+| The oracle's `Phrases` | It reads HTML in `words` as it did in a phrase. The old reading was [the product's bug](bugs/words-with-entities.md). As before it borrows `shown` and `CertainWords` from the product, so the independent check is the ten new rows of `GuessesTest`. |
 | `ExportsTest` | One input gained origins, and the expected output is the same. |
 | `known-issues/run`, and `remounted_disk_never_rejoins.py` in `fixed.txt` | A fixed case that shows its bug now fails the command. The script changed only in its description. It is `slow`, so it runs only by name. The two restored scripts are as they were at `d6ce4bc0`. |
 | `SimulatedDisk` | It only gained copies. No fault reaches one, and `FileDiskTest` has no power cut, so nothing tests the syncs of `DirectoryCopy`. |
@@ -113,7 +113,7 @@ A model that had written none of these changes read them, and wrote this section
 
 | change | was the old one wrong? | is the new one as strict? |
 | --- | --- | --- |
-| `GroupRecoveryTest.assertGoesOn` | Yes, and [the stated cause](bug-read-without-token-in-a-scenario.md) is true. In a trace of seed 1 the simulator draws 33.2 ms for the sync of the builder `n4`. After 20 ms its standbys have synced record 15 and it has not. It commits as that sync ends, and shows the sale with no read to prompt it. No product fault is behind it. | In what is promised: the stocks are the same, and both builders must honour the token. It allows 120 ms for 20, a bound that was never promised. Other scenarios still call `stock` 20 ms after `save`, and can fail in the same way when the draws shift. |
+| `GroupRecoveryTest.assertGoesOn` | Yes, and [the stated cause](bugs/read-without-token-in-a-scenario.md) is true. In a trace of seed 1 the simulator draws 33.2 ms for the sync of the builder `n4`. After 20 ms its standbys have synced record 15 and it has not. It commits as that sync ends, and shows the sale with no read to prompt it. No product fault is behind it. | In what is promised: the stocks are the same, and both builders must honour the token. It allows 120 ms for 20, a bound that was never promised. Other scenarios still call `stock` 20 ms after `save`, and can fail in the same way when the draws shift. |
 | `WritesTest.aRefusalThatIsRememberedSettlesAnOpenOutcome` | Its script had no answer for the new settle. | Yes, the assertions are the same. It does not check that the added requests are settles, but `aRepeatIsRefusedOnlyIfKeysAreKeptSinceItsFirstTry` gives `keys_kept_ms` only to one. |
 | `SimulatedTask.commitAll` | No, `Brokers` gained a method. | Yes. An evicted task still writes, as before. Throwing there would have ended those writes, and weakened the test. So the model does not cover a refused commit before a write. |
 | `RecoveryTest.norIsItWhenItsBatchIsRepeatedAfterItWasSettled`, added and then deleted | It tested a fix that was undone. | A settle always answers through `CommitWaiters`, which still gives the time. |

@@ -23,9 +23,9 @@ Four testers of the fixes found 18 more: four in the shedding and the joiners, f
 
 Each had passed the tests near it, and 200 seeds. Together they failed five scenarios, seven weakenings and five of 13,120 seeds.
 
-- Four seeds showed real faults: [three in the commit limit](bug-recovery-past-commit-limit.md), and [one in the mending of headers](bug-log-file-synced-without-header.md). No tester has run those fixes.
+- Four seeds showed real faults: [three in the commit limit](bugs/recovery-past-commit-limit.md), and [one in the mending of headers](bugs/log-file-synced-without-header.md). No tester has run those fixes.
 - In seed 566 of `partitions`, a founding committed a rise of the floor that had only been logged. The checker was not told of any rise after a recovery, and now is. Synonyms have the same gap. Nobody has reviewed that.
-- `GroupOfFourTest.aRollingUpgradeStallsNoWrite` once took 100.2 ms for a write, of 100 allowed. Later changes moved its timing, and its cause was [found later](bug-write-of-100-ms-in-a-scenario.md).
+- `GroupOfFourTest.aRollingUpgradeStallsNoWrite` once took 100.2 ms for a write, of 100 allowed. Later changes moved its timing, and its cause was [found later](bugs/write-of-100-ms-in-a-scenario.md).
 - `FaultsIT` once saw writes stop for 3,139 ms after the loss of a zone, with three times more work than cores. It had passed in the run before. Its cause was not traced.
 - A reviewer found two tests of recovery weakened. Both are as strict as before again.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A client that gives a write up cannot tell whether it will still land. [A node cannot tell either](bug-late-through-haproxy.md), when a proxy hides that the client has left.
+A client that gives a write up cannot tell whether it will still land. [A node cannot tell either](bugs/late-through-haproxy.md), when a proxy hides that the client has left.
 The only way to end the doubt was to repeat the batch, which applies a write that the client may no longer want, and needs its whole body. `late-through-haproxy` and `write-after-interrupt` both come from that.
 
 ## What the client sends

@@ -1,7 +1,7 @@
 # Judging a leader by its commits
 
 **Problem.** A node with a slow or full disk answers every heartbeat. So it kept its role, and its builder said that it could commit while the cluster's only round waited.
-See [the slow builder](bug-slow-builder-keeps-role.md) and [the full standby](bug-full-standby-stalls-all-partitions.md). Neither rule below is one of safety: any node may claim at any time, and a batch can be refused until its round is logged.
+See [the slow builder](bugs/slow-builder-keeps-role.md) and [the full standby](bugs/full-standby-stalls-all-partitions.md). Neither rule below is one of safety: any node may claim at any time, and a batch can be refused until its round is logged.
 
 ## Who hands over
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 70% of its flat-out rate, `shop` [held a p99 of 20 ms in one run of three](shop-against-0.3.0.md). The others shed reads within ten seconds. We suspected a large merge's cold output: its tables and its page faults.
+At 70% of its flat-out rate, `shop` [held a p99 of 20 ms in one run of three](runs/shop-against-0.3.0.md). The others shed reads within ten seconds. We suspected a large merge's cold output: its tables and its page faults.
 
 ## How we looked
 

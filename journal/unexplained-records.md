@@ -14,11 +14,11 @@ Over the last 24 minutes the primary had 5.9 to 8.2 GB of anonymous memory with 
 
 ## Simulation
 
-Seeds 0 to 19,999 passed on `c2a8421c`. On `92e31f92` one had failed, [through a fault of the test](bug-impatient-simulated-seller.md).
+Seeds 0 to 19,999 passed on `c2a8421c`. On `92e31f92` one had failed, [through a fault of the test](bugs/impatient-simulated-seller.md).
 
 ## Failures at 70% of the peak
 
-They showed, in both releases, and they are shedding. The replica's `tessera_requests_total` was read during the try at 70%, in the six runs of [the final timing](cost-of-the-fixes.md#the-final-code) and in two on a busy machine.
+They showed, in both releases, and they are shedding. The replica's `tessera_requests_total` was read during the try at 70%, in the six runs of [the final timing](runs/cost-of-the-fixes.md#the-final-code) and in two on a busy machine.
 Every search that failed had the code `overloaded`, and no checked answer was wrong. On the idle machine `7a438ea` shed 1.4% in one run of three, and `c8d797f7` shed 0.5% in one of three. On the busy one, both runs shed 2 to 5%. What delays those searches was not traced.
 
 ## Many nodes

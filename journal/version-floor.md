@@ -3,8 +3,8 @@
 ## The problem
 
 A cluster forgot a delete after `--keep-deletes` of served time. Three known bugs came from that, each with a script that showed it.
-A put that was later still [revived its listing](bug-early-patch-dropped.md). Time had to stop while puts were refused, so [a disk full of deletes stayed full](bug-full-disk-stops-expiry.md).
-And since nothing could free such a disk, absent listings had shares of it, which [an export did not fit](bug-export-past-held-share.md).
+A put that was later still [revived its listing](bugs/early-patch-dropped.md). Time had to stop while puts were refused, so [a disk full of deletes stayed full](bugs/full-disk-stops-expiry.md).
+And since nothing could free such a disk, absent listings had shares of it, which [an export did not fit](bugs/export-past-held-share.md).
 
 Those entries prove that bounded memory cannot answer every late put. The proofs take it as given that a put of an unknown id must be accepted. The floor gives that up, and only where the operator says so.
 

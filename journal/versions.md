@@ -39,7 +39,7 @@ fault runs on real processes has them. `VersionsIT` merges, kills the primary, a
 
 ## Cost
 
-A row takes 35 bytes with an id of 14, in a segment of 500,000 rows. That is 7% of a listing. The [benchmarks](first-release-writes.md#versions) have the rates.
+A row takes 35 bytes with an id of 14, in a segment of 500,000 rows. That is 7% of a listing. The [benchmarks](runs/first-release-writes.md#versions) have the rates.
 
 In a profile of the `versioned` workload flat out (500,000 listings, a crowded machine), the second look-up was 6.5% of the primary's CPU, building
 rows 3.2% and comparing versions 3.1%; merging rows was not told apart from merging listings. Comparing is the part to watch, since it runs in the flush's one serial step, of which it was a third.

@@ -6,14 +6,14 @@ the handover of slow builders, facets in pieces, a manual a third as long, and t
 
 | fix in that commit | here |
 | --- | --- |
-| [`recover` ends at mendable damage](bug-recover-ends-at-mendable-damage.md) | Back, with its test. |
-| [A replaced primary asks for a restore](bug-deposed-primary-cries-loss.md) | Back, with its test. |
-| [Seq jumps again at a restore](bug-restore-after-recovery-jumps.md) | Back, with its test. |
-| [The checker skips a floor](bug-checker-skips-a-floor.md), [the benchmark cannot type real text](bug-market-cannot-type-real-text.md) | Back, with their tests. |
+| [`recover` ends at mendable damage](bugs/recover-ends-at-mendable-damage.md) | Back, with its test. |
+| [A replaced primary asks for a restore](bugs/deposed-primary-cries-loss.md) | Back, with its test. |
+| [Seq jumps again at a restore](bugs/restore-after-recovery-jumps.md) | Back, with its test. |
+| [The checker skips a floor](bugs/checker-skips-a-floor.md), [the benchmark cannot type real text](bugs/market-cannot-type-real-text.md) | Back, with their tests. |
 | `LostRecordIT` had grown weaker with groups of four | Back. |
-| [An old disk refuses for good](bug-old-disk-refuses-for-good.md) | Needless: those refusals were for 0.3.0, and are deleted. |
-| Pins ignore a minus sign | See [`pin-ignores-minus`](bug-pin-ignores-minus.md). |
-| [Partitions refuse very wide facets](bug-wide-facet-refused.md) | Back, behind the gate for a mixed cluster. |
+| [An old disk refuses for good](bugs/old-disk-refuses-for-good.md) | Needless: those refusals were for 0.3.0, and are deleted. |
+| Pins ignore a minus sign | See [`pin-ignores-minus`](bugs/pin-ignores-minus.md). |
+| [Partitions refuse very wide facets](bugs/wide-facet-refused.md) | Back, behind the gate for a mixed cluster. |
 | Slow builders keep their role | Not yet. It adds messages, which now need the gate for a mixed cluster. |
 
 The entries that came back are as they were written, so their commits are of the lost history, and "failed before" was seen there.

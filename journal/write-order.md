@@ -6,7 +6,7 @@
 That happened in 8 of 8 rounds when the delete was by filter, and in 6 of 6 with a plain delete while a field was being added.
 
 **Cause.** The primary asks once whether a client still waits, and takes that moment to fix the write's place. But behind that door were four queues: of plain batches, of batches with filters, of batches to be parsed again, and of changes to the configuration.
-[An earlier fix](bug-queued-filter-write-runs-late.md) had mended one direction of one pair.
+[An earlier fix](bugs/queued-filter-write-runs-late.md) had mended one direction of one pair.
 
 ## Every way in which one write passed another
 
@@ -30,7 +30,7 @@ Each has a scenario in `WriteOrderTest` or `LateBulkTest` that failed before. A 
 | **One queue, which filters enter one at a time** | Chosen. |
 
 `WriteQueue` has a sealed type of entry. An entry joins at the end when its client has just been seen, and is logged only from the front. Outdated batches are parsed again in their places.
-A batch with a filter that must wait for another, or be [prepared](bug-filter-scan-holds-writes.md), is outside the queue, and its client is asked for when it comes back.
+A batch with a filter that must wait for another, or be [prepared](bugs/filter-scan-holds-writes.md), is outside the queue, and its client is asked for when it comes back.
 
 That removed a mechanism. Before, an answer was good only if the batch ran next, so a slow sender was asked again with a growing grace. Now a "yes" takes a place at once, and cannot grow old.
 Repeats of a batch now hang on its task, where each had been a task of its own that was matched by key at every turn.

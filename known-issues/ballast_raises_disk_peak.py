@@ -1,6 +1,6 @@
 """The ballast grows by twice the patches since the last checkpoint, and so raises the most that a node's disk holds.
 
-200,000 listings get 40,000 patches of 800 bytes, a small form of the run in journal/bug-spent-ballast-never-refills.md.
+200,000 listings get 40,000 patches of 800 bytes, a small form of the run in journal/bugs/spent-ballast-never-refills.md.
 That run was allowed 11% more disk than it took before the ballast grew with the patches. --control patches the price.
 """
 import contextlib

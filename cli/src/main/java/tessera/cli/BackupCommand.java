@@ -87,7 +87,7 @@ final class BackupCommand {
     int keep = Integer.MAX_VALUE;
 
     // Backs up a cluster that waits. Off, since such a backup may lack acknowledged writes. Turn it
-    // on before a recovery. See journal/bug-stopped-cluster-gives-no-backup.md.
+    // on before a recovery. See journal/bugs/stopped-cluster-gives-no-backup.md.
     @Option(
         names = "--best-effort",
         description = "If the cluster waits: copy all that its running nodes have, to a new DIR.")

@@ -5,7 +5,7 @@ import java.util.stream.IntStream;
 
 /**
  * Where German spelling lets one word end and another begin. These decide the stored words, so they
- * are part of an analysis's version. See journal/bug-compound-not-cut.md.
+ * are part of an analysis's version. See journal/bugs/compound-not-cut.md.
  *
  * @param start consonants that start words, and the commonest starts with a vowel
  * @param end what will do before a {@code start}

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
  *
  * <p>The index has no positions, so it cannot tell whether two parts are neighbours. Guesses that
  * prose would often meet by chance therefore count only in the headline. See
- * journal/bug-joined-words-lose-hits.md.
+ * journal/bugs/joined-words-lose-hits.md.
  */
 public final class WordGuesses {
   private static final int MIN_JOINED_LETTERS = 5;
