@@ -2,7 +2,7 @@
 
 `58ce59d5` holds work that never passed CI, as one commit, since its own commits were lost. It has a query cache, a feed of changes, indexed phrases, `/v1/suggest`,
 the handover of slow builders, facets in pieces, a manual a third as long, and the journal entries for all of those. 0.5.0 only fixes bugs, so the next commit restores the tree of `b0401fef`.
-`git show 58ce59d5:journal/README.md` lists its entries.
+Its own entries are in [`unreleased/`](README.md#unreleased-work).
 
 | fix in that commit | here |
 | --- | --- |

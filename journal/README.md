@@ -1,0 +1,247 @@
+# Journal
+
+Each entry records one design decision: the problem, the options that were tried with their numbers, what failed, and why one was chosen.
+An entry describes the code of its day, and older ones use [old class names](renaming.md#old-and-new-names). The testers and reviewers in them were models.
+[`bugs/`](bugs/) has an entry for each bug, under the bug's name. To begin, read [The log is the index](log-design.md).
+
+## The log, snapshots and merges
+
+- [The baseline](baseline.md)
+- [The log is the index](log-design.md)
+- [One loop per node, and the world behind four interfaces](one-loop.md)
+- [Deletes, snapshots and when a file may go](deletes-and-snapshots.md)
+- [Cleanup against standby reads](cleanup-against-standby-reads.md)
+- [Old snapshots on the heap](old-snapshots-on-the-heap.md)
+- [The flush interval](flush-interval.md)
+- [The merge policy](merge-policy.md)
+- [Large merges, and how large a segment should be](large-merges.md)
+- [Shipping merges](shipping-merges.md)
+- [Merge copies beside the log](copies-beside-the-log.md)
+
+## Segments, memory and disk
+
+- [The segment format](segment-format.md)
+- [A stored listing is its values' own bytes](stored-listings.md)
+- [How stored listings are compressed](stored-compression.md)
+- [Never serving a byte that went bad later](verified-copies.md)
+- [One budget, and what stays on the disk](memory-budget.md)
+- [Searching what does not fit in memory](block-cache.md)
+- [A page fault reads too much](page-faults.md)
+- [The collector](collector.md)
+- [Limits that hold under a small heap](limits.md)
+- [A disk that fills, and stays full](full-disk.md)
+- [Mending damage in place](mending-damage.md)
+- [Sectors that cannot be read](unreadable-sectors.md)
+- [One large store, with no standby](one-large-store.md)
+
+## What writes mean
+
+- [One order for every kind of write](write-order.md)
+- [Settling a key](settle.md)
+- [Out-of-order versions](versions.md)
+- [Forgetting by a version floor](version-floor.md)
+- [Moving versions with an export](exporting-versions.md)
+- [Writes by filter, sums and preconditions](writes-by-filter.md)
+- [Skipping invalid lines, and backfills](skipping-invalid-lines.md)
+
+## The speed of writes
+
+- [Price and stock changes: in place, or by re-indexing](price-and-stock-patches.md)
+- [Overlays: an update costs what it changes](overlays.md)
+- [The first patches to a large segment](first-patches.md)
+- [Profiling the write path](write-path.md)
+- [The primary's cost of an update, on the market](primary-cpu.md)
+- [Where writes stall, and what did not speed them up](write-stalls.md)
+- [Three small costs of feeds: relisting, a wait, and system calls](feeds-front-door.md)
+- [Long descriptions on a full link](full-primary-link.md)
+
+## Replication and takeover
+
+- [The coordinator: ZooKeeper, reached through sessions that last one call](coordinator.md)
+- [From the model to a running protocol](takeover-and-the-tree.md)
+- [Groups of four, zones, and reads without standbys](groups-of-four.md)
+- [A lease that the coordinators or the whole group renew](primary-lease.md)
+- [A primary that only seemed replaced](primary-that-seemed-replaced.md)
+- [Peer connections: give up early, and never send again](peer-connections.md)
+- [A relay tree for a thousand nodes](relay-tree.md)
+- [A zone that is 70 ms away](far-zones.md)
+- [When nodes may write a lost record again](lost-record-evidence.md)
+- [A new cluster id for what cannot be fenced](new-cluster-ids.md)
+- [Seqs after a forced recovery or a restore](seqs-after-a-loss.md)
+- [What the code assumes of ZooKeeper, Netty, the JDK and Linux](assumptions.md)
+- [The coordinators keep a recent commit](commits-at-the-coordinators.md)
+- [Every message names the node that it is for](naming-the-addressee.md)
+- [What a node does about a link that fails](failed-links.md)
+- [Judging a leader by its commits](sick-disks.md)
+
+## Partitions
+
+- [Several groups in one cluster](partition-groups.md)
+- [The primary's side of a write across partitions](partition-rounds.md)
+- [A partition's side of a write](partition-builder.md)
+- [Should rounds overlap?](overlapping-rounds.md)
+- [Reading all partitions at one seq](gatherer.md)
+- [A search across partitions](search-across-partitions.md)
+- [The channel for asks](ask-channel.md)
+- [Sharing packets, and who gets a core](sharing-packets.md)
+- [Balancing the rows, and hedging sooner](balancing-rows.md)
+- [Shedding at the gatherer](shedding-at-the-gatherer.md)
+- [Reads while a builder cannot commit](reads-with-a-lone-builder.md)
+- [Faults in a cluster of several rows](faults-across-rows.md)
+- [Recovering a partitioned cluster](recovering-partitions.md)
+- [Backups of partitions, and changing their number](partitioned-backups.md)
+- [A partition of 20M listings on 24 GB](partition-on-a-small-disk.md)
+- [What bounded the first load of twenty partitions](first-load-of-many-partitions.md)
+- [What a search costs one partition of 20M listings](one-partitions-searches.md)
+- [Evidence between groups](evidence-between-groups.md)
+- [A new cluster with partitions](new-partitioned-cluster.md)
+- [Listings that 0.4.0 put in the wrong partition are reported, and not moved](misplaced-listings.md)
+
+## Text, matching and ranking
+
+- [Analysis: queries stay whole, listings carry the spellings](analysis.md)
+- [Analysis 2: who pays for a spelling](shoppers-spelling.md)
+- [Matching the start of a word, with no cap](prefix-lists.md)
+- [Finding a typo's words](typo-look-up.md)
+- [Finding something, without BM25](most-words.md)
+- [Synonyms that change at one snapshot](synonyms.md)
+- [Corrections and suggestions](suggestions.md)
+- [Words by field, phrases and negation](words-by-field.md)
+- [A scope, within which the fallbacks are counted](scope.md)
+- [Relevance without statistics](relevance.md)
+- [Ramps, candidates and another engine's hits](ranking-by-values.md)
+- [One tokenizer, and what a guess may do](guesses.md)
+
+## Filters, sorts and facets
+
+- [Nested filters, booleans and attributes](nested-filters.md)
+- [Places](places.md)
+- [One hit for each seller, several sort keys, and offsets](results-pages.md)
+- [Sorting and narrow ranges when patches move values anywhere](sorting-under-patches.md)
+- [Narrow ranges of a patched field](narrow-ranges.md)
+- [Bitmaps of frequent ranges](range-bitmaps.md)
+- [An exact count of a range](counting-a-range.md)
+- [Counting facets by ids, rows and kept counts](facet-ids.md)
+- [Facets that choose their ranges, and count products](sidebar-facets.md)
+
+## The speed of searches
+
+- [The search plan](search-plan.md)
+- [Rank order across segments: a ladder of pivots](rank-ladder.md)
+- [Finding a search's terms](term-look-up.md)
+- [Common words with few matches](common-words.md)
+- [Sparing searches their worst scans](worst-scans.md)
+- [Where a search's time goes, and what took it out](search-profile.md)
+- [Searches under a full stream of writes](young-segments.md)
+- [Reading a query's lists once](near-matches.md)
+- [Scoring a window without strings](scoring-speed.md)
+- [A second try at a shop's results page](results-page-cost.md)
+
+## Serving, overload and warm-up
+
+- [Which thread answers a search](http-server.md)
+- [From socket to socket](rounds.md)
+- [Passing searches to idle cores](idle-cores.md)
+- [Shedding reads](shedding.md)
+- [How much of a node heavy work may have](heavy-work.md)
+- [A flood of costly facet searches](facet-floods.md)
+- [Where a replica's tail came from](the-tail.md)
+- [Warm before ready](warm-up.md)
+- [Why a shop's traffic is shed at 70% of flat out](the-first-warming.md)
+- [Ready means ready](leaving-the-rotation.md)
+
+## Clients and feeds
+
+- [The Java client](client.md)
+- [Importing files that people saved](import.md)
+- [Deciding from the whole file](import-whole-file.md)
+- [The Kafka sink](kafka-sink.md)
+- [A feed of changes: not built](feed-of-changes.md)
+- [Standing behind a proxy](proxies.md)
+- [Ordering a key's records across Kafka partitions](kafka-moved-keys.md)
+- [The index orders the Kafka sink's records](kafka-origins.md)
+- [The Kafka sink's checkpoints and clock](kafka-checkpoints.md)
+
+## Operation
+
+- [One file, one authority](security.md)
+- [Keys for browsers](keys-for-browsers.md)
+- [Changing the cluster while it serves](changing-the-configuration.md)
+- [Adding a field](adding-a-field.md)
+- [Re-indexing](reindexing.md)
+- [Backup and restore](backup.md)
+- [Backups in object stores](backups-in-object-stores.md)
+- [The dashboard](dashboard.md)
+- [Keeping dead nodes in view](missing-nodes.md)
+- [Host names](host-names.md)
+- [Running in containers](running-in-containers.md)
+- [Refusing nodes older than 0.3.0](oldest-supported-release.md)
+- [Names in an object store are not used again](backup-names-in-object-stores.md)
+- [Raising the formats once, before any fix](formats-of-0.5.0.md)
+
+## Testing, measuring and the code
+
+- [Checking histories](checking-histories.md)
+- [Comparing the index with the oracle](differential-tests.md)
+- [Simulating the code that ships](simulation.md)
+- [Weakening the rules](weakening-the-rules.md)
+- [The simulator ran out of heap](simulator-heap.md)
+- [Faults on real processes](fault-runs.md)
+- [A second checker](independent-check.md)
+- [How Tessera is measured beside its peers](benchmark-method.md)
+- [The `market` workload, and why `3657139` collapses on it](market-workload.md)
+- [A shop's pages in the benchmark, and how they are checked](shop-workload.md)
+- [Checking answers at 400M listings](checking-400m.md)
+- [Renaming and regrouping](renaming.md)
+
+## Checks by testers
+
+- [The last check of the promises](final-check.md)
+- [Recording three partitions in three rows](recording-three-rows.md)
+- [Testing the partitions](testing-the-partitions.md)
+- [Trying to break the lease, new clusters and the rules for damage](testing-the-cluster-fixes.md)
+- [Trying to break the fixes of writes](testing-the-write-fixes.md)
+- [Testing the fixes of text and imports](testing-the-text-and-import-fixes.md)
+- [Trying to break the testers' own fixes](testing-the-testers-fixes.md)
+- [Trying to break scopes, phrases, places, suggestions and browser keys](breaking-the-refined-searches.md)
+- [Review of the tests that changed since 0.3.0](review-of-changed-tests.md)
+- [What was recorded earlier and never explained](unexplained-records.md)
+- [The 13 promises that 0.4.0 made weaker](weaker-promises.md)
+- [The first fixes of 0.5.0: what testing them showed, and what is left](first-fixes-of-0.5.0.md)
+- [The second fixes of 0.5.0: what testing them showed, and what is left](second-fixes-of-0.5.0.md)
+- [The third fixes of 0.5.0: what testing them showed, and what is left](third-fixes-of-0.5.0.md)
+- [Review of the tests that were changed for 0.5.0](review-of-tests-changed-for-0.5.0.md)
+- [The last check of 0.5.0](final-check-of-0.5.0.md)
+
+## Reports of runs
+
+- [What the fixes for correctness cost in speed](runs/cost-of-the-fixes.md)
+- [Each fault's times at `c2455d2`](runs/fault-runs-by-kind.md)
+- [The fault sweep at 1001ae8b](runs/fault-sweep.md)
+- [Growth](runs/first-release-growth.md)
+- [Scale](runs/first-release-scale.md)
+- [The writes of 0.1.0, beside OpenSearch and Lucene](runs/first-release-writes.md)
+- [400M listings on separate machines](runs/four-hundred-million.md)
+- [38M listings in four partitions, on one machine](runs/partitions-on-one-machine.md)
+- [A shop's traffic on whole replicas, against 0.3.0](runs/shop-against-0.3.0.md)
+
+## Unreleased work
+
+These are about a build that was never released.
+
+- [The work that was set aside after 0.4.0](work-set-aside.md)
+- [What that build added to other entries](unreleased/additions.md)
+- [The second after a builder's takeover](unreleased/after-a-builders-takeover.md)
+- [A feed of changes](unreleased/feed-of-changes.md)
+- [The final check of 0.4.0](unreleased/final-check-0.4.0.md)
+- [Splitting the store, and gathering the timeouts](unreleased/one-mechanism.md)
+- [The runs behind the figures of 0.4.0](unreleased/performance-0.4.0.md)
+- [Lists for phrases and for fields, and `in`](unreleased/phrase-and-field-lists.md)
+- [A pinned listing got past a shopper's minus sign](unreleased/pins-ignore-operators.md)
+- [Keeping what a query matches in each segment](unreleased/query-cache.md)
+- [Shortening the manual](unreleased/shortening-the-manual.md)
+- [Replacing a builder that is slow but alive](unreleased/slow-builders.md)
+- [Live leaders are replaced again and again on a starved machine](unreleased/takeovers-never-back-off.md)
+- [Why the held rate falls short of flat out](unreleased/the-held-rate.md)
+- [Why the top rate is 205,000 and not 350,000](unreleased/top-rate-profile.md)
+- [Partitions refused facets that one index answers](unreleased/wide-facet-refused-with-partitions.md)
