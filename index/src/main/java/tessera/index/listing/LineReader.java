@@ -3,34 +3,29 @@ package tessera.index.listing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
+import static tessera.index.listing.ValueChecker.field;
+import static tessera.index.listing.ValueChecker.requireWholeCharacters;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
-import tessera.index.ByteSearch;
 import tessera.index.Json;
 import tessera.index.Refusal;
-import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.TokenStreamLocation;
 
-/** Checks one line of a batch in one pass, noting where each value's bytes lie. Used once. */
+/** Makes an operation of one line of a batch, in one pass. Used once. */
 final class LineReader implements AutoCloseable {
   static final List<String> VERBS =
       List.of("put", "patch", "delete", "patch_where", "delete_where", "restore");
@@ -45,14 +40,12 @@ final class LineReader implements AutoCloseable {
   /** As JSON, versions take up to four times their room in a row. */
   static final int MAX_RESTORE_BYTES = MAX_LINE_BYTES + 4 * OperationReader.MAX_VERSIONS_BYTES;
 
-  /** An exponent needs ten digits to be out of range. */
-  private static final int MIN_VAST_CHARS = 12;
-
   private static final int USUAL_MEMBERS = 16;
 
   private final BytesRef text;
-  private final String chars;
+  private final JsonText json;
   private final JsonParser parser;
+  private final ValueChecker values;
   private final Schema schema;
   private final List<StoredMember> members = new ArrayList<>(USUAL_MEMBERS);
   private @Nullable String verb;
@@ -73,17 +66,11 @@ final class LineReader implements AutoCloseable {
   /** The fields whose values are stored even if they do not fit. */
   private Set<String> misfits = Set.of();
 
-  /** The end of the last string that the parser was not asked to read. */
-  private int skippedEnd;
-
-  // The last place that was asked for, in chars and in bytes.
-  private int charOffset;
-  private int byteOffset;
-
   private LineReader(BytesRef text, Schema schema) {
     this.text = text;
-    this.chars = new String(text.bytes, text.offset, text.length, UTF_8);
-    this.parser = Json.FACTORY.createParser(ObjectReadContext.empty(), chars);
+    this.json = new JsonText(text);
+    this.parser = json.parser();
+    this.values = new ValueChecker(json);
     this.schema = schema;
   }
 
@@ -130,43 +117,9 @@ final class LineReader implements AutoCloseable {
     }
   }
 
-  /** For each of a stored listing's values that does not {@linkplain #fits fit} its field, why. */
-  static Map<String, Refusal> misfitsIn(BytesRef listing, Schema schema) {
-    Map<String, Refusal> misfits = new LinkedHashMap<>();
-    try (LineReader reader = new LineReader(listing, schema)) {
-      JsonParser parser = reader.parser;
-      parser.nextToken();
-      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-        Optional<Field> field = schema.field(name).filter(own -> own.type() != FieldType.ID);
-        try {
-          if (parser.nextToken() != JsonToken.VALUE_NULL && field.isPresent()) {
-            reader.check(field.get());
-          }
-        } catch (Refusal misfit) {
-          misfits.put(name, misfit);
-        }
-        while (parser.streamReadContext().getNestingDepth() > 1) {
-          parser.nextToken();
-        }
-      }
-    }
-    return misfits;
-  }
-
-  /** Whether this stored JSON, which is not null, is indexed as the field's value. */
-  static boolean fits(BytesRef value, Field field, Schema schema) {
-    try (LineReader reader = new LineReader(value, schema)) {
-      reader.parser.nextToken();
-      reader.check(field);
-      return true;
-    } catch (Refusal | JacksonException misfit) {
-      return false;
-    }
-  }
-
   @Override
   public void close() {
-    parser.close();
+    json.close();
   }
 
   static Refusal listingTooLarge() {
@@ -375,9 +328,9 @@ final class LineReader implements AutoCloseable {
     if (!parser.hasToken(JsonToken.START_OBJECT)) {
       throw INVALID_REQUEST.because('"' + name + "\" must be an object");
     }
-    int start = tokenStart();
+    int start = json.tokenStart();
     parser.skipChildren();
-    return Arrays.copyOfRange(text.bytes, text.offset + start, text.offset + tokenEnd());
+    return Arrays.copyOfRange(text.bytes, text.offset + start, text.offset + json.tokenEnd());
   }
 
   private void readListing(String part) {
@@ -386,7 +339,7 @@ final class LineReader implements AutoCloseable {
       throw INVALID_REQUEST.because(
           '"' + part + "\" must be an object" + (isSet ? "" : " with an \"id\""));
     }
-    int start = tokenStart();
+    int start = json.tokenStart();
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       if (part.equals("delete") && !name.equals("id")) {
         throw INVALID_REQUEST.because("a delete takes only an \"id\"").at(field(name));
@@ -395,7 +348,7 @@ final class LineReader implements AutoCloseable {
         throw INVALID_REQUEST.because("cannot be set").at(field(name));
       }
       if (text.length > MAX_LINE_BYTES
-          && tokenStart() - start > OperationReader.MAX_LISTING_BYTES) {
+          && json.tokenStart() - start > OperationReader.MAX_LISTING_BYTES) {
         throw listingTooLarge();
       }
       try {
@@ -404,7 +357,7 @@ final class LineReader implements AutoCloseable {
         throw Json.refusal(e).at(field(name));
       }
     }
-    if (tokenEnd() - start > OperationReader.MAX_LISTING_BYTES) {
+    if (json.tokenEnd() - start > OperationReader.MAX_LISTING_BYTES) {
       throw listingTooLarge();
     }
   }
@@ -416,22 +369,22 @@ final class LineReader implements AutoCloseable {
       readId(known.get());
       return;
     }
-    int start = tokenStart();
+    int start = json.tokenStart();
     boolean mayMisfit =
         known.isPresent() && first != JsonToken.VALUE_NULL && misfits.contains(name);
     if (known.isEmpty() || mayMisfit) {
       requireWholeCharacters(name, name);
-      checkUnindexed(name);
+      values.checkUnindexed(name);
     } else if (first != JsonToken.VALUE_NULL) {
-      check(known.get());
+      values.check(known.get());
       if (first == JsonToken.VALUE_NUMBER_FLOAT) {
-        requireExponentInRange(name);
+        values.requireExponentInRange(name);
       }
     }
     BytesRef value =
         first == JsonToken.VALUE_NULL
             ? StoredMember.NONE
-            : new BytesRef(text.bytes, text.offset + start, valueEnd() - start);
+            : new BytesRef(text.bytes, text.offset + start, json.valueEnd() - start);
     if (first.isStructStart()) {
       value = BytesRef.deepCopyOf(value);
       joinLines(value.bytes);
@@ -450,164 +403,5 @@ final class LineReader implements AutoCloseable {
     } else if (!parser.hasToken(JsonToken.VALUE_NULL)) {
       throw field.wrongType();
     }
-  }
-
-  private void check(Field field) {
-    if (field.type() == FieldType.POINT) {
-      checkPoint(field);
-    } else if (field.type().isNumeric()) {
-      field.requireKind(parser.currentToken());
-      field.sortable(parser.getString());
-    } else if (field.type() == FieldType.ATTRIBUTES) {
-      checkAttributes(field);
-    } else {
-      checkStrings(field, 0);
-    }
-  }
-
-  private void checkPoint(Field field) {
-    if (!parser.hasToken(JsonToken.START_ARRAY)) {
-      throw field.wrongType();
-    }
-    var _ = field.point(nextDegrees(field), nextDegrees(field));
-    if (parser.nextToken() != JsonToken.END_ARRAY) {
-      throw field.wrongType();
-    }
-  }
-
-  private String nextDegrees(Field field) {
-    field.requireKind(parser.nextToken());
-    requireExponentInRange(field.name());
-    return parser.getString();
-  }
-
-  private void checkAttributes(Field field) {
-    if (!parser.hasToken(JsonToken.START_OBJECT)) {
-      throw field.wrongType();
-    }
-    int count = 0;
-    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-      if (!Attributes.isName(name)) {
-        throw INVALID_REQUEST
-            .because("a name must be 1 to " + Attributes.MAX_NAME_BYTES + " bytes of UTF-8")
-            .at(field(field.name()));
-      }
-      if (parser.nextToken() != JsonToken.VALUE_NULL) {
-        count = checkStrings(field, count);
-      }
-    }
-  }
-
-  /** Checks a string or a list of them, and returns how many values the field has with these. */
-  private int checkStrings(Field field, int earlier) {
-    int count = earlier;
-    if (!parser.hasToken(JsonToken.START_ARRAY)) {
-      checkString(field, ++count);
-      return count;
-    }
-    while (parser.nextToken() != JsonToken.END_ARRAY) {
-      checkString(field, ++count);
-    }
-    return count;
-  }
-
-  private void checkString(Field field, int number) {
-    if (field.type().hasKeywords() && number > OperationReader.MAX_KEYWORD_VALUES) {
-      String holder = field.type() == FieldType.KEYWORD ? "a list" : "an object";
-      throw TOO_LARGE
-          .because(holder + " may hold up to " + OperationReader.MAX_KEYWORD_VALUES + " keywords")
-          .at(field(field.name()));
-    }
-    if (!parser.hasToken(JsonToken.VALUE_STRING)) {
-      throw field.wrongType();
-    }
-    if (passString(field.name()) > OperationReader.MAX_KEYWORD_BYTES
-        && field.type().hasKeywords()) {
-      throw TOO_LARGE
-          .because("a keyword may hold up to " + OperationReader.MAX_KEYWORD_BYTES + " bytes")
-          .at(field(field.name()));
-    }
-  }
-
-  /** Walks to the end of a value of any shape. */
-  private void checkUnindexed(String name) {
-    int depth = 0;
-    for (JsonToken token = parser.currentToken(); ; token = parser.nextToken()) {
-      if (token == JsonToken.VALUE_STRING) {
-        passString(name);
-      } else if (token == JsonToken.PROPERTY_NAME) {
-        requireWholeCharacters(parser.getString(), name);
-      } else if (token == JsonToken.VALUE_NUMBER_FLOAT) {
-        requireExponentInRange(name);
-      }
-      depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
-      if (depth == 0) {
-        return;
-      }
-    }
-  }
-
-  /** A client that reads numbers exactly could read no page that held this one. */
-  private void requireExponentInRange(String name) {
-    if (parser.getStringLength() < MIN_VAST_CHARS) {
-      return;
-    }
-    try {
-      var _ = parser.getDecimalValue();
-    } catch (NumberFormatException | JacksonException e) {
-      throw INVALID_REQUEST.because("a number's exponent is out of range").at(field(name));
-    }
-  }
-
-  /**
-   * Checks the present string, and returns the length of its value as UTF-8. Without escapes that
-   * is the string's own bytes, which have been checked, so the parser is left to skip them.
-   */
-  private int passString(String name) {
-    int from = text.offset + tokenStart() + 1;
-    int limit = text.offset + text.length;
-    int end = ByteSearch.endOfPlainText(text.bytes, from, limit);
-    if (end < limit && text.bytes[end] == '"') {
-      skippedEnd = end + 1 - text.offset;
-      return end - from;
-    }
-    String value = parser.getString();
-    requireWholeCharacters(value, name);
-    return UnicodeUtil.calcUTF16toUTF8Length(value, 0, value.length());
-  }
-
-  /** Half a surrogate pair has no UTF-8 form, and strict clients would reject a page holding it. */
-  static void requireWholeCharacters(String value, String name) {
-    if (!UnicodeUtil.validUTF16String(value)) {
-      throw INVALID_REQUEST.because("holds half of a surrogate pair").at(field(name));
-    }
-  }
-
-  private int tokenStart() {
-    return byteOffsetOf(parser.currentTokenLocation());
-  }
-
-  private int valueEnd() {
-    return Math.max(skippedEnd, tokenEnd());
-  }
-
-  private int tokenEnd() {
-    return byteOffsetOf(parser.currentLocation());
-  }
-
-  /** Counts on from the last place, since the parser only goes forward. */
-  private int byteOffsetOf(TokenStreamLocation location) {
-    int wanted = (int) location.getCharOffset();
-    if (chars.length() == text.length) {
-      return wanted;
-    }
-    Objects.checkFromToIndex(charOffset, wanted, chars.length());
-    byteOffset += UnicodeUtil.calcUTF16toUTF8Length(chars, charOffset, wanted - charOffset);
-    charOffset = wanted;
-    return byteOffset;
-  }
-
-  private static String field(String name) {
-    return "field " + Json.excerpt(name);
   }
 }

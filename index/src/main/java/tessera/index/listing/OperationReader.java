@@ -39,7 +39,7 @@ public final class OperationReader {
 
   /** By field, why each value of an exported listing that does not fit is not indexed. */
   public static Map<String, Refusal> misfitsIn(String listing, Schema schema) {
-    return LineReader.misfitsIn(new BytesRef(listing), schema);
+    return ValueChecker.misfitsIn(new BytesRef(listing), schema);
   }
 
   /** Returns at least one operation, or throws a {@link Refusal} naming line and field. */

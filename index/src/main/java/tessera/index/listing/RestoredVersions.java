@@ -79,7 +79,7 @@ final class RestoredVersions {
     long leastBytes = 0;
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       require(!name.equals("id"), "cannot give the id a version");
-      LineReader.requireWholeCharacters(name, name);
+      ValueChecker.requireWholeCharacters(name, name);
       fields.put(StoredMember.escape(name), readVersion(name));
       leastBytes += schema.field(name).isPresent() ? 0 : LEAST_FIELD_BYTES + name.length();
       if (leastBytes > OperationReader.MAX_VERSIONS_BYTES) {
@@ -93,7 +93,7 @@ final class RestoredVersions {
   private void readOrigins() {
     require(parser.nextToken() == JsonToken.START_OBJECT, "must have an object as its \"origins\"");
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-      LineReader.requireWholeCharacters(name, name);
+      ValueChecker.requireWholeCharacters(name, name);
       origins.put(StoredMember.escape(name), readOrigin());
     }
   }

@@ -53,7 +53,7 @@ record StoredMember(int tag, BytesRef name, BytesRef value) implements Comparabl
     int mark = isMisfit(value.bytes, value.offset) ? 1 : 0;
     BytesRef json = new BytesRef(value.bytes, value.offset + mark, value.length - mark);
     BytesRefBuilder marked = new BytesRefBuilder();
-    if (!LineReader.fits(json, field.get(), next)) {
+    if (!ValueChecker.fits(json, field.get())) {
       marked.append(MISFIT);
     }
     marked.append(json);
