@@ -21,6 +21,7 @@ final class AttributePatches {
   private final List<String> fields;
   private final ExistingListings existing;
   private final RepeatedIds repeats;
+  private final AttributeSpellings spellings;
 
   /** For this chunk's listings, their attributes as the rows so far leave them. */
   private final Map<String, ObjectNode> expected = new HashMap<>();
@@ -28,7 +29,8 @@ final class AttributePatches {
   /** The writes whose listings a later chunk may read. */
   private final List<CompletableFuture<?>> unsettled = new ArrayList<>();
 
-  AttributePatches(Schema schema, ExistingListings existing, RepeatedIds repeats) {
+  AttributePatches(
+      Schema schema, FieldMapping names, ExistingListings existing, RepeatedIds repeats) {
     this.fields =
         schema.fields().stream()
             .filter(field -> field.type() == FieldType.ATTRIBUTES)
@@ -36,6 +38,7 @@ final class AttributePatches {
             .toList();
     this.existing = existing;
     this.repeats = repeats;
+    this.spellings = new AttributeSpellings(names, existing);
   }
 
   void startChunk(List<RowDraft> rows) {
@@ -63,7 +66,9 @@ final class AttributePatches {
       }
       ObjectNode after = stored.objectNode();
       before.forEachEntry(after::set);
-      after.setAll(row.members().withObjectProperty(field)).removeNulls();
+      after
+          .setAll(spellings.respelt(field, row.members().withObjectProperty(field), before))
+          .removeNulls();
       row.members().set(field, after.isEmpty() ? after.nullNode() : after);
       row.was().set(field, before);
     }

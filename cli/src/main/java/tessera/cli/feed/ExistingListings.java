@@ -3,11 +3,13 @@ package tessera.cli.feed;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.lucene.util.UnicodeUtil;
 import tessera.client.ExportStream;
+import tessera.client.Page;
 import tessera.client.Query;
 import tessera.client.Tessera;
 import tessera.index.listing.OperationReader;
@@ -15,12 +17,20 @@ import tools.jackson.databind.JsonNode;
 
 /** The listings that an import may replace. Any thread may ask. */
 public interface ExistingListings {
+  /** The most that a facet gives. */
+  int COMMON_ATTRIBUTES = 1000;
+
   /** Passes on those that exist, each as an {@linkplain MetadataMembers#line export's line}. */
   void find(Collection<String> ids, boolean withVersions, Consumer<String> found);
 
   /** Whether it is known to have no listing, and no versions of absent ones. */
   default boolean isEmpty() {
     return false;
+  }
+
+  /** The commonest names in a field of attributes, the commonest first. */
+  default List<String> attributesIn(String field) {
+    return List.of();
   }
 
   /** Passes on the listings that the rows name, one at a time, since they may be large. */
@@ -43,6 +53,12 @@ public interface ExistingListings {
       public boolean isEmpty() {
         return tessera.search(Query.all().fresh().limit(1).fields(FieldMapping.ID)).hits().isEmpty()
             && !tessera.config().path("has_versions").asBoolean(false);
+      }
+
+      @Override
+      public List<String> attributesIn(String field) {
+        Query names = Query.all().fresh().limit(0).facets(field).facetLimit(COMMON_ATTRIBUTES);
+        return tessera.search(names).facet(field).stream().map(Page.Bucket::value).toList();
       }
 
       @Override

@@ -197,7 +197,11 @@ final class FieldMapping {
       JsonNode value =
           misfits.contains(name)
               ? member.getValue()
-              : withNulls(plain(member.getValue(), field), field);
+              : withNulls(
+                  isVerbatim && !isIndexed(field)
+                      ? member.getValue()
+                      : plain(member.getValue(), field),
+                  field);
       if (!dropped && members.replace(field, value) != null) {
         throw new BadRow("has two members for the field " + field + ": drop one with --map NAME=");
       }
@@ -278,6 +282,11 @@ final class FieldMapping {
     return renamesByLooseName.containsValue(field);
   }
 
+  /** Whether one of the first columns that have been met is for just this field or attribute. */
+  boolean hasColumnFor(String field) {
+    return remembered.containsValue(field);
+  }
+
   boolean isRenamed(String column) {
     return renamesByLooseName.containsKey(loose(column));
   }
@@ -331,32 +340,47 @@ final class FieldMapping {
         : value;
   }
 
-  /**
-   * MongoDB's exports give a value's type as an object around it, such as {@code {"$oid": ...}}.
-   */
-  private JsonNode plain(JsonNode value, String field) {
-    boolean isTyped =
-        value.isObject()
-            && value.size() == 1
-            && schema.field(field).filter(own -> own.type() != FieldType.ATTRIBUTES).isPresent()
-            && MONGO_TYPES.containsAll(value.propertyNames());
-    if (!isTyped) {
+  /** The value of a field or an attribute without its wrappers. It may change the value. */
+  private JsonNode plain(JsonNode value, String name) {
+    if (!value.isContainer()) {
       return value;
     }
-    JsonNode inner = plain(value.iterator().next(), field);
+    FieldType type = schema.field(name).map(Field::type).orElse(null);
+    if (type == null) {
+      return isAttribute(name) ? plain(value, FieldType.KEYWORD) : value;
+    }
+    if (type != FieldType.ATTRIBUTES) {
+      return plain(value, type);
+    }
+    value.properties().forEach(own -> own.setValue(plain(own.getValue(), FieldType.KEYWORD)));
+    return value;
+  }
+
+  /**
+   * MongoDB's exports give a value's type as an object around it, such as {@code {"$oid": ...}}.
+   * Each element of a list has its own.
+   */
+  private JsonNode plain(JsonNode value, FieldType type) {
+    if (value instanceof ArrayNode list) {
+      for (int i = 0; i < list.size(); i++) {
+        list.set(i, plain(list.get(i), type));
+      }
+      return list;
+    }
+    if (!value.isObject() || value.size() != 1 || !MONGO_TYPES.containsAll(value.propertyNames())) {
+      return value;
+    }
+    JsonNode inner = plain(value.iterator().next(), type);
     String text = JsonValues.text(inner);
-    if (value.has("$date")
-        && ParsedDate.isCount(text)
-        && !isNull(text)
-        && schema.field(field).filter(own -> own.type() == FieldType.TIME).isPresent()) {
+    if (value.has("$date") && ParsedDate.isCount(text) && !isNull(text) && type == FieldType.TIME) {
       return JsonNodeFactory.instance.stringNode(
           Instant.ofEpochMilli(Long.parseLong(text)).toString());
     }
     // Such a number is in quotes, but is not written as the file's other numbers in text are.
     boolean isNumber =
         inner.isString()
-            && value.propertyNames().stream().allMatch(type -> type.startsWith("$number"))
-            && schema.field(field).filter(own -> AMOUNTS.contains(own.type())).isPresent()
+            && value.propertyNames().stream().allMatch(name -> name.startsWith("$number"))
+            && (AMOUNTS.contains(type) || type == FieldType.POINT)
             && !isNull(inner.asString())
             && JSON_NUMBER.matcher(inner.asString()).matches();
     return isNumber ? JsonValues.number(inner.asString()) : inner;

@@ -112,7 +112,7 @@ public final class Importer implements AutoCloseable {
       explain(survey, rows);
       RowConverter converter = converter(survey, rows);
       Continuations continuations = continuations(rows);
-      var attributes = new AttributePatches(schema, existing, repeats);
+      var attributes = new AttributePatches(schema, names, existing, repeats);
       floor =
           ImportPass.over(
               rows,

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.Operation;
 import tessera.index.schema.Schema;
 
@@ -34,6 +35,11 @@ class ErasuresTest {
           """
           a.csv    | id,specs.colour,specs.size\\na,blue, | {'colour':'blue','size':'L'}
           a.csv    | id,specs.colour\\na,NULL             | {'size':'L'}
+          a.csv    | ID,Specs.Colour\\na,blue            | {'colour':'blue','size':'L'}
+          a.csv    | id,SPECS. COLOUR\\na,NULL           | {'size':'L'}
+          a.ndjson | {'id':'a','specs.Size':'S'}          | {'colour':'red','size':'S'}
+          a.csv    | id,specs.SIZE,specs.size\\na,9,S    | {'colour':'red','size':'S','SIZE':'9'}
+          a.ndjson | {'id':'a','specs.plug':{'$numberInt':'2'}} | {'colour':'red','size':'L','plug':'2'}
           a.ndjson | {'id':'a','specs.plug':2}            | {'colour':'red','size':'L','plug':'2'}
           """)
   void aPatchOfOneAttributeKeepsTheOthersUnlessTheyChange(String name, String text, String specs)
@@ -45,6 +51,40 @@ class ErasuresTest {
             json(
                 "{'patch':{'id':'a','specs':%s},'if':{'$stored':{'specs':{'colour':'red','size':'L'}}}}"
                     .formatted(specs)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"specs.SIZE\nb,S", "specs.Colour,specs.COLOUR\nb,x,y"})
+  void aColumnThatMayMeanAnotherAttributeIsRejected(String table) throws IOException {
+    run.existing.put("b", json("{'id':'b','specs':{'size':'L','Size':'9','colour':'red'}}"));
+    run.of("a.csv", "id," + table + "\n", "--patch");
+    assertThat(run.operations).isEmpty();
+    assertThat(run.said()).contains("line 2", "specs.", "--map");
+  }
+
+  @Test
+  void aMapSpellsAnAttributeExactly() throws IOException {
+    run.of("a.csv", "id,hue\na,blue\n", "--patch", "--map", "hue=specs.Colour");
+    assertThat(run.operations.getFirst().toString())
+        .contains(json("'specs':{'colour':'red','size':'L','Colour':'blue'}"));
+  }
+
+  @Test
+  void aListingThatLacksTheAttributeGetsItAsTheCatalogueSpellsIt() throws IOException {
+    run.existing.put("b", json("{'id':'b'}"));
+    run.of("a.csv", "id,Specs.Colour,Specs.Fit\nb,blue,slim\n", "--patch");
+    assertThat(run.operations.getFirst().toString())
+        .contains(json("'specs':{'colour':'blue','Fit':'slim'}"));
+  }
+
+  @Test
+  void mongoWrappersAreReadInListsAndAttributes() throws IOException {
+    run.of(
+        "a.ndjson",
+        json("{'id':'b','specs':{'kg':{'$numberDouble':'1.50'},'of':[{'$oid':'5f'}],'$oid':'x'}}"));
+    assertThat(run.listings())
+        .singleElement()
+        .hasToString(json("{'id':'b','specs':{'kg':'1.50','of':['5f'],'$oid':'x'}}"));
   }
 
   @Test

@@ -9,10 +9,12 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import picocli.CommandLine;
 import tessera.client.Operation;
@@ -64,12 +66,24 @@ final class ImportRun {
         .parseArgs(options);
     FileFormat format = FileFormat.of(file).orElseThrow();
     ExistingListings existingListings =
-        (ids, withVersions, found) ->
+        new ExistingListings() {
+          @Override
+          public void find(Collection<String> ids, boolean withVersions, Consumer<String> found) {
             ids.stream()
                 .filter(existing::containsKey)
                 .map(existing::get)
                 .map(line -> withVersions ? line : line.replaceFirst(",\"tessera:versions.*", "}"))
                 .forEach(found);
+          }
+
+          @Override
+          public List<String> attributesIn(String field) {
+            return existing.values().stream()
+                .flatMap(line -> JsonValues.read(line).path(field).propertyNames().stream())
+                .distinct()
+                .toList();
+          }
+        };
     try (var importer = new Importer(file, format, dialect, mode, schema, progress)) {
       floor =
           importer.run(

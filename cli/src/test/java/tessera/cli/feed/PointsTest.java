@@ -32,6 +32,10 @@ class PointsTest {
           """
           csv    | [51.4779,-5e-05] & 51.5, 5.0E-4 |                       | [51.4779,-5e-05] [51.5,5.0E-4] |
           ndjson | ["52.52"," 13.4"] & ["+52.520",13] |                    | [52.52,13.4] [52.520,13] |
+          ndjson | [{"$numberDouble":"52.52"},{"$numberInt":"13"}] & [{"$numberDecimal":"5.250"},-1] | | [52.52,13] [5.250,-1] |
+          ndjson | [{"$numberDouble":"-74.01"},{"$numberDouble":"140.7"}] | --decimal=comma | [-74.01,140.7] |
+          ndjson | [{"$numberDouble":"-122.33"},{"$numberDouble":"47.61"}] | --points=lonlat | [47.61,-122.33] |
+          ndjson | [{"$numberDouble":"NaN"},{"$numberDouble":"1"}] |       |                  | is not a latitude
           ndjson | ["52,52","-13,405"]             |                       | [52.52,-13.405]  |
           csv    | ['52.52', '13.4'] & [52, 13.4]  |                       | [52.52,13.4] [52,13.4] |
           ndjson | ["$5","13"] & [1,2,3] & [5,null] & [95,95] |            |                  | is not a latitude
