@@ -70,11 +70,11 @@ import tessera.store.round.Builders;
 import tessera.store.round.Round;
 import tessera.store.space.DiskCapacity;
 import tessera.store.space.DiskSpace;
-import tessera.store.write.EpochWriter;
-import tessera.store.write.LogWriter;
-import tessera.store.write.PartitionWriter;
-import tessera.store.write.ReclaimPolicy;
 import tessera.store.write.StoreWriter;
+import tessera.store.write.epoch.EpochWriter;
+import tessera.store.write.epoch.LogWriter;
+import tessera.store.write.epoch.PartitionWriter;
+import tessera.store.write.epoch.ReclaimPolicy;
 
 /**
  * One node's log, and the index that its committed records add up to. It belongs to the loop, but

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tessera.store.id.LogId;
 import tessera.store.log.Edit;
 import tessera.store.read.Snapshot;
-import tessera.store.write.DryRun;
+import tessera.store.write.flush.DryRun;
 
 class DryRunTest {
   private static final String BATCH =

@@ -20,7 +20,7 @@ import tessera.store.round.Proposal;
 import tessera.store.round.Round;
 import tessera.store.round.Verdict;
 import tessera.store.round.Vote;
-import tessera.store.write.PartitionWriter;
+import tessera.store.write.epoch.PartitionWriter;
 
 /** Stands in for the primary of two partitions, towards the builder of the first. */
 final class ScriptedPrimary {

@@ -37,8 +37,8 @@ import tessera.store.config.Formats;
 import tessera.store.id.LogPosition;
 import tessera.store.part.Blob;
 import tessera.store.read.Snapshot;
-import tessera.store.write.PartitionWriter;
 import tessera.store.write.StoreWriter;
+import tessera.store.write.epoch.PartitionWriter;
 
 /**
  * Writes the log of one epoch. Until the coordinator's record lists its group, it only brings

@@ -18,7 +18,7 @@ import tessera.store.round.Proposal;
 import tessera.store.round.Round;
 import tessera.store.round.SharedState;
 import tessera.store.round.Vote;
-import tessera.store.write.PartitionWriter;
+import tessera.store.write.epoch.PartitionWriter;
 
 /**
  * A builder's end of its link to the primary. It only answers. It heeds any primary, since only

@@ -28,7 +28,7 @@ import tessera.index.schema.Field;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.store.read.Snapshot;
-import tessera.store.write.DryRun;
+import tessera.store.write.flush.DryRun;
 
 /**
  * Whether a node is fit for a full share of searches: its segments are in memory, and the JVM has

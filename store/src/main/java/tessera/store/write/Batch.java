@@ -22,7 +22,7 @@ import tessera.store.keys.IdempotencyKey;
 
 /** One write request, analysed, or with the reason why it could not be. */
 public final class Batch {
-  final List<Line> lines;
+  public final List<Line> lines;
 
   /** Whether any line has a {@link DependentOperation}. */
   final boolean hasRules;
@@ -31,25 +31,25 @@ public final class Batch {
   private final int rewrites;
 
   /** By line. A flush shares its lines out by them, without a cache miss on each. */
-  final int[] idHashes;
+  public final int[] idHashes;
 
-  final @Nullable IdempotencyKey key;
-  final long digest;
-  final int sizeBytes;
-  final Schema schema;
-  final @Nullable Refusal refusal;
+  public final @Nullable IdempotencyKey key;
+  public final long digest;
+  public final int sizeBytes;
+  public final Schema schema;
+  public final @Nullable Refusal refusal;
 
   /** Of a share that could not be read: the client's number of the line at fault. */
-  final int refusedLine;
+  public final int refusedLine;
 
   /** On the primary of several partitions, this stands in for its lines. */
-  final @Nullable SplitBatch split;
+  public final @Nullable SplitBatch split;
 
   /** What its account holds for its lines, and for indexing those that are puts. */
-  final long heapBytes;
+  public final long heapBytes;
 
   /** The lines that it goes on without. Null unless it skips invalid ones. */
-  final @Nullable List<RejectedLine> rejected;
+  public final @Nullable List<RejectedLine> rejected;
 
   private final Source source;
 
@@ -61,13 +61,13 @@ public final class Batch {
    * @param overlay its changes, if it is a patch that names no term and not the rank
    * @param rule all that makes it more than its operation, which is a plain one
    */
-  record Line(
+  public record Line(
       ListingId id,
       Operation operation,
       @Nullable Document document,
       @Nullable Overlay overlay,
       @Nullable DependentOperation rule) {
-    Line(Operation operation, @Nullable Document document, @Nullable Overlay overlay) {
+    public Line(Operation operation, @Nullable Document document, @Nullable Overlay overlay) {
       this(new ListingId(operation.id()), operation, document, overlay, null);
     }
 
@@ -76,21 +76,21 @@ public final class Batch {
     }
 
     /** The filter that selects its listings, if it names none. */
-    @Nullable ListingFilter where() {
+    public @Nullable ListingFilter where() {
       return rule == null ? null : rule.where();
     }
 
     /** The versions that it restores, if it does. */
-    byte @Nullable [] restored() {
+    public byte @Nullable [] restored() {
       return rule == null ? null : rule.restored();
     }
 
-    boolean hasVersions() {
+    public boolean hasVersions() {
       return operation.version() != Operation.UNVERSIONED || restored() != null;
     }
 
     /** The same line for one of the listings that its filter selects. */
-    Line of(ListingId listing) {
+    public Line of(ListingId listing) {
       return new Line(listing, operation, document, overlay, rule);
     }
 
@@ -194,7 +194,7 @@ public final class Batch {
   }
 
   /** One partition's share of a batch, whose lines keep the numbers that the client knows. */
-  static Batch parse(BatchShare share, Schema schema, HeapPool.Account heap) {
+  public static Batch parse(BatchShare share, Schema schema, HeapPool.Account heap) {
     return read(new Source(share.ndjson(), OnInvalid.REFUSE, null, 0, share, 1, heap), schema);
   }
 
@@ -254,7 +254,7 @@ public final class Batch {
   }
 
   /** How many operations it has. */
-  int lineCount() {
+  public int lineCount() {
     return split == null ? lines.size() : split.lineCount();
   }
 
@@ -268,7 +268,7 @@ public final class Batch {
     return rewrites;
   }
 
-  boolean onlyDeletes() {
+  public boolean onlyDeletes() {
     return split != null
         ? split.onlyDeletes()
         : lines.stream()
@@ -277,16 +277,16 @@ public final class Batch {
   }
 
   /** The same request, parsed for another schema. */
-  Batch under(Schema other) {
+  public Batch under(Schema other) {
     return read(source, other);
   }
 
   /** The same request without its lines. Flushing it only puts the refusal under its key. */
-  Batch refusedFor(Refusal why) {
+  public Batch refusedFor(Refusal why) {
     return new Batch(source, schema, List.of(), null, 0, null, why, 0);
   }
 
-  static Line line(Operation operation, Schema schema) {
+  public static Line line(Operation operation, Schema schema) {
     return switch (operation) {
       case Operation.Put put -> new Line(put, Document.of(put.listing(), schema), null);
       case Operation.Patch patch -> new Line(patch, null, Overlay.of(patch, schema));

@@ -110,7 +110,7 @@ final class BatchReader {
     Batch.Line line = Batch.line(operation, schema);
     Document document = line.document();
     buildBytes += document == null ? 0 : document.buildBytes();
-    FlushMemory.require(buildBytes);
+    WorkLimit.requireRoomToIndex(buildBytes);
     DependentOperation rule = line.rule();
     if (rule != null) {
       filterValues += rule.valueCount();

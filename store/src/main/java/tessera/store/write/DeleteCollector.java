@@ -9,20 +9,20 @@ import tessera.store.log.Edit;
 import tessera.store.segment.StoredSegment;
 
 /** Gathers, in any order, the positions that a commit deletes from some segments. */
-final class DeleteCollector {
+public final class DeleteCollector {
   private final List<StoredSegment> segments;
   private final Map<Integer, IntStream.Builder> bySegment = new TreeMap<>();
 
-  DeleteCollector(List<StoredSegment> segments) {
+  public DeleteCollector(List<StoredSegment> segments) {
     this.segments = segments;
   }
 
   /** Each position once. */
-  void add(int segment, int position) {
+  public void add(int segment, int position) {
     bySegment.computeIfAbsent(segment, _ -> IntStream.builder()).add(position);
   }
 
-  Stream<Edit.Removal> edits() {
+  public Stream<Edit.Removal> edits() {
     return bySegment.entrySet().stream()
         .map(
             each ->

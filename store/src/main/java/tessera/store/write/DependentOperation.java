@@ -19,7 +19,7 @@ import tessera.index.search.request.ListingFilter;
  * @param precondition must hold for each of its listings
  * @param restored see {@link Operation.Dependent}, also for {@code forgets}
  */
-record DependentOperation(
+public record DependentOperation(
     @Nullable ListingFilter where,
     @Nullable Precondition precondition,
     @Nullable Increments increments,
@@ -53,11 +53,11 @@ record DependentOperation(
   }
 
   /** Those of its {@code if}. */
-  int conditionCount() {
+  public int conditionCount() {
     return precondition == null ? 0 : precondition.conditionCount();
   }
 
-  boolean readsListing() {
+  public boolean readsListing() {
     return precondition != null || increments != null;
   }
 
@@ -66,7 +66,7 @@ record DependentOperation(
    *
    * @throws Refusal if the precondition fails, or a sum cannot be made
    */
-  Batch.Line resolve(Batch.Line line, @Nullable Listing listing, Schema schema) {
+  public Batch.Line resolve(Batch.Line line, @Nullable Listing listing, Schema schema) {
     try {
       if (precondition != null && !precondition.holdsFor(listing, schema)) {
         throw Refusal.Code.PRECONDITION_FAILED.because(

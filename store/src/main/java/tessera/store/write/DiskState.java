@@ -7,10 +7,10 @@ import tessera.store.space.DiskSpace;
  *
  * @param capacityBytes what the store may take in all, here and on a standby
  */
-record DiskState(long capacityBytes, boolean takesOnlyDeletes) {
-  static final DiskState BOUNDLESS = new DiskState(Long.MAX_VALUE, false);
+public record DiskState(long capacityBytes, boolean takesOnlyDeletes) {
+  public static final DiskState BOUNDLESS = new DiskState(Long.MAX_VALUE, false);
 
-  static DiskState of(DiskSpace space) {
+  public static DiskState of(DiskSpace space) {
     return new DiskState(space.sharedCapacityBytes(), space.takesOnlyDeletes());
   }
 }

@@ -10,12 +10,12 @@ import tessera.index.Refusal;
  * What becomes of a bug that a batch meets before it is logged. Those jobs change nothing, so it
  * costs only that batch. If it ended the process, the client's repeat would end the next primary.
  */
-final class InternalErrors {
+public final class InternalErrors {
   private static final Logger LOG = LoggerFactory.getLogger(InternalErrors.class);
 
   private InternalErrors() {}
 
-  static Refusal refusalFor(Exception bug) {
+  public static Refusal refusalFor(Exception bug) {
     LOG.error("A batch met a bug, and is refused", bug);
     return INVALID_REQUEST.because("the batch met a bug in Tessera: " + bug.getClass().getName());
   }

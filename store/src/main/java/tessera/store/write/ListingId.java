@@ -4,16 +4,16 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A listing's id as a key. It is hashed as it is parsed, which spares the flush's serial step. */
-final class ListingId implements Comparable<ListingId> {
+public final class ListingId implements Comparable<ListingId> {
   private final byte[] bytes;
   private final int hash;
 
-  ListingId(byte[] bytes) {
+  public ListingId(byte[] bytes) {
     this.bytes = bytes;
     this.hash = Arrays.hashCode(bytes);
   }
 
-  byte[] bytes() {
+  public byte[] bytes() {
     return bytes;
   }
 

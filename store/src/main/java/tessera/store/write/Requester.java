@@ -4,7 +4,7 @@ import java.util.function.Consumer;
 
 /**
  * Takes a batch's outcome, and can be asked whether anyone still waits for it. A batch with a
- * filter waits and is prepared outside the {@link WriteQueue}, so that is asked before it gets a
+ * filter waits and is prepared outside the {@code WriteQueue}, so that is asked before it gets a
  * place. So it is for one that others have passed.
  */
 public interface Requester extends Consumer<WriteOutcome> {

@@ -3,4 +3,4 @@ package tessera.store.write;
 import java.util.function.Consumer;
 
 /** One try of a batch, and who waits for it. */
-record WriteRequest(Batch batch, Consumer<WriteOutcome> done) {}
+public record WriteRequest(Batch batch, Consumer<WriteOutcome> done) {}

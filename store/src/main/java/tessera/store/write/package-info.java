@@ -1,16 +1,10 @@
 /**
- * How do batches become records?
+ * What is a write? A {@code Batch} is one request, parsed and within its limits, and a {@code
+ * StoreWriter} gives it one {@code WriteOutcome}. A batch is parsed on any thread, and does not
+ * change afterwards.
  *
- * <p>Writes of every kind are logged in the order of one {@code WriteQueue}. One flush runs at a
- * time, against the staged manifest, and no merge is logged while it does. A batch is answered
- * once, and as saved only when it is committed. Belongs to the loop, but for parsing a batch and
- * the steps of a flush.
- *
- * <p>A <i>bulk</i> batch selects listings by a filter. {@code BulkWriter} gives it a flush of its
- * own.
- *
- * <p>With several partitions a <i>round</i> takes the place of a flush. The primary's {@code
- * RoundRunner} proposes it, and each builder's {@code PartitionWriter} flushes its share.
+ * <p>The packages below this one turn batches into records. Each may use only those before it:
+ * {@code version}, {@code flush}, {@code bulk}, {@code queue}, {@code round}, {@code epoch}.
  */
 @NullMarked
 package tessera.store.write;

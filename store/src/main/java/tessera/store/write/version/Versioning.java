@@ -1,0 +1,412 @@
+package tessera.store.write.version;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static tessera.index.listing.Operation.UNVERSIONED;
+import static tessera.store.write.version.VersionTable.NOT_DELETED;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import tessera.index.Json;
+import tessera.index.Refusal;
+import tessera.index.listing.FieldVersions;
+import tessera.index.listing.Listing;
+import tessera.index.listing.Operation;
+import tessera.index.listing.OperationReader;
+import tessera.index.schema.Schema;
+import tessera.index.segment.IdFinder;
+import tessera.index.updates.PatchSet;
+import tessera.index.write.RowSegments;
+import tessera.store.config.Formats;
+import tessera.store.manifest.Manifest;
+import tessera.store.segment.StoredSegment;
+import tessera.store.write.Batch;
+import tessera.store.write.DeleteCollector;
+import tessera.store.write.DiskState;
+import tessera.store.write.ListingId;
+import tessera.store.write.version.VersionTable.Entry;
+import tessera.store.write.version.VersionTable.Found;
+
+/**
+ * The versions of one flush: what each line may still change, and the rows that result. A line
+ * without a version always applies and leaves the versions as they are.
+ *
+ * <p>A line below the version floor may be older than a delete that has been forgotten. Only the
+ * version of a put or a delete can tell, so without one the line is refused. A patch's cannot: it
+ * may have made the row after the delete's had gone.
+ */
+public final class Versioning {
+  /** An entry that has changed, and its row's bytes. */
+  private record Written(Entry entry, byte[] bytes) {}
+
+  private final VersionTable table;
+  private final TombstoneLimit limit;
+  private final Schema schema;
+  private final int format;
+  private final boolean takesOrigins;
+
+  /** The time that its deletes get. */
+  private final long deleteRank;
+
+  private final Map<ListingId, Found> inBase = new HashMap<>();
+  private final Map<ListingId, Written> changes = new LinkedHashMap<>();
+  private long acceptedBytes;
+
+  /** What the accepted batches add for absent listings. */
+  private long acceptedAbsentBytes;
+
+  public Versioning(Manifest base, DiskState disk) {
+    limit = new TombstoneLimit(base, disk);
+    table = new VersionTable(base);
+    schema = base.schema();
+    format = base.config().formats().segment();
+    takesOrigins = base.config().formats().hasLog(Formats.FIFTH_LOG);
+    // A lower rank would be that of a delete which 0.3.0 had forgotten.
+    deleteRank = base.deletesKeptFromMillis() + base.seq();
+  }
+
+  /** Refuses a batch with a filter below the floor, whatever listings that selects. */
+  public static void requireFiltersAboveFloor(Batch batch, Manifest base) {
+    long floor = base.config().limits().floor().value();
+    for (Batch.Line line : batch.lines) {
+      long version = line.operation().version();
+      if (line.where() != null && isBelow(version, floor)) {
+        throw Refusal.Code.PRECONDITION_FAILED.because(
+            "line %d: version %d is below the version floor, %d"
+                .formatted(line.operation().line(), version, floor));
+      }
+    }
+  }
+
+  private static boolean isBelow(long version, long floor) {
+    return version != UNVERSIONED && version < floor;
+  }
+
+  /** What the base has for those of the lines that need it. Calls may overlap. */
+  public Map<ListingId, Found> lookUp(List<Batch.Line> lines) {
+    return lookUpAll(lines.stream().filter(Versioning::needsEntry).map(Batch.Line::id).toList());
+  }
+
+  public Map<ListingId, Found> lookUpAll(List<ListingId> ids) {
+    return table.find(ids);
+  }
+
+  /** Takes in what {@link #lookUp} gave. */
+  public void begin(Stream<Map<ListingId, Found>> found) {
+    found.forEach(inBase::putAll);
+  }
+
+  /** The base's rows that are replaced. */
+  public DeleteCollector removals(List<StoredSegment> segments) {
+    DeleteCollector removals = new DeleteCollector(segments);
+    addRemovalsTo(removals);
+    return removals;
+  }
+
+  public void addRemovalsTo(DeleteCollector removals) {
+    for (Written written : changes.values()) {
+      Entry entry = written.entry;
+      if (entry.segment() != IdFinder.NOWHERE) {
+        removals.add(entry.segment(), entry.position());
+      }
+    }
+  }
+
+  public boolean hasRows() {
+    return changes.values().stream().anyMatch(this::needsRow);
+  }
+
+  /** About how large its rows are. */
+  public long sizeBytes() {
+    return acceptedBytes;
+  }
+
+  /** The part that holds its rows. */
+  public byte[] build() throws IOException {
+    return build(rows(), format);
+  }
+
+  public static byte[] build(List<RowSegments.Row> rows, int format) throws IOException {
+    ByteArrayOutputStream part = new ByteArrayOutputStream();
+    part.write(RowSegments.build(rows, format));
+    StoredSegment.writeTrailer(part, rows.size(), IntStream.empty(), PatchSet.EMPTY);
+    return part.toByteArray();
+  }
+
+  public List<RowSegments.Row> rows() {
+    return changes.entrySet().stream()
+        .filter(each -> needsRow(each.getValue()))
+        .map(
+            each ->
+                new RowSegments.Row(
+                    each.getKey().bytes(),
+                    each.getValue().entry.deleteRank(),
+                    each.getValue().bytes))
+        .toList();
+  }
+
+  private boolean needsRow(Written written) {
+    return written.entry.versions().hasWhole() || written.entry.versions().hasNewerFields();
+  }
+
+  public static boolean needsEntry(Batch.Line line) {
+    return line.operation().version() != UNVERSIONED
+        || !(line.operation() instanceof Operation.Patch);
+  }
+
+  /** One batch's changes, kept apart until all its lines have succeeded. */
+  public final class Pending {
+    private final Map<ListingId, Written> own = new LinkedHashMap<>();
+    private long sizeBytes;
+    private long rowBytes;
+    private @Nullable Operation keptOut;
+    private long absentBytes;
+
+    /**
+     * What the operation comes to, or null if it is newer in no field.
+     *
+     * @param listing gives the listing as it is, or is null if there is none
+     */
+    public @Nullable Operation admit(Batch.Line line, @Nullable Supplier<Listing> listing) {
+      Operation operation = line.operation();
+      Entry now = needsEntry(line) ? entryOf(line.id()) : Entry.NONE;
+      if (listing != null && now.deleteRank() != NOT_DELETED) {
+        // The first two releases did not log that they had forgotten this delete.
+        now = now.forgotten();
+      }
+      byte[] restored = line.restored();
+      if (restored != null) {
+        return restore(line, FieldVersions.decode(new BytesRef(restored), schema), now, listing);
+      }
+      long bytesBefore = sizeBytes;
+      Operation admitted = judge(line, now, listing);
+      if (admitted == null) {
+        return null;
+      } else if (operation instanceof Operation.Put && listing == null) {
+        limit.admitNewListing(operation.line());
+      } else if (operation instanceof Operation.Delete
+          ? now.deleteRank() == NOT_DELETED
+          : listing == null && sizeBytes > bytesBefore) {
+        countIfRemembered(line, sizeBytes - bytesBefore, listing != null);
+      }
+      return admitted;
+    }
+
+    private void countIfRemembered(Batch.Line line, long addedBytes, boolean existed) {
+      Written row = own.get(line.id());
+      if (row == null || row.entry.deleteRank() == NOT_DELETED) {
+        return;
+      }
+      absentBytes += addedBytes + line.id().bytes().length;
+      limit.admit(line.operation().line(), acceptedAbsentBytes + absentBytes, existed);
+    }
+
+    private @Nullable Operation judge(
+        Batch.Line line, Entry now, @Nullable Supplier<Listing> listing) {
+      Operation operation = line.operation();
+      if (operation.version() == UNVERSIONED) {
+        if (!now.versions().equals(FieldVersions.NONE)) {
+          noteUnversioned(line, now, listing);
+        }
+        return operation;
+      }
+      if (!canJudge(operation.version(), now)) {
+        throw belowFloor(line, operation.version());
+      }
+      Optional<String> conflict = now.versions().conflictWith(operation, schema);
+      if (conflict.isPresent()) {
+        throw Refusal.Code.INVALID_REQUEST.because(
+            "line " + operation.line() + ": " + conflict.get());
+      }
+      Optional<FieldVersions> passed = now.versions().passedBy(operation, listing != null, schema);
+      if (passed.isPresent()) {
+        keptOut = now.versions().wholeHasOrigin() ? null : operation;
+        now = now.with(passed.get(), now.deleteRank());
+        write(line, now);
+      }
+      boolean winsTies = operation.orEqual() && listing != null;
+      if (operation instanceof Operation.Patch patch) {
+        Optional<Operation.Patch> admitted = now.versions().admitted(patch, winsTies, schema);
+        if (admitted.isPresent() && listing != null) {
+          write(line, now.with(now.versions().after(admitted.get(), schema), NOT_DELETED));
+        } else if (admitted.isPresent() && line.rule() == null) {
+          // One with an "if" is not held: that has not seen the listing for which it is meant.
+          hold(line, now, now.versions().holdingAlso(admitted.get(), schema));
+        }
+        return admitted.orElse(null);
+      }
+      FieldVersions known = now.versions();
+      if (!known.admits(operation.stamp(), winsTies)) {
+        return null;
+      }
+      if (operation instanceof Operation.Put put) {
+        FieldVersions next = holding(known.afterPut(put.stamp(), winsTies), listing);
+        write(line, now.with(next.withoutValues(), NOT_DELETED));
+        return next.hasNewerFields() ? next.amended(put, schema) : put;
+      }
+      FieldVersions next = holding(known.afterDelete(operation.stamp()), listing);
+      write(line, now.with(next, deleteRank));
+      return operation;
+    }
+
+    public long sizeBytes() {
+      return sizeBytes;
+    }
+
+    /** Whether the last operation needed a listing. A put does if it tied with another writer. */
+    public boolean neededListing(Operation operation) {
+      return !(operation instanceof Operation.Put) || operation.equals(keptOut);
+    }
+
+    /** How many bytes of rows it has read or made since the last call. */
+    public long takeRowBytes() {
+      long taken = rowBytes;
+      rowBytes = 0;
+      return taken;
+    }
+
+    public void accept() {
+      changes.putAll(own);
+      acceptedBytes += sizeBytes;
+      acceptedAbsentBytes += absentBytes;
+    }
+
+    /** Does at once what its put or delete, and then a patch for each of its fields, would do. */
+    private @Nullable Operation restore(
+        Batch.Line line, FieldVersions restored, Entry now, @Nullable Supplier<Listing> listing) {
+      Operation whole = line.operation();
+      boolean isPut = whole instanceof Operation.Put;
+      boolean applies = restored.hasWhole() ? now.versions().admits(whole.stamp(), false) : isPut;
+      if (!restored.hasWhole() && !isPut && !restored.isEarly() && listing != null) {
+        throw refusal(
+            line,
+            "exists, and nothing tells whether it came before or after a delete with no version");
+      }
+      if (!canJudge(restored.oldest(), now)) {
+        if (isPut || listing != null || restored.newest() >= table.floor()) {
+          throw belowFloor(line, restored.oldest());
+        }
+        return null; // It would be forgotten at once.
+      }
+      FieldVersions own = now.versions();
+      if (applies && restored.hasWhole()) {
+        own =
+            holding(
+                isPut ? own.afterPut(whole.stamp(), false) : own.afterDelete(whole.stamp()),
+                listing);
+      }
+      FieldVersions newer = restored.newerThan(own);
+      boolean isStale = !applies && !newer.hasNewerFields();
+      if (isStale && (restored.isEarly() || !own.isEarly())) {
+        return null;
+      }
+      FieldVersions next = own.holdingAlso(newer);
+      if (applies ? !isPut : listing == null) {
+        next = restored.isEarly() ? next : next.afterUnversioned();
+        if (own.hasNewerFields() && newer.hasNewerFields()) {
+          hold(line, now, next);
+        } else {
+          write(line, now.with(next, deleteRank));
+        }
+        return isPut || isStale ? null : whole;
+      }
+      write(line, now.with(next.afterUnversioned().withoutValues(), NOT_DELETED));
+      if (!applies) {
+        return newer.asPatch(whole, schema);
+      }
+      return restored.hasWhole() && own.hasNewerFields()
+          ? next.amended((Operation.Put) whole, schema)
+          : whole;
+    }
+
+    private boolean canJudge(long version, Entry now) {
+      return !isBelow(version, table.floor()) || now.versions().hasWhole();
+    }
+
+    private Refusal belowFloor(Batch.Line line, long version) {
+      return refusal(
+          line,
+          "version %d is below the version floor, %d, so a newer delete may have been forgotten; drop the line if it is late, or else give it a newer version or none"
+              .formatted(version, table.floor()));
+    }
+
+    private static Refusal refusal(Batch.Line line, String detail) {
+      String id = Json.excerpt(new String(line.id().bytes(), UTF_8));
+      return Refusal.Code.PRECONDITION_FAILED
+          .because(detail)
+          .at("line " + line.operation().line() + ": listing " + id);
+    }
+
+    /** Keeps a patch that may have overtaken its put. */
+    private void hold(Batch.Line line, Entry now, FieldVersions next) {
+      if (next.heldAsListingBytes(line.id().bytes().length) > OperationReader.MAX_LISTING_BYTES) {
+        throw Refusal.Code.TOO_LARGE.because(
+            "line %d: the patches that wait for this listing's put would pass %d bytes"
+                .formatted(line.operation().line(), OperationReader.MAX_LISTING_BYTES));
+      }
+      write(line, now.with(next, deleteRank));
+    }
+
+    private void noteUnversioned(Batch.Line line, Entry now, @Nullable Supplier<Listing> listing) {
+      boolean isPut = line.operation() instanceof Operation.Put;
+      FieldVersions versions = now.versions().afterUnversioned();
+      if (line.rule() != null && line.rule().forgets()) {
+        write(line, now.forgotten());
+      } else if (isPut && listing == null) {
+        write(line, now.with(versions.withoutValues(), NOT_DELETED));
+      } else if (!isPut && listing != null) {
+        write(line, now.with(holding(versions, listing), deleteRank));
+      } else if (!isPut && now.versions().isEarly()) {
+        write(line, now.with(versions, now.deleteRank()));
+      }
+    }
+
+    /** Those of a deleted listing hold their values already. */
+    private FieldVersions holding(FieldVersions versions, @Nullable Supplier<Listing> listing) {
+      return listing != null && versions.hasNewerFields()
+          ? versions.holding(listing.get(), schema)
+          : versions;
+    }
+
+    private Entry entryOf(ListingId id) {
+      if (own.isEmpty() && changes.isEmpty() && inBase.isEmpty()) {
+        return Entry.NONE;
+      }
+      Written written = own.getOrDefault(id, changes.get(id));
+      if (written != null) {
+        return written.entry;
+      }
+      Found found = inBase.get(id);
+      rowBytes += found == null ? 0 : found.unreadBytes();
+      return found == null ? Entry.NONE : table.read(found);
+    }
+
+    private void write(Batch.Line line, Entry next) {
+      if (!takesOrigins && next.versions().hasOrigins()) {
+        throw Formats.needsThisRelease("an origin");
+      }
+      Entry entry = table.remembered(next);
+      byte[] bytes = entry.versions().encode(schema);
+      rowBytes += bytes.length;
+      // A delete is never too large: all that it adds is values, and a listing's are bounded.
+      if (bytes.length > OperationReader.MAX_VERSIONS_BYTES
+          && !(line.operation() instanceof Operation.Delete && line.restored() == null)
+          && bytes.length - entry.versions().heldBytes() > OperationReader.MAX_VERSIONS_BYTES) {
+        throw Refusal.Code.TOO_LARGE.because(
+            "line %d: the names and versions of the listing's patched fields would pass %d bytes; put it whole, with a newer version"
+                .formatted(line.operation().line(), OperationReader.MAX_VERSIONS_BYTES));
+      }
+      Written before = own.put(line.id(), new Written(entry, bytes));
+      sizeBytes += bytes.length - (before == null ? 0 : before.bytes.length);
+    }
+  }
+}
