@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# One round of the runs in docs/search-benchmarks.md, on 32 cores: the comparison with OpenSearch on
+# One round of the runs in journal/runs/search-benchmarks.md, on 32 cores: the comparison with OpenSearch on
 # the first half, and the rest in turn on the second. Run it three times with the same OUT.
 #
 #   experiments/search-figures.sh OUT BASELINE_CHECKOUT [OPTION FOR EVERY RUN]...

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures replicas on machines of their own, whose memory really is short. See docs/memory.md.
+# Measures replicas on machines of their own, whose memory really is short. See docs/sizing.md.
 #
 #   short-memory.sh group   GROUP_HOST               on a large machine: the coordinator, the primary and a standby
 #   short-memory.sh replica GROUP_HOST HOST [OPTION]...   on each machine that is measured

@@ -193,6 +193,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [A shop's pages in the benchmark, and how they are checked](shop-workload.md)
 - [Checking answers at 400M listings](checking-400m.md)
 - [Renaming and regrouping](renaming.md)
+- [A manual that a newcomer reads](a-short-manual.md)
 
 ## Checks by testers
 
@@ -215,15 +216,22 @@ An entry describes the code of its day, and older ones use [old class names](ren
 
 ## Reports of runs
 
-- [What the fixes for correctness cost in speed](runs/cost-of-the-fixes.md)
-- [Each fault's times at `c2455d2`](runs/fault-runs-by-kind.md)
-- [The fault sweep at 1001ae8b](runs/fault-sweep.md)
-- [Growth](runs/first-release-growth.md)
-- [Scale](runs/first-release-scale.md)
-- [The writes of 0.1.0, beside OpenSearch and Lucene](runs/first-release-writes.md)
 - [400M listings on separate machines](runs/four-hundred-million.md)
 - [38M listings in four partitions, on one machine](runs/partitions-on-one-machine.md)
-- [A shop's traffic on whole replicas, against 0.3.0](runs/shop-against-0.3.0.md)
+- [What the fixes cost in speed, from 0.3.0 to 0.5.0](runs/cost-of-the-fixes.md)
+- [A shop's traffic on 0.4.0, against 0.3.0](runs/shop-against-0.3.0.md)
+- [The performance of 0.2.0, on one machine and on thirteen, and the first runs of 0.4.0](runs/performance-0.2.0.md)
+- [The writes of 0.1.0, beside OpenSearch and Lucene](runs/first-release-writes.md)
+- [The searches of 0.1.0, beside OpenSearch](runs/search-benchmarks.md)
+- [The search engine beside Lucene](runs/engine-benchmark.md)
+- [A thousand nodes of 0.1.0](runs/first-release-scale.md)
+- [0.1.0 from 4M listings to 80M](runs/first-release-growth.md)
+- [Fault runs](runs/fault-runs.md)
+- [Each fault's times at `c2455d2`](runs/fault-runs-by-kind.md)
+- [The fault sweep at `1001ae8b`](runs/fault-sweep.md)
+- [An independent check](runs/independent-check.md)
+
+The timings of single features are in [the manual of 0.5.0](manual-0.5.0/README.md).
 
 ## Unreleased work
 

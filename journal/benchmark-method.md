@@ -1,6 +1,6 @@
 # How Tessera is measured beside its peers
 
-The method is in [docs/benchmarks.md](../docs/benchmarks.md). Every figure here comes from a 32-core machine with a load
+The method is in [docs/benchmarks.md](manual-0.5.0/benchmarks.md). Every figure here comes from a 32-core machine with a load
 average of 100 to 220, from single short runs. They were enough to find mistakes and to choose between two settings. They
 say nothing of any engine's speed.
 

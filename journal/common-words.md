@@ -60,7 +60,7 @@ unions took about a fifth of the time, and probing sorted lists 16%. Both go by 
 | --- | --- |
 | Larger segments | Not built. The store had 20, of up to 11M. Finding terms and starts and planning, which go by segments, were 15% in all, and most of those segments are the young ones that would remain. |
 | Two-level bitmaps | Not built. All reading of bitmaps was 1.1%. |
-| Cached intersections | No gain that we could tell from noise at 4M, and at most 3% at 40M: see [performance](../docs/performance.md#the-engine-alone). |
+| Cached intersections | No gain that we could tell from noise at 4M, and at most 3% at 40M: see [performance](runs/performance-0.2.0.md#the-engine-alone). |
 | **Gather the few docs that two long lists leave, before the later filters see them** | Kept (`Plan.readCandidates`). A union visits each of its lists for every batch. Typing with three words or more gained up to 13% at 40M, and all typing 3.5% at 4M. Plain searches, where we had hoped for a tenth, gained nothing. |
 | Not intersect at all, through an index of word pairs | Not built: see [the first profile](search-profile.md#not-built). It is the only idea here that would change how the cost grows. |
 

@@ -19,7 +19,7 @@ buckets at a range's ends are tested through the value index. Values below and a
 `stock >= 0` would have listed every listing that is sold out.
 
 The cost goes by time and not by searches: a count first follows every change since the last one. With one such count every half second, on an overloaded
-machine, the mean fell from 317 to 16 ms. [Performance](../docs/performance.md#the-engine-alone) has it for frequent counts. After more changes than one for every 128
+machine, the mean fell from 317 to 16 ms. [Performance](runs/performance-0.2.0.md#the-engine-alone) has it for frequent counts. After more changes than one for every 128
 docs the histogram is built again, which costs what the scan did. So **a rare count of a wide range is still a scan**.
 
 A count with a word or a second filter still lists its candidates.

@@ -2,7 +2,7 @@
 
 The simulator runs the shipping protocol, but not TCP, ZooKeeper, memory-mapped files or the JVM's start-up. We wanted
 one command that does real harm to a real cluster, with no hook in the product, and that cannot pass by doing nothing.
-[Fault runs](../docs/fault-runs.md) has the result and the figures.
+[Fault runs](runs/fault-runs.md) has the result and the figures.
 
 ## Cutting one process off when all share an address
 

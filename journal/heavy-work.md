@@ -40,7 +40,7 @@ a count of the catalogue, and a replica kept for exports would use a quarter of 
 and heavy searches pass round every millisecond. Each takes three permits while shoppers' searches use over 2% of the cores, and one otherwise.
 
 The price is heavy throughput: beside shoppers it has one core where it had two. A thread also keeps its turn while it waits for a cold
-page. In [the benchmark](../docs/search-benchmarks.md) the replica had no core to spare, so the doubling could not be judged. It showed
+page. In [the benchmark](runs/search-benchmarks.md) the replica had no core to spare, so the doubling could not be judged. It showed
 another price: exports, which share the turns, fell to 70% of their pace. A likely cause is that a thread which yields on a busy core keeps its turn.
 
 ## Slow neighbours

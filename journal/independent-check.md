@@ -1,7 +1,7 @@
 # A second checker
 
 The simulator and the fault runs share one oracle, written by those who wrote the product. A misreading that both have cannot show there.
-So a model that had not read the code wrote another from the documents. [The results](../docs/independent-check.md) are in the manual.
+So a model that had not read the code wrote another from the documents. [The results](runs/independent-check.md) are in the manual.
 
 ## Design
 
@@ -159,7 +159,7 @@ These runs were made on the way to 0.1.0, with a workload that lacked the market
 
 | commit | where | minutes | updates a second | faults | requests | violations |
 | --- | --- | --- | --- | --- | --- | --- |
-| `7374211`, `afc37ad` | six 2-core virtual machines in three zones | 20 and 8 | 3,100 | power cuts of a zone and of everything, partitions, pauses, empty and old disks, rolling restarts | 1,233,650 | 10 late reclaims, [since fixed](../docs/replication.md#old-snapshots-and-disk) |
+| `7374211`, `afc37ad` | six 2-core virtual machines in three zones | 20 and 8 | 3,100 | power cuts of a zone and of everything, partitions, pauses, empty and old disks, rolling restarts | 1,233,650 | 10 late reclaims, [since fixed](manual-0.5.0/replication.md#old-snapshots-and-disk) |
 | `0a43afb` | one machine, 4 nodes | 61 | 61,300 | 303 | 2,209,532 | none |
 | `afc37ad` | one machine, 4 nodes | 22 | 61,400 | 103 | 769,128 | none |
 

@@ -2,7 +2,7 @@
 
 Generators written apart from the product showed that the reference workload flatters us. On 13 machines at the rates that we
 had claimed, 37% of their searches failed. `market` has those generators' traits, and is described in
-[docs/benchmarks.md](../docs/benchmarks.md#market).
+[docs/benchmarks.md](manual-0.5.0/benchmarks.md#market).
 
 Every figure below is from a 32-core Zen 5 virtual machine **that was busy with other work**, at load averages of 15 to 80, and from
 single short runs. Figures in CPU time or bytes mean something. Rates and latencies show only directions.

@@ -16,7 +16,7 @@ A fixed ten, and not the page's size, keeps the *set* of matches a function of t
 agree. Counting the words in the headline, where at first we only asked whether all were there, gained two points (`ed99342`).
 
 That matches plain BM25 among Google's short descriptions (96.2% against 96.0%), and is 6.6 points behind among Amazon's long ones.
-The whole table is in [ranking.md](../docs/ranking.md#beside-bm25).
+The whole table is in [ranking.md](manual-0.5.0/ranking.md#beside-bm25).
 
 ## Filters must have no say
 

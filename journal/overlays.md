@@ -10,7 +10,7 @@ shipped again by each merge, and left a dead doc behind.
 ## The design
 
 Whatever leaves a listing's terms and rank alone is laid over it as bytes: the changed members, as they will be returned, and the sortable value of each
-changed number. [The format](../docs/formats/segment.md#patches) has the details. Four choices shaped it. They were reasoned, and only the chosen side
+changed number. [The format](manual-0.5.0/formats/segment.md#patches) has the details. Four choices shaped it. They were reasoned, and only the chosen side
 was built.
 
 | choice | instead of | why |

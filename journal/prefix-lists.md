@@ -11,7 +11,7 @@ first 50 or so expansions. Which those are depends on what a segment holds, so a
 | option | outcome |
 | --- | --- |
 | Cap the expansions | Refused, as above. |
-| Index every start as a term, as OpenSearch's `index_prefixes` does | Reasoned: it about triples the postings, in every flush. We gave it to OpenSearch for the [comparison](../docs/matching.md#speed). |
+| Index every start as a term, as OpenSearch's `index_prefixes` does | Reasoned: it about triples the postings, in every flush. We gave it to OpenSearch for the [comparison](manual-0.5.0/matching.md#speed). |
 | Walk the dictionary, and unite the lists | **Built**, and still what every other case falls back on. |
 | Have the writer unite the lists of a start that 2,048 words share, in segments of 16,384 listings or more | **Built** (`ea385e7`). Mostly bitmaps, for one and two letters. |
 | Walk only when a position needs it | **Built.** |
@@ -89,7 +89,7 @@ Four and sixteen times the chance gained 4% in one stretch and nothing in the ne
 ## What everyone pays
 
 The lists are the only part of the features that is in the index, so they are all that a user of none of them pays for.
-[matching.md](../docs/matching.md#what-they-cost-other-requests) has the figures. Our first try, before the lists for the top, ran the two builds
+[matching.md](manual-0.5.0/matching.md#what-they-cost-other-requests) has the figures. Our first try, before the lists for the top, ran the two builds
 by turns for 60 s at 4M listings and 60,000 updates a second. It gave 50.0k, 48.2k and 49.0k updates per CPU-second against 49.9k, 52.1k
 and 52.3k, a loss of 6% at the median and over our bound of 5%. But a profile of one of those primaries had 1.7% of its samples in
 `PrefixLists`, and a minute holds only one or two large merges. So we ran both builds at once, for three times as long, and got 1.4%. The

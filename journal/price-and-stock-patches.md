@@ -3,7 +3,7 @@
 70% of the reference updates change only a price or the stock. At first each one read its listing, analysed it again and
 shipped it in a new segment, which every later merge shipped again: about 2,000 bytes an update at 1M listings, against a
 target of 1,000. Now a commit logs (segment, position, new value), and merges fold the values in. The format and the rules
-for what goes in place are in [the segment format](../docs/formats/segment.md#patches).
+for what goes in place are in [the segment format](manual-0.5.0/formats/segment.md#patches).
 
 ## Both ways, measured
 

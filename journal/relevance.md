@@ -32,7 +32,7 @@ with the finished code. Figures are recall at 10 / at 1 among Amazon's listings,
 the whole range of popularity. `rank` is a place within the window, since the rank field may be a count, a time or a probability.
 
 The held-out half gave 98.6 / 83.1, beside 95.5 / 70.1 for plain BM25 and 99.0 / 79.5 with a title field. The whole table is in
-[ranking.md](../docs/ranking.md#beside-bm25). These are long queries for known products, and there is no such measure for short ones.
+[ranking.md](manual-0.5.0/ranking.md#beside-bm25). These are long queries for known products, and there is no such measure for short ones.
 
 ## Should it be the default?
 

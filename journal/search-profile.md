@@ -4,7 +4,7 @@
 
 The target was four times tuned Lucene on an aged index of 24 segments. In one segment, the prototype had been four times at 4M listings and six at 40M,
 but it had no patches, no snapshots and no checksums. At 4M the product was 2.3 to 2.5 times, after the first round of changes below.
-[The benchmark](../docs/engine-benchmark.md) has today's figures: the target holds at 40M and not at 4M.
+[The benchmark](runs/engine-benchmark.md) has today's figures: the target holds at 40M and not at 4M.
 
 ## How changes were judged
 

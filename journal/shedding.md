@@ -24,7 +24,7 @@ run of 8 or 10 s, and its peak is a closed loop just before.
 | 5 ms | 21,900 | 18,100 | 83% | 40 ms |
 
 A request waits for up to two rounds, and the refusals lengthen each, so 8 ms cannot keep p99 under 20 ms. That arithmetic chose 5 ms. The
-third row does not confirm it: the machine was busier then, as its peak shows. Nor does [the benchmark](../docs/search-benchmarks.md), where p99 was 83 ms.
+third row does not confirm it: the machine was busier then, as its peak shows. Nor does [the benchmark](runs/search-benchmarks.md), where p99 was 83 ms.
 There most seconds of an overload had a p99 of 20 to 60 ms, and a few over 200. Rounds bound the wait only while the loop has a core and the
 queue is seen as standing: one short round restarts the 250 ms of patience. Which of those made the tail was not found out.
 

@@ -9,7 +9,7 @@ about 98,000 on many more cores than six, and a cluster's first load ran at abou
 
 A primary and two standbys as real processes, with files in memory, a throwaway HTTP driver, and async-profiler. The 32-core AMD EPYC
 was mostly at a load of 100 to 200 from other work. So the measure was CPU time an update, by thread, and compared builds ran at the
-same moment. These figures guided the work; the [benchmarks](../docs/benchmarks.md) are the ones to quote.
+same moment. These figures guided the work; the [benchmarks](manual-0.5.0/benchmarks.md) are the ones to quote.
 
 | µs an update, reference mix, 1M listings | merge | flush | parse | network, copying | loop | JIT | all |
 | --- | --- | --- | --- | --- | --- | --- | --- |

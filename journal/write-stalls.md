@@ -38,7 +38,7 @@ Just after a load, with 60 segments that had no patches yet, single commits took
 
 ### Over ten minutes
 
-The short runs flattered us. In [ten-minute runs](../docs/performance.md#ten-minutes-of-writes), with two more clusters on the machine and a busy host, the p99 was three times as long.
+The short runs flattered us. In [ten-minute runs](runs/performance-0.2.0.md#ten-minutes-of-writes), with two more clusters on the machine and a busy host, the p99 was three times as long.
 
 | steps over 20 ms on the primary | round 2: count, sum in s, longest in ms | round 3 |
 | --- | --- | --- |

@@ -9,12 +9,12 @@
       <directory>${project.basedir}/..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
-        <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>bin/jvm.options</include>
         <include>bin/lib.sh</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>examples/**</include>
         <include>journal/**</include>
         <include>ARCHITECTURE.md</include>
       </includes>
@@ -23,6 +23,11 @@
     </fileSet>
   </fileSets>
   <files>
+    <file>
+      <source>${project.build.directory}/README.md</source>
+      <outputDirectory>.</outputDirectory>
+      <fileMode>0644</fileMode>
+    </file>
     <file>
       <source>${project.basedir}/../bin/tessera</source>
       <outputDirectory>bin</outputDirectory>

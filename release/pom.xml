@@ -39,6 +39,26 @@
         </configuration>
       </plugin>
       <plugin>
+        <!-- The archive's README lacks the section about a checkout. -->
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <copy file="${project.basedir}/../README.md" todir="${project.build.directory}" overwrite="true"/>
+                <replaceregexp file="${project.build.directory}/README.md" encoding="UTF-8" flags="s"
+                               match="## From source\n.*?\n(?=## )" replace=""/>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <version>3.8.0</version>
         <configuration>

@@ -11,4 +11,4 @@
 
 **Cost.** `connect` takes three tries to fail. A client checks every node that it has not yet used when one of those fails.
 
-**Not a bug.** A read through a balancer that answers others may wait 1 s for a paused node. [The manual](../../docs/client.md#failures) says so, and the read succeeds. That was judged by reading.
+**Not a bug.** A read through a balancer that answers others may wait 1 s for a paused node. [The manual](../manual-0.5.0/client.md#failures) says so, and the read succeeds. That was judged by reading.

@@ -11,5 +11,5 @@ They refuse reads and writes, and wait for `tessera recover --new-cluster`. The 
 
 ## What we did
 
-Nothing in the product. Nodes that know only of a claim cannot tell which group it listed, so waiting is the safe course, and [the manual](../../docs/replication.md#a-lost-record) says that they do.
+Nothing in the product. Nodes that know only of a claim cannot tell which group it listed, so waiting is the safe course, and [the manual](../manual-0.5.0/replication.md#a-lost-record) says that they do.
 The simulator's check asked for more, and [was changed](../review-of-changed-tests.md#later-changes).

@@ -1,6 +1,6 @@
 # Each fault's times at `c2455d2`
 
-Every cell is 20 faults, given as median / worst. [The manual](../../docs/fault-runs.md#figures) has the method.
+Every cell is 20 faults, given as median / worst. [The manual](fault-runs.md#figures) has the method.
 
 ## Write gap, in seconds
 
@@ -22,7 +22,7 @@ Every cell is 20 faults, given as median / worst. [The manual](../../docs/fault-
 | `during-copy` | 0.47 / 0.71 | 0.05 / 0.08 | 0.05 / 0.06 | 0.03 / 0.07 |
 | `during-export` | 0.49 / 0.61 | 0.05 / 0.07 | 0.05 / 0.09 |  |
 
-The fault takes even the [headroom](../../docs/formats/store.md#a-full-disk), so a primary takes no write, not even a delete, until it ends. It ends before a handover is due. The gap for a coordinator's is that of the handovers
+The fault takes even the [headroom](../manual-0.5.0/formats/store.md#a-full-disk), so a primary takes no write, not even a delete, until it ends. It ends before a handover is due. The gap for a coordinator's is that of the handovers
 that make it write.
 
 ## Time to heal, in seconds

@@ -1,9 +1,9 @@
 # Growth
 
 What a node costs as the catalogue grows, under 60,000 reference updates a second. Heap and start-up are nearly flat. Failover stays under a second, though it took twice as long at 40M, where
-memory was short. A search costs about three times as much at 80M listings as at 4M. [Sizing](../../docs/sizing.md) covers larger catalogues.
+memory was short. A search costs about three times as much at 80M listings as at 4M. [Sizing](../manual-0.5.0/sizing.md) covers larger catalogues.
 
-These figures are of release 0.1.0 on the `reference` workload. [Performance](../../docs/performance.md) has the current ones, on harder traffic.
+These figures are of release 0.1.0 on the `reference` workload. [Performance](performance-0.2.0.md) has the current ones, on harder traffic.
 
 Each figure is from one run, on 8 cores of a **shared** machine: see [Method](#method).
 
@@ -66,13 +66,13 @@ second, and pinned at most 1.1 GB.
 
 ## Large merges
 
-A merge retires at most 6 GiB, and [less in a small index](../../docs/formats/store.md#flushes-and-merges). In the 80M run, merges made segments of
+A merge retires at most 6 GiB, and [less in a small index](../manual-0.5.0/formats/store.md#flushes-and-merges). In the 80M run, merges made segments of
 5.7 GB, and the longest wait to be searchable was 216 ms. That store has no replica. The largest segment shipped during a measured window was
 under 3 GB, with a longest wait of 232 ms.
 
 ## With too little memory
 
-See [Memory](../../docs/memory.md#what-it-costs). Release 0.1.0 answered 304 searches a second in place of 9,820, with the 80M store in a control group of a third of its index.
+See [Memory](../manual-0.5.0/memory.md#what-it-costs). Release 0.1.0 answered 304 searches a second in place of 9,820, with the 80M store in a control group of a third of its index.
 
 ## Method
 

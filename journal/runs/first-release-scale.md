@@ -6,7 +6,7 @@ catalogues.
 The machines are virtual, with AMD EPYC cores and 4 GiB for each, on hosts with other tenants. Their network is a tunnel that uses
 their own cores, with a round trip of about 1 ms. There was no TLS. **Each figure is from one run.**
 
-These figures are on the `reference` workload, and of release 0.1.0 unless they say otherwise. [Performance](../../docs/performance.md#thirteen-machines) has 0.2.0 at production rates, through
+These figures are on the `reference` workload, and of release 0.1.0 unless they say otherwise. [Performance](performance-0.2.0.md#thirteen-machines) has 0.2.0 at production rates, through
 overload and faults.
 
 ## Writes with twelve replicas
@@ -90,7 +90,7 @@ primary was on the same machine in every run.
 
 - The load ran late, so the first rows were measured on colder JVMs than before. For the same reason the comparison before the restart met the last writes, and says nothing.
 - After the failover the new primary had up to 676 sockets, and acknowledgements took up to 12.8 s. The cause is not measured.
-- The driver printed three of the nine. In each, a word that no listing has found one listing, where the driver expected none. That is what the search does [by splitting words](../../docs/text.md#joined-and-split-words),
+- The driver printed three of the nine. In each, a word that no listing has found one listing, where the driver expected none. That is what the search does [by splitting words](../manual-0.5.0/text.md#joined-and-split-words),
   which the driver's sample of the catalogue could not predict. We have not confirmed that for each of them.
 
 ### Restarting a thousand

@@ -1,6 +1,6 @@
 # The writes of 0.1.0, beside OpenSearch and Lucene
 
-These figures are of release 0.1.0 on the `reference` workload. [Performance](../../docs/performance.md) has the current ones, on harder traffic.
+These figures are of release 0.1.0 on the `reference` workload. [Performance](performance-0.2.0.md) has the current ones, on harder traffic.
 
 Commit `c2455d2`, on a virtual machine with 32 AMD EPYC cores and 125 GiB, on a host with other tenants. The primary has 6 cores and
 starts from 4M listings. **Three clusters ran at once**, on separate cores, with 2 or 3 cores for a replica or a pair and 2 to 4 for a
@@ -96,5 +96,5 @@ One run each. They start while the first load's segments are still being merged,
 
 ## Versions
 
-With a [version](../../docs/versions.md) on every operation, an update takes about 40% more of the primary's and the replica's CPU, and 200 more bytes: see the
+With a [version](../manual-0.5.0/versions.md) on every operation, an update takes about 40% more of the primary's and the replica's CPU, and 200 more bytes: see the
 first two rows above. The p99 of 124 ms is one run; another, in memory at `34aa2a7`, gave 52. A version takes 35 bytes a listing, with ids of 14 bytes.

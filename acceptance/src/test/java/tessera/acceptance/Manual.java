@@ -26,8 +26,13 @@ final class Manual {
   /** Requires a recipe's commands to succeed, and gives their standard output. */
   static String run(String page, String heading, Path directory, Map<String, String> variables)
       throws IOException, InterruptedException {
+    return run(block(page, heading, "sh"), directory, variables);
+  }
+
+  static String run(String commands, Path directory, Map<String, String> variables)
+      throws IOException, InterruptedException {
     Path errors = Files.createTempFile(directory, "recipe", ".log");
-    var shell = new ProcessBuilder("bash", "-euo", "pipefail", "-c", block(page, heading, "sh"));
+    var shell = new ProcessBuilder("bash", "-euo", "pipefail", "-c", commands);
     shell.environment().putAll(variables);
     shell.environment().merge("PATH", Release.THIS.home() + "/bin:", (old, ours) -> ours + old);
     Process process = shell.directory(directory.toFile()).redirectError(errors.toFile()).start();

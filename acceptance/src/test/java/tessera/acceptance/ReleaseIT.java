@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,19 @@ class ReleaseIT {
         .content()
         .contains(System.getProperty("tessera.version"));
     assertRunsTheDemo(command);
+  }
+
+  @Test
+  void theArchivesReadmeNamesOnlyWhatTheArchiveHas() throws Exception {
+    Path home = Path.of(unpack()).toRealPath().getParent().resolveSibling(".");
+    String readme = Files.readString(home.resolve("README.md"));
+    assertThat(readme).contains("## Limits", "## Known issues").doesNotContain("Maven");
+    assertThat(Pattern.compile("[\\w-]+/[\\w/.-]*\\w").matcher(readme).results())
+        .map(MatchResult::group)
+        .filteredOn(path -> Files.exists(HOME.resolve(path)))
+        .contains("bin/tessera", "docs/tutorial.md")
+        .allSatisfy(path -> assertThat(home.resolve(path)).exists());
+    assertThat(home.resolve("examples/catalogue.csv")).exists();
   }
 
   @Test

@@ -1,9 +1,9 @@
 # Search benchmarks
 
-What one replica on 4 cores answers over HTTP, with 4M listings and under a stream of updates. [Benchmarks](benchmarks.md) has the workload, the
+What one replica on 4 cores answers over HTTP, with 4M listings and under a stream of updates. [Benchmarks](../manual-0.5.0/benchmarks.md) has the workload, the
 peer's settings and how answers are checked. [The engine benchmark](engine-benchmark.md) times the search alone.
 
-These figures are of release 0.1.0 on the `reference` workload. [Performance](performance.md) has the current ones, on harder traffic.
+These figures are of release 0.1.0 on the `reference` workload. [Performance](performance-0.2.0.md) has the current ones, on harder traffic.
 
 ## Targets
 
@@ -68,7 +68,7 @@ Under 10,000 updates a second. The mix is timed for 25 s, and then each class an
 | replica MiB | 6550 (6570 6550 6540) | 4450 (4450 4460 4450) |
 
 The baseline searches its mapped files. Tessera holds a verified copy of the index, which counts as its memory.
-[Security](security.md#what-it-costs) has the same run with TLS and keys.
+[Security](../manual-0.5.0/security.md#what-it-costs) has the same run with TLS and keys.
 
 ### At fixed rates
 
@@ -174,5 +174,5 @@ Narrow vectors cost the mix nothing that these runs can see, and the engine's te
 
 A search there took 61 µs of CPU. The engine had 63% of that, mostly waiting for memory, the sockets about 16%, parsing 5%, replay and shipping 4%, and collection 0.2%.
 
-The journal has the decisions: [heavy work](../journal/heavy-work.md), [shedding](../journal/shedding.md), [idle cores](../journal/idle-cores.md),
-[the collector](../journal/collector.md), [warm-up](../journal/warm-up.md) and [narrow ranges](../journal/narrow-ranges.md).
+The journal has the decisions: [heavy work](../heavy-work.md), [shedding](../shedding.md), [idle cores](../idle-cores.md),
+[the collector](../collector.md), [warm-up](../warm-up.md) and [narrow ranges](../narrow-ranges.md).

@@ -136,7 +136,7 @@ its situation, and then the outcome. `-Dtrace=true` prints a run, and `-Dseed=N`
 ## Weakenings
 
 `WeakeningTest` shows that each rule is needed and that the simulator sees it go. Each entry of
-[`weakenings.txt`](../sim/src/test/resources/tessera/sim/weakening/weakenings.txt) edits the product's source,
+[`weakenings.txt`](../../sim/src/test/resources/tessera/sim/weakening/weakenings.txt) edits the product's source,
 which the test compiles into a class loader of its own, and names the scenario that must then fail, and how:
 
     = COMMIT_BEFORE_OWN_SYNC
@@ -155,7 +155,7 @@ To see how many random seeds it takes to find a weakening with no script:
 
     mvn test -pl sim -am -Dtest=UnaidedSearchTest -Dunaided.seeds=400 -Dunaided.only='COMMIT.*'
 
-The [journal](../journal/weakening-the-rules.md) has the table, and what random runs miss.
+The [journal](../weakening-the-rules.md) has the table, and what random runs miss.
 
 ## Rules for the code under test
 

@@ -120,7 +120,7 @@ history, and a failed one keeps its cluster's directory. The rest have their exp
 | `ExportIT` | a slow export is exact while its segments are merged away, and they are then deleted and unmapped; an export goes on elsewhere when its replica is killed; slices make the whole |
 | `PinIT` | expiry by lease, age and disk limit; a paused replica loses its pin, the primary's disk levels off, and the replica serves again |
 | `LagIT` | a replica or primary that wakes never shows a listing deleted while it was paused; a replica that hears nothing stops serving |
-| `FaultsIT` | a short set of the [fault runs](fault-runs.md) |
+| `FaultsIT` | a short set of the [fault runs](../runs/fault-runs.md) |
 | `RecoveryIT` | the cluster waits for lost nodes until it is forced, and then reports what was lost |
 | `ApiContractIT` | each part of the [HTTP API](api.md) |
 | `CommandLineIT` | the [commands](commands.md) as used from a shell, the demo's `curl` lines included |

@@ -8,7 +8,7 @@
    no deleted listing, no half of a merge. Every acknowledged write is committed, and one whose client got `outcome_unknown` or no answer may be.
 3. **Your write or a refusal.** A read that carries a token sees that write, or gets `too_stale`, or `lagging` or `overloaded` as any read may. All three are retryable.
 4. **Never altered.** A read whose snapshot is reclaimed gets `snapshot_expired`, never other data.
-5. **Bounded lag.** A node that cannot show that it is within `--max-lag` answers `lagging`. The default is 5 s, though a write is [usually searchable](performance.md#ten-minutes-of-writes) everywhere within a second.
+5. **Bounded lag.** A node that cannot show that it is within `--max-lag` answers `lagging`. The default is 5 s, though a write is [usually searchable](../runs/performance-0.2.0.md#ten-minutes-of-writes) everywhere within a second.
 
 A fault [that is survived](#what-is-survived-without-an-operator) may cost time, but never one of these. Writes can be lost only by [a forced recovery](#when-the-cluster-waits), a restore, or
 [the faults that are not survived](#what-is-not-survived). The token of such a write gets `write_lost`. [Verification](verification.md) says how the promises are checked.
@@ -113,7 +113,7 @@ the same fault: put them in three zones, and run five if two of their machines m
 | --- | --- |
 | The primary is killed | After 0.3 s of silence and a closed connection, a standby takes over. |
 | The primary is paused or cut off | The same, after 1.5 s of silence. The old primary cannot commit, and stops serving within `--max-lag`. |
-| Two members, or a zone, are lost | Writes are back within 3 s, after a takeover or once the lost standbys are dropped. That needs the coordinators, and [takes longer](../journal/faults-across-rows.md) on machines that have no core to spare. |
+| Two members, or a zone, are lost | Writes are back within 3 s, after a takeover or once the lost standbys are dropped. That needs the coordinators, and [takes longer](../faults-across-rows.md) on machines that have no core to spare. |
 | The primary's disk hangs or is slow | It hands over after a sync of 5 s, or after 10 s or more of slow ones if two standbys are four times as quick. |
 | A leader loses large packets, as with a wrong MTU | Within about 15 s a standby with room takes over, without the records that it cannot get. |
 | A node hangs or is cut off while it takes over | It stops holding the others back after the same times. |

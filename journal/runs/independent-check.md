@@ -1,8 +1,8 @@
 # An independent check
 
 A second recorder and checker hold Tessera to its promises. A model wrote them from the design, the public contract and these
-pages, and they share no code with the product or its [oracle](verification.md). They are in
-[`experiments/independent-check`](../experiments/independent-check), and need only Python 3.11.
+pages, and they share no code with the product or its [oracle](../manual-0.5.0/verification.md). They are in
+[`experiments/independent-check`](../../experiments/independent-check), and need only Python 3.11.
 
 No run had a wrong answer or a lost write.
 
@@ -86,15 +86,15 @@ everything. It waits for recovery after each. The machine is a 32-core AMD EPYC 
 The gaps include the time for which several servers were down at once, and a JVM took up to 28 s to start. The mixed run asks only what the last release
 can answer. Each batch of *ballast* must take exactly one seq, but no read looks at its listings. It makes segments large enough to stay on the disk.
 
-Beside the run of `eb7db69`, the [simulator](simulation.md) passed 4,000 cluster seeds, with 441 re-indexes, and 1,000 store seeds.
+Beside the run of `eb7db69`, the [simulator](../manual-0.5.0/simulation.md) passed 4,000 cluster seeds, with 441 re-indexes, and 1,000 store seeds.
 
-`--spare` names a node that is never restarted, whose memory, threads and files `gauges.csv` then follows. The [journal](../journal/independent-check.md)
+`--spare` names a node that is never restarted, whose memory, threads and files `gauges.csv` then follows. The [journal](../independent-check.md)
 has what that showed.
 
 ## What was not checked
 
 - This release on separate machines, through power cuts, at 60,000 updates a second, or with over 140,000 listings and four nodes.
-- The rules of [text](text.md): plurals, accents, codes and other scripts. The invented words avoid them. Synonyms of several words in `q`.
+- The rules of [text](../manual-0.5.0/text.md): plurals, accents, codes and other scripts. The invented words avoid them. Synonyms of several words in `q`.
 - Highlights, `explain`, and relevance with prefixes, typos, synonyms or `newest`.
 - `if` beside a write by filter, sums that overflow, and writes by filter of more than some thousands of listings.
 - A re-index for a language, or one that is given up.

@@ -72,5 +72,5 @@ At that size, journals and old snapshots take over a third of the smaller budget
 [what should stay in memory](sizing.md#a-replicas-memory), and a GiB more. No large catalogue has been measured with both writes and short memory.
 
 Latency with short memory has not been measured on a quiet machine. With segments unloaded, a search waits for the disk many times in a row, so do not expect a p99 of 20 ms.
-These runs limited only the budget, and the page cache had room for the log and for merges. Use [`short-memory.sh`](../experiments/short-memory.sh) for machines
+These runs limited only the budget, and the page cache had room for the log and for merges. Use [`short-memory.sh`](../../experiments/short-memory.sh) for machines
 whose memory really is short.

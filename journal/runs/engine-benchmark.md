@@ -1,7 +1,7 @@
 # The search engine beside Lucene
 
 `bin/tessera-bench search` times the engine alone, on one thread, beside tuned Lucene 10 on the same listings in the same
-segments. It fails if any two answers differ by a byte, so both sides use [analysis 1](text.md#analysis-1). [Benchmarks](benchmarks.md) has whole nodes, through HTTP.
+segments. It fails if any two answers differ by a byte, so both sides use [analysis 1](../manual-0.5.0/text.md#analysis-1). [Benchmarks](../manual-0.5.0/benchmarks.md) has whole nodes, through HTTP.
 
     bin/tessera-bench search --dir /dev/shm/search --searches 60000
     bin/tessera-bench search --dir /dev/shm/search --searches 40000 --listings 40000000
@@ -14,7 +14,7 @@ segments. It fails if any two answers differ by a byte, so both sides use [analy
 | Vectors of 256 and 128 bits | the same answers, little slower | the same answers, no slower beyond the noise | met |
 
 At 4M, a third of the time goes on looking up terms and planning, and a third on intersecting and filtering. Facets are furthest from the
-target. [The journal](../journal/search-profile.md) has the profile.
+target. [The journal](../search-profile.md) has the profile.
 
 ## Method
 
@@ -102,7 +102,7 @@ Without AVX, Java does the vector compares in software. No Arm processor was mea
 
 With `--features` on machine A, as mean / p99 µs, one run. Each kind is drawn anew every time, and is warmed up for half a second and
 then timed for half a second, so the slowest have few samples. These answers are not compared with Lucene's. "A word" is the first
-of a random title. [Matching](matching.md) has prefixes, typos and sidebars.
+of a random title. [Matching](../manual-0.5.0/matching.md) has prefixes, typos and sidebars.
 
 | request | 4M | 40M |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 `bin/tessera-bench faults` starts a cluster of real processes, keeps it under writes, searches and
 exports, and plays one fault after another on it. Every request and answer is recorded and
-[checked](verification.md). The servers are the shipping ones, with their default settings.
+[checked](../manual-0.5.0/verification.md). The servers are the shipping ones, with their default settings.
 
     bin/tessera-bench faults --dir /tmp/f1 kill pause:primary handover    # needs nothing special
     sudo bin/tessera-bench faults --dir /tmp/f2                           # every fault once
@@ -71,7 +71,7 @@ If one is missing the command says so and exits with 3. It never changes the mac
 ### What they do not show
 
 - **Power loss.** A killed process loses nothing that it had written, synced or not.
-- **Faults outside the [fault model](replication.md#what-is-not-survived).** Only one server at a time gets an old
+- **Faults outside the [fault model](../manual-0.5.0/replication.md#what-is-not-survived).** Only one server at a time gets an old
   disk. For a coordinator with an old or empty one, the other two are then current and running.
 - **A coordinator healing alone from disk trouble.** It ends when its disk is full, and the run restarts it as a supervisor
   would. If its only snapshot is damaged it refuses to start, and the run empties its directory as an operator would.
@@ -100,7 +100,7 @@ not take one seq each. It keeps no history, so the content of its answers is not
 Twenty runs of `bin/tessera-bench faults --seed N`, N from 1 to 20, at commit `c2455d2`: so every cell is 20 faults, given as
 median / worst. The even seeds had TLS and API keys (`--secrets`). Each run had an 8-core AMD EPYC virtual machine to itself, with six
 nodes, three coordinators, 50,000 listings, 2,000 updates/s, 200 reads/s and one 30-second export. Its **data was in memory** (tmpfs), so a
-sync cost nothing. The [journal](../journal/fault-runs.md) has what earlier runs found, and the [independent check](independent-check.md)
+sync cost nothing. The [journal](../fault-runs.md) has what earlier runs found, and the [independent check](independent-check.md)
 covers separate machines and real power loss. Eight of the seeds were played again at `262bb53`, after one more fix: no violation in 496
 faults, and the worst gap after a kill was 0.71 s.
 
@@ -136,8 +136,8 @@ The last three rows had such machines too, with the data on disk. The first was 
 - The times hold only while the servers get CPU when they want it. On a saturated machine the write gap after losing
   the primary reached 4.3 s for a kill and 3.3 s for a pause.
 - With two standbys, as in these runs, losing one during a takeover stops writes until it or the old primary is back, and reads after `--max-lag`. That
-  is the [documented wait](replication.md#when-the-cluster-waits): 24% of reads were refused in `during-takeover:primary`
+  is the [documented wait](../manual-0.5.0/replication.md#when-the-cluster-waits): 24% of reads were refused in `during-takeover:primary`
   and `:standby`.
 - A 4M copy over loopback says little about a real network.
 
-The journal has [each fault's write gap and time to heal](../journal/runs/fault-runs-by-kind.md).
+The journal has [each fault's write gap and time to heal](fault-runs-by-kind.md).

@@ -1,0 +1,69 @@
+package tessera.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
+
+/** A newcomer's first commands, as they are written but for the ports. */
+@Timeout(600)
+class TutorialIT {
+  private static final Path HOME = Release.THIS.home();
+  private static final Pattern BLOCK = Pattern.compile("(?s)```(\\w+)\n(.*?)\n```");
+  private static final Pattern PORT = Pattern.compile("\\b740(\\d)\\b");
+  private static final int CLUSTER_PORTS = 15;
+  private static final Map<String, String> NO_PROXY = Map.of("no_proxy", "localhost");
+
+  @TempDir(cleanup = ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void theTutorialGivesTheAnswersThatItShows() throws Exception {
+    assertThat(follow("docs/tutorial.md", "kitchen")).last().asString().contains("Stopped");
+  }
+
+  @Test
+  void theReadmesSearchFindsItsListing() throws Exception {
+    assertThat(follow("README.md", "shop")).singleElement().asString().contains("Red steel kettle");
+  }
+
+  /** Runs each block of commands, holds its output to any block after it, and gives the outputs. */
+  private List<String> follow(String page, String cluster) throws Exception {
+    for (String name : List.of("bin", "examples")) {
+      Files.createSymbolicLink(directory.resolve(name), HOME.resolve(name));
+    }
+    List<Integer> ports = FreePorts.inARow(CLUSTER_PORTS);
+    String text =
+        PORT.matcher(Files.readString(HOME.resolve(page)))
+            .replaceAll(port -> ports.get(Integer.parseInt(port.group(1))).toString());
+    List<String> outputs = new ArrayList<>();
+    try {
+      for (MatchResult block : BLOCK.matcher(text).results().toList()) {
+        switch (block.group(1)) {
+          case "sh" -> outputs.add(Manual.run(block.group(2), directory, NO_PROXY));
+          case "json" ->
+              assertHasMembers(Json.parse(outputs.getLast()), Json.parse(block.group(2)));
+          default -> assertThat(outputs.getLast()).contains(block.group(2));
+        }
+      }
+    } finally {
+      Manual.run("tessera cluster down --dir " + cluster + " || true", directory, Map.of());
+    }
+    return outputs;
+  }
+
+  private static void assertHasMembers(JsonNode answer, JsonNode shown) {
+    assertThat(answer.asObject().retain(shown.propertyNames())).isEqualTo(shown);
+  }
+}
