@@ -34,7 +34,9 @@
     <lucene.version>10.6.0</lucene.version>
     <prometheus.version>1.10.0</prometheus.version>
     <slf4j.version>2.0.20</slf4j.version>
-    <test.jvm>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --add-exports=java.base/sun.nio.ch=ALL-UNNAMED -Xmx3g -XX:CompileCommand=quiet -XX:CompileCommand=dontinline,tessera.index.io.PrefetchBatch::fetch</test.jvm>
+    <!-- .ci/suite.py reads these two as well. -->
+    <test.heap>3g</test.heap>
+    <test.jvm>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --add-exports=java.base/sun.nio.ch=ALL-UNNAMED -Xmx${test.heap} -Dtessera.version=${project.version} -XX:CompileCommand=quiet -XX:CompileCommand=dontinline,tessera.index.io.PrefetchBatch::fetch</test.jvm>
     <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF</errorprone>
   </properties>
 
@@ -203,6 +205,11 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

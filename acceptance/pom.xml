@@ -110,12 +110,6 @@
           <forkCount>0.17C</forkCount>
           <!-- The same in every checkout, and the longest tests do not come last. -->
           <runOrder>alphabetical</runOrder>
-          <systemPropertyVariables>
-            <tessera.home>${project.basedir}/..</tessera.home>
-            <tessera.version>${project.version}</tessera.version>
-            <junit.jupiter.tempdir.cleanup.mode.default>ON_SUCCESS</junit.jupiter.tempdir.cleanup.mode.default>
-            <junit.jupiter.tempdir.factory.default>tessera.acceptance.FailureLogs</junit.jupiter.tempdir.factory.default>
-          </systemPropertyVariables>
         </configuration>
         <executions>
           <execution>

@@ -10,6 +10,11 @@
   <artifactId>tessera-sim</artifactId>
   <description>Deterministic simulation of the store and the cluster</description>
 
+  <properties>
+    <!-- Enough to run a seed on each of 32 cores. -->
+    <test.heap>16g</test.heap>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>tessera</groupId>
@@ -53,13 +58,6 @@
               </includes>
             </bannedDependencies>
           </rules>
-        </configuration>
-      </plugin>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- Enough to run a seed on each of 32 cores. -->
-          <argLine>${test.jvm} -Xmx16g</argLine>
         </configuration>
       </plugin>
       <plugin>

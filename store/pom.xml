@@ -10,6 +10,11 @@
   <artifactId>tessera-store</artifactId>
   <description>The log, manifests, snapshots, flushes, merges and recovery</description>
 
+  <properties>
+    <!-- With less, LargeRecordTest would meet the limit on indexing memory first. -->
+    <test.heap>4g</test.heap>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>tessera</groupId>
@@ -27,13 +32,6 @@
 
   <build>
     <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- With less, LargeRecordTest would meet the limit on indexing memory first. -->
-          <argLine>${test.jvm} -Xmx4g</argLine>
-        </configuration>
-      </plugin>
       <plugin>
         <!-- Shares SteppedLoop with the tests of verify. -->
         <artifactId>maven-jar-plugin</artifactId>

@@ -42,7 +42,7 @@ class FaultsIT {
   }
 
   private void play(String... faults) throws Exception {
-    Path launcher = Path.of(System.getProperty("tessera.home"), "bin", "tessera-bench");
+    Path launcher = Release.THIS.home().resolve("bin/tessera-bench");
     List<String> command = new ArrayList<>(List.of(launcher.toString(), "faults"));
     command.add("--dir=" + directory.resolve("cluster"));
     command.addAll(List.of("--updates=500", "--reads=50", "--max-lag=3s", "--pin-lease=5s"));

@@ -29,7 +29,7 @@ import tools.jackson.databind.node.MissingNode;
 /** Tessera as a stranger gets it: from the archive, or from a clone. */
 @Timeout(600)
 class ReleaseIT {
-  private static final Path HOME = Path.of(System.getProperty("tessera.home")).normalize();
+  private static final Path HOME = Release.THIS.home();
   private static final String RELEASE = "tessera-" + System.getProperty("tessera.version");
   private static final Path DEBIANS_ZOOKEEPER = Path.of("/usr/share/java/zookeeper.jar");
   private static final int MACHINES = 3;

@@ -12,11 +12,15 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class SimulationTest {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final int QUICK_SEEDS = 200;
 
   @ParameterizedTest
   @CsvSource({"CLUSTER, 300", "PARTITIONS, 110", "STORE, 100"})
   void everySeedPasses(Simulation simulation, int seedsPerCore) {
-    int count = Math.max(Campaign.MIN_SEEDS_FOR_COVERAGE, seedsPerCore * CORES);
+    int count =
+        Boolean.getBoolean("tessera.quick")
+            ? QUICK_SEEDS
+            : Math.max(Campaign.MIN_SEEDS_FOR_COVERAGE, seedsPerCore * CORES);
     Campaign campaign = Campaign.run(simulation, 0, count, Campaign.usualThreads(), _ -> {});
     System.out.printf("%s, %,d seeds:%n%s%n", simulation, count, campaign.coverage());
     assertThat(campaign.problems()).as(campaign::firstFailureTrace).isEmpty();

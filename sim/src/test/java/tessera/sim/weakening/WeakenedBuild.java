@@ -113,7 +113,7 @@ final class WeakenedBuild extends ClassLoader {
     }
   }
 
-  private static Path sourceOf(String className) throws IOException {
+  static Path sourceOf(String className) throws IOException {
     for (Path root : SOURCES) {
       try (Stream<Path> files = Files.walk(root)) {
         Optional<Path> source = files.filter(file -> file.endsWith(className + ".java")).findAny();

@@ -28,7 +28,7 @@ class WeakeningTest {
   /** Each is mostly one thread's work, so a few are played at once. */
   static List<Arguments> played() throws IOException {
     ExecutorService players =
-        Executors.newFixedThreadPool(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8));
+        Executors.newFixedThreadPool(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4));
     List<Arguments> all =
         Weakening.all().stream()
             .map(weakening -> Arguments.of(weakening, players.submit(() -> play(weakening))))

@@ -1,0 +1,168 @@
+#!/usr/bin/env python3
+"""Runs the tests of a finished build, each class in a JVM and a network namespace of its own.
+
+bin/test builds, and then calls this. All suites start together, and the longest classes first.
+Each job's time is printed as it ends, and its output is kept in target/tests.
+"""
+import argparse
+import os
+import re
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from enum import Enum
+from pathlib import Path
+from typing import NamedTuple
+from xml.etree import ElementTree
+
+ROOT = Path(__file__).resolve().parent.parent
+LOGS = ROOT / "target" / "tests"
+TIMES = ROOT / ".ci" / "times.txt"
+CORES = len(os.sched_getaffinity(0))
+LIMIT_S = 3000
+UNKNOWN_S = 20
+SHOWN_CHARS = 30_000
+ISOLATED = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+QUICK_OF_CLUSTERS = re.compile(r"\b(ApiContractIT|PartitionedAnswersIT)\b")
+NOT_QUICK = re.compile(r"\bWeakeningTest\b")
+
+
+class Pool(Enum):
+    """The value is the number of cores for each job that runs at once."""
+
+    CLUSTERS = 4
+    SOCKETS = 10
+    # These keep no time, so they get only the cycles that the others leave.
+    COMPUTING = 3
+
+
+POOLS = {"acceptance": Pool.CLUSTERS} | dict.fromkeys(["index", "store", "verify", "sim", "fuzz"], Pool.COMPUTING)
+
+
+class Job(NamedTuple):
+    name: str
+    pool: Pool
+    directory: Path
+    command: list[str]
+
+
+class Result(NamedTuple):
+    name: str
+    seconds: float
+    is_failure: bool
+    passed: int
+    failed: int
+    skipped: int
+
+    @property
+    def log(self) -> Path:
+        return log_of(self.name)
+
+
+def log_of(name: str) -> Path:
+    return LOGS / (name.replace("/", ".") + ".log")
+
+
+def pom_value(module: Path, path: str) -> str:
+    """The module's own, or else the root's."""
+    found = (ElementTree.parse(each / "pom.xml").findtext(path.replace("/", "/{*}")) for each in (module, ROOT))
+    return next(value for value in found if value)
+
+
+def junit(module: Path, name: str, selection: list[str], options: list[str]) -> Job:
+    target = module / "target"
+    class_path = [str(target / "test-classes"), str(target / "classes"), (target / "test.classpath").read_text()]
+    jvm = pom_value(module, "./properties/test.jvm").replace("${test.heap}", pom_value(module, "./properties/test.heap"))
+    jvm = jvm.replace("${project.version}", pom_value(ROOT, "./version"))
+    pool = POOLS.get(module.name, Pool.SOCKETS)
+    return Job(f"{module.name}/{name}", pool, module, [
+        *ISOLATED, *(["chrt", "--idle", "0"] if pool is Pool.COMPUTING else []),
+        os.environ["JAVA_HOME"] + "/bin/java", "-ea", *jvm.split(), *options, "-cp", ":".join(class_path),
+        "org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner", "--disable-ansi-colors",
+        "--fail-if-no-tests", "--details=tree", "--reports-dir", str(log_of(f"{module.name}/{name}").with_suffix("")),
+        "--include-classname=.*", *selection])
+
+
+def jobs_of(module: Path, times: dict[str, float], options: list[str]) -> list[Job]:
+    """A method that times.txt names is a job of its own, and its class's job has all the others."""
+    jobs = []
+    sources = module / "src" / "test" / "java"
+    tests = [file for file in sorted(sources.rglob("*.java")) if re.search("(Test|IT)$", file.stem)]
+    for file in tests:
+        text = file.read_text()
+        if re.search(rf"^(public )?abstract class {file.stem}\b", text, re.MULTILINE):
+            continue
+        select = ["--select-class", ".".join(file.relative_to(sources).with_suffix("").parts)]
+        prefix = f"{module.name}/{file.stem}#"
+        apart = [name.removeprefix(prefix) for name in times if name.startswith(prefix)]
+        apart = [method for method in apart if f" {method}(" in text]
+        jobs += [junit(module, f"{file.stem}#{method}", [*select, f"--include-methodname=.*#{method}"], options)
+                 for method in apart]
+        jobs.append(junit(module, file.stem, [*select, *(f"--exclude-methodname=.*#{each}" for each in apart)], options))
+        # The answers must be the same with AVX2's vectors and with Arm's.
+        if '@Tag("vectors")' in text:
+            jobs += [junit(module, f"{file.stem}-{bits}-bits", [*select, "--include-tag=vectors"],
+                           [*options, f"-XX:MaxVectorSize={bits // 8}", f"-Dtessera.maxVectorBits={bits}"])
+                     for bits in (256, 128)]
+    return jobs
+
+
+def run(job: Job) -> Result:
+    start = time.monotonic()
+    with log_of(job.name).open("w") as log:
+        process = subprocess.Popen(job.command, cwd=job.directory, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        try:
+            status = process.wait(LIMIT_S)
+        except subprocess.TimeoutExpired:
+            process.send_signal(signal.SIGQUIT)  # A JVM prints its threads.
+            time.sleep(5)
+            process.kill()
+            status = process.wait()
+    counts = {kind: int(count) for count, kind in
+              re.findall(r"^\[ *(\d+) tests (\w+) *]$", log_of(job.name).read_text(errors="replace"), re.MULTILINE)}
+    # A test that ends its JVM leaves no counts.
+    is_failure = status != 0 or ("--select-class" in job.command and not counts)
+    result = Result(job.name, time.monotonic() - start, is_failure, counts.get("successful", int(not is_failure)),
+                    max(counts.get("failed", 0), is_failure), counts.get("skipped", 0) + counts.get("aborted", 0))
+    print(f"{result.seconds:6.0f} s  {'FAILED' if is_failure else 'passed'}  {job.name}\n", end="", flush=True)
+    return result
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--quick", action="store_true", help="the pre-check: few seeds and clusters, and no weakening is played")
+    parser.add_argument("--only", default="", metavar="PATTERN", help="the jobs whose names it is found in")
+    arguments = parser.parse_args()
+    times = {name: float(seconds) for seconds, name in
+             (line.split() for line in TIMES.read_text().splitlines() if not line.startswith("#"))}
+    options = ["-Dtessera.quick=true"] if arguments.quick else []
+    jobs = [job for pom in sorted(ROOT.glob("*/pom.xml")) for job in jobs_of(pom.parent, times, options)]
+    jobs.append(Job("known-issues", Pool.CLUSTERS, ROOT, ["nice", "known-issues/run"]))
+    if len({job.name for job in jobs}) < len(jobs):
+        sys.exit("two test classes of one module have the same name")
+    if arguments.quick:
+        jobs = [job for job in jobs if not NOT_QUICK.search(job.name)
+                and (job.pool is not Pool.CLUSTERS or QUICK_OF_CLUSTERS.search(job.name))]
+    jobs = sorted((job for job in jobs if re.search(arguments.only, job.name)),
+                  key=lambda job: -times.get(job.name, UNKNOWN_S))
+
+    LOGS.mkdir(parents=True, exist_ok=True)
+    start = time.monotonic()
+    workers = {pool: ThreadPoolExecutor(max(1, CORES // pool.value)) for pool in Pool}
+    results = [started.result() for started in [workers[job.pool].submit(run, job) for job in jobs]]
+    (LOGS / "times.txt").write_text("".join(
+        f"{result.seconds:.0f} {result.name}\n" for result in sorted(results, key=lambda result: -result.seconds)))
+    for result in results:
+        if result.is_failure or result.name == "known-issues":
+            print(f"\n==== {result.name}, the end of {result.log}\n{result.log.read_text(errors='replace')[-SHOWN_CHARS:]}")
+    failures = [result.name for result in results if result.is_failure]
+    print(f"\n{len(jobs)} jobs took {time.monotonic() - start:.0f} s. Failed: {', '.join(failures) or 'none'}")
+    print(f"{sum(result.passed for result in results)} passed, {sum(result.failed for result in results)} failed, "
+          f"{sum(result.skipped for result in results)} skipped")
+    return 1 if failures or not jobs else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
