@@ -156,11 +156,11 @@ class NoHitIsLostTest {
 
   @ParameterizedTest
   @FieldSource("LANGUAGES")
-  void byRelevanceNoSplitWordPassesTheWordItself(String language) throws IOException {
+  void byRelevanceASplitWordIsWorthLessThanTheWordItself(String language) throws IOException {
     for (String text : texts(15 * ROUNDS)) {
       for (MatchResult pair : NEIGHBOURS.matcher(text).results().limit(1).toList()) {
         String joined = pair.group(1) + pair.group(2) + " deluxe";
-        List<String> texts = List.of(pair.group() + " deluxe", "0|" + joined);
+        List<String> texts = List.of(pair.group() + " deluxe", joined);
         Shelves shop = Shelves.of(language, texts);
         // A few compounds are the same word in either spelling.
         if (shop.find(joined).equals(texts.reversed())) {

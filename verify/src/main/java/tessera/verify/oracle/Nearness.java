@@ -10,12 +10,11 @@ record Nearness(
     int outsideHeadline,
     int lettersLacked,
     boolean whole,
-    boolean allInHeadline,
-    boolean guessed) {
-  static final Nearness PERFECT = new Nearness(0, false, 0, 0, false, false, false);
+    boolean allInHeadline) {
+  static final Nearness PERFECT = new Nearness(0, false, 0, 0, false, false);
 
   /** That of a listing that matches only because {@code also} names it. */
-  static final Nearness NAMED = new Nearness(Integer.MAX_VALUE, false, 0, 0, false, false, false);
+  static final Nearness NAMED = new Nearness(Integer.MAX_VALUE, false, 0, 0, false, false);
 
   static final Comparator<Nearness> BEST_FIRST =
       Comparator.comparingInt(Nearness::wordsLacked)
@@ -43,7 +42,7 @@ record Nearness(
               && !wholeWords.isEmpty()
               && wholeWords.stream()
                   .allMatch(phrases -> phrases.stream().anyMatch(headline::containsAll));
-      return new Nearness(0, false, inHeadline ? 0 : 1, 0, whole, allInHeadline, false);
+      return new Nearness(0, false, inHeadline ? 0 : 1, 0, whole, allInHeadline);
     }
     return new Nearness(
         words.size() - held.size(),
@@ -51,18 +50,11 @@ record Nearness(
         (int) held.stream().filter(word -> !word.isIn(headline)).count(),
         letters(words) - letters(held),
         false,
-        allInHeadline,
-        held.size() == words.size()
-            && held.stream()
-                .anyMatch(word -> !word.isExactlyIn(searched) && word.isGuessedIn(searched)));
+        allInHeadline);
   }
 
   boolean fellBack() {
     return wordsLacked > 0 && !equals(NAMED);
-  }
-
-  boolean isExact() {
-    return wordsLacked == 0 && !typo;
   }
 
   private static int letters(List<Wanted> words) {

@@ -24,8 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>> matcher) {
   Comparator<Placed> comparator() {
     Comparator<Placed> unpinned =
-        Comparator.comparing(Placed::heldBack)
-            .thenComparing(
+        Comparator.comparing(
                 Placed::score,
                 Comparator.nullsLast(
                     Comparator.comparing(
@@ -72,17 +71,12 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
     Set<String> named = Set.copyOf(request.path("also").findValuesAsString("id"));
     matches.stream().filter(match -> named.contains(match.item().id())).forEach(inWindow::add);
     List<Match> window = List.copyOf(inWindow);
-    boolean hasGuess = window.stream().anyMatch(match -> match.nearness().guessed());
     Scoring scoring = new Scoring(request, schema);
     return matches.stream()
         .map(
             match ->
                 inWindow.contains(match)
-                    ? new Placed(
-                        match,
-                        Placed.UNPINNED,
-                        scoring.score(match, window),
-                        hasGuess && !match.nearness().isExact())
+                    ? new Placed(match, Placed.UNPINNED, scoring.score(match, window))
                     : new Placed(match))
         .toList();
   }
@@ -99,7 +93,7 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
     Stream<Placed> pinned =
         matcher.apply(byIds).stream()
             .filter(match -> operators.stream().allMatch(each -> each.admits(match.item())))
-            .map(match -> new Placed(match, ids.indexOf(match.item().id()), null, false));
+            .map(match -> new Placed(match, ids.indexOf(match.item().id()), null));
     return Stream.concat(
             pinned, others.stream().filter(other -> !ids.contains(other.match().item().id())))
         .toList();

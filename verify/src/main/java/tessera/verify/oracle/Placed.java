@@ -8,12 +8,11 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param pin its place in {@code pinned}
  * @param score as an answer gives it; null outside the window
- * @param heldBack whether it follows all the exact matches, whatever its score
  */
-record Placed(Match match, int pin, @Nullable ObjectNode score, boolean heldBack) {
+record Placed(Match match, int pin, @Nullable ObjectNode score) {
   static final int UNPINNED = Integer.MAX_VALUE;
 
   Placed(Match match) {
-    this(match, UNPINNED, null, true);
+    this(match, UNPINNED, null);
   }
 }

@@ -161,7 +161,7 @@ final class Wanted {
   }
 
   /** Whether it is there by a guess or a synonym. */
-  boolean isGuessedIn(List<Term> terms) {
+  private boolean isGuessedIn(List<Term> terms) {
     return (!guesses.isEmpty() && guesses.stream().anyMatch(terms::containsAll))
         || anyHasAll(synonyms, other -> other.isIn(terms))
         || anyHasAll(looseSynonyms, other -> other.isIn(terms));

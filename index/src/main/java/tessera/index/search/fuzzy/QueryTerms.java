@@ -71,11 +71,6 @@ public final class QueryTerms {
     return loose && segments.get(indexOf(segment)).hasAllLooselyInHeadline(doc);
   }
 
-  /** Whether a near match has some word by a guess, and not exactly. */
-  public boolean needsGuess(Segment segment, int doc) {
-    return segments.get(indexOf(segment)).needsGuess(doc);
-  }
-
   /** For each, those of the words of one of a listing's texts that count towards having it. */
   public List<Set<String>> formsAmong(Set<String> ofText, Segment segment, int doc) {
     WordForms.Listing listing = new WordForms.Listing(indexOf(segment), doc);

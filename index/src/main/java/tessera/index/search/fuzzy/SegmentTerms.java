@@ -54,7 +54,6 @@ public final class SegmentTerms {
   private final @Nullable UnionPostings[] exact;
   private final @Nullable UnionPostings[] inexact;
   private final @Nullable UnionPostings[] loose;
-  private final @Nullable UnionPostings[] guessed;
   private final int allLetters;
   private @Nullable UnionPostings anyInexact;
   private @Nullable Present present;
@@ -76,7 +75,6 @@ public final class SegmentTerms {
     this.survey = survey;
     inexact = new UnionPostings[words.size()];
     loose = new UnionPostings[words.size()];
-    guessed = new UnionPostings[words.size()];
     int letters = 0;
     for (QueryTerm word : words) {
       letters += word.letters();
@@ -102,21 +100,6 @@ public final class SegmentTerms {
     UnionPostings holders = loosely ? loose(word) : exact(word);
     batch.docs[0] = doc;
     return !holders.isEmpty() && holders.keep(batch.docs, 1) == 1;
-  }
-
-  /** Whether one listing has some word by a guess, and not exactly. */
-  boolean needsGuess(int doc) {
-    for (int word = 0; word < words.size(); word++) {
-      if (words.get(word).guessed.isEmpty()) {
-        continue;
-      }
-      UnionPostings holders = guessed(word);
-      batch.docs[0] = doc;
-      if (holders.keep(batch.docs, 1) == 1 && !has(doc, word, false)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Whether one listing's headline has every word, perhaps with typos. */
@@ -404,16 +387,6 @@ public final class SegmentTerms {
       }
       holders = measured(words.get(word).exactlyIn(index, batch));
       exact[word] = holders;
-    }
-    return holders;
-  }
-
-  private UnionPostings guessed(int word) {
-    UnionPostings holders = guessed[word];
-    if (holders == null) {
-      holders = words.get(word).guessed.holdersIn(index, batch);
-      holders.gauge();
-      guessed[word] = holders;
     }
     return holders;
   }

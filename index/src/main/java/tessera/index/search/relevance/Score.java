@@ -12,13 +12,10 @@ import tessera.index.search.request.Signal;
 public final class Score {
   private static final int ONE = 1_000;
   private static final int PLACES = 3;
-  private static final long AFTER_ANY_SCORE = 1L << 40;
   private static final Signal[] SIGNALS = Signal.values();
 
   private final int[] shares = new int[SIGNALS.length];
   private int boosts;
-  private boolean isExact = true;
-  private boolean isGuessed;
 
   /** Reads back what {@link #encode} gave. */
   public static Score decode(IntSupplier in) {
@@ -27,8 +24,6 @@ public final class Score {
       score.shares[i] = in.getAsInt();
     }
     score.boosts = in.getAsInt();
-    score.isExact = in.getAsInt() != 0;
-    score.isGuessed = in.getAsInt() != 0;
     return score;
   }
 
@@ -38,34 +33,11 @@ public final class Score {
       out.accept(share);
     }
     out.accept(boosts);
-    out.accept(isExact ? 1 : 0);
-    out.accept(isGuessed ? 1 : 0);
   }
 
   /** A share of nothing is 0. */
   void set(Signal signal, long part, long whole) {
     shares[signal.ordinal()] = whole == 0 ? 0 : (int) (ONE * part / whole);
-  }
-
-  /**
-   * @param byGuess whether it has every word, and some only by a guess
-   */
-  void setNear(boolean byGuess) {
-    isExact = false;
-    isGuessed = byGuess;
-  }
-
-  /** Whether it has every word, and some only joined, split or by another guess. */
-  boolean isGuessed() {
-    return isGuessed;
-  }
-
-  /**
-   * The least comes first. No guess may pass an exact match, so in a window that has one, the exact
-   * matches come before all others.
-   */
-  long sortKey(int[] weights, boolean windowHasGuess) {
-    return (windowHasGuess && !isExact ? AFTER_ANY_SCORE : 0) - total(weights);
   }
 
   void boost(int points) {
@@ -85,7 +57,7 @@ public final class Score {
     return weights;
   }
 
-  private long total(int[] weights) {
+  long total(int[] weights) {
     long total = boosts;
     for (int i = 0; i < shares.length; i++) {
       total += (long) weights[i] * shares[i];

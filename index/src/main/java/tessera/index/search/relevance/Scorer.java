@@ -54,14 +54,10 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
   public static long[] sortKeys(
       List<? extends Ranked> window, List<Score> scores, Relevance relevance) {
     addRanks(window, scores);
-    boolean hasGuess = false;
-    for (int i = 0; i < scores.size(); i++) {
-      hasGuess |= scores.get(i).isGuessed();
-    }
     int[] weights = Score.weightsOf(relevance);
     long[] keys = new long[scores.size()];
     for (int i = 0; i < keys.length; i++) {
-      keys[i] = scores.get(i).sortKey(weights, hasGuess);
+      keys[i] = -scores.get(i).total(weights);
     }
     return keys;
   }
@@ -82,22 +78,16 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
     }
   }
 
-  /** It counts in half words, since that is what any typos cost. */
+  /** It counts in half words, since that is what any typos or guesses cost. */
   private static void addNearness(List<Hit> window, QueryTerms sought, List<Score> scores) {
     for (int i = 0; i < window.size(); i++) {
       Hit hit = window.get(i);
       if (hit.key() == AlsoMatches.KEY) {
-        scores.get(i).setNear(false);
         continue;
       }
       MatchQuality quality = MatchQuality.of(hit.key(), hit.lowerTier());
       int halves = 2 * (sought.count() - quality.wordsLacked()) - (quality.hasTypo() ? 1 : 0);
       scores.get(i).set(Signal.WORDS, halves, 2L * sought.count());
-      if (quality.wordsLacked() > 0 || quality.hasTypo()) {
-        scores
-            .get(i)
-            .setNear(quality.wordsLacked() == 0 && sought.needsGuess(hit.segment(), hit.doc()));
-      }
       // The tier of an exact match leaves typos out of account.
       boolean inHeadline =
           quality.hasAllInHeadline()
