@@ -60,12 +60,25 @@ record Suggestions(
             .filter(hasThemAll)
             .flatMap(hit -> ending(last, hit).filter(ending -> finds(start + ending, hit)).stream())
             .filter(ending -> !ending.isEmpty())
+            .filter(ending -> !selection.isUnfinished() || completes(ending, last))
             .toList();
     all.stream()
         .distinct()
         .sorted(Comparator.comparingInt(ending -> -Collections.frequency(all, ending)))
         .limit(request.path("suggest").intValue())
         .forEach(ending -> suggestions.add(start + ending));
+  }
+
+  /** Whether it begins with the unfinished word, or with what that is corrected to. */
+  private boolean completes(String ending, WrittenWord last) {
+    return correctionOf(last, hits)
+        .map(ending::startsWith)
+        .orElseGet(
+            () ->
+                WrittenWord.allIn(ending, Tokens::of)
+                    .getFirst()
+                    .folded()
+                    .startsWith(last.folded()));
   }
 
   private boolean finds(String suggestion, Item hit) {
@@ -98,38 +111,53 @@ record Suggestions(
   private String corrected(String text) {
     StringBuilder corrected = new StringBuilder(text);
     for (WrittenWord typed : WrittenWord.allIn(text, Tokens::of).reversed()) {
-      selection
-          .wordTyped(typed.folded())
-          .filter(word -> hits.stream().noneMatch(hit -> word.isExactlyIn(selection.termsOf(hit))))
-          .flatMap(
-              word ->
-                  hits.stream()
-                      .flatMap(this::wordsOf)
-                      .filter(own -> isMeant(own, word))
-                      .findFirst())
-          .ifPresent(meant -> corrected.replace(typed.start(), typed.end(), meant.word.text()));
+      correctionOf(typed, hits)
+          .ifPresent(meant -> corrected.replace(typed.start(), typed.end(), meant));
     }
     return corrected.toString();
   }
 
+  /** Empty if one of these listings has the word exactly, or none has it with a typo. */
+  private Optional<String> correctionOf(WrittenWord typed, List<Item> listings) {
+    return selection
+        .wordTyped(typed.folded())
+        .filter(
+            word -> listings.stream().noneMatch(hit -> word.isExactlyIn(selection.termsOf(hit))))
+        .flatMap(
+            word ->
+                listings.stream()
+                    .flatMap(this::wordsOf)
+                    .filter(own -> isMeant(own, word))
+                    .findFirst())
+        .map(meant -> meant.word.text());
+  }
+
   private Optional<String> ending(WrittenWord last, Item hit) {
+    boolean isCorrected = correctionOf(last, List.of(hit)).isPresent();
     return selection
         .wordTyped(last.folded())
         .flatMap(
             word ->
                 wordsOf(hit)
+                    .filter(own -> own.field.headline())
                     .filter(
                         own ->
-                            own.field.headline()
-                                && (isMeant(own, word)
-                                    || isFormOf(last.folded(), own.word.folded())))
+                            isCorrected
+                                ? isMeant(own, word)
+                                    && !isCutShort(last.folded(), own.word.folded())
+                                : isFormOf(last.folded(), own.word.folded()))
                     .findFirst())
         .map(own -> selection.isUnfinished() ? own.word.text() : next(own.following));
   }
 
+  private boolean isCutShort(String typed, String own) {
+    return selection.isUnfinished() && typed.startsWith(own);
+  }
+
   private boolean isFormOf(String typed, String own) {
-    return Plurals.fold(own).equals(Plurals.fold(typed))
-        || (selection.isUnfinished() && own.startsWith(typed));
+    return selection.isUnfinished()
+        ? own.startsWith(typed)
+        : Plurals.fold(own).equals(Plurals.fold(typed));
   }
 
   private String next(List<WrittenWord> words) {

@@ -46,6 +46,44 @@ class SuggestionsTest extends ShopFixture {
   }
 
   @Test
+  void aSuggestionBeginsWithWhatWasTyped() {
+    put("d", "'title':'Dr Dre headphones'");
+    put("e", "'title':'Summer dress'");
+    put("f", "'title':'Dre dresser'");
+    put("g", "'title':'Tennis shoe'");
+    put("h", "'title':'Tennis shoes'");
+    assertThat(suggestions("'q':'dres'")).containsExactlyInAnyOrder("dress", "dresser");
+    assertThat(suggestions("'q':'shoes'")).containsExactly("shoes");
+    assertThat(suggestions("'q':'tennis shoes'")).containsExactly("tennis shoes");
+  }
+
+  @Test
+  void aNeighbourOfAStartThatListingsHaveIsNoSuggestion() {
+    put("d", "'title':'Plant stand'");
+    put("e", "'title':'Plate and planet'");
+    assertThat(suggestions("'q':'plant'")).containsExactly("plant");
+    assertThat(suggestions("'q':'plane'")).containsExactly("planet");
+  }
+
+  @Test
+  void orElseItBeginsWithTheCorrection() {
+    put("d", "'title':'Headphone','popularity':2");
+    put("e", "'title':'Headphones','popularity':1");
+    put("f", "'title':'Hardphil'");
+    assertThat(typing("'q':'haedph'").path("corrected").stringValue()).isEqualTo("headphone");
+    assertThat(suggestions("'q':'haedph'")).containsExactly("headphone", "headphones");
+  }
+
+  @Test
+  void whatWasTypedIsNeverCutShort() {
+    put("d", "'title':'Dr Dre headphones'");
+    put("e", "'title':'Desk lamp'");
+    assertThat(suggestions("'q':'dres'")).isEmpty();
+    assertThat(typing("'q':'lampz'").path("corrected").stringValue()).isEqualTo("lamp");
+    assertThat(suggestions("'q':'lampz'")).isEmpty();
+  }
+
+  @Test
   void aHitThatLacksAnotherWordSuggestsNothing() {
     put("d", "'title':'Wi-Fi cable tester'");
     put("e", "'title':'Faux table lamp'");

@@ -37,8 +37,8 @@ public record Hint(List<String> spellings, String ending) {
       for (int i = 0; i < words.size(); i++) {
         WrittenWord word = words.get(i);
         lastStart = text.append(typed, copied, word.start()).length();
-        boolean isKept = spellings.get(i).isEmpty() || spellings.get(i).equals(AS_TYPED);
-        text.append(isKept ? typed.substring(word.start(), word.end()) : spellings.get(i));
+        String spelling = spellings.get(i);
+        text.append(isCorrection(spelling) ? spelling : typed.substring(word.start(), word.end()));
         copied = word.end();
       }
       String start =
@@ -66,6 +66,8 @@ public record Hint(List<String> spellings, String ending) {
       spellings.add(spellingOf(i, hints));
       if (i < finishedCount) {
         keepHolders(agreeing, i, spellings.getLast());
+      } else {
+        keepCompletions(agreeing, spellings.getLast());
       }
     }
 
@@ -90,6 +92,19 @@ public record Hint(List<String> spellings, String ending) {
   private static void keepHolders(List<Hint> hints, int word, String spelling) {
     String singular = Plurals.fold(spelling);
     hints.removeIf(hint -> !Plurals.fold(hint.spellings.get(word)).equals(singular));
+  }
+
+  /** Those whose endings begin with the unfinished word, as the page spells it. */
+  private static void keepCompletions(List<Hint> hints, String spelling) {
+    hints.removeIf(
+        hint ->
+            isCorrection(spelling)
+                ? !hint.ending.startsWith(spelling)
+                : isCorrection(hint.spellings.getLast()));
+  }
+
+  static boolean isCorrection(String spelling) {
+    return !spelling.isEmpty() && !spelling.equals(AS_TYPED);
   }
 
   /** The one of their {@link #spellings} that stands for the page. */

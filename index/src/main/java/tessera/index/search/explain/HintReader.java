@@ -75,10 +75,9 @@ public final class HintReader {
       context.check();
       Hit hit = hits.get(hints.size());
       List<Value> values = valuesOf(listings.written());
-      hints.add(
-          new Hint(
-              typed.stream().map(word -> spellingOf(word, values, hit)).toList(),
-              endsWithAWord ? endingIn(values) : ""));
+      List<String> spellings = typed.stream().map(word -> spellingOf(word, values, hit)).toList();
+      String ending = endsWithAWord ? endingIn(values, Hint.isCorrection(spellings.getLast())) : "";
+      hints.add(new Hint(spellings, ending));
     }
     dropEndingsThatMiss(hints, hits);
     return hints;
@@ -148,16 +147,22 @@ public final class HintReader {
     return "";
   }
 
-  private String endingIn(List<Value> values) {
+  /**
+   * @param isCorrected whether the hit has the last word only with a typo
+   */
+  private String endingIn(List<Value> values, boolean isCorrected) {
     String last = typed.getLast().folded();
     int term = sought.indexOfTyped(last);
     for (Value value : values) {
       List<WrittenWord> words = term >= 0 && value.field.headline() ? wordsOf(value) : List.of();
       for (int i = 0; i < words.size(); i++) {
         WrittenWord own = words.get(i);
-        if ((isUnfinished && own.folded().startsWith(last))
-            || Plurals.fold(own.folded()).equals(sought.word(term))
-            || isMeant(own, value, term)) {
+        boolean fits =
+            isUnfinished
+                ? own.folded().startsWith(last)
+                : Plurals.fold(own.folded()).equals(sought.word(term));
+        boolean isCutShort = isUnfinished && last.startsWith(own.folded());
+        if (isCorrected ? !isCutShort && isMeant(own, value, term) : fits) {
           return isUnfinished ? own.text() : nextTellingWord(words.subList(i + 1, words.size()));
         }
       }
