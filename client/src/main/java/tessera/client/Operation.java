@@ -61,9 +61,9 @@ public final class Operation {
   }
 
   /**
-   * Sets the top-level fields that the changes name. A null in a {@code Map} or a {@code JsonNode}
-   * removes its field. A null member of a record or a bean leaves its field as it is, since such an
-   * object cannot leave a member out.
+   * Sets the top-level fields that the changes name, or single attributes as {@code FIELD.NAME}. A
+   * null in a {@code Map} or a {@code JsonNode} removes its field. A null member of a record or a
+   * bean leaves its field as it is, since such an object cannot leave a member out.
    */
   public static Operation patch(String id, Object changes) {
     ObjectNode members = Reply.JSON.createObjectNode().put("id", id);

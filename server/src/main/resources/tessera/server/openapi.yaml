@@ -850,7 +850,7 @@ components:
       additionalProperties: true
     Change:
       type: object
-      description: A listing, or the fields that a patch sets.
+      description: A listing, or the fields that a patch sets. `FIELD.NAME` is one attribute of a field of attributes.
       required: [id]
       properties:
         id: {type: [string, integer]}
@@ -894,7 +894,7 @@ components:
         misfits:
           type: array
           items: {type: string}
-          description: Beside `put`, `patch` or `restore`, fields whose values are stored even if they do not fit, as an exported listing may have them. Such a value is not indexed.
+          description: Beside `put`, `patch` or `restore`, fields whose values are stored even if they do not fit, as an exported listing may have them. Such a value is not indexed. A `FIELD.NAME` here is a stored member of just that name, and not the attribute.
         add:
           type: object
           description: Beside `patch` or `patch_where`, amounts to add to decimals, integers and numbers. The line may not have a `version`.

@@ -19,6 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class AttributePatches {
   private final List<String> fields;
+  private final FieldMapping names;
   private final ExistingListings existing;
   private final RepeatedIds repeats;
   private final AttributeSpellings spellings;
@@ -38,6 +39,7 @@ final class AttributePatches {
             .toList();
     this.existing = existing;
     this.repeats = repeats;
+    this.names = names;
     this.spellings = new AttributeSpellings(names, existing);
   }
 
@@ -72,7 +74,9 @@ final class AttributePatches {
       row.members().set(field, after.isEmpty() ? after.nullNode() : after);
       row.was().set(field, before);
     }
-    return Operation.patch(row.id(), row.members()).onlyIfStored(row.was());
+    return Operation.patch(row.id(), row.members())
+        .withMisfits(row.onlyStored(names))
+        .onlyIfStored(row.was());
   }
 
   /** Hears of every row that is written. */

@@ -128,11 +128,8 @@ public final class MetadataMembers {
         ObjectNode renamed = row.objectNode();
         byName.forEachEntry(
             (name, value) -> {
-              String field = names.exactFieldOf(name);
+              String field = versionedAs(name, names);
               boolean isMoved = !field.equals(name);
-              if (isMoved && (field.equals(FieldMapping.ID) || names.isAttribute(field))) {
-                throw unmappable(name);
-              }
               if (!(isMoved && field.equals(FieldMapping.DROPPED))
                   && renamed.replace(field, value) != null) {
                 throw unmappable(name);
@@ -142,6 +139,20 @@ public final class MetadataMembers {
       }
     }
     row.set(VERSIONS, versions);
+  }
+
+  /** The version of an attribute follows its field. */
+  private static String versionedAs(String name, FieldMapping names) {
+    String field = names.exactFieldOf(name);
+    if (!field.equals(name) && (field.equals(FieldMapping.ID) || names.isAttribute(field))) {
+      throw unmappable(name);
+    }
+    int dot = name.indexOf('.');
+    if (!field.equals(name) || dot < 0 || !names.isRenamed(name.substring(0, dot))) {
+      return field;
+    }
+    String whole = names.exactFieldOf(name.substring(0, dot));
+    return whole.equals(FieldMapping.DROPPED) ? whole : whole + name.substring(dot);
   }
 
   /** The values of the patches that a row holds for a later put. Changing them changes the row. */

@@ -86,7 +86,7 @@ final class RowConverter {
     if (!id.isString()) {
       throw new BadRow("has no id: a text or an integer, called id or named by --map NAME=id");
     }
-    Operation operation = operation(id.asString(), row, versions, draft.misfits());
+    Operation operation = operation(id.asString(), draft, versions);
     try {
       var _ = OperationReader.parse(operation.toString().getBytes(UTF_8), schema);
     } catch (Refusal refusal) {
@@ -123,16 +123,17 @@ final class RowConverter {
     }
   }
 
-  private Operation operation(
-      String id, ObjectNode row, @Nullable Versions versions, List<String> misfits) {
+  private Operation operation(String id, RowDraft draft, @Nullable Versions versions) {
+    ObjectNode row = draft.members();
     if (versions != null && !mode.noVersions) {
       if (mode.patch) {
         throw new BadRow(
             "has versions, which are for a whole listing: give --no-versions to patch");
       }
-      return Operation.restore(row, versions, misfits);
+      return Operation.restore(row, versions, draft.misfits());
     }
-    return (mode.patch ? Operation.patch(id, row) : Operation.put(row)).withMisfits(misfits);
+    return (mode.patch ? Operation.patch(id, row) : Operation.put(row))
+        .withMisfits(draft.onlyStored(names));
   }
 
   /** A row's own currency must be the one that was chosen, or else one that the numbers bear. */

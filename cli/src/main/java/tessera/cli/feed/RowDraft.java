@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
@@ -53,6 +54,12 @@ record RowDraft(
   /** What it gives for a field that is to be read by its type. A misfit is missing here. */
   JsonNode toRead(Field field) {
     return misfits.contains(field.name()) ? MissingNode.getInstance() : members.path(field.name());
+  }
+
+  /** Its misfits, and the members that an export has vouched are not the attributes so named. */
+  List<String> onlyStored(FieldMapping names) {
+    Stream<String> namesakes = members.propertyNames().stream().filter(names::isAttribute);
+    return Stream.concat(misfits.stream(), namesakes).toList();
   }
 
   /** Empty if it has none. */

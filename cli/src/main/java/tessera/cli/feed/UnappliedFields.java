@@ -7,6 +7,7 @@ import java.util.Set;
 import tessera.client.Operation;
 import tessera.index.Json;
 import tessera.index.Refusal;
+import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
@@ -36,8 +37,8 @@ record UnappliedFields(List<String> tied, boolean hasOlder) {
     boolean hasOlder = false;
     for (String name : names) {
       if (!isSame(row.path(name), listing.path(name), name, schema)) {
-        long given = versionOf(name, versions);
-        long stored = versionOf(name, listing.path(MetadataMembers.VERSIONS));
+        long given = versionOf(name, versions, schema);
+        long stored = versionOf(name, listing.path(MetadataMembers.VERSIONS), schema);
         hasOlder |= given < stored;
         if (given == stored) {
           tied.add(name);
@@ -47,14 +48,20 @@ record UnappliedFields(List<String> tied, boolean hasOlder) {
     return new UnappliedFields(tied, hasOlder);
   }
 
-  private static long versionOf(String escapedName, JsonNode versions) {
+  private static long versionOf(String escapedName, JsonNode versions, Schema schema) {
     String name = escapedName.replaceFirst("^" + MetadataMembers.PREFIX, "");
     return versions
         .path("fields")
-        .optional(name)
-        .or(() -> versions.optional("whole"))
-        .map(version -> Long.parseLong(JsonValues.text(version)))
+        .propertyStream()
+        .filter(field -> field.getKey().equals(name) || isAttributeOf(name, field.getKey(), schema))
+        .map(field -> Long.parseLong(JsonValues.text(field.getValue())))
+        .max(Long::compare)
+        .or(() -> versions.optional("whole").map(whole -> Long.parseLong(JsonValues.text(whole))))
         .orElse(-1L);
+  }
+
+  private static boolean isAttributeOf(String field, String name, Schema schema) {
+    return name.startsWith(field + ".") && Attributes.resolve(name, schema).isPresent();
   }
 
   /** A value that is patched in place may come back in another spelling. */

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Json;
+import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
 
 /** Exports as an import finds them: whole, cut, or only seeming to be exports. */
@@ -175,6 +176,19 @@ class ExportsTest {
   }
 
   @Test
+  void theVersionOfAnAttributeFollowsItsField() throws IOException {
+    run.of(
+        "a.ndjson",
+        """
+        {"id":"a","props":{"fit":"slim"},"tessera:versions":{"fields":{"props.fit":3,"x.y":4}}}
+        """,
+        "--map=props=specs",
+        "--map=x=");
+    assertThat(run.operations.getFirst().toString())
+        .endsWith("\"versions\":{\"fields\":{\"specs.fit\":3}}}");
+  }
+
+  @Test
   void aDeleteWithoutAVersionRemovesNothingThoughItsFieldsAreDropped() throws IOException {
     run.of(
         "a.ndjson",
@@ -262,6 +276,11 @@ class ExportsTest {
     String start = ExportLayout.of(FileFormat.CSV, lines, List.of("id", name)).start();
     run.of("a.csv", start + "\"a\",\"3\",\r\n");
     assertThat(run.listings()).singleElement().hasToString("{\"id\":\"a\",\"" + name + "\":3}");
+    assertThat(
+            OperationReader.parse(run.operations.getFirst().toString().getBytes(UTF_8), run.schema))
+        .singleElement()
+        .extracting(put -> ((tessera.index.listing.Operation.Put) put).listing().toString())
+        .isEqualTo(run.listings().getFirst().toString());
   }
 
   @ParameterizedTest

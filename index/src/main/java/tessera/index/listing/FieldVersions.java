@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.lucene.store.ByteArrayDataInput;
@@ -21,6 +22,7 @@ import org.apache.lucene.store.OutputStreamDataOutput;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 
 /**
@@ -35,6 +37,9 @@ import tessera.index.schema.Schema;
  *
  * A value is there only while the listing is absent: deleted, or not yet put. A put that arrives
  * then may be older than the patch, whose value it must not undo.
+ *
+ * <p>An {@linkplain AttributeMembers attribute} is a field named {@code FIELD.NAME}, to which a
+ * patch of the whole field is what a put is to the others. Its namesake shares its version.
  */
 public final class FieldVersions {
   public static final FieldVersions NONE = new FieldVersions(Stamp.NONE, new TreeMap<>());
@@ -121,47 +126,75 @@ public final class FieldVersions {
     Stamp stamp = patch.stamp();
     List<StoredMember> changes = MemberCursor.decode(patch.changes());
     boolean narrowed =
-        changes.removeIf(change -> !wins(stamp, of(change.nameIn(schema)), winsTies));
+        changes.removeIf(change -> !wins(stamp, of(change.nameIn(schema), schema), winsTies));
     if (changes.isEmpty()) {
       return Optional.empty();
     }
-    return Optional.of(
-        narrowed
-            ? new Operation.Patch(
-                patch.line(),
-                patch.version(),
-                patch.orEqual(),
-                patch.origin(),
-                patch.id(),
-                StoredMember.encode(changes))
-            : patch);
+    return Optional.of(narrowed ? patch.with(changes) : patch);
   }
 
   /** After a patch that was {@linkplain #admitted admitted}. */
   public FieldVersions after(Operation.Patch patch, Schema schema) {
-    SortedMap<String, Newer> next = new TreeMap<>(newer);
-    for (StoredMember change : MemberCursor.decode(patch.changes())) {
-      String name = change.nameIn(schema);
-      next.put(name, new Newer(newerOf(patch.stamp(), of(name)), StoredMember.NONE));
-    }
-    return new FieldVersions(whole, next);
+    return new FieldVersions(whole, fieldsAfter(patch, /* exists= */ true, schema));
   }
 
   /** The same, if there is no listing to take the patch's values, which are then held here. */
   public FieldVersions holdingAlso(Operation.Patch patch, Schema schema) {
-    SortedMap<String, Newer> next = new TreeMap<>(newer);
-    for (StoredMember change : MemberCursor.decode(patch.changes())) {
-      String name = change.nameIn(schema);
-      next.put(name, new Newer(newerOf(patch.stamp(), of(name)), change.value()));
-    }
-    return awaitingPut(next);
+    return awaitingPut(fieldsAfter(patch, /* exists= */ false, schema));
   }
 
   /** The same, for fields that are {@linkplain #newerThan newer}, each with its own version. */
-  public FieldVersions holdingAlso(FieldVersions fields) {
+  public FieldVersions holdingAlso(FieldVersions fields, Schema schema) {
     SortedMap<String, Newer> next = new TreeMap<>(newer);
     next.putAll(fields.newer);
-    return awaitingPut(next);
+    FieldVersions all = awaitingPut(next);
+    return new FieldVersions(all.whole, all.fieldsThatCount(schema));
+  }
+
+  private SortedMap<String, Newer> fieldsAfter(
+      Operation.Patch patch, boolean exists, Schema schema) {
+    SortedMap<String, Newer> next = new TreeMap<>(newer);
+    for (StoredMember change : MemberCursor.decode(patch.changes())) {
+      String name = change.nameIn(schema);
+      Stamp stamp = newerOf(patch.stamp(), of(name, schema));
+      SortedMap<String, Newer> attributes = attributesUnder(change, schema);
+      if (!attributes.isEmpty()) {
+        FieldVersions field =
+            new FieldVersions(of(name, schema), attributes)
+                .afterPut(patch.stamp(), exists && patch.orEqual());
+        next.keySet().removeAll(attributes.keySet());
+        next.putAll(field.newer);
+        stamp = field.whole;
+      }
+      next.put(name, new Newer(stamp, exists ? StoredMember.NONE : change.value()));
+    }
+    return next;
+  }
+
+  /** The attributes with versions of their own, if the change sets a whole field of them. */
+  private SortedMap<String, Newer> attributesUnder(StoredMember change, Schema schema) {
+    if (change.tag() == StoredMember.NAMED
+        || schema.fields().get(change.tag()).type() != FieldType.ATTRIBUTES) {
+      return Collections.emptySortedMap();
+    }
+    String field = change.nameIn(schema);
+    SortedMap<String, Newer> attributes =
+        new TreeMap<>(newer.subMap(field + '.', field + (char) ('.' + 1)));
+    attributes.keySet().removeIf(name -> AttributeMembers.attributeOf(name, schema).isEmpty());
+    return attributes;
+  }
+
+  /** Without the attributes that are older than a patch of their whole field. */
+  private SortedMap<String, Newer> fieldsThatCount(Schema schema) {
+    SortedMap<String, Newer> counting = new TreeMap<>(newer);
+    counting
+        .entrySet()
+        .removeIf(
+            field -> {
+              Newer parent = parentOf(field.getKey(), schema);
+              return parent != null && parent.stamp.isAbove(field.getValue().stamp);
+            });
+    return counting;
   }
 
   private FieldVersions awaitingPut(SortedMap<String, Newer> next) {
@@ -169,14 +202,15 @@ public final class FieldVersions {
   }
 
   /** With just the fields whose patches the others would admit. */
-  public FieldVersions newerThan(FieldVersions others) {
+  public FieldVersions newerThan(FieldVersions others, Schema schema) {
     SortedMap<String, Newer> next = new TreeMap<>(newer);
-    next.entrySet().removeIf(field -> !others.wouldTake(field.getKey(), field.getValue().stamp));
+    next.entrySet()
+        .removeIf(field -> !others.wouldTake(field.getKey(), field.getValue().stamp, schema));
     return new FieldVersions(whole, next);
   }
 
-  private boolean wouldTake(String name, Stamp stamp) {
-    Newer own = newer.get(name);
+  private boolean wouldTake(String name, Stamp stamp, Schema schema) {
+    Newer own = lastPatchOf(name, schema);
     return own == null ? matters(stamp, whole) : stamp.isAbove(own.stamp);
   }
 
@@ -260,7 +294,9 @@ public final class FieldVersions {
     if (operation instanceof Operation.Patch patch) {
       Stamp stamp = patch.stamp();
       List<Stamp> named =
-          MemberCursor.decode(patch.changes()).stream().map(it -> of(it.nameIn(schema))).toList();
+          MemberCursor.decode(patch.changes()).stream()
+              .map(it -> of(it.nameIn(schema), schema))
+              .toList();
       if (named.isEmpty()
           || named.stream().anyMatch(it -> stamp.over(it) == null || stamp.equalsStored(it))) {
         return named.stream();
@@ -299,7 +335,25 @@ public final class FieldVersions {
     return holding(MemberCursor.decode(listing.stored()), schema);
   }
 
+  /** The same, given the listing's members in order. */
   FieldVersions holding(List<StoredMember> members, Schema schema) {
+    SortedMap<String, Newer> next = holdingByName(members, schema).newer;
+    var listing = new AttributeMembers(members, schema);
+    next.replaceAll(
+        (name, field) ->
+            AttributeMembers.attributeOf(name, schema)
+                .map(
+                    attribute ->
+                        field.value.length > 0
+                            ? AttributeMembers.forNamesake(field.value)
+                            : listing.valueOf(attribute))
+                .map(value -> new Newer(field.stamp, value))
+                .orElse(field));
+    return new FieldVersions(whole, next);
+  }
+
+  /** With the values of patches, in which an attribute is a member of its own. */
+  FieldVersions holdingByName(List<StoredMember> members, Schema schema) {
     SortedMap<String, Newer> next = withoutValues().newer;
     for (StoredMember member : members) {
       next.computeIfPresent(
@@ -325,10 +379,32 @@ public final class FieldVersions {
         put.listing().patched(asPatch(put, schema)));
   }
 
+  /**
+   * The patch that these versions are after, with the attributes that are newer than it as the
+   * listing has them, if it sets their whole field.
+   */
+  public Operation.Patch amended(Operation.Patch patch, Supplier<Listing> listing, Schema schema) {
+    if (newer.keySet().stream().allMatch(name -> name.indexOf('.') < 0)) {
+      return patch;
+    }
+    List<StoredMember> changes = MemberCursor.decode(patch.changes());
+    SortedMap<String, Newer> kept = new TreeMap<>();
+    changes.forEach(change -> kept.putAll(attributesUnder(change, schema)));
+    changes.forEach(change -> kept.remove(change.nameIn(schema)));
+    if (kept.isEmpty()) {
+      return patch;
+    }
+    FieldVersions held = new FieldVersions(whole, kept).holding(listing.get(), schema);
+    changes.addAll(MemberCursor.decode(held.asPatch(patch, schema).changes()));
+    Collections.sort(changes);
+    return patch.with(changes);
+  }
+
   /** A patch in an operation's place, which sets the newer fields as they are held here. */
   public Operation.Patch asPatch(Operation instead, Schema schema) {
     List<StoredMember> changes = new ArrayList<>();
-    newer.forEach((name, field) -> changes.add(member(name, field.value, schema)));
+    fieldsThatCount(schema)
+        .forEach((name, field) -> changes.add(member(name, field.value, schema)));
     Collections.sort(changes);
     return new Operation.Patch(
         instead.line(),
@@ -437,9 +513,22 @@ public final class FieldVersions {
     return Origin.decode(in);
   }
 
-  private Stamp of(String name) {
-    Newer field = newer.get(name);
+  private Stamp of(String name, Schema schema) {
+    Newer field = lastPatchOf(name, schema);
     return field == null ? whole : field.stamp;
+  }
+
+  private @Nullable Newer lastPatchOf(String name, Schema schema) {
+    Newer own = newer.get(name);
+    Newer parent = parentOf(name, schema);
+    return parent != null && (own == null || parent.stamp.isAbove(own.stamp)) ? parent : own;
+  }
+
+  /** Of an attribute, the last patch of its whole field. */
+  private @Nullable Newer parentOf(String name, Schema schema) {
+    return AttributeMembers.attributeOf(name, schema)
+        .map(attribute -> newer.get(schema.fields().get(attribute.ordinal()).name()))
+        .orElse(null);
   }
 
   /** A held value may be older than its field, and so is fitted to the schema afresh. */

@@ -59,13 +59,7 @@ public final class Increments {
                   field.ordinal(), StoredMember.NONE, new BytesRef(sum(field, before, amount))));
         });
     Collections.sort(changes);
-    return new Operation.Patch(
-        patch.line(),
-        patch.version(),
-        patch.orEqual(),
-        patch.origin(),
-        patch.id(),
-        StoredMember.encode(changes));
+    return patch.with(changes);
   }
 
   private static long valueOf(Field field, Listing listing) {

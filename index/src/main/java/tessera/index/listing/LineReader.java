@@ -153,6 +153,7 @@ final class LineReader implements AutoCloseable {
       return restore(line);
     }
     requirePartsAgree(verb);
+    AttributeMembers.read(members, verb.equals("put"), misfits, schema);
     Operation plain = plain(verb, line, where == null ? key() : new byte[0]);
     return where == null && precondition == null && add == null && !forgets
         ? plain
@@ -266,7 +267,7 @@ final class LineReader implements AutoCloseable {
       case "versions" -> restored = new RestoredVersions(parser, schema, () -> readListing("held"));
       case "misfits" -> {
         hasMisfits = true;
-        var _ = readMisfits();
+        misfits = readMisfits();
       }
       default -> readVerb(name);
     }

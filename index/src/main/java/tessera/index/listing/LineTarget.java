@@ -2,10 +2,13 @@ package tessera.index.listing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Optional;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.ByteSearch;
 import tessera.index.Json;
+import tessera.index.schema.Attributes;
+import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -59,8 +62,9 @@ record LineTarget(@Nullable BytesRef id, boolean deletes, boolean patches) {
 
   private static boolean namesTerms(JsonParser changes, Schema schema) {
     for (String name = changes.nextName(); name != null; name = changes.nextName()) {
-      if (!name.equals("id")
-          && schema.field(name).filter(field -> !Overlay.canChange(field, schema)).isPresent()) {
+      Optional<Field> named =
+          schema.field(name).isPresent() ? schema.field(name) : Attributes.resolve(name, schema);
+      if (!name.equals("id") && named.isPresent() && !Overlay.canChange(named.get(), schema)) {
         return true;
       }
       changes.nextToken();

@@ -154,9 +154,10 @@ public final class Listing {
   /**
    * This listing with the patch's fields set or removed.
    *
-   * @throws tessera.index.Refusal if the result is too large
+   * @throws tessera.index.Refusal if the result is too large, or a field cannot take its attributes
    */
-  public Listing patched(Operation.Patch patch) {
+  public Listing patched(Operation.Patch sent) {
+    Operation.Patch patch = sent.namesAttribute(schema) ? sent.resolvedFor(stored, schema) : sent;
     Listing result = new Listing(apply(patch, stored), apply(patch, partlyPacked), schema, id);
     if (result.isTooLarge()) {
       throw TOO_LARGE

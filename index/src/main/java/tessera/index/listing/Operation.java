@@ -1,6 +1,9 @@
 package tessera.index.listing;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.index.Refusal;
+import tessera.index.schema.Schema;
 
 /** One valid line of a batch. */
 public sealed interface Operation {
@@ -33,10 +36,30 @@ public sealed interface Operation {
     }
   }
 
-  /** Sets or removes top-level fields. */
+  /** Sets or removes top-level fields, and {@linkplain AttributeMembers attributes}. */
   record Patch(
       int line, long version, boolean orEqual, @Nullable Origin origin, byte[] id, byte[] changes)
-      implements Operation {}
+      implements Operation {
+    /** Whether it names a single attribute, as {@code FIELD.NAME}. */
+    public boolean namesAttribute(Schema schema) {
+      return AttributeMembers.areAmong(changes, schema);
+    }
+
+    /** Takes changes that are in order. */
+    Patch with(List<StoredMember> otherChanges) {
+      return new Patch(line, version, orEqual, origin, id, StoredMember.encode(otherChanges));
+    }
+
+    /** The same, naming only whole members of this stored listing. */
+    Patch resolvedFor(byte[] stored, Schema schema) {
+      var listing = new AttributeMembers(MemberCursor.decode(stored), schema);
+      try {
+        return with(listing.resolved(MemberCursor.decode(changes)));
+      } catch (Refusal refusal) {
+        throw refusal.at("line " + line);
+      }
+    }
+  }
 
   record Delete(int line, long version, boolean orEqual, @Nullable Origin origin, byte[] id)
       implements Operation {}

@@ -40,12 +40,16 @@ public record Overlay(byte[] bytes) {
 
   /** The overlay that makes a patch's changes, or null if they touch a term or the rank. */
   public static @Nullable Overlay of(Operation.Patch patch, Schema schema) {
-    return of(new BytesRef(patch.changes()), schema);
+    return patch.namesAttribute(schema) ? null : of(new BytesRef(patch.changes()), schema);
   }
 
   /** As {@link #of}, for just those of the patch's changes that alter a packed listing. */
   public static @Nullable Overlay between(BytesRef packed, Operation.Patch patch, Schema schema) {
-    return between(packed, ValueCompression.pack(patch.changes(), schema), false, schema);
+    Operation.Patch whole =
+        patch.namesAttribute(schema)
+            ? patch.resolvedFor(ValueCompression.unpack(BytesRef.deepCopyOf(packed).bytes), schema)
+            : patch;
+    return between(packed, ValueCompression.pack(whole.changes(), schema), false, schema);
   }
 
   /** The overlay that turns one packed listing into another, or null if there is none. */

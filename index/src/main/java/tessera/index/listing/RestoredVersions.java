@@ -71,7 +71,9 @@ final class RestoredVersions {
   byte[] encode(List<StoredMember> members) {
     Map<String, Stamp> stamps = new HashMap<>();
     fields.forEach((name, version) -> stamps.put(name, new Stamp(version, origins.get(name))));
-    return FieldVersions.of(whole(), isEarly, stamps).holding(members, schema).encode(schema);
+    FieldVersions versions = FieldVersions.of(whole(), isEarly, stamps);
+    return (isDeleted ? versions.holdingByName(members, schema) : versions.holding(members, schema))
+        .encode(schema);
   }
 
   private void readFields() {

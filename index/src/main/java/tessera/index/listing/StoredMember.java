@@ -52,12 +52,21 @@ record StoredMember(int tag, BytesRef name, BytesRef value) implements Comparabl
     }
     int mark = isMisfit(value.bytes, value.offset) ? 1 : 0;
     BytesRef json = new BytesRef(value.bytes, value.offset + mark, value.length - mark);
+    return new StoredMember(
+        field.get().ordinal(),
+        NONE,
+        ValueChecker.fits(json, field.get()) ? json : markedAsMisfit(json));
+  }
+
+  StoredMember with(BytesRef otherValue) {
+    return new StoredMember(tag, name, otherValue);
+  }
+
+  static BytesRef markedAsMisfit(BytesRef json) {
     BytesRefBuilder marked = new BytesRefBuilder();
-    if (!ValueChecker.fits(json, field.get())) {
-      marked.append(MISFIT);
-    }
+    marked.append(MISFIT);
     marked.append(json);
-    return new StoredMember(field.get().ordinal(), NONE, marked.get());
+    return marked.get();
   }
 
   /** Whether a value is only stored, though the schema has its field. */

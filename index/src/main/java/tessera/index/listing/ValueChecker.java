@@ -60,12 +60,19 @@ final class ValueChecker {
 
   /** Whether this stored JSON, which is not null, is indexed as the field's value. */
   static boolean fits(BytesRef value, Field field) {
-    try (JsonText json = new JsonText(value)) {
-      json.parser().nextToken();
-      new ValueChecker(json).check(field);
+    try {
+      requireFit(value, field);
       return true;
     } catch (Refusal | JacksonException misfit) {
       return false;
+    }
+  }
+
+  /** The field may stand for one attribute. */
+  static void requireFit(BytesRef value, Field field) {
+    try (JsonText json = new JsonText(value)) {
+      json.parser().nextToken();
+      new ValueChecker(json).check(field);
     }
   }
 
@@ -75,7 +82,7 @@ final class ValueChecker {
     } else if (field.type().isNumeric()) {
       field.requireKind(parser.currentToken());
       field.sortable(parser.getString());
-    } else if (field.type() == FieldType.ATTRIBUTES) {
+    } else if (field.type() == FieldType.ATTRIBUTES && Attributes.nameIn(field).isEmpty()) {
       checkAttributes(field);
     } else {
       checkStrings(field, 0);
@@ -136,7 +143,11 @@ final class ValueChecker {
           .at(field(field.name()));
     }
     if (!parser.hasToken(JsonToken.VALUE_STRING)) {
-      throw field.wrongType();
+      throw Attributes.nameIn(field).isEmpty()
+          ? field.wrongType()
+          : INVALID_REQUEST
+              .because("is an attribute, so it must be a string or a list of strings")
+              .at(field(field.name()));
     }
     if (passString(field.name()) > OperationReader.MAX_KEYWORD_BYTES
         && field.type().hasKeywords()) {

@@ -37,7 +37,7 @@ class FieldVersionsTest {
             read("{'restore':{'id':'a'},'versions':" + versions.toJson(false) + "}");
     FieldVersions restored = FieldVersions.decode(new BytesRef(restore.restored()), SCHEMA);
 
-    assertThat(restored.newerThan(FieldVersions.NONE.afterPut(put, false)).encode(SCHEMA))
+    assertThat(restored.newerThan(FieldVersions.NONE.afterPut(put, false), SCHEMA).encode(SCHEMA))
         .isEqualTo(versions.encode(SCHEMA));
   }
 

@@ -4,12 +4,14 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Projection;
+import tessera.index.schema.Attributes;
 import tessera.index.schema.Schema;
 import tessera.index.search.request.ListingFilter;
 import tools.jackson.databind.JsonNode;
@@ -58,14 +60,26 @@ final class Precondition {
       return true;
     }
     JsonNode expected = Json.read(stored).required(STORED);
-    JsonNode found = membersOf(listing, List.copyOf(expected.propertyNames()), schema);
-    return expected
-        .propertyStream()
-        .allMatch(
-            member ->
-                member.getValue().isNull()
-                    ? !found.has(member.getKey())
-                    : member.getValue().equals(found.get(member.getKey())));
+    List<String> names =
+        expected.propertyNames().stream().map(name -> pathOf(name, schema).getFirst()).toList();
+    JsonNode members = membersOf(listing, names, schema);
+    for (Map.Entry<String, JsonNode> member : expected.properties()) {
+      JsonNode found = members;
+      for (String name : pathOf(member.getKey(), schema)) {
+        found = found.path(name);
+      }
+      if (found.isMissingNode() ? !member.getValue().isNull() : !found.equals(member.getValue())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A member's name, or an attribute's after its field's. */
+  private static List<String> pathOf(String name, Schema schema) {
+    return Attributes.resolve(name, schema).isPresent()
+        ? List.of(name.split("\\.", 2))
+        : List.of(name);
   }
 
   private static JsonNode membersOf(@Nullable Listing listing, List<String> names, Schema schema) {

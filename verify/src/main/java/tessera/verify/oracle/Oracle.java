@@ -363,10 +363,14 @@ public final class Oracle {
 
   private void apply(String verb, List<String> names, Item members, @Nullable Item current) {
     if (verb.equals("put")) {
-      addVersion(members, members);
+      Item listing = attributes().gathered(members, names);
+      addVersion(listing, listing);
+    } else if (current != null && verb.equals("patch")) {
+      Item listing = attributes().patched(current, names, members);
+      addVersion(names.stream().anyMatch(name -> name.contains(".")) ? listing : members, listing);
     } else if (current != null) {
-      addVersion(members, verb.equals("patch") ? current.patched(names, members) : null);
-      if (verb.equals("delete") && stampsById.containsKey(members.id())) {
+      addVersion(members, null);
+      if (stampsById.containsKey(members.id())) {
         stampsById.get(members.id()).held = current;
       }
     }
@@ -376,17 +380,20 @@ public final class Oracle {
     Item members = line.members();
     Stamps stamps = stampsById.computeIfAbsent(members.id(), _ -> new Stamps());
     boolean winsTies = line.orEqual() && current != null;
+    AttributeNames attributes = attributes();
     if (line.verb().equals("patch")) {
-      List<String> newer = stamps.olderThan(version, winsTies, line.names());
-      if (current == null) {
-        boolean holds = !seqsThatHoldNoPatch.contains(seq);
-        List<String> set = newer.stream().filter(_ -> holds && line.mayBeHeld()).toList();
-        Item early = members.only(set);
-        stamps.stamp(set, version);
-        stamps.held = stamps.held == null ? early : stamps.held.patched(set, early);
-      } else {
-        stamps.stamp(newer, version);
-        apply("patch", newer, members.only(newer), current);
+      List<String> newer = stamps.olderThan(version, winsTies, line.names(), attributes);
+      if (current != null || (line.mayBeHeld() && !seqsThatHoldNoPatch.contains(seq))) {
+        Item before =
+            Objects.requireNonNullElse(
+                current, stamps.held == null ? members.only(List.of()) : stamps.held);
+        List<String> kept = stamps.stamp(newer, version, winsTies, attributes);
+        Item after = attributes.patched(attributes.patched(before, newer, members), kept, before);
+        if (current == null) {
+          stamps.held = after;
+        } else {
+          addVersion(after, after);
+        }
       }
       return !newer.isEmpty();
     }
@@ -396,10 +403,14 @@ public final class Oracle {
     List<String> kept = stamps.notOlderThan(version);
     if (line.verb().equals("put") && !kept.isEmpty()) {
       Item last = current != null ? current : Objects.requireNonNull(stamps.held);
-      members = members.patched(kept, last.only(kept));
+      members = attributes.patched(attributes.gathered(members, line.names()), kept, last);
     }
     apply(line.verb(), line.names(), members, current);
     return true;
+  }
+
+  private AttributeNames attributes() {
+    return new AttributeNames(schemaAt(seq), last, vocabulary);
   }
 
   /** Gives the rules for synonyms that hold from a seq on, which need not have been reached. */

@@ -1,5 +1,7 @@
 package tessera.verify.oracle;
 
+import static java.util.Comparator.comparing;
+
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
@@ -35,9 +37,20 @@ record RestoreLine(ObjectNode json) {
     } else if (whole != null) {
       steps.add(Json.object().set("delete", justTheId()).set("version", whole));
     }
-    for (var field : versions().path("fields").properties()) {
+    // An attribute that ties with its field came first, or it would have no version.
+    for (var field :
+        versions()
+            .path("fields")
+            .propertyStream()
+            .sorted(comparing(each -> !each.getKey().contains(".")))
+            .toList()) {
       if (whole == null || field.getValue().longValue() > whole.longValue()) {
-        ObjectNode patch = justTheId().set(field.getKey(), values.get(field.getKey()));
+        String[] path = field.getKey().split("\\.", 2);
+        JsonNode value =
+            path.length == 1 || isOfAbsentListing()
+                ? values.get(field.getKey())
+                : values.path(path[0]).get(path[1]);
+        ObjectNode patch = justTheId().set(field.getKey(), value);
         steps.add(Json.object().set("patch", patch).set("version", field.getValue()));
       }
     }

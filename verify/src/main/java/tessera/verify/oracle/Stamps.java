@@ -3,6 +3,7 @@ package tessera.verify.oracle;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The greatest {@code version} with which each field of one id has been written. */
@@ -30,13 +31,18 @@ final class Stamps {
   }
 
   /** Those of a patch's fields in which it is newer. */
-  List<String> olderThan(long version, boolean orEqual, List<String> fields) {
+  List<String> olderThan(
+      long version, boolean orEqual, List<String> fields, AttributeNames attributes) {
     return fields.stream()
         .filter(field -> !field.equals("id"))
-        .filter(
-            field ->
-                beats(version, orEqual, Math.max(ofEveryField, byField.getOrDefault(field, -1L))))
+        .filter(field -> beats(version, orEqual, of(field, attributes)))
         .toList();
+  }
+
+  /** The version of a field, or of an attribute. */
+  long of(String name, AttributeNames attributes) {
+    long above = attributes.parentOf(name).map(field -> of(field, attributes)).orElse(ofEveryField);
+    return Math.max(above, byField.getOrDefault(name, -1L));
   }
 
   /** The patched fields that a put of this version leaves alone. */
@@ -47,8 +53,17 @@ final class Stamps {
         .toList();
   }
 
-  void stamp(List<String> fields, long version) {
+  /** Returns the attributes that are no older, and stay though their whole field is set. */
+  List<String> stamp(
+      List<String> fields, long version, boolean orEqual, AttributeNames attributes) {
+    Predicate<String> isUnder =
+        name -> attributes.parentOf(name).filter(fields::contains).isPresent();
+    byField
+        .entrySet()
+        .removeIf(own -> isUnder.test(own.getKey()) && beats(version, orEqual, own.getValue()));
+    List<String> kept = byField.keySet().stream().filter(isUnder).toList();
     fields.forEach(field -> byField.put(field, version));
+    return kept;
   }
 
   /** Returns whether that is newer in any field. */

@@ -24,6 +24,7 @@ public final class RandomBatches {
 
   private static final List<List<String>> PRICE_OR_STOCK =
       List.of(List.of("price"), List.of("stock"), List.of("price", "stock"));
+  private static final List<String> ATTRIBUTES = List.of("colour", "size.eu", "27\"");
   private static final List<String> WHOLE_AMOUNTS = List.of("-1", "1", "0", "2.0");
   private static final List<String> AMOUNTS = List.of("-1", "0.1", "2.50", "1e1");
   private static final List<String> NOTES =
@@ -56,6 +57,7 @@ public final class RandomBatches {
   private boolean mayBeRefused;
   private boolean mayRestore;
   private boolean mayWinTies;
+  private boolean hasAttributes;
   private Predicate<JsonNode> isInSchema = _ -> true;
 
   /** Draws on {@code idCount} ids, of which about three quarters come to exist at any time. */
@@ -83,6 +85,12 @@ public final class RandomBatches {
    */
   public RandomBatches withRestores() {
     mayRestore = true;
+    return this;
+  }
+
+  /** Lines also name the field of attributes {@code specs}, whole or by its attributes. */
+  public RandomBatches withAttributes() {
+    hasAttributes = true;
     return this;
   }
 
@@ -147,6 +155,9 @@ public final class RandomBatches {
     } else if (kind < 27) {
       setPriceOrStock(listing);
     }
+    if (hasAttributes && !operation.has("delete") && values.oneIn(2)) {
+      listing.set("specs", values.oneIn(6) ? NODES.nullNode() : attributes());
+    }
     if (versionedShare > 0 && random.nextDouble() < versionedShare) {
       operation.put("version", version());
     }
@@ -155,6 +166,11 @@ public final class RandomBatches {
         return restore(operation, listing);
       }
       operation.put("forget", true).remove("version");
+    }
+    if (hasAttributes && listing.size() > 1 && !operation.has("delete")) {
+      ATTRIBUTES.stream()
+          .filter(name -> values.oneIn(3) && !listing.path("specs").has(name))
+          .forEach(name -> listing.set("specs." + name, attribute(!listing.has("specs"))));
     }
     if (dependentShare > 0 && random.nextDouble() < dependentShare) {
       makeDependent(operation, listing);
@@ -181,11 +197,34 @@ public final class RandomBatches {
         set(versions.withObjectProperty("held"), field);
       }
     }
+    for (int i = hasAttributes ? random.nextInt(3) : 0; i > 0; i--) {
+      boolean isWhole = values.oneIn(3);
+      String name = isWhole ? "specs" : "specs." + values.pick(ATTRIBUTES);
+      versions.withObjectProperty("fields").put(name, version());
+      if (isAbsent) {
+        versions.withObjectProperty("held").set(name, isWhole ? attributes() : attribute(true));
+      } else if (listing.path("specs").isEmpty()) {
+        listing.remove("specs"); // A patch of an attribute leaves no empty object.
+      }
+    }
     if (isAbsent) {
       versions.put("deleted", true);
       versions.put("early", versions.has("fields") && !versions.has("whole") && values.oneIn(2));
     }
     return line;
+  }
+
+  private ObjectNode attributes() {
+    ObjectNode specs = Json.object();
+    ATTRIBUTES.stream().filter(_ -> values.oneIn(2)).forEach(it -> specs.set(it, attribute(false)));
+    return specs;
+  }
+
+  private JsonNode attribute(boolean mayBeNull) {
+    if (mayBeNull && values.oneIn(3)) {
+      return NODES.nullNode();
+    }
+    return values.oneIn(4) ? values.list(values::keyword) : values.keyword();
   }
 
   private void makeDependent(ObjectNode operation, ObjectNode listing) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -53,6 +54,7 @@ public final class Versioning {
   private final Schema schema;
   private final int format;
   private final boolean takesOrigins;
+  private final boolean hasSixthLog;
 
   /** The time that its deletes get. */
   private final long deleteRank;
@@ -70,6 +72,7 @@ public final class Versioning {
     schema = base.schema();
     format = base.config().formats().segment();
     takesOrigins = base.config().formats().hasLog(Formats.FIFTH_LOG);
+    hasSixthLog = base.config().formats().hasLog(Formats.SIXTH_LOG);
     // A lower rank would be that of a delete which 0.3.0 had forgotten.
     deleteRank = base.deletesKeptFromMillis() + base.seq();
   }
@@ -235,9 +238,14 @@ public final class Versioning {
       }
       boolean winsTies = operation.orEqual() && listing != null;
       if (operation instanceof Operation.Patch patch) {
+        if (!hasSixthLog && patch.namesAttribute(schema)) {
+          throw Formats.needsThisRelease("a version for one attribute");
+        }
         Optional<Operation.Patch> admitted = now.versions().admitted(patch, winsTies, schema);
         if (admitted.isPresent() && listing != null) {
-          write(line, now.with(now.versions().after(admitted.get(), schema), NOT_DELETED));
+          FieldVersions next = now.versions().after(admitted.get(), schema);
+          write(line, now.with(next, NOT_DELETED));
+          return next.amended(admitted.get(), listing, schema);
         } else if (admitted.isPresent() && line.rule() == null) {
           // One with an "if" is not held: that has not seen the listing for which it is meant.
           hold(line, now, now.versions().holdingAlso(admitted.get(), schema));
@@ -304,12 +312,12 @@ public final class Versioning {
                 isPut ? own.afterPut(whole.stamp(), false) : own.afterDelete(whole.stamp()),
                 listing);
       }
-      FieldVersions newer = restored.newerThan(own);
+      FieldVersions newer = restored.newerThan(own, schema);
       boolean isStale = !applies && !newer.hasNewerFields();
       if (isStale && (restored.isEarly() || !own.isEarly())) {
         return null;
       }
-      FieldVersions next = own.holdingAlso(newer);
+      FieldVersions next = own.holdingAlso(newer, schema);
       if (applies ? !isPut : listing == null) {
         next = restored.isEarly() ? next : next.afterUnversioned();
         if (own.hasNewerFields() && newer.hasNewerFields()) {
@@ -321,7 +329,8 @@ public final class Versioning {
       }
       write(line, now.with(next.afterUnversioned().withoutValues(), NOT_DELETED));
       if (!applies) {
-        return newer.asPatch(whole, schema);
+        Operation.Patch patch = newer.asPatch(whole, schema);
+        return next.amended(patch, Objects.requireNonNull(listing), schema);
       }
       return restored.hasWhole() && own.hasNewerFields()
           ? next.amended((Operation.Put) whole, schema)
