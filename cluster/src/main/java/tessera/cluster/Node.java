@@ -144,8 +144,8 @@ public final class Node implements Network.Listener, AutoCloseable {
       throw misplaced;
     }
     self = new LocalNode(settings, environment, store, new News());
-    gate = new PeerGate(self, this::admitted);
     Freshness freshness = new Freshness(self);
+    gate = new PeerGate(self, freshness::isServing);
     var commonSeq = new CommonSeq(self, freshness);
     LatestTokenQueries latest = new LatestTokenQueries(self, this::askLatest);
     NodePoller poller = new NodePoller(self, this::nodeReport);
@@ -262,8 +262,8 @@ public final class Node implements Network.Listener, AutoCloseable {
     if (addressees.refuses(envelope.from().name(), envelope.clusterId(), envelope.to())) {
       return false;
     }
-    if (!AddresseeCheck.isAmbiguous(envelope)) {
-      gate.pass(envelope);
+    if (gate.admits(envelope)) {
+      admitted(envelope);
     }
     return true;
   }
@@ -288,12 +288,7 @@ public final class Node implements Network.Listener, AutoCloseable {
         context.children().onProbe(from, probe);
         roleState.onReport();
       }
-      case AskNodeReport ask ->
-          self.send(
-              from,
-              context.fallback().passesForEmptyTo(from)
-                  ? nodeReport(ask).asEmpty()
-                  : nodeReport(ask));
+      case AskNodeReport ask -> self.send(from, nodeReport(ask));
       case NodeReport nodeReport -> {
         context.poller().onNodeReport(from, nodeReport);
         if (roleState instanceof Candidate candidate) {
@@ -412,9 +407,7 @@ public final class Node implements Network.Listener, AutoCloseable {
               store.last());
         }
         self.learn(fence.claim());
-        if (context.fallback().passesForEmptyTo(from)) {
-          self.send(from, new Fenced(LogEnd.NONE, store.oldestPrimary()));
-        } else if (store.isLogSetAside()) {
+        if (store.isLogSetAside()) {
           self.send(from, nodeReport(new AskNodeReport(0)));
         } else if (!context.fallback().isKept()) {
           self.send(

@@ -115,7 +115,7 @@ class OriginsTest {
 
   @Test
   void noneIsStoredWhileANodeMayRunThePreviousRelease() {
-    rig.formats = Formats.PREVIOUS;
+    rig.formats = Formats.LEAST_WRITTEN;
     rig.lead();
 
     assertThat(write(record("a", 1)).toString()).contains("an origin needs every node");

@@ -516,7 +516,7 @@ class RecoveryTest {
 
   @Test
   void norIsItBeforeTheFormatsRiseOrAfterThat(@TempDir Path directory) throws IOException {
-    leadOnThePreviousFormats(directory);
+    leadOnTheFourthLog(directory);
     giveUpARunOfKeys();
     assertThat(keysKeptMillis()).as("before the rise").isNotNull();
 
@@ -526,7 +526,7 @@ class RecoveryTest {
 
   @Test
   void anUpgradeWithoutASalvageVouchesForAllKeys(@TempDir Path directory) {
-    leadOnThePreviousFormats(directory);
+    leadOnTheFourthLog(directory);
     load();
     rig.restart();
     rig.lead();
@@ -536,10 +536,10 @@ class RecoveryTest {
     assertThat(keysKeptMillis()).isNull();
   }
 
-  private void leadOnThePreviousFormats(Path directory) {
+  private void leadOnTheFourthLog(Path directory) {
     rig.close();
     rig = new Rig(directory.resolve("upgraded"));
-    rig.formats = Formats.PREVIOUS;
+    rig.formats = Formats.LEAST_WRITTEN;
     rig.lead();
   }
 
@@ -549,7 +549,7 @@ class RecoveryTest {
     load();
     rig.restart();
     rig.lead();
-    assertThat(!rig.store.config().orElseThrow().formats().hasLog(Formats.SIXTH_LOG)).isFalse();
+    assertThat(rig.store.config().orElseThrow().formats().hasLog(Formats.SIXTH_LOG)).isTrue();
   }
 
   private void giveUpARunOfKeys() throws IOException {

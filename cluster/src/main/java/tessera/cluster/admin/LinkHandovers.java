@@ -1,7 +1,5 @@
 package tessera.cluster.admin;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -86,9 +84,7 @@ public final class LinkHandovers {
   }
 
   private boolean isSound(NodeReport standby) {
-    return standby.coordinated()
-        && requireNonNullElse(standby.unheard(), List.<String>of()).stream()
-            .allMatch(self.name()::equals);
+    return standby.coordinated() && standby.unheard().stream().allMatch(self.name()::equals);
   }
 
   private void ask(Leader leader, Member successor, String why) {

@@ -140,13 +140,6 @@ final class JointBackups {
         Optional.ofNullable(image).ifPresent(unwanted -> holders.end(unwanted.id()));
       } else if (image == null) {
         askNext(ask, reply.refusal());
-      } else if (ask.joint.bestLogs != null && image.contents().bestEffort() == null) {
-        holders.end(image.id());
-        askNext(ask, from.name() + " runs an earlier release");
-      } else if (!from.group().equals(ask.group)) {
-        // A node of 0.4.0 answers whatever reaches it.
-        holders.end(image.id());
-        askNext(ask, from.name() + " of another group has answered in its place");
       } else if (!ask.joint.isOfOneSnapshotWith(image)) {
         // A history that the cluster has lost has rounds of the same numbers.
         holders.end(image.id());

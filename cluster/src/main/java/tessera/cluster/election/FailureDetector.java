@@ -25,7 +25,6 @@ import tessera.cluster.replication.RelayTree;
 import tessera.cluster.role.ElectionReason;
 import tessera.cluster.role.GroupSize;
 import tessera.cluster.role.NodeContext;
-import tessera.store.config.Formats;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
@@ -280,17 +279,12 @@ public final class FailureDetector {
     if (self.roster().isOfUnfinishedRecovery(self.store().committed().epoch())) {
       return false;
     }
-    // 0.4.0 ranks by no zone, and two nodes that disagree would each wait for the other.
-    boolean byZone =
-        self.store()
-            .config()
-            .filter(config -> !config.formats().hasLog(Formats.FIFTH_LOG))
-            .isEmpty();
+
     Comparator<Map.Entry<Member, NodeReport>> fitness =
         Comparator.<Map.Entry<Member, NodeReport>, LogId>comparing(
                 entry -> entry.getValue().log().last())
             .thenComparing(entry -> self.roster().lists(entry.getKey().name()))
-            .thenComparing(entry -> byZone && isInLastPrimarysZone(entry.getKey()))
+            .thenComparing(entry -> isInLastPrimarysZone(entry.getKey()))
             .thenComparing(entry -> entry.getKey().name(), Comparator.reverseOrder());
     Optional<Member> fittest =
         nodeReports.entrySet().stream()
@@ -298,7 +292,7 @@ public final class FailureDetector {
             .max(
                 Comparator.<Map.Entry<Member, NodeReport>, Boolean>comparing(
                         entry -> !entry.getValue().shortOfDisk())
-                    .thenComparing(entry -> byZone && isNearMember(entry.getKey()))
+                    .thenComparing(entry -> isNearMember(entry.getKey()))
                     .thenComparing(fitness))
             .map(Map.Entry::getKey);
     LogPosition bestRetainsAfter =

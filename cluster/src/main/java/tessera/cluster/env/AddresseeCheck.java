@@ -4,8 +4,6 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.cluster.env.Network.Envelope;
-import tessera.store.round.Proposal;
 
 /**
  * Keeps out the messages and asks that were meant for another node. An address passes from node to
@@ -27,7 +25,7 @@ public final class AddresseeCheck {
   /**
    * Any thread. A node that has joined no cluster yet may be about to join the sender's.
    *
-   * @param to null from 0.4.0, which uses one connection for all the nodes that had an address
+   * @param to null from a release that the {@link PeerGate} keeps out
    */
   public boolean refuses(String sender, long clusterId, @Nullable Addressee to) {
     if (to == null) {
@@ -41,16 +39,6 @@ public final class AddresseeCheck {
     }
     self.loop().execute(() -> complain(sender, clusterId, to));
     return true;
-  }
-
-  /**
-   * Whether it is a proposal of 0.4.0 that has no lines to show which partition it is for. The
-   * primary sends one that was dropped again, with its lines.
-   */
-  public static boolean isAmbiguous(Envelope envelope) {
-    return envelope.to() == null
-        && envelope.message() instanceof Message.Propose(Proposal proposal)
-        && proposal.entries().stream().allMatch(entry -> entry.lines() == null);
   }
 
   private void complain(String sender, long clusterId, Addressee to) {

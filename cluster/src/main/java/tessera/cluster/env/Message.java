@@ -82,7 +82,7 @@ public sealed interface Message {
     };
   }
 
-  // Failed links. Only from wire 4 on.
+  // Failed links.
 
   /** Its receiver sends the envelope on as it is, straight to the node that it is for. */
   record Via(Network.Envelope passed) implements Message {}
@@ -260,9 +260,9 @@ public sealed interface Message {
 
   /**
    * Subscribes to the records after one. Only a candidate asks for the uncommitted {@code tail}.
-   * With {@code anyOrder}, the child puts appends back in order. A parent of 0.3.0 sends a large
-   * record in pieces only if {@code inPieces} is true, as it always is.
+   * With {@code anyOrder}, the child puts appends back in order.
    *
+   * @param inPieces always true. A parent of 0.5.0 requires it.
    * @param lastWrite one after that record, if a takeover may have lost it
    */
   record Follow(
@@ -343,7 +343,7 @@ public sealed interface Message {
       implements Message {}
 
   @JsonTypeName("AskListing")
-  record AskFileList(long id, @Nullable Integer percentBack) implements Message {}
+  record AskFileList(long id, int percentBack) implements Message {}
 
   /**
    * A node's large files.
@@ -354,13 +354,13 @@ public sealed interface Message {
   record FileList(long id, List<Blob> blobs, Formats formats, @Nullable Long replayBytes)
       implements Message {}
 
-  /** Of the snapshot that lies so far from the newest to the oldest. 0.4.0 gives the newest. */
-  record AskImage(long id, @Nullable Integer percentBack) implements Message {}
+  /** Of the snapshot that lies so far from the newest to the oldest. */
+  record AskImage(long id, int percentBack) implements Message {}
 
   @JsonTypeName("Imaged")
   record ImageReply(long id, Image image, Formats formats) implements Message {}
 
-  /** A client's read of a backup that the receiver holds. Earlier releases are never asked. */
+  /** A client's read of a backup that the receiver holds. */
   record AskBackup(long id, long backup, String file, long offset, int length, boolean digest)
       implements Message {}
 
@@ -372,7 +372,7 @@ public sealed interface Message {
   /**
    * Asks a node to hold its group's image: a partition's of this round, or else the newest.
    *
-   * @param wholeLog set for the image of all that the node has. One of 0.4.0 ignores it.
+   * @param wholeLog set for the image of all that the node has
    */
   record HoldBackup(long id, long round, @Nullable Boolean wholeLog) implements Message {}
 
@@ -410,7 +410,7 @@ public sealed interface Message {
   record AskAgreement(long id, RoundsEnd end, Epoch claimed, @Nullable Boolean unforced)
       implements Message {}
 
-  /** A partition's node says where its log ends, and the asker judges. One of 0.4.0 does not. */
+  /** A partition's node says where its log ends, and the asker judges. */
   record Agreement(long id, boolean agrees, @Nullable RoundsEnd end) implements Message {}
 
   /** A survey, or the name of the node that took over or was removed, or a refusal's detail. */
@@ -437,7 +437,7 @@ public sealed interface Message {
    * @param reads the formats that it reads
    * @param beforeOpening where its log ends, less any records that only open a forced epoch.
    * @param underQuota whether it has met a quota
-   * @param meanWaitMillis by its {@link StallMeter}. A node of 0.4.0 leaves it out.
+   * @param meanWaitMillis by its {@link StallMeter}
    * @param unloggedAncestor the cluster that it has come from, unless its log names that
    * @param proposedRevision that of the last roster which it has proposed in its epoch, if any
    * @param unheard the nodes to which its link has failed, and standbys that do not answer it
@@ -461,38 +461,13 @@ public sealed interface Message {
       Health health,
       LogId beforeOpening,
       @Nullable Boolean underQuota,
-      @Nullable Long meanWaitMillis,
+      long meanWaitMillis,
       @Nullable Long unloggedAncestor,
       @Nullable Long proposedRevision,
-      @Nullable List<String> unheard,
+      List<String> unheard,
       @Nullable RoundHistory rounds,
       @Nullable UnusableLog unusableLog)
       implements Message {
-    /** The report of a node that answers a fence with an empty log, and will not claim. */
-    public NodeReport asEmpty() {
-      return new NodeReport(
-          id,
-          roster,
-          LogEnd.NONE,
-          silentNanos,
-          false,
-          shortOfDisk,
-          role,
-          false,
-          lagNanos,
-          parent,
-          null,
-          reads,
-          health,
-          LogId.START,
-          underQuota,
-          meanWaitMillis,
-          unloggedAncestor,
-          proposedRevision,
-          unheard,
-          null,
-          null);
-    }
 
     /** Those of the nodes that can be counted on to answer a fence. */
     public static List<Member> witnesses(Map<Member, NodeReport> nodeReports) {
@@ -551,21 +526,12 @@ public sealed interface Message {
    * A client's batch, on its way to the primary.
    *
    * @param wantedAt the client was seen waiting after this.
-   * @param onInvalid null before wire 3, which always refuses
    */
   record Forward(
-      long id,
-      byte[] body,
-      @Nullable String key,
-      ClockReading wantedAt,
-      @Nullable OnInvalid onInvalid)
+      long id, byte[] body, @Nullable String key, ClockReading wantedAt, OnInvalid onInvalid)
       implements Message {
     public Forward(long id, byte[] body, @Nullable String key, ClockReading wantedAt) {
-      this(id, body, key, wantedAt, null);
-    }
-
-    public OnInvalid onInvalidOrRefuse() {
-      return onInvalid == null ? OnInvalid.REFUSE : onInvalid;
+      this(id, body, key, wantedAt, OnInvalid.REFUSE);
     }
   }
 
@@ -575,14 +541,12 @@ public sealed interface Message {
   record Reconfigure(long id, ConfigChange change, @Nullable String key, ClockReading wantedAt)
       implements Message {}
 
-  /**
-   * Asks for a key's final answer, which comes as a {@link Forward}'s does. Only from wire 3 on.
-   */
+  /** Asks for a key's final answer, which comes as a {@link Forward}'s does. */
   record Settle(long id, String key) implements Message {}
 
   /**
    * One of those three, from a node that cannot reach the primary. Its receiver passes it on, and
-   * answers as the primary would. Only from wire 3 on.
+   * answers as the primary would.
    */
   record Relay(Message request) implements Message {}
 
@@ -607,10 +571,9 @@ public sealed interface Message {
   /**
    * Rounds that the primary has committed, in order.
    *
-   * @param builderEpoch the one epoch of the partition in which they may be taken. 0.4.0 names
-   *     none.
+   * @param builderEpoch the one epoch of the partition in which they may be taken
    */
-  record Deliver(List<Round> rounds, @Nullable Epoch builderEpoch) implements Message {}
+  record Deliver(List<Round> rounds, Epoch builderEpoch) implements Message {}
 
   record SendAhead(List<LinesAhead> lines) implements Message {}
 
@@ -630,7 +593,7 @@ public sealed interface Message {
 
   record Progress(long id, PartitionReport report, boolean canCommit) implements Message {}
 
-  // The beginning of a new cluster with partitions, which has no node of an earlier release.
+  // The beginning of a new cluster with partitions.
 
   record AskStanding(long id) implements Message {}
 

@@ -51,7 +51,8 @@ public interface Network {
    *
    * @param wire the newest wire format that the sender reads; absent up to release 0.3.0
    * @param leader for the receiver's {@link GroupDirectory}
-   * @param to absent up to release 0.4.0
+   * @param to absent up to release 0.4.0. Both may be, so that the {@link PeerGate} can name such a
+   *     node.
    */
   record Envelope(
       long clusterId,

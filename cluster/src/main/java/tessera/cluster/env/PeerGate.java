@@ -1,7 +1,7 @@
 package tessera.cluster.env;
 
 import java.time.Duration;
-import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.env.Network.Envelope;
@@ -9,27 +9,53 @@ import tessera.store.config.Formats;
 
 /**
  * Keeps out all messages from nodes older than 0.5.0, so that none is ever followed, counted or
- * taken as evidence.
+ * taken as evidence. Those of 0.5.0 are kept out too while the cluster's formats are older than
+ * theirs, since they then work with such nodes.
  */
 public final class PeerGate {
   public static final String TOO_OLD =
       "a node older than 0.5.0 cannot run beside this one; stop all nodes, and start them on this release";
 
+  private static final String NOT_RISEN =
+      "this node's formats are older than 0.5.0's, so the cluster may have an earlier node; finish the upgrade to 0.5.0, or stop all nodes and start them on this release";
+
   private static final Logger LOG = LoggerFactory.getLogger(PeerGate.class);
 
-  private final Consumer<Envelope> receiver;
+  private final LocalNode self;
+  private final BooleanSupplier isServing;
   private final IntervalTimer complaints;
 
-  public PeerGate(LocalNode self, Consumer<Envelope> receiver) {
-    this.receiver = receiver;
+  /** An empty node replays old formats on its way to the cluster's. */
+  private boolean hasCaughtUp;
+
+  public PeerGate(LocalNode self, BooleanSupplier isServing) {
+    this.self = self;
+    this.isServing = isServing;
     this.complaints = new IntervalTimer(self, Duration.ofSeconds(10));
+    this.hasCaughtUp = self.store().config().isPresent();
   }
 
-  public void pass(Envelope envelope) {
-    if (envelope.wire() != null && envelope.wire() >= Formats.PREVIOUS.wire()) {
-      receiver.accept(envelope);
-    } else if (complaints.isDue()) {
-      LOG.error("Ignoring {}: {}", envelope.from().name(), TOO_OLD);
+  public boolean admits(Envelope envelope) {
+    if (envelope.wire() == null || envelope.wire() < Formats.PREVIOUS.wire()) {
+      return refuse(envelope, TOO_OLD);
     }
+    boolean isOfAnEarlierRelease = envelope.wire() < self.reads().newest().wire();
+    return !(isOfAnEarlierRelease && hasOlderFormats()) || refuse(envelope, NOT_RISEN);
+  }
+
+  private boolean hasOlderFormats() {
+    hasCaughtUp |= isServing.getAsBoolean();
+    return hasCaughtUp
+        && self.store()
+            .config()
+            .filter(own -> !own.formats().hasLog(Formats.FIFTH_LOG))
+            .isPresent();
+  }
+
+  private boolean refuse(Envelope envelope, String why) {
+    if (complaints.isDue()) {
+      LOG.error("Ignoring {}: {}", envelope.from().name(), why);
+    }
+    return false;
   }
 }

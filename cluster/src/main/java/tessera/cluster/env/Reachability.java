@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.group.Member;
-import tessera.store.config.Formats;
 
 /**
  * Which peers this node can send to, and by which way. The transport says when a connection has
@@ -145,7 +144,7 @@ public final class Reachability {
           comebacks.put(from.peer(), new Comeback(self.now(), link.nextTrial()));
         }
       }
-      case Message.LeaderReply _ when !mayPing() -> mended(from);
+
       default -> {}
     }
   }
@@ -166,19 +165,7 @@ public final class Reachability {
   }
 
   private void probe(Member peer) {
-    if (mayPing()) {
-      linkTo(peer).ifPresent(link -> link.ping(peer, () -> possibleRelaysTo(peer)));
-    } else {
-      self.send(peer, new Message.AskLeader());
-    }
-  }
-
-  /** A node of 0.4.0 reads no ping, and passes nothing on. */
-  private boolean mayPing() {
-    return self.store()
-        .config()
-        .filter(config -> config.formats().hasLog(Formats.FIFTH_LOG))
-        .isPresent();
+    linkTo(peer).ifPresent(link -> link.ping(peer, () -> possibleRelaysTo(peer)));
   }
 
   /**

@@ -34,7 +34,7 @@ final class AnsweringEnd extends AskConnection {
 
   private @Nullable Runnable onFirstFrame;
 
-  /** Whom the other end means to ask. One of 0.4.0 does not say. */
+  /** Whom the other end means to ask, as its first frame says. */
   private @Nullable Addressee addressee;
 
   /** The unanswered searches of those that are being read from the socket now. */
@@ -77,7 +77,7 @@ final class AnsweringEnd extends AskConnection {
   }
 
   private void take(long id, Ask ask) {
-    if (addressee != null && isForAnother.test(addressee, ask)) {
+    if (addressee == null || isForAnother.test(addressee, ask)) {
       end();
       return;
     }

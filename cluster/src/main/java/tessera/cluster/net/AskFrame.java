@@ -20,7 +20,7 @@ import tessera.store.id.Token;
  *   REPLY    the reply
  *   REFUSAL  code:i8, and the detail in UTF-8
  *   CANCEL   nothing
- *   BEAT     nothing; but from wire 4 on, the asking end's first has a frame with its {@link Addressee}
+ *   BEAT     nothing; but the asking end's first has a frame with its {@link Addressee}
  * </pre>
  */
 record AskFrame(Type type, long id, byte[] payload) {

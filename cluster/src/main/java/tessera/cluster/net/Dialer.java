@@ -24,23 +24,6 @@ public record Dialer(EventLoop thread, Consumer<Channel> connected, Consumer<End
   /** No longer than TCP waits to repeat its first packet, after which it backs off. */
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
-  private static volatile boolean mayUseRemembered;
-
-  /**
-   * Another node may have got a remembered address, so allow those only while every peer turns away
-   * what is not meant for it. Like the addresses, this belongs to the JVM.
-   */
-  public static void useRememberedAddresses(boolean isSafe) {
-    mayUseRemembered = isSafe;
-  }
-
-  private static InetSocketAddress find(Address peer) throws UnknownHostException {
-    return mayUseRemembered
-        ? peer.resolve()
-        : new InetSocketAddress(
-            RememberingResolverProvider.lookUpAfresh(peer.host()).getFirst(), peer.port());
-  }
-
   /** Connects after the delay. Looking up a name may block, so it has a thread of its own. */
   static void dial(
       String peer,
@@ -53,7 +36,7 @@ public record Dialer(EventLoop thread, Consumer<Channel> connected, Consumer<End
         () -> {
           try {
             Thread.sleep(delay);
-            InetSocketAddress address = find(Address.parse(peer));
+            InetSocketAddress address = Address.parse(peer).resolve();
             PeerNetwork.runUnlessClosed(thread, () -> dialer.connect(address));
           } catch (UnknownHostException | IllegalArgumentException | InterruptedException e) {
             LOG.debug("Cannot find {}", peer, e);

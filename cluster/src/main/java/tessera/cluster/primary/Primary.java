@@ -33,7 +33,6 @@ import tessera.cluster.role.NodeContext;
 import tessera.cluster.role.RoleState;
 import tessera.store.Store;
 import tessera.store.config.Config;
-import tessera.store.config.Formats;
 import tessera.store.id.LogPosition;
 import tessera.store.part.Blob;
 import tessera.store.read.Snapshot;
@@ -103,11 +102,7 @@ public final class Primary implements RoleState {
     this.self = context.self();
     this.store = self.store();
     Roster roster = claim.record().roster();
-    this.lease =
-        new PrimaryLease(
-            self.loop(),
-            () ->
-                store.config().filter(now -> now.formats().hasLog(Formats.FIFTH_LOG)).isPresent());
+    this.lease = new PrimaryLease(self.loop());
     this.pins = new PinLeases(self);
     this.vouchLink = new VouchLink(context, pins);
     this.farZoneDetector = new FarZoneDetector(self, context.poller());

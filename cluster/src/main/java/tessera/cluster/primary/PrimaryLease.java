@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.MovedMembers;
 import tessera.store.env.Loop;
@@ -28,7 +27,6 @@ final class PrimaryLease {
   static final Duration TERM_AND_MARGIN = TERM.plusSeconds(3);
 
   private final Loop loop;
-  private final BooleanSupplier doRecoveriesOutlastIt;
 
   /** When the newest question was sent that each standby has answered. */
   private final Map<Member, Long> confirmedAsOfNanos = new HashMap<>();
@@ -41,14 +39,8 @@ final class PrimaryLease {
 
   private long endNanos;
 
-  /**
-   * One that is not held yet.
-   *
-   * @param doRecoveriesOutlastIt whether any node's recovery keeps its fenced process for a term,
-   *     which one of 0.4.0 does not
-   */
-  PrimaryLease(Loop loop, BooleanSupplier doRecoveriesOutlastIt) {
-    this.doRecoveriesOutlastIt = doRecoveriesOutlastIt;
+  /** One that is not held yet. */
+  PrimaryLease(Loop loop) {
     this.loop = loop;
     this.endNanos = loop.elapsedNanos();
   }
@@ -69,7 +61,7 @@ final class PrimaryLease {
     standIns.keySet().retainAll(all);
     for (Member standby : all) {
       if (run.sharesProcessWith(standIns.getOrDefault(standby, standby))
-          || (run.holdsEveryLockOf(standby) && isHeld() && doRecoveriesOutlastIt.getAsBoolean())) {
+          || (run.holdsEveryLockOf(standby) && isHeld())) {
         standIns.put(standby, run);
         unfencedAsOfNanos.merge(standby, askedNanos, Math::max);
       }

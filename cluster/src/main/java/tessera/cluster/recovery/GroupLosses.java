@@ -10,7 +10,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.cluster.env.Message.NodeReport;
 import tessera.store.id.GroupId;
-import tessera.store.log.Edit;
 import tessera.store.round.Alignment;
 import tessera.store.round.RoundHistory;
 
@@ -25,19 +24,7 @@ record GroupLosses(List<FoundingGroup> groups, Set<String> mayGiveUp) {
   }
 
   Optional<String> objection() {
-    List<String> outdated =
-        groups.stream()
-            .flatMap(
-                group ->
-                    FoundingGroup.namesOf(
-                        group.named(), each -> each.reads().newest().log() < Edit.Align.LOG_FORMAT)
-                        .stream())
-            .toList();
-    if (!outdated.isEmpty()) {
-      return Optional.of(
-          "upgrade %s first: an earlier release cannot join a new cluster with partitions"
-              .formatted(String.join(" and ", outdated)));
-    }
+
     Map<GroupId, RoundHistory> histories = new LinkedHashMap<>();
     for (FoundingGroup group : groups) {
       NodeReport best = group.best().getValue();

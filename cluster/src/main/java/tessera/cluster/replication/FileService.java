@@ -1,7 +1,5 @@
 package tessera.cluster.replication;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -56,7 +54,7 @@ public final class FileService {
   }
 
   public void onAskFileList(Member from, AskFileList ask) {
-    int percentBack = requireNonNullElse(ask.percentBack(), 0);
+    int percentBack = ask.percentBack();
     List<Blob> blobs = self.store().largeBlobs(percentBack);
     Long replayBytes = percentBack > 0 ? self.store().replayBytes(percentBack) : null;
     self.send(from, new Message.FileList(ask.id(), blobs, formats(), replayBytes));
@@ -65,7 +63,7 @@ public final class FileService {
   public void onAskImage(Member from, AskImage ask) {
     Asker asker = new Asker(from, ask.id());
     if (awaitingImages.add(asker)) {
-      self.store().image(requireNonNullElse(ask.percentBack(), 0), made -> answer(asker, made));
+      self.store().image(ask.percentBack(), made -> answer(asker, made));
     }
   }
 

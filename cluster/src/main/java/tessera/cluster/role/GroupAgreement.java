@@ -106,8 +106,7 @@ public final class GroupAgreement {
    */
   public boolean heeds(Envelope envelope) {
     return !(envelope.message() instanceof Message.Deliver(_, Epoch meant))
-        || ((meant == null || meant.equals(self.epoch()))
-            && !self.store().oldestPrimary().isAfter(envelope.epoch()));
+        || (meant.equals(self.epoch()) && !self.store().oldestPrimary().isAfter(envelope.epoch()));
   }
 
   public void onAnswer(Member from, Agreement answer) {
@@ -124,7 +123,7 @@ public final class GroupAgreement {
 
   public void onAsk(Member from, AskAgreement ask) {
     if (from.group().ordersWrites() == self.group().ordersWrites()) {
-      // It was meant for a node that had this address. One of 0.4.0 does not say which.
+      // Only the primary's group and a partition agree with each other.
       return;
     }
     if (self.group().ordersWrites()) {

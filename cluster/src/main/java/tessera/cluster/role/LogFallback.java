@@ -16,7 +16,6 @@ import tessera.cluster.env.NodePoller;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.store.Store;
-import tessera.store.config.Formats;
 import tessera.store.id.LogId;
 import tessera.store.log.LogReach;
 
@@ -51,7 +50,7 @@ public final class LogFallback {
   private final RoleTransitions transitions;
   private final IntervalTimer rereading;
   private @Nullable Cause cause;
-  private Map<Member, NodeReport> lastPoll = Map.of();
+
   private long invitedAt;
   private boolean hasDiverged;
 
@@ -105,19 +104,6 @@ public final class LogFallback {
       setAside();
     }
     transitions.startOver(reason);
-  }
-
-  /**
-   * Whether to answer that node as an empty one would. A node of 0.4.0 cannot weigh a log that is
-   * set aside, and would wait for it. So this node does that for it: its log must go as far.
-   */
-  public boolean passesForEmptyTo(Member asker) {
-    NodeReport report = lastPoll.get(asker);
-    return self.store().isLogSetAside()
-        && report != null
-        && !report.reads().newest().hasLog(Formats.FIFTH_LOG)
-        && report.trouble() == null
-        && self.store().reach().isCoveredBy(coordination.worthOf(report));
   }
 
   /** Whether a copy has lacked a record that this log knows to be committed. */
@@ -178,7 +164,7 @@ public final class LogFallback {
 
   private void setAside() {
     cause = new SetAside(self.holdsOnlyASalvage());
-    lastPoll = Map.of();
+
     self.store().setLogAside();
   }
 
@@ -217,7 +203,7 @@ public final class LogFallback {
     if (!self.store().isLogSetAside() || !self.member().equals(asker)) {
       return;
     }
-    lastPoll = nodeReports;
+
     if (nodeReports.size() > 1
         && !new Evidence(coordination, nodeReports).sufficesWithout(Set.of())) {
       transitions.fallBack();

@@ -3,7 +3,6 @@ package tessera.cluster.runtime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -15,12 +14,10 @@ import tessera.cluster.api.Service;
 import tessera.cluster.env.Environment;
 import tessera.cluster.env.NodeSettings;
 import tessera.cluster.net.Address;
-import tessera.cluster.net.Dialer;
 import tessera.cluster.net.PeerNetwork;
 import tessera.cluster.net.PeerTls;
 import tessera.cluster.zookeeper.CoordinatorTls;
 import tessera.cluster.zookeeper.ZooKeeperCoordinator;
-import tessera.store.config.Formats;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
 
@@ -58,20 +55,10 @@ public final class RunningNode implements AutoCloseable {
             () -> {
               Node started = Node.start(options.settings, environment);
               network.deliverTo(started);
-              followFormats(started);
+
               return started;
             },
             loop::execute);
-  }
-
-  /** The previous release acts on whatever reaches it. */
-  private void followFormats(Node started) {
-    started
-        .store()
-        .config()
-        .ifPresent(
-            config -> Dialer.useRememberedAddresses(config.formats().hasLog(Formats.FIFTH_LOG)));
-    loop.schedule(Duration.ofMillis(500), () -> followFormats(started));
   }
 
   /** Returns once the store is recovered, which may be long before the node serves. */

@@ -1,7 +1,6 @@
 package tessera.cluster.status;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import java.util.Map;
@@ -46,7 +45,7 @@ record Survival(NodeContext context, Member primary, Map<Member, NodeReport> nod
   }
 
   private boolean reaches(Member from, Member to) {
-    return !requireNonNullElse(reportOf(from).unheard(), List.of()).contains(to.name());
+    return !reportOf(from).unheard().contains(to.name());
   }
 
   private NodeReport reportOf(Member node) {

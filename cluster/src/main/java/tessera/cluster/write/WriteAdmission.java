@@ -136,9 +136,7 @@ public final class WriteAdmission {
     int partitions = self.group().partitions();
     parser.add(
         write.body().length,
-        () ->
-            Batch.parse(
-                write.body(), write.key(), write.onInvalidOrRefuse(), schema, partitions, lines),
+        () -> Batch.parse(write.body(), write.key(), write.onInvalid(), schema, partitions, lines),
         batch ->
             ticket.join(
                 batch.rewrites() * listingBytes,

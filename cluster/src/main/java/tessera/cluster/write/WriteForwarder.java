@@ -29,7 +29,6 @@ import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.index.listing.OnInvalid;
 import tessera.store.config.ConfigChange;
-import tessera.store.config.Formats;
 import tessera.store.id.Epoch;
 import tessera.store.write.WriteOutcome;
 
@@ -188,24 +187,9 @@ public final class WriteForwarder {
               result.complete(
                   outcome.equals(NO_PRIMARY)
                       ? unsettled("there is no primary with a standby")
-                      : mindingLostKeys(outcome)));
+                      : outcome));
     }
     return result;
-  }
-
-  /** A primary of 0.4.0 does not say that a recovery has given up keys. */
-  private WriteOutcome mindingLostKeys(WriteOutcome settled) {
-    if (!(settled instanceof WriteOutcome.Refused refused)
-        || refused.remembered() == null
-        || self.store()
-            .config()
-            .filter(own -> own.formats().hasLog(Formats.FIFTH_LOG))
-            .isPresent()) {
-      return settled;
-    }
-    return self.roster().forcedIn().isAfter(self.store().committed().epoch())
-        ? unsettled("this node has not caught up")
-        : refused.withKeysKept(self.store().keysKeptMillis());
   }
 
   /** Not {@code unavailable}, which would say that the key's batch was not applied. */

@@ -29,7 +29,7 @@ class ClusterRecordTest {
   @Test
   void anOldLogsGroupUnderALaterReleasesInitWasWrittenWithoutEvidence() {
     assertThat(isRewritten(new ClusterRecord(1, CONFIG, LISTED), 2)).isTrue();
-    assertThat(isRewritten(madeWith(Formats.PREVIOUS, LISTED), 2)).isTrue();
+    assertThat(isRewritten(madeWith(Formats.LEAST_WRITTEN, LISTED), 2)).isTrue();
   }
 
   @Test
@@ -62,8 +62,8 @@ class ClusterRecordTest {
     assertThat(isRewritten(madeWith(OLD, LISTED), 2)).isFalse();
     assertThat(isRewritten(madeWith(OLD, Roster.restored(new Epoch(7), "n", 1)), 0)).isFalse();
     assertThat(
-            madeWith(Formats.PREVIOUS, LISTED)
-                .wasRewrittenByAnOldNode(2, Optional.of(Formats.PREVIOUS)))
+            madeWith(Formats.LEAST_WRITTEN, LISTED)
+                .wasRewrittenByAnOldNode(2, Optional.of(Formats.LEAST_WRITTEN)))
         .isFalse();
     assertThat(isRewritten(new ClusterRecord(1, CONFIG, LISTED.underLease()), 1)).isFalse();
   }

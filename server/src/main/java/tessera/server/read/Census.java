@@ -92,7 +92,7 @@ record Census(long listings, long listingsToIndex, long versionRows, VersionTall
         () ->
             then.accept(
                 Stream.of(replies.resultNow())
-                    .map(reply -> decode(reply, soughtVersion))
+                    .map(Census::decode)
                     .reduce(Census::plus)
                     .orElseThrow()));
   }
@@ -104,10 +104,9 @@ record Census(long listings, long listingsToIndex, long versionRows, VersionTall
     return Response.of("application/octet-stream", out.array(), out.position());
   }
 
-  private static Census decode(byte[] reply, long soughtVersion) {
+  private static Census decode(byte[] reply) {
     ByteBuffer in = ByteBuffer.wrap(reply);
-    return new Census(
-        in.getLong(), in.getLong(), in.getLong(), VersionTally.read(in, soughtVersion));
+    return new Census(in.getLong(), in.getLong(), in.getLong(), VersionTally.read(in));
   }
 
   private Census plus(Census other) {

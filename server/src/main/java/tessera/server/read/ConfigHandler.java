@@ -17,7 +17,6 @@ import tessera.server.http.Response;
 import tessera.store.config.Config;
 import tessera.store.config.ConfigChange;
 import tessera.store.config.ConfigChange.SetLimits;
-import tessera.store.config.Formats;
 import tessera.store.config.Limits;
 import tessera.store.config.PendingLag;
 import tessera.store.config.SynonymRules;
@@ -130,9 +129,7 @@ public final class ConfigHandler {
     String detail =
         "version_floor: is %s, so it may refuse new listings, and it can never be lowered. If it is meant, add force"
             .formatted(doubt);
-    if (!config.formats().hasLog(Formats.FIFTH_LOG)) {
-      throw Refusal.Code.INVALID_REQUEST.because(detail);
-    }
+
     return new ConfigChange.RefuseLimits(change, detail);
   }
 

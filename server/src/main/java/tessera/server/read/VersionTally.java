@@ -27,13 +27,8 @@ record VersionTally(long newest, long farBelow, long near, long farAbove) {
         : new VersionTally(version, 0, rows, 0);
   }
 
-  /** A node of 0.4.0 gives only the newest version that it has read. */
-  static VersionTally read(ByteBuffer in, long sought) {
-    long newest = in.getLong();
-    if (in.hasRemaining()) {
-      return new VersionTally(newest, in.getLong(), in.getLong(), in.getLong());
-    }
-    return newest == Census.NO_VERSION ? NONE : of(newest, 1, sought);
+  static VersionTally read(ByteBuffer in) {
+    return new VersionTally(in.getLong(), in.getLong(), in.getLong(), in.getLong());
   }
 
   void write(ByteBuffer out) {

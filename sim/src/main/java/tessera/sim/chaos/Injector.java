@@ -350,10 +350,8 @@ final class Injector {
 
   private Runnable swapAddresses(Machine one, Machine other) {
     Predicate<Packet> misled = dice.chance(0.5) ? _ -> true : sentBy(dice.pick(cluster.machines()));
-    // A node of 0.4.0 does not say whom it means, and so would never be turned away.
-    Predicate<Packet> addressed =
-        packet -> packet.errand() != null || packet.envelope().to() != null;
-    return network.swapAddresses(misled.and(addressed), one.name(), other.name())::lift;
+
+    return network.swapAddresses(misled, one.name(), other.name())::lift;
   }
 
   private Predicate<Packet> oneWay(Machine... side) {

@@ -104,7 +104,7 @@ class GroupRecoveryTest extends PartitionScenario {
         () -> groupOf(A).roster().primary().filter(builder::is).isPresent());
     cluster.runFor(A_MOMENT);
 
-    assertIsNotPublished(late, builder);
+    assertIsNotPublished(inTheEpochOf(builder, late), builder);
     reserved.lift();
   }
 
@@ -120,7 +120,7 @@ class GroupRecoveryTest extends PartitionScenario {
     cluster.await("it leads", () -> groupOf(A).roster().primary().filter(unasked::is).isPresent());
     cluster.runFor(A_MOMENT);
 
-    assertIsNotPublished(late, unasked);
+    assertIsNotPublished(inTheEpochOf(unasked, late), unasked);
   }
 
   @Test
@@ -401,7 +401,7 @@ class GroupRecoveryTest extends PartitionScenario {
     return packet.message() instanceof AskAgreement ask && ask.claimed().isAfter(Epoch.NONE);
   }
 
-  /** Gives the message by which 0.4.0 would deliver it. Only a standby that lacks it is left. */
+  /** Gives a message that delivers it. Only a standby that lacks it is left. */
   private Envelope holdARoundThatWillBeGivenUp() {
     save(
         Stream.concat(OF_THE_FIRST.stream(), Stream.of(B))
@@ -417,7 +417,7 @@ class GroupRecoveryTest extends PartitionScenario {
             p.store().clusterId(),
             p.self().orElseThrow(),
             p.store().promised(),
-            new Deliver(p.store().untrimmedRounds(), null));
+            new Deliver(p.store().untrimmedRounds(), builder.store().promised()));
     leaveOnly(s1);
     behind.lift();
     undelivered.lift();
@@ -428,6 +428,12 @@ class GroupRecoveryTest extends PartitionScenario {
   private void recoverUntilThePartitionsHavePromised() {
     drop(sentBy(s1).and(carrying(Deliver.class)));
     recoverWithout(s1);
+  }
+
+  /** A primary that was passed may yet hear of a new builder. */
+  private static Envelope inTheEpochOf(Machine receiver, Envelope late) {
+    var again = new Deliver(((Deliver) late.message()).rounds(), receiver.store().promised());
+    return new Envelope(late.clusterId(), late.from(), late.epoch(), again);
   }
 
   private void assertIsNotPublished(Envelope late, Machine receiver) {

@@ -12,12 +12,12 @@ import tessera.cluster.api.Service;
 import tessera.cluster.env.Message.Chunk;
 import tessera.cluster.env.Message.Fence;
 import tessera.cluster.env.Message.Follow;
-import tessera.cluster.env.Message.NodeReport;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedCoordinator.Kind;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.config.Formats;
 import tessera.store.env.Loop.Lane;
 import tessera.store.id.LogId;
 import tessera.store.id.Token;
@@ -201,14 +201,14 @@ class LastCopyTest extends LastCopyScenario {
   }
 
   @Test
-  void soDoesOneOnThePreviousFormats() {
-    startOnThePreviousRelease(5);
+  void soDoesOneOnOlderFormats() {
+    startOn(Formats.LEAST_WRITTEN, 5);
     assertAReplicaKeepsItsLastWriteAfter(Machine::kill);
   }
 
   @Test
   void soDoesOneThatLostItsPowerASecondAfterIt() {
-    startOnThePreviousRelease(5);
+    startOn(Formats.LEAST_WRITTEN, 5);
     assertAReplicaKeepsItsLastWriteAfter(
         replica -> {
           replica.loop().execute(replica.store()::syncNow);
@@ -293,39 +293,6 @@ class LastCopyTest extends LastCopyScenario {
 
     assertThat(s1.store().hasFallback()).isTrue();
     assertRecoversWith(W);
-  }
-
-  @Test
-  void aLogThatIsSetAsidePassesForEmptyToThePreviousReleaseIfThatHasAllOfIt() {
-    assertThat(isCalledEmptyToThePreviousRelease(/* lacksTheWrite= */ false)).isTrue();
-  }
-
-  @Test
-  void butNotIfThatLacksAWrite() {
-    assertThat(isCalledEmptyToThePreviousRelease(/* lacksTheWrite= */ true))
-        .as("the last copy is called empty")
-        .isFalse();
-  }
-
-  private boolean isCalledEmptyToThePreviousRelease(boolean lacksTheWrite) {
-    startOnThePreviousRelease(3);
-    saveWithout(s2);
-    cutPower();
-    p.flipByte("identity", 10);
-    p.flipByte("identity", 4106);
-    reserveRecordFor(p);
-    drop(logTo(p, s2).or(carrying(Chunk.class)));
-    boot(p, s1, s2);
-    cluster.await("the log is set aside", () -> p.store().isLogSetAside());
-    List<Packet> calledEmpty =
-        watch(
-            sentBy(p)
-                .and(sentTo(lacksTheWrite ? s2 : s1))
-                .and(
-                    packet -> packet.message() instanceof NodeReport own && own.trouble() == null));
-    cluster.runFor(A_WHILE);
-    assertThat(p.store().isLogSetAside()).isTrue();
-    return !calledEmpty.isEmpty();
   }
 
   private LogId leaveTheWriteOnlyOnTheReplica(Runnable afterIt) {

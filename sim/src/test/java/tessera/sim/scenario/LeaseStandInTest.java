@@ -12,10 +12,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
 import tessera.index.Refusal.Code;
-import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.SimulatedNetwork;
@@ -90,17 +88,6 @@ class LeaseStandInTest extends GroupOfThreeScenario {
     cluster.runFor(ofSeconds(2));
 
     recoverWithout(s2, andS3(p, s1));
-
-    assertTheLeaseIsOver();
-  }
-
-  @Test
-  void noNewProcessStandsInWhileThePreviousReleaseMayRecover() {
-    startOnThePreviousFormats(Layout.of(3));
-    cutFromCoordinator(p, s1, s2);
-
-    s2.restart();
-    cluster.runFor(OVER_A_TERM);
 
     assertTheLeaseIsOver();
   }

@@ -474,20 +474,19 @@ class NewPartitionedClusterTest extends PartitionScenario {
   }
 
   @Test
-  void everyNodeMustBeUpgradedAndTheFormatsThenRiseAtOnce() {
+  void aNodeOfThePreviousReleaseTakesPart() {
     startOnThePreviousFormats(Layout.of(3).withPartitions(2));
     Machine last = groupOf(B).leader();
     last.install(Formats.Range.PREVIOUS_RELEASE);
     loseTheRecordsAndADiskOfEachGroup();
 
-    assertThatThrownBy(() -> found(p)).hasMessageStartingWith("upgrade " + last.name());
-    last.install(Formats.Range.THIS_RELEASE);
-    last.restart();
-    cluster.runFor(ofSeconds(3));
     found(p);
+    cluster.awaitHealthy();
 
     assertThat(cluster.primary().store().config().orElseThrow().formats())
-        .isEqualTo(Formats.Range.THIS_RELEASE.newest());
+        .isEqualTo(Formats.PREVIOUS);
+    save(put(A, 2), put(B, 2));
+    assertStocks(2, 2);
   }
 
   @Test

@@ -93,7 +93,7 @@ abstract class PartitionScenario extends Scenario {
     cluster.runFor(A_WHILE);
   }
 
-  /** Has every partition's takeover go on at once, as one of 0.4.0 does, which asks nobody. */
+  /** Has every partition's takeover go on at once, whatever the primary would say. */
   SimulatedNetwork.Rule agreeInThePrimarysPlace() {
     return drop(
         packet -> {

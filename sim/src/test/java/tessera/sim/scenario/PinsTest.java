@@ -689,14 +689,14 @@ class PinsTest extends Scenario {
     writeFor(LAG.plus(TWO_LEASES));
   }
 
-  /** It is given only the newest state, as by a parent of 0.4.0. */
+  /** It is given only the newest state, whichever it asks for. */
   private void copyTheNewestState() {
     List<Packet> asks = watch(carrying(AskImage.class));
-    drop(packet -> packet.message() instanceof AskImage ask && ask.percentBack() != null);
+    drop(packet -> packet.message() instanceof AskImage ask && ask.percentBack() > 0);
     r.start();
     while (!r.isServing()) {
       for (Packet ask : List.copyOf(asks)) {
-        var ofTheNewest = new AskImage(((AskImage) ask.message()).id(), null);
+        var ofTheNewest = new AskImage(((AskImage) ask.message()).id(), 0);
         var envelope =
             new Envelope(
                 r.store().clusterId(), r.self().orElseThrow(), r.store().promised(), ofTheNewest);

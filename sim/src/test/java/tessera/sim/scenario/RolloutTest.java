@@ -136,7 +136,8 @@ class RolloutTest extends Scenario {
   @Test
   void noNodeHeedsOneThatIsOlderThanThePreviousRelease() {
     start(3);
-    Formats tooOld = new Formats(2, Formats.THIRD_LOG, OLD.segment(), OLD.analysis());
+    Formats tooOld =
+        new Formats(Formats.LEAST_WRITTEN.wire(), OLD.log(), OLD.segment(), OLD.analysis());
     s2.kill();
     s2.install(new Formats.Range(tooOld, tooOld));
     cluster.runFor(A_WHILE);
@@ -149,6 +150,21 @@ class RolloutTest extends Scenario {
     s2.install(Formats.Range.THIS_RELEASE);
     s2.restart();
     assertRecoversWith("first");
+  }
+
+  @Test
+  void norThePreviousReleaseUnderTheFormatsOfAnOlderOne() {
+    startOn(Formats.LEAST_WRITTEN, 5);
+    r.install(Formats.Range.THIS_RELEASE);
+    r.restart();
+    cluster.runFor(A_WHILE);
+    assertThat(r.isServing()).as("whether the upgraded node serves").isFalse();
+
+    cluster.machines().forEach(Machine::kill);
+    cluster.machines().forEach(each -> each.install(Formats.Range.THIS_RELEASE));
+    assertRecoversWith("first");
+    cluster.runFor(LONG_ENOUGH);
+    assertThat(formatsOf(cluster.primary())).isEqualTo(OLD);
   }
 
   private void remove(Machine stopped) {

@@ -118,15 +118,24 @@ abstract class Scenario implements AutoCloseable {
     begin(cluster.machines().subList(0, nodes));
   }
 
-  /** Its nodes read only the formats of 0.4.0, so those never rise. */
+  /** Its nodes read only the formats of 0.5.0, so those never rise. */
   void startOnThePreviousRelease(int nodes) {
+    startOn(Formats.PREVIOUS, nodes);
+  }
 
+  /** Its nodes read no newer log than this, so that never rises. */
+  void startOn(Formats formats, int nodes) {
     cluster = new Cluster(world, Layout.of(nodes));
-    cluster.machines().forEach(each -> each.install(Formats.Range.PREVIOUS_RELEASE));
+    cluster.coordinator().initialiseWith(formats);
+    // The wire's is the previous release's, or no node would heed another.
+    var newest =
+        new Formats(Formats.PREVIOUS.wire(), formats.log(), formats.segment(), formats.analysis());
+    var reads = new Formats.Range(Formats.Range.THIS_RELEASE.oldest(), newest);
+    cluster.machines().forEach(each -> each.install(reads));
     begin(cluster.machines());
   }
 
-  /** Its nodes have just been upgraded, and its formats are still those of 0.4.0. */
+  /** Its nodes have just been upgraded, and its formats are still those of 0.5.0. */
   void startOnThePreviousFormats(Layout layout) {
     cluster = new Cluster(world, layout);
     cluster.coordinator().initialiseWith(Formats.PREVIOUS);

@@ -260,17 +260,6 @@ class SickLinkTest extends PartitionScenario {
     assertNobodyIsDeposedBy(standby -> sentTo(standby));
   }
 
-  @Test
-  void aClusterThatMayHaveThePreviousReleaseIsSentNothingNew() {
-    startOnThePreviousRelease(3);
-    var unreadable = watch(carrying(Via.class).or(carrying(Ping.class)));
-    strike(Fault.ONE_WAY_CUT, s1, p);
-    cluster.runFor(A_WHILE);
-    assertThat(refusalOf(s1, FRESH)).isEmpty();
-    recover();
-    assertThat(unreadable).isEmpty();
-  }
-
   private void assertNobodyIsDeposedBy(Function<Machine, Predicate<Packet>> isolation) {
     start(Layout.of(2).withPartitions(2));
     for (Machine isolated : List.of(machine(End.BUILDERS_STANDBY), s1)) {

@@ -8,16 +8,13 @@ import static tessera.sim.cluster.Cluster.sentTo;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Addressee;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.AskNodeReport;
-import tessera.cluster.env.Message.HoldBackup;
 import tessera.cluster.env.Message.NodeReport;
 import tessera.cluster.env.Message.Propose;
 import tessera.cluster.env.Message.SendAhead;
-import tessera.cluster.env.Message.Voted;
 import tessera.cluster.env.Network.Envelope;
 import tessera.sim.cluster.Machine;
 import tessera.sim.probe.CatalogueReader;
@@ -93,73 +90,19 @@ class SwappedAddressesTest extends PartitionScenario {
   }
 
   @Test
-  void aBuilderRefusesAnotherPartitionsProposalFromThePreviousRelease() {
-    holdABatchForBoth();
-    sendUnaddressed(builder, new Propose(proposalTo(otherBuilder())));
-    heldProposals.lift();
-
-    assertSavedWhole();
-  }
-
-  @Test
-  void aBuilderKeepsNoLinesThatWereSentAheadToAnother() {
-    holdABatchForBoth();
-    Proposal own = proposalTo(builder);
-    long strayId = 1000;
-    sendUnaddressed(builder, ahead(strayId, proposalTo(otherBuilder())));
-    List<Packet> votes = watch(carrying(Voted.class));
-    sendUnaddressed(builder, with(own, own.entries().getFirst(), withoutLines(strayId)));
-
-    assertThat(votes).as("votes on another partition's lines").isEmpty();
-  }
-
-  @Test
   void aProposalsLinesOutrankThoseThatAreKept() {
     start();
     List<Packet> earlier = watch(carrying(Propose.class));
     save(put(A, 7));
     Proposal stale = ((Propose) earlier.getFirst().message()).proposal();
     holdABatch();
-    sendUnaddressed(builder, ahead(proposalTo(builder).entries().getFirst().batchId(), stale));
+    send(
+        builder,
+        Addressee.of(builder.self().orElseThrow()),
+        ahead(proposalTo(builder).entries().getFirst().batchId(), stale));
     heldProposals.lift();
 
     assertSavedWhole();
-  }
-
-  /** It may be another partition's, for only some of the round's batches. */
-  @Test
-  void aProposalThatNamesNoPartitionIsTakenOnlyWhenItComesWithItsLines() {
-    holdABatchForBoth();
-    Proposal own = proposalTo(builder);
-    long batchId = own.entries().getFirst().batchId();
-    sendUnaddressed(builder, ahead(batchId, own));
-    List<Packet> votes = watch(carrying(Voted.class));
-    sendUnaddressed(builder, with(own, withoutLines(batchId)));
-    assertThat(votes).as("votes on what may be another partition's proposal").isEmpty();
-
-    sendUnaddressed(builder, new Propose(own));
-    assertThat(votes).isNotEmpty();
-    heldProposals.lift();
-    assertSavedWhole();
-  }
-
-  @Test
-  void aBackupTakesNoPartitionsImageForAnothers() {
-    start();
-    save(put(A, 1), put(A2, 1), put(OF_THE_FIRST.get(1), 1));
-    Predicate<Packet> toTheFirst =
-        carrying(HoldBackup.class)
-            .and(sentTo(cluster.partition(0).machines().toArray(Machine[]::new)));
-    List<Packet> asks = watch(toTheFirst);
-    Rule lost = drop(toTheFirst);
-    var backup = p.call(service -> service.backups().start());
-    cluster.await("the partition is asked", () -> !asks.isEmpty());
-    lost.lift();
-    sendUnaddressed(otherBuilder(), asks.getFirst().message());
-
-    assertThat(cluster.await(backup).contents().listings())
-        .as("the backup's listings")
-        .isEqualTo(4);
   }
 
   @Test
@@ -181,11 +124,6 @@ class SwappedAddressesTest extends PartitionScenario {
     return cluster.network().swapAddresses(packets, one.name(), other.name());
   }
 
-  private void holdABatchForBoth() {
-    start();
-    holdABatch();
-  }
-
   private void holdABatch() {
     Predicate<Packet> real = carrying(Propose.class).and(packet -> packet.envelope().to() != null);
     proposals = watch(real);
@@ -199,24 +137,10 @@ class SwappedAddressesTest extends PartitionScenario {
     return ((Propose) sent.message()).proposal();
   }
 
-  private static Proposal.Entry withoutLines(long batchId) {
-    return new Proposal.Entry(batchId, null, false);
-  }
-
-  private static Propose with(Proposal proposal, Proposal.Entry... entries) {
-    return new Propose(
-        new Proposal(proposal.attempt(), proposal.round(), proposal.prepares(), List.of(entries)));
-  }
-
   private static SendAhead ahead(long batchId, Proposal source) {
     var lines = source.entries().getFirst().lines();
     return new SendAhead(
         List.of(new LinesAhead(source.attempt().epoch(), batchId, Long.MAX_VALUE, lines)));
-  }
-
-  /** As it passes when the primary or the receiver is of 0.4.0. */
-  private void sendUnaddressed(Machine receiver, Message message) {
-    send(receiver, null, message);
   }
 
   private boolean isAnsweredAs(Addressee to) {
@@ -226,7 +150,7 @@ class SwappedAddressesTest extends PartitionScenario {
     return !answers.isEmpty();
   }
 
-  private void send(Machine receiver, @Nullable Addressee to, Message message) {
+  private void send(Machine receiver, Addressee to, Message message) {
     var envelope =
         new Envelope(
             p.store().clusterId(),

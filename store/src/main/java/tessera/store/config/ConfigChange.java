@@ -93,7 +93,7 @@ public sealed interface ConfigChange {
 
   /**
    * Limits that the node which took the request has found fault with. The primary commits that
-   * refusal under the request's key. 0.4.0 cannot read this.
+   * refusal under the request's key.
    */
   record RefuseLimits(SetLimits asked, String detail) implements ConfigChange {
     @Override

@@ -11,7 +11,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.SegmentAccess;
-import tessera.store.config.Formats;
 import tessera.store.context.StoreContext;
 import tessera.store.env.Loop.Lane;
 import tessera.store.id.GroupId;
@@ -71,7 +70,7 @@ final class MisplacedListings {
             segments.stream().map(each -> each.extent().file()).toList(),
             () -> search(segments, group, before),
             now -> {
-              hasEnded = now.count() == 0 && committed.config().formats().hasLog(Formats.FIFTH_LOG);
+              hasEnded = now.count() == 0;
               finish(now);
             },
             failure -> {

@@ -89,7 +89,7 @@ public record Alignment(Map<GroupId, RoundHistory> histories) {
         best.inherited(),
         List.copyOf(terms),
         ancestors,
-        best.config().raisedTo(Formats.Range.THIS_RELEASE.newest()));
+        best.config().raisedTo(Formats.PREVIOUS));
   }
 
   /** From this seq on, batches may be applied in only some partitions. It is 0 if none is. */

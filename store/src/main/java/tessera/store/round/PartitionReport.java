@@ -13,9 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param wantedFloor the version floor that its clock and its versions call for, or 0, or {@link
  *     #NO_RISE}
  * @param reindex under the configuration of the committed round
- * @param logged names the logged round. A builder of 0.4.0 leaves it out.
- * @param pace a builder of 0.4.0 leaves it out too
- * @param meanListingBytes and this
+ * @param logged names the logged round, unless nothing has been reported
  */
 public record PartitionReport(
     long loggedRound,
@@ -26,18 +24,28 @@ public record PartitionReport(
     long wantedFloor,
     ReindexReport reindex,
     @Nullable RoundsEnd logged,
-    @Nullable CommitPace pace,
-    @Nullable Long meanListingBytes) {
+    CommitPace pace,
+    long meanListingBytes) {
   /** The floor must not follow the clock, whatever other partitions want. */
   public static final long NO_RISE = -1;
 
   public static final PartitionReport NONE =
-      new PartitionReport(0, 0, null, false, false, NO_RISE, ReindexReport.NONE, null, null, null);
+      new PartitionReport(
+          0, 0, null, false, false, NO_RISE, ReindexReport.NONE, null, CommitPace.PROMPT, 0);
 
   /** What can be said of its successor, until that reports. */
   public PartitionReport onlyRoom() {
     return new PartitionReport(
-        0, 0, null, false, false, NO_RISE, reindex.onlyRoom(), null, null, meanListingBytes);
+        0,
+        0,
+        null,
+        false,
+        false,
+        NO_RISE,
+        reindex.onlyRoom(),
+        null,
+        CommitPace.PROMPT,
+        meanListingBytes);
   }
 
   public boolean isStalled() {

@@ -29,10 +29,10 @@ public record RoundHistory(List<RoundTerm> terms, List<Round> recent, RoundsEnd 
     }
     if (behind < recent.size()) {
       Round own = recent.get(recent.size() - 1 - (int) behind);
-      return other.mayBeOf(own.epoch()) && own.lastSeq() <= other.seq();
+      return other.isOf(own.epoch()) && own.lastSeq() <= other.seq();
     }
     return behind == 0
-        ? other.mayBeOf(lastEpoch())
+        ? other.isOf(lastEpoch())
         : other.round() == 0 || IntStream.range(0, terms.size()).anyMatch(i -> endsIn(i, other));
   }
 
@@ -70,7 +70,7 @@ public record RoundHistory(List<RoundTerm> terms, List<Round> recent, RoundsEnd 
   }
 
   private boolean endsIn(int term, RoundsEnd other) {
-    return other.mayBeOf(terms.get(term).epoch()) && other.seq() <= seqBeforeTerm(term + 1);
+    return other.isOf(terms.get(term).epoch()) && other.seq() <= seqBeforeTerm(term + 1);
   }
 
   private long seqBeforeTerm(int term) {

@@ -6,11 +6,11 @@ import tessera.store.id.Epoch;
 /**
  * How far the rounds in a log go.
  *
- * @param epoch of the primary that logged that round. A node of 0.4.0 leaves it out.
+ * @param epoch of the primary that logged that round
  * @param seq the last of that round, or the first of a cluster that was founded after it
  * @param prepared in a partition, the attempt at the next round that it has prepared
  */
-public record RoundsEnd(long round, @Nullable Epoch epoch, long seq, @Nullable Attempt prepared) {
+public record RoundsEnd(long round, Epoch epoch, long seq, @Nullable Attempt prepared) {
   public static RoundsEnd of(Round last) {
     return new RoundsEnd(last.number(), last.epoch(), last.lastSeq(), null);
   }
@@ -20,7 +20,7 @@ public record RoundsEnd(long round, @Nullable Epoch epoch, long seq, @Nullable A
     return round > 0 && Epoch.NONE.equals(epoch);
   }
 
-  boolean mayBeOf(Epoch primary) {
-    return epoch == null || epoch.equals(primary);
+  boolean isOf(Epoch primary) {
+    return epoch.equals(primary);
   }
 }

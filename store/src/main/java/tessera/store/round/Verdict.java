@@ -2,7 +2,6 @@ package tessera.store.round;
 
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 
 /**
@@ -49,9 +48,9 @@ public sealed interface Verdict {
   /**
    * They were not judged: those before have filled the round, or their filters need more time.
    *
-   * @param needsBuild whether they are to be indexed ahead. A builder of 0.4.0 leaves it out.
+   * @param needsBuild whether they are to be indexed ahead
    */
-  record Deferred(@Nullable Boolean needsBuild) implements Verdict {
+  record Deferred(boolean needsBuild) implements Verdict {
     public Deferred() {
       this(false);
     }

@@ -1,6 +1,5 @@
 package tessera.store.write.epoch;
 
-import static java.util.Objects.requireNonNullElse;
 import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
@@ -93,7 +92,7 @@ public final class EpochWriter extends LogWriter {
   @Override
   public long meanListingBytes() {
     return builders.all().stream()
-        .mapToLong(builder -> requireNonNullElse(builder.report().meanListingBytes(), 0L))
+        .mapToLong(builder -> builder.report().meanListingBytes())
         .max()
         .orElseGet(super::meanListingBytes);
   }

@@ -10,12 +10,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.Refusal;
-import tessera.index.listing.BatchShare;
 import tessera.index.schema.Schema;
 import tessera.store.blob.BlobStore;
 import tessera.store.config.Config;
@@ -94,9 +92,7 @@ public final class PartitionWriter extends LogWriter {
    * Gives {@code onVote} its vote, unless the proposal is of no use or a later one overtakes it.
    */
   public void propose(Proposal proposal, Consumer<Vote> onVote) {
-    if (!areOwn(proposal.entries().stream().map(Proposal.Entry::lines).filter(Objects::nonNull))
-        || !isNext(proposal.round())
-        || isOvertaken(proposal.attempt())) {
+    if (!isNext(proposal.round()) || isOvertaken(proposal.attempt())) {
       return;
     }
     if (SeqJump.isForcedBetween(
@@ -126,7 +122,7 @@ public final class PartitionWriter extends LogWriter {
   }
 
   public void parseAhead(List<LinesAhead> lines) {
-    if (phase == Phase.SERVING && areOwn(lines.stream().map(LinesAhead::lines))) {
+    if (phase == Phase.SERVING) {
       proposedNanos = context.jobs().nanos();
       shares.readAhead(lines, tail.staged().schema());
     }
@@ -260,11 +256,6 @@ public final class PartitionWriter extends LogWriter {
   @Override
   long servedMillis() {
     return tail.staged().servedMillis();
-  }
-
-  /** A primary of 0.4.0 does not say whom its messages are for, and may reach the wrong builder. */
-  private boolean areOwn(Stream<BatchShare> sent) {
-    return sent.allMatch(share -> share.partition() == partition);
   }
 
   private boolean isNext(long round) {

@@ -94,7 +94,7 @@ final class RoundEntry {
   }
 
   boolean needsBuild() {
-    return all(Verdict.Deferred.class).anyMatch(each -> Boolean.TRUE.equals(each.needsBuild()));
+    return all(Verdict.Deferred.class).anyMatch(Verdict.Deferred::needsBuild);
   }
 
   /** Whether some partition had no room or time to judge it. */

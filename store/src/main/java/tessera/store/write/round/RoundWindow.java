@@ -3,7 +3,6 @@ package tessera.store.write.round;
 import java.util.List;
 import java.util.Objects;
 import tessera.store.config.Config;
-import tessera.store.config.Formats;
 import tessera.store.round.Round;
 
 /**
@@ -17,9 +16,6 @@ final class RoundWindow {
   /** With the state that a builder which cannot commit keeps for it. */
   private static final long ROUND_BYTES = 1 << 10;
 
-  /** A node of 0.4.0 copies the list of them all for each. */
-  private static final long ROUND_BYTES_IN_PREVIOUS_RELEASE = 8 << 10;
-
   private RoundWindow() {}
 
   /** Whether a further round may follow those that some partition has not published. */
@@ -30,9 +26,8 @@ final class RoundWindow {
     double usedShare =
         (double) (servedMillis - unpublished.getFirst().servedMillis())
             / (double) config.limits().maxLag().toMillis();
-    long eachBytes =
-        !config.formats().hasLog(Formats.FIFTH_LOG) ? ROUND_BYTES_IN_PREVIOUS_RELEASE : ROUND_BYTES;
-    long bytes = unpublished.stream().mapToLong(round -> eachBytes + configBytes(round)).sum();
+
+    long bytes = unpublished.stream().mapToLong(round -> ROUND_BYTES + configBytes(round)).sum();
     return usedShare <= 1 && (double) bytes < (1 + usedShare) / 2 * (double) MOST_BYTES;
   }
 

@@ -4,13 +4,15 @@ import static tessera.sim.cluster.Cluster.carrying;
 
 import java.util.function.Predicate;
 import tessera.cluster.env.Message.Relay;
+import tessera.cluster.env.Message.Via;
 import tessera.sim.world.SimulatedNetwork.Packet;
 
-/** While a node may be of 0.4.0 there are no detours, and the standby's parent takes its writes. */
-class CutLinkInRolloutTest extends CutLinkTest {
+/** No detour works, so the standby's parent takes its writes. */
+class CutLinkWithoutDetoursTest extends CutLinkTest {
   @Override
   void start() {
-    startOnThePreviousRelease(3);
+    start(3);
+    drop(carrying(Via.class));
   }
 
   @Override
