@@ -29,9 +29,11 @@ final class ConfigChangeHandler {
   private static final long MAX_PINNED_BYTES = 1L << 60;
 
   private final Service service;
+  private final ConfigHandler configs;
 
-  ConfigChangeHandler(Service service) {
+  ConfigChangeHandler(Service service, ConfigHandler configs) {
     this.service = service;
+    this.configs = configs;
   }
 
   void setLimits(Exchange exchange) {
@@ -55,7 +57,7 @@ final class ConfigChangeHandler {
     if (floor.isEmpty() || isForced) {
       submit(exchange, change);
     } else {
-      new ConfigHandler(service).judgeFloor(exchange, change, judged -> submit(exchange, judged));
+      configs.judgeFloor(exchange, change, judged -> submit(exchange, judged));
     }
   }
 
@@ -80,8 +82,7 @@ final class ConfigChangeHandler {
     if (ifSince.orElse(0) == 0) {
       submit(exchange, change);
     } else {
-      new ConfigHandler(service)
-          .ifOwnSeq(exchange, ifSince.getAsLong(), readAt, () -> submit(exchange, change));
+      configs.ifOwnSeq(exchange, ifSince.getAsLong(), readAt, () -> submit(exchange, change));
     }
   }
 

@@ -55,7 +55,7 @@ public final class HttpServer implements AutoCloseable {
     this.memory = memory;
     this.share = share;
     this.searches = new SearchHandler(service, reads, share, memory);
-    this.exports = new ExportHandler(service, reads, share, memory);
+    this.exports = new ExportHandler(service, searches, reads, share, memory);
     this.service = service;
     this.warmup = new Warmup(service);
     this.routes =

@@ -23,7 +23,6 @@ import tessera.server.http.Endpoint;
 import tessera.server.http.Exchange;
 import tessera.server.http.Problem;
 import tessera.server.http.Response;
-import tessera.server.read.ConfigHandler;
 import tessera.server.read.ExportHandler;
 import tessera.server.read.SearchHandler;
 import tessera.server.read.Warmup;
@@ -101,8 +100,8 @@ final class Routes implements Application {
     add(ADMIN, "POST", "/v1/cluster/recover", "recover", admin::recover);
     add(ADMIN, "POST", "/v1/cluster/remove", "remove", admin::remove);
 
-    var changes = new ConfigChangeHandler(service);
-    var configs = new ConfigHandler(service);
+    var configs = searches.newConfigs();
+    var changes = new ConfigChangeHandler(service, configs);
     add(SEARCH, "GET", "/v1/config", "config", configs::get);
     add(SEARCH, "GET", "/v1/config/synonyms", "synonyms", configs::synonyms);
     add(ADMIN, "PUT", "/v1/config/synonyms", "set_synonyms", changes::setSynonyms);

@@ -1,12 +1,10 @@
 package tessera.server.read;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.cluster.api.Ask;
 import tessera.index.listing.FieldVersions;
@@ -30,12 +28,12 @@ record Census(long listings, long listingsToIndex, long versionRows, VersionTall
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("version-scan").daemon().factory());
 
-  /** Answers a gatherer's {@link #ofAll}. */
+  /** Answers a gatherer's {@link Layout#census}. */
   static void answer(PinnedRead read, Ask ask) {
     ofOwn(read, ByteBuffer.wrap(ask.body()).getLong(), census -> read.answer(census.toReply()));
   }
 
-  private static void ofOwn(PinnedRead read, long soughtVersion, Consumer<Census> then) {
+  static void ofOwn(PinnedRead read, long soughtVersion, Consumer<Census> then) {
     if (soughtVersion <= NO_VERSION) {
       then.accept(of(read, VersionTally.NONE));
       return;
@@ -74,29 +72,6 @@ record Census(long listings, long listingsToIndex, long versionRows, VersionTall
     return tally;
   }
 
-  /**
-   * Goes on with that of the whole catalogue, within {@link PinnedRead#run}.
-   *
-   * @param soughtVersion each partition reads its versions until it finds one as new
-   */
-  static void ofAll(PinnedRead read, long soughtVersion, Consumer<Census> then) {
-    if (!read.isPartitioned()) {
-      ofOwn(read, soughtVersion, then);
-      return;
-    }
-    byte[][] bodies = new byte[read.partitionCount()][];
-    Arrays.setAll(bodies, _ -> ByteBuffer.allocate(Long.BYTES).putLong(soughtVersion).array());
-    var replies = read.ask(Ask.Kind.CENSUS, bodies);
-    read.resumeAfter(
-        replies,
-        () ->
-            then.accept(
-                Stream.of(replies.resultNow())
-                    .map(Census::decode)
-                    .reduce(Census::plus)
-                    .orElseThrow()));
-  }
-
   Response toReply() {
     ByteBuffer out = ByteBuffer.allocate(3 * Long.BYTES + VersionTally.BYTES);
     out.putLong(listings).putLong(listingsToIndex).putLong(versionRows);
@@ -104,12 +79,12 @@ record Census(long listings, long listingsToIndex, long versionRows, VersionTall
     return Response.of("application/octet-stream", out.array(), out.position());
   }
 
-  private static Census decode(byte[] reply) {
+  static Census decode(byte[] reply) {
     ByteBuffer in = ByteBuffer.wrap(reply);
     return new Census(in.getLong(), in.getLong(), in.getLong(), VersionTally.read(in));
   }
 
-  private Census plus(Census other) {
+  Census plus(Census other) {
     return new Census(
         listings + other.listings,
         listingsToIndex + other.listingsToIndex,

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Service;
@@ -31,8 +32,10 @@ public final class ConfigHandler {
   private static final Duration FLOOR_PATIENCE = Duration.ofSeconds(4);
 
   private final Service service;
+  private final Supplier<Layout> layout;
 
-  public ConfigHandler(Service service) {
+  ConfigHandler(Service service, Supplier<Layout> layout) {
+    this.layout = layout;
     this.service = service;
   }
 
@@ -41,10 +44,12 @@ public final class ConfigHandler {
         exchange,
         ReadConsistency::withChanges,
         read ->
-            Census.ofAll(
-                read,
-                Census.NO_VERSION,
-                census -> answer(read, json -> describe(read.config(), census, json))));
+            layout
+                .get()
+                .census(
+                    read,
+                    Census.NO_VERSION,
+                    census -> answer(read, json -> describe(read.config(), census, json))));
   }
 
   public void synonyms(Exchange exchange) {
@@ -101,14 +106,16 @@ public final class ConfigHandler {
         exchange,
         terms.withChanges(),
         read ->
-            Census.ofAll(
-                read,
-                floor - 1,
-                census -> {
-                  ConfigChange judged = judge(change, floor, read.config(), census.versions());
-                  read.release();
-                  then.accept(judged);
-                }));
+            layout
+                .get()
+                .census(
+                    read,
+                    floor - 1,
+                    census -> {
+                      ConfigChange judged = judge(change, floor, read.config(), census.versions());
+                      read.release();
+                      then.accept(judged);
+                    }));
   }
 
   /** With a unit, the primary's clock says how far the feed can have got. */

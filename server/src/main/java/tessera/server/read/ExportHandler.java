@@ -18,6 +18,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class ExportHandler implements AutoCloseable {
 
   private final Service service;
+  private final Supplier<Layout> layout;
   private final int maxExports;
   private final Semaphore slots;
   private final WorkerPool pool;
@@ -27,7 +28,12 @@ public final class ExportHandler implements AutoCloseable {
   private final SearchMemory memory;
 
   public ExportHandler(
-      Service service, ReadLimits limits, HeavyWorkLimiter share, SearchMemory memory) {
+      Service service,
+      SearchHandler searches,
+      ReadLimits limits,
+      HeavyWorkLimiter share,
+      SearchMemory memory) {
+    this.layout = searches.layout();
     this.memory = memory;
     this.share = share;
     this.service = service;
@@ -92,12 +98,7 @@ public final class ExportHandler implements AutoCloseable {
     ParsedExport export = ParsedExport.of(members, extras, read);
     parsing.stop();
     byte[] place = cursor == null ? null : export.cursors().placeOf(cursor);
-
-    ParsedExport.Place after = export.placeOf(place);
-    ExportText lines =
-        read.isPartitioned()
-            ? new GatheredLines(export, place, share)
-            : new ExportLines(export, after, share, null);
+    ExportText lines = layout.get().export(export, place);
     return new ExportStream(
         exchange, read, lines, pool, memory.open(), membersBytes + parsing.bytes());
   }

@@ -181,10 +181,6 @@ final class PinnedRead {
     return plan.service().partitions().map(Partitions::count).orElse(1);
   }
 
-  boolean isPartitioned() {
-    return partitionCount() > 1;
-  }
-
   /** See {@link Partitions#ask}. */
   CompletableFuture<byte[][]> ask(Ask.Kind kind, byte[][] bodies) {
     return plan.service()

@@ -5,6 +5,7 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import tessera.cluster.api.Ask;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Service;
@@ -20,6 +21,7 @@ public final class SearchHandler implements AutoCloseable {
   private final ReadDeadlines deadlines;
   private final DiskReadPool disk;
   private final SearchScheduler scheduler;
+  private final Supplier<Layout> layout;
   private final SearchLog log = new SearchLog();
 
   public SearchHandler(
@@ -35,6 +37,11 @@ public final class SearchHandler implements AutoCloseable {
             deadlines,
             disk,
             () -> service.partitions().orElseThrow().rowLoad());
+    this.layout =
+        Layout.of(
+            service,
+            new SingleLayout(scheduler, disk, share),
+            new PartitionedLayout(scheduler, share));
   }
 
   /** See {@link ReadDeadlines#longestStuck}. */
@@ -51,9 +58,17 @@ public final class SearchHandler implements AutoCloseable {
     return log;
   }
 
-  /** Those share its threads for the disk. */
+  /** The other kinds of read share its threads. */
+  Supplier<Layout> layout() {
+    return layout;
+  }
+
   public GetHandler newGets() {
-    return new GetHandler(service, disk, scheduler);
+    return new GetHandler(service, layout);
+  }
+
+  public ConfigHandler newConfigs() {
+    return new ConfigHandler(service, layout);
   }
 
   public void search(Exchange exchange) {
@@ -114,11 +129,7 @@ public final class SearchHandler implements AutoCloseable {
 
   private void schedule(Exchange exchange, PinnedRead read, Pages pages) {
     exchange.observe((code, elapsedNanos) -> log.record(exchange, pages, code, elapsedNanos));
-    if (read.isPartitioned()) {
-      scheduler.gather(read, pages);
-    } else {
-      scheduler.answer(read, pages);
-    }
+    layout.get().search(read, pages);
   }
 
   void answer(PinnedRead read, Ask ask) {
