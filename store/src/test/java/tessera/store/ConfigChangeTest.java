@@ -54,7 +54,7 @@ class ConfigChangeTest {
 
     assertThatThrownBy(() -> toNewest.applyTo(mixed, 1))
         .isInstanceOf(Refusal.class)
-        .hasMessageContaining("analysis 5 needs every node to run this release");
+        .hasMessageContaining("analysis 6 needs every node to run this release");
     assertThat(new ConfigChange.Reindex("{\"analysis\": 2}").applyTo(mixed, 1)).isEqualTo(mixed);
     assertThat(toNewest.applyTo(risen, 1).nextSchema()).isEqualTo(Schema.listings().toJson());
   }
