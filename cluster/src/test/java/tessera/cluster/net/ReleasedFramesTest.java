@@ -22,6 +22,8 @@ import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Placements;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 /**
@@ -33,6 +35,19 @@ class ReleasedFramesTest {
 
   /** The only release whose nodes talk to this one's. */
   private static final Path PREVIOUS_RELEASE = FIXTURES.resolve("0.5.0");
+
+  /**
+   * The frames were drawn at random, with nulls wherever a type allowed them. These it allowed only
+   * for 0.4.0's sake, and always sends. Each has a value to put in their place.
+   */
+  private static final Map<String, String> ALWAYS_SENT =
+      Map.of(
+          "/(end|logged)/epoch|/Deliver/builderEpoch", "{\"value\": 1}",
+          "/percentBack|/meanWaitMillis|/meanListingBytes", "0",
+          "/Opinion/unheard", "[]",
+          "/Forward/onInvalid", "\"REFUSE\"",
+          "/report/pace", "\"PROMPT\"",
+          "/Deferred/needsBuild", "false");
 
   sealed interface Released {
     record Ping(long id, @Nullable String note) implements Released {}
@@ -53,7 +68,11 @@ class ReleasedFramesTest {
 
   @Test
   void messagesKeepTheirNames() throws IOException {
-    assertKept(Envelope.class, frames(PREVIOUS_RELEASE, "messages.frames", ".*"));
+    assertKept(
+        Envelope.class,
+        frames(PREVIOUS_RELEASE, "messages.frames", ".*").stream()
+            .map(ReleasedFramesTest::asSent)
+            .toList());
   }
 
   @Test
@@ -87,6 +106,33 @@ class ReleasedFramesTest {
     assertThat(new FrameCodec<>(Marked.class).encode(new Marked.Hello(1, "a"))).isEqualTo(frame);
   }
 
+  private static byte[] asSent(byte[] frame) {
+    JsonNode tree = treeOf(frame);
+    fill("", tree);
+    return new FrameCodec<>(JsonNode.class).encode(tree);
+  }
+
+  private static void fill(String path, JsonNode node) {
+    if (node instanceof ObjectNode members) {
+      for (var member : members.properties()) {
+        String at = path + "/" + member.getKey();
+        ALWAYS_SENT.forEach(
+            (paths, value) -> {
+              if (member.getValue().isNull() && at.matches(".*(" + paths + ")")) {
+                member.setValue(JsonMapper.shared().readTree(value));
+              }
+            });
+        fill(at, member.getValue());
+      }
+    } else {
+      node.forEach(element -> fill(path, element));
+    }
+  }
+
+  private static JsonNode treeOf(byte[] frame) {
+    return CBORMapper.shared().readTree(frame, FrameHeader.BYTES, frame.length - FrameHeader.BYTES);
+  }
+
   /** A frame may gain components, since readers ignore those that they do not know. */
   private static <T> void assertKept(Class<T> root, List<byte[]> frames) {
     var codec = new FrameCodec<>(root);
@@ -99,8 +145,7 @@ class ReleasedFramesTest {
   /** Each of a frame's values but the nulls, by its path. */
   private static Map<String, JsonNode> values(byte[] frame) {
     Map<String, JsonNode> values = new TreeMap<>();
-    int length = frame.length - FrameHeader.BYTES;
-    collect("", CBORMapper.shared().readTree(frame, FrameHeader.BYTES, length), values);
+    collect("", treeOf(frame), values);
 
     return values;
   }

@@ -43,7 +43,7 @@ public final class SimulatedLoop implements Loop {
   private long jobNanos = 500_000;
   private LongSupplier diskOperations = () -> 0;
   private long syncDelayNanos;
-  private boolean hasSteadyMerges;
+  private final Set<Lane> steady = EnumSet.noneOf(Lane.class);
   private int jobs;
   private boolean stepping;
   private boolean paused;
@@ -172,15 +172,15 @@ public final class SimulatedLoop implements Loop {
     syncDelayNanos = delay.toNanos();
   }
 
-  /** Merges keep their usual times, but no odd one takes far longer. */
-  public void steadyMerges() {
-    hasSteadyMerges = true;
+  /** The jobs of these lanes keep their usual times, but no odd one takes far longer. */
+  public void steady(Lane... lanes) {
+    steady.addAll(List.of(lanes));
   }
 
   private long drawNanos(Lane lane) {
     long usualNanos = lane == Lane.MERGE || lane == Lane.MAINTENANCE ? 20 * jobNanos : jobNanos;
     long nanos = dice.latencyNanos(usualNanos);
-    return hasSteadyMerges && lane == Lane.MERGE ? Math.min(nanos, 2 * usualNanos) : nanos;
+    return steady.contains(lane) ? Math.min(nanos, 2 * usualNanos) : nanos;
   }
 
   /** Keeps one lane's jobs from starting, as a hung disk would. */

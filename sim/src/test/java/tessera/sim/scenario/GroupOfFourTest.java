@@ -314,6 +314,8 @@ class GroupOfFourTest extends Scenario {
       machine.install(Formats.Range.THIS_RELEASE);
       restartUnderWrites(machine);
     }
+    // Two odd jobs of 50 ms would pass for a stall.
+    cluster.machines().forEach(machine -> machine.loop().steady(Lane.PARSE, Lane.FLUSH));
     cluster.runFor(ofSeconds(50));
     assertNoWriteTakes(
         ofMillis(100), () -> s1.store().config().orElseThrow().formats().hasLog(Formats.SIXTH_LOG));

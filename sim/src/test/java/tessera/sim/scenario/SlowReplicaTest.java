@@ -19,6 +19,7 @@ import tessera.cluster.env.Message.Channel;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.store.config.Tuning;
+import tessera.store.env.Loop.Lane;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 
@@ -59,7 +60,7 @@ class SlowReplicaTest extends Scenario {
 
   private void assertCostLittle(List<Machine> slow, Consumer<Machine> slowing) {
     // A few long merges pile up a third more segments, with or without a slow replica.
-    p.loop().steadyMerges();
+    p.loop().steady(Lane.MERGE);
     flood(ofSeconds(4));
     double usualSegments = flood(ofSeconds(6)).getAverage();
 
