@@ -6,10 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -68,48 +65,19 @@ final class PartialWindow {
     rivals.keySet().retainAll(inWindow);
 
     var weight = new BigDecimal(search.at("/weights/rank").asInt(DEFAULT_RANK_WEIGHT));
-    // A guess anywhere in the window puts the exact matches first, and it may be an unknown
-    // match's.
-    BiPredicate<JsonNode, JsonNode> byScore = (hit, rival) -> mayPrecede(hit, rival, weight);
-    return (areInOrder(ranked, rivals, byScore) && !showAGuess(rivals.keySet(), all, known))
-        || areInOrder(
-            ranked,
-            rivals,
-            (hit, rival) ->
-                isExact(hit) == isExact(rival) ? mayPrecede(hit, rival, weight) : isExact(hit));
-  }
-
-  /** Whether these listings, in a window of their own, are out of the order of their scores. */
-  private static boolean showAGuess(
-      Set<String> ids, ObjectNode scoring, Function<ObjectNode, JsonNode> known) {
-    ObjectNode alone = scoring.deepCopy().without("pinned");
-    ids.forEach(alone.putObject("filter").putArray("id")::add);
-    List<BigDecimal> scores =
-        known
-            .apply(alone)
-            .path("scores")
-            .valueStream()
-            .filter(score -> score.has("score"))
-            .map(score -> part(score, "score"))
-            .toList();
-    return IntStream.range(1, scores.size())
-        .anyMatch(n -> scores.get(n - 1).compareTo(scores.get(n)) < 0);
+    return areInOrder(ranked, rivals, weight);
   }
 
   private static boolean areInOrder(
-      List<String> ids, Map<String, JsonNode> scores, BiPredicate<JsonNode, JsonNode> mayPrecede) {
+      List<String> ids, Map<String, JsonNode> scores, BigDecimal weight) {
     Map<String, JsonNode> rivals = new HashMap<>(scores);
     for (String id : ids) {
       JsonNode hit = rivals.remove(id);
-      if (hit == null || !rivals.values().stream().allMatch(it -> mayPrecede.test(hit, it))) {
+      if (hit == null || !rivals.values().stream().allMatch(it -> mayPrecede(hit, it, weight))) {
         return false;
       }
     }
     return true;
-  }
-
-  private static boolean isExact(JsonNode score) {
-    return part(score, "words").compareTo(BigDecimal.ONE) == 0;
   }
 
   private static boolean mayPrecede(JsonNode hit, JsonNode rival, BigDecimal weight) {

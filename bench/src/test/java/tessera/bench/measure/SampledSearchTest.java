@@ -133,7 +133,7 @@ class SampledSearchTest {
   }
 
   @Test
-  void aKnownGuessPutsTheExactMatchesFirstWhateverTheirScores() {
+  void aGuessWithABetterScoreComesBeforeAnExactMatch() {
     var boosted =
         new Query(
             "search",
@@ -146,7 +146,7 @@ class SampledSearchTest {
     sample.applyWrites();
 
     assertThat(engine.answer(boosted).path("hits").findValuesAsString("id"))
-        .containsExactly("exact", "guess");
+        .containsExactly("guess", "exact");
     assertThat(fault(boosted, _ -> {})).isEmpty();
     assertThat(fault(boosted, all -> all.add(all.remove(0)))).isPresent();
   }
