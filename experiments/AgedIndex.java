@@ -21,22 +21,22 @@ import tessera.bench.workload.Workload;
 import tessera.index.Json;
 import tessera.index.listing.Projection;
 import tessera.index.schema.Schema;
-import tessera.index.search.request.SearchRequest;
 import tessera.index.search.Searcher;
+import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
-import tessera.store.part.Blob;
+import tessera.store.Store;
 import tessera.store.config.Config;
 import tessera.store.config.Limits;
-import tessera.store.Store;
 import tessera.store.config.Tuning;
 import tessera.store.env.FileDisk;
 import tessera.store.env.Loop;
-import tessera.store.log.LogRecord;
 import tessera.store.id.LogPosition;
+import tessera.store.log.LogRecord;
+import tessera.store.part.Blob;
 import tessera.store.read.Snapshot;
 import tessera.store.write.Batch;
-import tessera.store.write.WriteOutcome;
 import tessera.store.write.StoreWriter;
+import tessera.store.write.WriteOutcome;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -79,7 +79,7 @@ public final class AgedIndex {
     workload = new Workload(1, listings);
     primary = open(directory, "primary");
     replica = open(directory, "replica");
-    primary.promise(primary.promised().next());
+    primary.identity().promise(primary.identity().promised().next());
     writer = primary.lead(new Config(SCHEMA.toJson(), Limits.DEFAULT), false, this::commit);
     commit();
     pass(BATCH_NANOS * 100);
@@ -115,7 +115,7 @@ public final class AgedIndex {
             damage -> {
               throw damage;
             });
-    store.join(1);
+    store.identity().join(1);
     return store;
   }
 
@@ -143,7 +143,7 @@ public final class AgedIndex {
       charge("primary loop", () -> writer.submit(batch[0], this::count));
       charge("primary loop", this::copyOffer);
       if (from / BATCH_LINES % BATCHES_PER_RECLAIM == 0) {
-        recent.add(replica.committed().position());
+        recent.add(replica.log().committed().position());
         if (recent.size() > 2) {
           charge("primary loop", () -> writer.reclaim(recent.remove()));
         }
@@ -157,21 +157,23 @@ public final class AgedIndex {
   }
 
   private void commit() {
-    primary.sync(
-        () -> {
-          primary.commit(primary.durable());
-          at(nowNanos, "replica loop", this::follow);
-        });
+    primary
+        .log()
+        .sync(
+            () -> {
+              primary.log().commit(primary.log().durable());
+              at(nowNanos, "replica loop", this::follow);
+            });
   }
 
   private void follow() {
-    while (primary.committed().position().isAfter(replica.last().position())) {
-      byte[] bytes = primary.read(replica.last().position().next()).bytes();
+    while (primary.log().committed().position().isAfter(replica.log().last().position())) {
+      byte[] bytes = primary.log().read(replica.log().last().position().next()).bytes();
       LogRecord record = LogRecord.decode(bytes);
       shippedBytes.merge(record.edit().getClass().getSimpleName(), (long) bytes.length, Long::sum);
-      replica.append(record);
+      replica.log().append(record);
     }
-    replica.commit(primary.committed().position());
+    replica.log().commit(primary.log().committed().position());
   }
 
   private void copyOffer() {
@@ -234,8 +236,10 @@ public final class AgedIndex {
 
   private void report(double updates, int segments) {
     System.out.printf("%d segments on average, %d batches refused%n", segments, refused);
-    shippedBytes.forEach((what, bytes) -> System.out.printf("%-18s %7.1f bytes%n", what, bytes / updates));
-    cpuNanos.forEach((what, nanos) -> System.out.printf("%-18s %7.2f us%n", what, nanos / updates / 1e3));
+    shippedBytes.forEach(
+        (what, bytes) -> System.out.printf("%-18s %7.1f bytes%n", what, bytes / updates));
+    cpuNanos.forEach(
+        (what, nanos) -> System.out.printf("%-18s %7.2f us%n", what, nanos / updates / 1e3));
     readNanos.forEach(
         (what, nanos) ->
             System.out.printf(

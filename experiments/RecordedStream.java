@@ -26,8 +26,8 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IOUtils;
 import tessera.bench.engine.Query;
 import tessera.bench.measure.Catalogue;
-import tessera.bench.measure.Scenario;
 import tessera.bench.measure.Mix;
+import tessera.bench.measure.Scenario;
 import tessera.bench.workload.Corpus;
 import tessera.bench.workload.Market;
 import tessera.bench.workload.Variant;
@@ -67,7 +67,9 @@ public final class RecordedStream {
   static final Pattern ONLY = Pattern.compile(System.getProperty("only", ""));
   static final String CLASS = System.getProperty("class", "");
 
-  /** With more than one, the store is asked each search's first round, as one partition of so many. */
+  /**
+   * With more than one, the store is asked each search's first round, as one partition of so many.
+   */
   static final int PARTITIONS = Integer.getInteger("partitions", 1);
 
   /** Smaller segments are hidden, which gives wrong answers and shows what those segments cost. */
@@ -113,9 +115,9 @@ public final class RecordedStream {
       LogPosition[] at = new LogPosition[1];
       Callable<Void> copyRecords =
           () -> {
-            while (store.committed().position().isAfter(at[0])) {
+            while (store.log().committed().position().isAfter(at[0])) {
               at[0] = at[0].next();
-              LogRecord record = store.read(at[0]);
+              LogRecord record = store.log().read(at[0]);
               for (Blob blob : record.needs()) {
                 Files.deleteIfExists(files.resolve(blob.name()));
                 Files.createLink(files.resolve(blob.name()), directory.resolve(blob.name()));
@@ -135,7 +137,7 @@ public final class RecordedStream {
                 loop,
                 () -> {
                   copy(directory, files);
-                  return store.last().position();
+                  return store.log().last().position();
                 });
         long end = System.nanoTime() + seconds * 1_000_000_000;
         while (System.nanoTime() < end) {
@@ -153,7 +155,7 @@ public final class RecordedStream {
     FileDisk disk = FileDisk.open(directory);
     Store store =
         on(loop, () -> Store.open(disk, loop, new Random(1), Tuning.DEFAULT, ThreadLoop::halt));
-    while (on(loop, () -> store.isLoading() || store.isSurveying())) {
+    while (on(loop, () -> store.recovery().isLoading() || store.recovery().isSurveying())) {
       Thread.sleep(20);
     }
     var pool = Executors.newFixedThreadPool(THREADS);
@@ -195,7 +197,9 @@ public final class RecordedStream {
                           .toList());
           if (isSecond && commits == 1) {
             long until = System.nanoTime() + Long.getLong("warmMillis", 0) * 1_000_000;
-            int count = SegmentWarmer.warm(view.segments().getFirst(), view, () -> System.nanoTime() < until);
+            int count =
+                SegmentWarmer.warm(
+                    view.segments().getFirst(), view, () -> System.nanoTime() < until);
             System.out.println("warmed by " + count);
           }
           segments += view.segments().size();
@@ -224,11 +228,11 @@ public final class RecordedStream {
   }
 
   static Void apply(Store store, LogRecord record) {
-    if (record.id().epoch().isAfter(store.promised())) {
-      store.promise(record.id().epoch());
+    if (record.id().epoch().isAfter(store.identity().promised())) {
+      store.identity().promise(record.id().epoch());
     }
-    store.append(record);
-    store.commit(record.id().position());
+    store.log().append(record);
+    store.log().commit(record.id().position());
     return null;
   }
 

@@ -77,8 +77,8 @@ public final class WriteTiming {
             damage -> {
               throw damage;
             });
-    store.join(1);
-    store.promise(new Epoch(1));
+    store.identity().join(1);
+    store.identity().promise(new Epoch(1));
     writer = store.lead(new Config(SCHEMA.toJson(), Limits.DEFAULT), false, this::commit);
     writer.start();
     commit();
@@ -146,17 +146,17 @@ public final class WriteTiming {
   }
 
   private void commit() {
-    for (; store.last().position().isAfter(counted); counted = counted.next()) {
-      LogRecord record = store.read(counted.next());
+    for (; store.log().last().position().isAfter(counted); counted = counted.next()) {
+      LogRecord record = store.log().read(counted.next());
       figures.shippedBytes += record.bytes().length;
       figures.shippedBytes += record.needs().stream().mapToLong(Blob::lengthBytes).sum();
     }
-    store.sync(() -> store.commit(store.durable()));
+    store.log().sync(() -> store.log().commit(store.log().durable()));
   }
 
   private void tend() {
     writer.offers().forEach(writer::logMerge);
-    writer.reclaim(store.committed().position());
+    writer.reclaim(store.log().committed().position());
     figures.segments.accept(store.stats().segments());
     loop.schedule(Duration.ofMillis(100), this::tend);
   }

@@ -138,7 +138,7 @@ public final class Node implements Network.Listener, AutoCloseable {
         Store.open(
             environment.disk(), loop, environment.random(), settings.tuning(), this::onDamage);
     try {
-      NodePlacer.requireAgreement(settings, store);
+      NodePlacer.requireAgreement(settings, store.identity());
     } catch (IllegalArgumentException misplaced) {
       store.close();
       throw misplaced;
@@ -204,7 +204,7 @@ public final class Node implements Network.Listener, AutoCloseable {
   }
 
   private RoleState firstRoleState() {
-    return store.isDamaged() ? new Repairing(context) : new Replica(context);
+    return store.recovery().isDamaged() ? new Repairing(context) : new Replica(context);
   }
 
   /** Recovers the store and joins the cluster, always as a replica. Call it on the loop. */
@@ -213,8 +213,8 @@ public final class Node implements Network.Listener, AutoCloseable {
     LOG.info(
         "Node {} starts with its log at {}, committed to {}",
         settings.name(),
-        node.store.last(),
-        node.store.committed());
+        node.store.log().last(),
+        node.store.log().committed());
     node.gatherer.listen();
     node.loop.execute(node::tick);
     return node;
@@ -256,7 +256,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     if (closed) {
       return true;
     }
-    if (envelope.clusterId() != store.clusterId()) {
+    if (envelope.clusterId() != store.identity().clusterId()) {
       context.coordination().doubt();
     }
     if (addressees.refuses(envelope.from().name(), envelope.clusterId(), envelope.to())) {
@@ -379,8 +379,8 @@ public final class Node implements Network.Listener, AutoCloseable {
   /** Each group counts its own epochs, so another's says nothing here. */
   private boolean heeds(Envelope envelope) {
     GroupId sender = envelope.from().group();
-    if (store.clusterId() == 0
-        || envelope.clusterId() != store.clusterId()
+    if (store.identity().clusterId() == 0
+        || envelope.clusterId() != store.identity().clusterId()
         || sender.partitions() != self.group().partitions()) {
       return false;
     }
@@ -404,14 +404,17 @@ public final class Node implements Network.Listener, AutoCloseable {
               "Fenced by {}, which claims epoch {}: this log ends at {}, and takes no more from older epochs",
               from.name(),
               fence.claim().epoch(),
-              store.last());
+              store.log().last());
         }
         self.learn(fence.claim());
-        if (store.isLogSetAside()) {
+        if (store.recovery().isLogSetAside()) {
           self.send(from, nodeReport(new AskNodeReport(0)));
         } else if (!context.fallback().isKept()) {
           self.send(
-              from, new Fenced(Candidate.fencedLog(store, fence.claim()), store.oldestPrimary()));
+              from,
+              new Fenced(
+                  Candidate.fencedLog(store.log(), fence.claim()),
+                  store.identity().oldestPrimary()));
         }
       }
       case Invite _ -> {
@@ -464,7 +467,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     loop.schedule(TICK, this::tick);
     context.stalls().tick(TICK);
     context.coordination().tick(!context.freshness().isServing());
-    if (store.clusterId() != 0) {
+    if (store.identity().clusterId() != 0) {
       store.config().ifPresent(config -> self.canRead(config.formats()));
       context.freshness().update();
       gatherer.tick();
@@ -488,19 +491,21 @@ public final class Node implements Network.Listener, AutoCloseable {
         roleState instanceof Inactive ? Long.MAX_VALUE : context.freshness().silentNanos();
     long silentNanos = roleState.isMakingHeadway() ? 0 : heardNanos;
     String trouble = trouble();
-    ValidLogEnd end = store.validEnd();
+    ValidLogEnd end = store.recovery().validEnd();
     return new NodeReport(
         ask.id(),
         self.roster(),
         new LogEnd(
             end.last(),
-            trouble == null && !store.hasFallback() ? store.retainedAfter() : LogPosition.START),
+            trouble == null && !store.recovery().hasFallback()
+                ? store.log().retainedAfter()
+                : LogPosition.START),
         silentNanos,
         trouble == null
             && context.coordination().isInTouch()
             && roleState.hearsTheGroup()
             && roleState.hardship().isEmpty(),
-        store.isShortOfDisk(),
+        store.disk().isShort(),
         roleState.role(),
         trouble == null && context.commonSeq().isServing(),
         context.freshness().lagNanos(),
@@ -511,16 +516,16 @@ public final class Node implements Network.Listener, AutoCloseable {
             roleState.hardship().orElse(null),
             misplacement().or(self.reachability()::trouble).or(this::doubtedCopies).orElse(null)),
         end.beforeOpening(),
-        store.isUnderQuota() ? true : null,
+        store.disk().isUnderQuota() ? true : null,
         context.stalls().meanWaitMillis(),
-        store.unloggedAncestor().orElse(null),
-        store.proposedRevision() == 0 ? null : store.proposedRevision(),
+        store.identity().unloggedAncestor().orElse(null),
+        store.identity().proposedRevision() == 0 ? null : store.identity().proposedRevision(),
         unheard(),
         Boolean.TRUE.equals(ask.withRounds())
             ? context.agreement().ownRoundsToPassOn().orElse(null)
             : null,
-        roleState instanceof Repairing || store.isLogSetAside()
-            ? new Message.UnusableLog(store.reach(), store.isLogSetAside())
+        roleState instanceof Repairing || store.recovery().isLogSetAside()
+            ? new Message.UnusableLog(store.recovery().reach(), store.recovery().isLogSetAside())
             : null);
   }
 
@@ -530,7 +535,7 @@ public final class Node implements Network.Listener, AutoCloseable {
   }
 
   private Optional<String> doubtedCopies() {
-    return Optional.of(store.doubtedCopies().names())
+    return Optional.of(store.recovery().doubtedCopies().names())
         .filter(names -> !names.isEmpty())
         .map(
             names -> "keeps writes that the cluster may have lost, in " + String.join(", ", names));
@@ -550,10 +555,10 @@ public final class Node implements Network.Listener, AutoCloseable {
     if (context.fallback().isKeptForAnother()) {
       return "is copying the log of a forced recovery";
     }
-    if (store.isLogSetAside()) {
+    if (store.recovery().isLogSetAside()) {
       return "has set its log aside, and is copying another";
     }
-    if (store.isDiskHung()) {
+    if (store.disk().isHung()) {
       return "has a disk that hangs";
     }
     return self.isLeaving(member()) ? "is stopping" : null;
@@ -570,11 +575,11 @@ public final class Node implements Network.Listener, AutoCloseable {
   }
 
   private void repair(CorruptDataException damage) {
-    if (store.hasShownGivenUpRound()) {
+    if (store.rounds().hasShownGivenUpRound()) {
       context.fallback().replaceLog("it has shown a round that a recovery gave up");
       return;
     }
-    store.repairs().examine(damage);
+    store.recovery().repairs().examine(damage);
     if (!(roleState instanceof Repairing)) {
       LOG.error("Standing aside for a repair: {}", damage.getMessage());
       if (roleState instanceof Primary primary) {
@@ -638,11 +643,11 @@ public final class Node implements Network.Listener, AutoCloseable {
           moveTo(new Replica(context));
         }
         change.moveTo(record);
-      } else if (record.ancestors().contains(store.clusterId())) {
+      } else if (record.ancestors().contains(store.identity().clusterId())) {
         // Its clients would otherwise go on reading and writing a history that was given up.
         standAside(
             "its cluster, %d, has been replaced by cluster %d"
-                .formatted(store.clusterId(), record.clusterId()));
+                .formatted(store.identity().clusterId(), record.clusterId()));
       }
     }
   }
@@ -686,9 +691,9 @@ public final class Node implements Network.Listener, AutoCloseable {
     @Override
     public void install(Image image) {
       reads.rememberFloor();
-      store.install(image);
+      store.recovery().install(image);
       LOG.info("Installed a copy at record {}", image.at());
-      if (store.isDamaged()) {
+      if (store.recovery().isDamaged()) {
         context.freshness().forget();
         moveTo(new Repairing(context));
       }
@@ -698,14 +703,14 @@ public final class Node implements Network.Listener, AutoCloseable {
 
     @Override
     public void repaired() {
-      if (store.isDamaged()) {
-        store.reopen();
+      if (store.recovery().isDamaged()) {
+        store.recovery().reopen();
       }
-      if (store.diskId() != self.member().diskId()) {
+      if (store.identity().diskId() != self.member().diskId()) {
         renew();
       }
-      if (!store.isDamaged()) {
-        LOG.info("Nothing is damaged any more; the log ends at {}", store.last());
+      if (!store.recovery().isDamaged()) {
+        LOG.info("Nothing is damaged any more; the log ends at {}", store.log().last());
         follow();
       }
     }
@@ -716,7 +721,7 @@ public final class Node implements Network.Listener, AutoCloseable {
       reads.rememberFloor();
       context.freshness().forget();
       follow();
-      store.reset();
+      store.recovery().reset();
       renew();
     }
 
@@ -724,7 +729,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     public void fallBack() {
       context.freshness().forget();
       follow();
-      store.fallBack();
+      store.recovery().fallBack();
       renew();
       moveTo(firstRoleState());
     }

@@ -74,7 +74,7 @@ record NodeService(
 
   @Override
   public long clusterId() {
-    return context.self().store().clusterId();
+    return context.self().store().identity().clusterId();
   }
 
   @Override
@@ -94,7 +94,7 @@ record NodeService(
 
   @Override
   public boolean isLoading() {
-    return context.self().store().isLoading();
+    return context.self().store().recovery().isLoading();
   }
 
   @Override

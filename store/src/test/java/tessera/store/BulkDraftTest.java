@@ -215,14 +215,14 @@ class BulkDraftTest {
   }
 
   private static long overlayBytesOf(Rig rig, String batch) {
-    var position = rig.store.last().position();
+    var position = rig.store.log().last().position();
     CompletableFuture<WriteOutcome> outcome = rig.submit(json(batch), null);
     for (int step = 0; !outcome.isDone() && step < 100; step++) {
       rig.loop.pass(Duration.ofMillis(50));
       rig.logMerges();
     }
     assertThat(outcome.getNow(null)).isInstanceOf(Saved.class);
-    while (!(rig.store.read(position.next()).edit() instanceof Edit.Commit commit)) {
+    while (!(rig.store.log().read(position.next()).edit() instanceof Edit.Commit commit)) {
       position = position.next();
     }
     return commit.patchings().stream().mapToLong(each -> each.patches().bytes().length).sum();

@@ -20,7 +20,7 @@ class CommitLimitTest {
   void logALargeRecord(@TempDir Path directory) {
     rig = new Rig(directory).lead();
     rig.commits = false;
-    before = rig.store.last().position();
+    before = rig.store.log().last().position();
     large = logLarge();
   }
 
@@ -48,7 +48,7 @@ class CommitLimitTest {
   @Test
   void aLimitEndsWithItsEpoch() {
     rig.restart();
-    LogPosition opening = rig.lead().store.last().position();
+    LogPosition opening = rig.lead().store.log().last().position();
 
     assertThat(endAfterRestart()).isEqualTo(opening);
   }
@@ -56,19 +56,20 @@ class CommitLimitTest {
   @Test
   void aLeaderNeverDropsWhatItTookOver() {
     rig.restart();
-    LogPosition opening = rig.lead().store.last().position();
+    LogPosition opening = rig.lead().store.log().last().position();
     assertThat(logLarge()).isNotEqualTo(opening);
 
     assertThat(endAfterRestart()).isEqualTo(opening);
   }
 
   private LogPosition logLarge() {
-    assertThat(rig.write(puts(0, 200, (int) rig.store.last().position().value()), null)).isNull();
-    return rig.store.last().position();
+    assertThat(rig.write(puts(0, 200, (int) rig.store.log().last().position().value()), null))
+        .isNull();
+    return rig.store.log().last().position();
   }
 
   private LogPosition endAfterRestart() {
     rig.restart();
-    return rig.store.lastCounted().position();
+    return rig.store.log().lastCounted().position();
   }
 }

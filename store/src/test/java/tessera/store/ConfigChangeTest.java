@@ -33,10 +33,10 @@ class ConfigChangeTest {
     try (Rig rig = new Rig(directory)) {
       rig.lead(Limits.DEFAULT.withNodesPerDisk(3), false).save(Rig.put("a", 1));
       rig.restart();
-      rig.store.promise(rig.store.promised().next());
+      rig.store.identity().promise(rig.store.identity().promised().next());
       rig.store.openRestored(
           rig.store.config().orElseThrow().withLimits(Limits.DEFAULT), OptionalLong.empty());
-      rig.store.syncNow();
+      rig.store.log().syncNow();
       rig.restart();
       rig.lead().save(Rig.put("b", 1));
 

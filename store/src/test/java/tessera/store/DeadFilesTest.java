@@ -50,7 +50,7 @@ class DeadFilesTest {
       }
 
       rig.loop.holdUp(Lane.MAINTENANCE);
-      rig.writer.reclaim(rig.store.committed().position());
+      rig.writer.reclaim(rig.store.log().committed().position());
       rig.loop.settle();
       assertThat(rig.store.stats().pinnedBytes()).isGreaterThan(limitBytes / 2);
       rig.loop.letGo(Lane.MAINTENANCE);
@@ -65,7 +65,7 @@ class DeadFilesTest {
       rig.lead();
       for (int stock = 0; stock < 10; stock++) {
         rig.save(puts(0, 10, stock));
-        rig.store.backUp(made -> made.orElseThrow().release());
+        rig.store.images().backUp(made -> made.orElseThrow().release());
         rig.loop.settle();
       }
       rig.loop.pass(Duration.ofSeconds(2));
@@ -96,7 +96,7 @@ class DeadFilesTest {
 
       for (int stock = 1; stock < 100; stock++) {
         rig.save(puts(0, 200, stock));
-        rig.writer.reclaim(rig.store.committed().position());
+        rig.writer.reclaim(rig.store.log().committed().position());
         assertThat(rig.store.stats().diskBytes() - restingBytes).isLessThan(2 * limitBytes);
       }
     }

@@ -260,7 +260,7 @@ class DependentWritesTest {
     try (Rig replica = new Rig(directory.resolve("replica"))) {
       replica.follow(rig);
       replica.restart();
-      replica.store.commit(replica.store.last().position());
+      replica.store.log().commit(replica.store.log().last().position());
       for (Rig each : List.of(rig, replica)) {
         assertThat(each.stock()).hasSize(MANY);
         assertThat(Stream.of("k0", "k1", "k2", "k3", "k4", "new").map(id -> get(each, id)))

@@ -23,7 +23,7 @@ class DryRunTest {
   void itDoesAllOfABatchsWorkAndChangesNothing(@TempDir Path directory) {
     try (Rig rig = new Rig(directory).lead()) {
       rig.save("{\"put\":{\"id\":\"a\",\"price\":1}}\n{\"put\":{\"id\":\"b\"}}\n");
-      LogId last = rig.store.last();
+      LogId last = rig.store.log().last();
       try (Snapshot snapshot = rig.store.snapshots().newest()) {
         // Had the first changed anything, the second would find nothing to delete or to patch.
         for (int run = 0; run < 2; run++) {
@@ -34,7 +34,7 @@ class DryRunTest {
         }
         assertThat(DryRun.of("{\"put\":{}}".getBytes(UTF_8), snapshot)).isEmpty();
       }
-      assertThat(rig.store.last()).isEqualTo(last);
+      assertThat(rig.store.log().last()).isEqualTo(last);
     }
   }
 }

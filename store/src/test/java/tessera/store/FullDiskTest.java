@@ -77,7 +77,7 @@ class FullDiskTest {
     replica.follow(primary);
     replica.quota.leaveFree(0);
     primary.save(put("a", 1));
-    LogRecord next = primary.store.read(replica.store.last().position().next());
+    LogRecord next = primary.store.log().read(replica.store.log().last().position().next());
     int refusals = 0;
     while (refusals < 20 && !tryToAppend(next)) {
       refusals++;
@@ -99,17 +99,17 @@ class FullDiskTest {
       full.restart();
       primary.save(put("a", 1));
       primary.save(put("b", 1));
-      LogRecord kept = primary.store.read(full.store.last().position().next());
-      LogRecord torn = primary.store.read(kept.id().position().next());
+      LogRecord kept = primary.store.log().read(full.store.log().last().position().next());
+      LogRecord torn = primary.store.log().read(kept.id().position().next());
       full.quota.leaveFree(0);
-      assertThatThrownBy(() -> full.store.append(kept)).isInstanceOf(DiskFullException.class);
+      assertThatThrownBy(() -> full.store.log().append(kept)).isInstanceOf(DiskFullException.class);
       full.quota.leaveFree(1 << 20);
-      full.store.append(kept);
+      full.store.log().append(kept);
       full.quota.leaveFree(20);
-      assertThatThrownBy(() -> full.store.append(torn)).isInstanceOf(DiskFullException.class);
+      assertThatThrownBy(() -> full.store.log().append(torn)).isInstanceOf(DiskFullException.class);
       Path newest = directory.resolve(full.files("log-").stream().sorted().toList().getLast());
       byte[] synced = Files.readAllBytes(newest);
-      full.store.sync(() -> {});
+      full.store.log().sync(() -> {});
       full.loop.settle();
 
       full.store.close();
@@ -117,20 +117,20 @@ class FullDiskTest {
       Files.write(newest, synced);
       full.open();
 
-      assertThat(full.store.isDamaged()).isFalse();
-      assertThat(full.store.last()).isEqualTo(kept.id());
+      assertThat(full.store.recovery().isDamaged()).isFalse();
+      assertThat(full.store.log().last()).isEqualTo(kept.id());
     }
   }
 
   @Test
   void aStoreOpensThoughTheSecondCopyOfAFenceHasNoRoom() {
     replica.quota.leaveFree(0);
-    assertThatThrownBy(() -> replica.store.fencePrimariesBefore(new Epoch(3)))
+    assertThatThrownBy(() -> replica.store.identity().fencePrimariesBefore(new Epoch(3)))
         .isInstanceOf(DiskFullException.class);
 
     replica.restart();
 
-    assertThat(replica.store.oldestPrimary()).isEqualTo(new Epoch(3));
+    assertThat(replica.store.identity().oldestPrimary()).isEqualTo(new Epoch(3));
   }
 
   @Test
@@ -375,10 +375,10 @@ class FullDiskTest {
   @Test
   void aPromiseNeedsNoRoom() {
     replica.quota.leaveFree(0);
-    replica.store.promise(new Epoch(5));
+    replica.store.identity().promise(new Epoch(5));
     replica.restart();
 
-    assertThat(replica.store.promised()).isEqualTo(new Epoch(5));
+    assertThat(replica.store.identity().promised()).isEqualTo(new Epoch(5));
   }
 
   /** Puts listings until five batches have been refused, and returns how many there are. */
@@ -398,7 +398,7 @@ class FullDiskTest {
 
   private boolean tryToAppend(LogRecord record) {
     try {
-      replica.store.append(record);
+      replica.store.log().append(record);
       return true;
     } catch (DiskFullException full) {
       return false;

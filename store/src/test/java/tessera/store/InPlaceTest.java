@@ -44,7 +44,8 @@ class InPlaceTest {
     long before = rig.save(puts(0, 500, 1)).seq();
     rig.save(patches(500, 7));
 
-    assertThat(rig.store.read(rig.store.last().position()).bytes()).hasSizeLessThan(11 * 500);
+    assertThat(rig.store.log().read(rig.store.log().last().position()).bytes())
+        .hasSizeLessThan(11 * 500);
     assertThat(rig.stock().values()).hasSize(500).containsOnly(7L);
     assertThat(rig.stockAt(before).values()).containsOnly(1L);
   }
@@ -71,7 +72,7 @@ class InPlaceTest {
     rig.writer.reconfigure(new ConfigChange.AddFields(colour), _ -> {});
     rig.write("{\"patch\":{\"id\":\"k\",\"colour\":\"blue\"}}", null);
     rig.commits = true;
-    rig.store.commit(rig.store.last().position());
+    rig.store.log().commit(rig.store.log().last().position());
     rig.rest();
 
     try (Snapshot newest = rig.store.snapshots().newest()) {
@@ -130,7 +131,7 @@ class InPlaceTest {
     rig.commits = false;
     rig.write(patch("k0", 5), null);
     rig.writer.close();
-    rig.store.truncateAfter(rig.store.committed().position());
+    rig.store.log().truncateAfter(rig.store.log().committed().position());
     rig.commits = true;
     rig.lead().save(patch("k1", 6));
 

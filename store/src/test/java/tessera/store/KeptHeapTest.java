@@ -72,7 +72,7 @@ class KeptHeapTest {
       assertThat(export.isRevoked()).isTrue();
     }
     rig.loop.pass(Duration.ofSeconds(5));
-    assertThat(rig.store.last().position().value() - rig.store.retainedAfter().value())
+    assertThat(rig.store.log().last().position().value() - rig.store.log().retainedAfter().value())
         .isLessThanOrEqualTo(512);
   }
 
@@ -83,10 +83,10 @@ class KeptHeapTest {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     Blob retired = new Blob("segment-1-999999", 1000, 1);
     List<Optional<byte[]>> answers = new ArrayList<>();
-    rig.store.repairs().read(retired, 0, 1000, answers::add);
+    rig.store.recovery().repairs().read(retired, 0, 1000, answers::add);
 
     long beforeBytes = threads.getCurrentThreadAllocatedBytes();
-    rig.store.repairs().read(retired, 0, 1000, answers::add);
+    rig.store.recovery().repairs().read(retired, 0, 1000, answers::add);
     assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(32 << 10);
     rig.loop.settle();
     assertThat(answers).containsExactly(Optional.empty(), Optional.empty());

@@ -62,12 +62,12 @@ class LargeRecordTest {
     try (Rig node = new Rig(home).lead()) {
       node.save(put("a", 1));
       node.restart();
-      LogId before = node.store.last();
+      LogId before = node.store.log().last();
       append(node, SizeLimits.FIRST_RELEASE_FRAME_BYTES);
       append(node, 1);
 
       node.restart();
-      assertThat(node.store.last()).isEqualTo(before);
+      assertThat(node.store.log().last()).isEqualTo(before);
       node.lead().save(put("b", 1));
       node.restart();
       assertThat(node.lead().stock()).isEqualTo(Map.of("a", 1L, "b", 1L));
@@ -82,18 +82,21 @@ class LargeRecordTest {
       LogId last = append(node, SizeLimits.FIRST_RELEASE_FRAME_BYTES - 100);
 
       node.restart();
-      assertThat(node.store.last()).isEqualTo(last);
+      assertThat(node.store.log().last()).isEqualTo(last);
     }
   }
 
   private static LogId append(Rig node, int payloadBytes) {
-    LogId last = node.store.last();
+    LogId last = node.store.log().last();
     Edit edit = new Edit.Group(new byte[payloadBytes]);
-    node.store.append(
-        LogRecord.of(last, last.epoch(), node.store.committed().position(), edit, List.of()));
-    node.store.sync(() -> {});
+    node.store
+        .log()
+        .append(
+            LogRecord.of(
+                last, last.epoch(), node.store.log().committed().position(), edit, List.of()));
+    node.store.log().sync(() -> {});
     node.loop.settle();
-    return node.store.last();
+    return node.store.log().last();
   }
 
   /** A megabyte of brands, which are stored, indexed whole, and indexed word by word. */

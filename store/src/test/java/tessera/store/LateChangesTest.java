@@ -72,7 +72,7 @@ class LateChangesTest {
     primary.logMerges();
     replica.follow(primary);
     if (copied.equals("restarted")) {
-      replica.store.syncNow();
+      replica.store.log().syncNow();
       replica.restart();
       replica.follow(primary);
     }
@@ -168,8 +168,8 @@ class LateChangesTest {
   private List<LogRecord> mergeRecords() {
     Store store = primary.store;
     return LongStream.rangeClosed(
-            store.retainedAfter().value() + 1, store.last().position().value())
-        .mapToObj(position -> store.read(new LogPosition(position)))
+            store.log().retainedAfter().value() + 1, store.log().last().position().value())
+        .mapToObj(position -> store.log().read(new LogPosition(position)))
         .filter(record -> record.edit() instanceof Edit.Merge)
         .toList();
   }

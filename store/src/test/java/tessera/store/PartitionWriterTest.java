@@ -149,7 +149,7 @@ class PartitionWriterTest {
     assertThat(send(next, proposal)).isEmpty();
     send(next, round, primary.decideWithout(0, null));
     assertThat(next.stock()).isEqualTo(Map.of(A, 0L, B, 1L));
-    assertThat(next.store.committedRound()).isEqualTo(3);
+    assertThat(next.store.rounds().committed()).isEqualTo(3);
     assertThat(next.store.snapshots().newestToken()).contains(token(50, 2));
   }
 
@@ -223,7 +223,7 @@ class PartitionWriterTest {
   @Test
   void seqsBelongToThePrimariesThatLoggedThem() {
     Snapshots snapshots = replica.store.snapshots();
-    replica.store.promise(new Epoch(90));
+    replica.store.identity().promise(new Epoch(90));
     succeed(Succession.STANDBY);
     assertThat(snapshots.reached(token(50, 1))).isTrue();
     assertThat(snapshots.reached(token(50, 2))).isFalse();
@@ -326,7 +326,7 @@ class PartitionWriterTest {
   @Test
   void aShortDiskTakesDeletesAndAFullOneStillPublishes() {
     primary.save(builder, IDS.stream().skip(3).limit(100).map(id -> put(id, 1)).collect(joining()));
-    for (long free = 4 << 20; !builder.store.isShortOfDisk(); free -= free / 8) {
+    for (long free = 4 << 20; !builder.store.disk().isShort(); free -= free / 8) {
       builder.quota.leaveFree(free);
       builder.loop.pass(Duration.ofSeconds(1));
     }
@@ -389,10 +389,10 @@ class PartitionWriterTest {
     switch (succession) {
       case RESTART -> builder.restart();
       case RESTART_FROM_A_CHECKPOINT -> {
-        LogPosition last = builder.store.last().position();
+        LogPosition last = builder.store.log().last().position();
         builder.rest();
         builder.restart();
-        assertThat(builder.store.retainedAfter()).isGreaterThanOrEqualTo(last);
+        assertThat(builder.store.log().retainedAfter()).isGreaterThanOrEqualTo(last);
       }
       case STANDBY -> replica.follow(builder);
       case COPY -> replica.copy(builder);

@@ -161,7 +161,7 @@ class RealThreadsTest {
     Primary(FileDisk disk, ThreadLoop loop) {
       this.loop = loop;
       store = Store.open(disk, loop, random, TUNING, end::completeExceptionally);
-      store.join(Rig.CLUSTER);
+      store.identity().join(Rig.CLUSTER);
       writer = lead();
       Map<Integer, Integer> all = new LinkedHashMap<>();
       IntStream.range(0, LISTINGS).forEach(n -> all.put(n, random.nextInt(20_000, 100_000)));
@@ -169,18 +169,23 @@ class RealThreadsTest {
     }
 
     private StoreWriter lead() {
-      store.promise(store.promised().next());
+      store.identity().promise(store.identity().promised().next());
       StoreWriter next =
           store.lead(new Config(SCHEMA.toJson(), Limits.DEFAULT), false, this::commit);
-      store.syncNow();
-      store.commit(store.durable());
+      store.log().syncNow();
+      store.log().commit(store.log().durable());
       next.start();
       return next;
     }
 
     /** The delay stands for a standby's, and leaves records staged. */
     private void commit() {
-      store.sync(() -> loop.schedule(Duration.ofMillis(1), () -> store.commit(store.durable())));
+      store
+          .log()
+          .sync(
+              () ->
+                  loop.schedule(
+                      Duration.ofMillis(1), () -> store.log().commit(store.log().durable())));
     }
 
     private void next() {
@@ -191,13 +196,13 @@ class RealThreadsTest {
       if (random.nextInt(BATCHES_PER_EPOCH) == 0) {
         writer.close();
         undoneRecords.addAndGet(
-            store.last().position().value() - store.committed().position().value());
-        store.truncateAfter(store.committed().position());
+            store.log().last().position().value() - store.log().committed().position().value());
+        store.log().truncateAfter(store.log().committed().position());
         writer = lead();
       }
       writer.offers().forEach(writer::logMerge);
       if (random.nextInt(20) == 0) {
-        writer.reclaim(store.committed().position());
+        writer.reclaim(store.log().committed().position());
       }
       Map<Integer, Integer> puts = new LinkedHashMap<>();
       Map<Integer, Integer> patches = new LinkedHashMap<>();

@@ -49,7 +49,7 @@ class RecoveryTest {
   @BeforeEach
   void open(@TempDir Path directory) {
     rig = new Rig(directory.resolve("node")).lead();
-    diskId = rig.store.diskId();
+    diskId = rig.store.identity().diskId();
   }
 
   @AfterEach
@@ -66,9 +66,9 @@ class RecoveryTest {
       Path identity = replica.path.resolve("identity");
       byte[] before = Files.readAllBytes(identity);
       rig.save(put("a", 1));
-      LogId write = rig.store.last();
-      replica.store.append(rig.store.read(write.position()), comesCommitted);
-      replica.store.commit(write.position());
+      LogId write = rig.store.log().last();
+      replica.store.log().append(rig.store.log().read(write.position()), comesCommitted);
+      replica.store.log().commit(write.position());
 
       int firstChange = Arrays.mismatch(before, Files.readAllBytes(identity));
       if (comesCommitted) {
@@ -77,7 +77,7 @@ class RecoveryTest {
         assertThat(firstChange).isGreaterThanOrEqualTo(8192);
       }
       replica.restart();
-      assertThat(replica.store.committed()).isEqualTo(write);
+      assertThat(replica.store.log().committed()).isEqualTo(write);
     }
   }
 
@@ -105,56 +105,56 @@ class RecoveryTest {
     rig.save(put("a", 1));
     rig.commits = false;
     rig.write(delete("a"), null);
-    LogId last = rig.store.last();
+    LogId last = rig.store.log().last();
     rig.restart();
 
     assertThat(rig.stock()).isEqualTo(Map.of("a", 1L));
-    assertThat(rig.store.last()).isEqualTo(last);
-    assertThat(rig.store.durable()).isEqualTo(last.position());
-    assertThat(rig.store.diskId()).isEqualTo(diskId);
+    assertThat(rig.store.log().last()).isEqualTo(last);
+    assertThat(rig.store.log().durable()).isEqualTo(last.position());
+    assertThat(rig.store.identity().diskId()).isEqualTo(diskId);
   }
 
   @Test
   void truncatedRecordsStayGone() {
     rig.save(put("a", 1));
-    LogId kept = rig.store.last();
+    LogId kept = rig.store.log().last();
     rig.commits = false;
     for (int i = 0; i < 10; i++) {
       rig.write(puts(i * 100, 100, 1), null);
     }
     rig.writer.close();
-    rig.store.truncateAfter(kept.position());
+    rig.store.log().truncateAfter(kept.position());
     rig.restart();
 
-    assertThat(rig.store.last()).isEqualTo(kept);
-    assertThat(rig.store.diskId()).isEqualTo(diskId);
+    assertThat(rig.store.log().last()).isEqualTo(kept);
+    assertThat(rig.store.identity().diskId()).isEqualTo(diskId);
   }
 
   @Test
   void aTornTailIsCutAndTheRecordsBehindItNeverReturn() throws IOException {
     rig.save(put("a", 1));
-    LogId synced = rig.store.last();
+    LogId synced = rig.store.log().last();
     rig.loop.holdUp(Lane.SYNC);
     rig.write(put("b", 1), null);
-    byte[] torn = rig.store.read(rig.store.last().position()).bytes();
+    byte[] torn = rig.store.log().read(rig.store.log().last().position()).bytes();
     rig.write(put("c", 1), null);
     rig.store.close();
     String log = rig.files("log").getLast();
     flip(log, offsetOf(torn, log) + 20);
     rig.open();
-    assertThat(rig.store.last()).isEqualTo(synced);
+    assertThat(rig.store.log().last()).isEqualTo(synced);
 
-    rig.store.append(LogRecord.decode(torn));
+    rig.store.log().append(LogRecord.decode(torn));
     rig.restart();
-    assertThat(rig.store.last().position()).isEqualTo(synced.position().next());
-    assertThat(rig.store.diskId()).isEqualTo(diskId);
+    assertThat(rig.store.log().last().position()).isEqualTo(synced.position().next());
+    assertThat(rig.store.identity().diskId()).isEqualTo(diskId);
   }
 
   @Test
   void noBadBitOfTheHeaderHidesADamagedRecord() throws IOException {
     rig.commits = false;
     rig.write(put("a", 1), null);
-    byte[] last = rig.store.read(rig.store.last().position()).bytes();
+    byte[] last = rig.store.log().read(rig.store.log().last().position()).bytes();
     String log = rig.files("log").getLast();
     flip(log, offsetOf(last, log) + 20);
     byte[] damaged = Files.readAllBytes(rig.path.resolve(log));
@@ -165,7 +165,7 @@ class RecoveryTest {
       worse[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
       Files.write(rig.path.resolve(log), worse);
       rig.open();
-      assertThat(rig.store.repairs().wanted())
+      assertThat(rig.store.recovery().repairs().wanted())
           .as("bit %d", bit)
           .extracting(Blob::name)
           .containsExactly("record-3");
@@ -175,12 +175,12 @@ class RecoveryTest {
   @Test
   void everyByteAroundTheRecordsIsMendedWithoutAPeer() throws IOException {
     rig.save(put("a", 1));
-    LogId last = rig.store.last();
+    LogId last = rig.store.log().last();
     String log = rig.files("log").getLast();
     Set<Integer> offsets = new TreeSet<>();
     int previousEnd = 0;
     for (var at = LogPosition.START.next(); !at.isAfter(last.position()); at = at.next()) {
-      byte[] record = rig.store.read(at).bytes();
+      byte[] record = rig.store.log().read(at).bytes();
       int start = offsetOf(record, log);
       IntStream.range(previousEnd, start).forEach(offsets::add);
       previousEnd = start + record.length;
@@ -191,23 +191,25 @@ class RecoveryTest {
       rig.store.close();
       flip(log, offset);
       rig.open();
-      assertThat(rig.store.last()).as("the end, after damage at %d", offset).isEqualTo(last);
+      assertThat(rig.store.log().last()).as("the end, after damage at %d", offset).isEqualTo(last);
     }
-    assertThat(rig.store.diskId()).isEqualTo(diskId);
+    assertThat(rig.store.identity().diskId()).isEqualTo(diskId);
   }
 
   @Test
   void damageToTheLastSyncedRecordIsNotMistakenForATornTail() throws IOException {
     rig.save(put("a", 1));
-    byte[] last = rig.store.read(rig.store.last().position()).bytes();
+    byte[] last = rig.store.log().read(rig.store.log().last().position()).bytes();
     rig.store.close();
     String log = rig.files("log").getLast();
     flip(log, offsetOf(last, log) + 20);
     rig.open();
 
-    assertThat(rig.store.isDamaged()).isTrue();
-    assertThat(rig.store.diskId()).isEqualTo(diskId);
-    assertThat(rig.store.repairs().wanted()).extracting(Blob::name).containsExactly("record-3");
+    assertThat(rig.store.recovery().isDamaged()).isTrue();
+    assertThat(rig.store.identity().diskId()).isEqualTo(diskId);
+    assertThat(rig.store.recovery().repairs().wanted())
+        .extracting(Blob::name)
+        .containsExactly("record-3");
   }
 
   @ParameterizedTest
@@ -219,9 +221,9 @@ class RecoveryTest {
     List<String> left = rig.files("");
     rig.open();
 
-    assertThat(rig.store.repairs().wanted()).containsExactly(Repairer.CHECKPOINT);
+    assertThat(rig.store.recovery().repairs().wanted()).containsExactly(Repairer.CHECKPOINT);
     assertThat(rig.files("")).containsAll(left);
-    rig.store.reset();
+    rig.store.recovery().reset();
     assertStartedEmpty();
   }
 
@@ -231,7 +233,7 @@ class RecoveryTest {
     load();
     rig.save(put("a", 1));
     String file = rig.files(kind).getLast();
-    byte[] last = rig.store.read(rig.store.last().position()).bytes();
+    byte[] last = rig.store.log().read(rig.store.log().last().position()).bytes();
     flip(file, kind.equals("log") ? offsetOf(last, file) + 5 : 40);
     rig.loop.pass(Duration.ofSeconds(6));
 
@@ -241,7 +243,7 @@ class RecoveryTest {
   @Test
   void aBackupsFileThatIsAnotherUsersRepairsOnceItCanBeRead() throws IOException {
     load();
-    Blob segment = rig.store.largeBlobs().getFirst();
+    Blob segment = rig.store.images().largeBlobs().getFirst();
     String rescue = "%s.%08x".formatted(segment.name(), segment.checksum());
     rig.store.close();
     Files.move(rig.path.resolve(segment.name()), rig.path.resolve(rescue));
@@ -249,14 +251,14 @@ class RecoveryTest {
     rig.quota.unreadable.add(rescue);
     rig.open();
 
-    rig.store.repairs().lookInDirectory(GroupId.SOLE);
+    rig.store.recovery().repairs().lookInDirectory(GroupId.SOLE);
     rig.loop.settle();
-    assertThat(rig.store.repairs().wanted()).containsExactly(segment);
+    assertThat(rig.store.recovery().repairs().wanted()).containsExactly(segment);
 
     rig.quota.unreadable.clear();
-    rig.store.repairs().lookInDirectory(GroupId.SOLE);
+    rig.store.recovery().repairs().lookInDirectory(GroupId.SOLE);
     rig.loop.settle();
-    assertThat(rig.store.repairs().wanted()).isEmpty();
+    assertThat(rig.store.recovery().repairs().wanted()).isEmpty();
     assertThat(rig.path.resolve(rescue)).doesNotExist();
   }
 
@@ -265,7 +267,7 @@ class RecoveryTest {
   void aSegmentThatIsGoneOrCutShortIsRepairedFromACopy(int lengthLeft) throws IOException {
     load();
     Map<String, Long> stock = rig.stock();
-    Blob segment = rig.store.largeBlobs().getFirst();
+    Blob segment = rig.store.images().largeBlobs().getFirst();
     Path file = rig.path.resolve(segment.name());
     byte[] copy = Files.readAllBytes(file);
     rig.store.close();
@@ -275,23 +277,23 @@ class RecoveryTest {
     }
 
     rig.open();
-    assertThat(rig.store.repairs().wanted()).containsExactly(segment);
-    rig.store.repairs().write(segment, copy, () -> {});
+    assertThat(rig.store.recovery().repairs().wanted()).containsExactly(segment);
+    rig.store.recovery().repairs().write(segment, copy, () -> {});
     rig.loop.settle();
-    rig.store.reopen();
+    rig.store.recovery().reopen();
 
     assertThat(rig.stock()).isEqualTo(stock);
-    assertThat(rig.store.diskId()).isEqualTo(diskId);
+    assertThat(rig.store.identity().diskId()).isEqualTo(diskId);
     assertThat(rig.files("scratch")).isEmpty();
   }
 
   @Test
   void damageToARecordThatTheCheckpointHasPassedCostsNothing() throws IOException {
-    byte[] first = rig.store.read(new LogPosition(2)).bytes();
+    byte[] first = rig.store.log().read(new LogPosition(2)).bytes();
     rig.save(put("a", 1));
     rig.save(put("b", 1));
     rig.rest();
-    assertThat(rig.store.retainedAfter()).isGreaterThan(new LogPosition(2));
+    assertThat(rig.store.log().retainedAfter()).isGreaterThan(new LogPosition(2));
     String log = rig.files("log").getLast();
     flip(log, offsetOf(first, log) + 20);
 
@@ -305,7 +307,7 @@ class RecoveryTest {
   @Test
   void aSoundRecordOfAnotherReleaseStopsTheNodeAndDeletesNothing() throws IOException {
     rig.save(put("a", 1));
-    byte[] record = rig.store.read(rig.store.last().position()).bytes().clone();
+    byte[] record = rig.store.log().read(rig.store.log().last().position()).bytes().clone();
     rig.store.close();
     String log = rig.files("log").getLast();
     int offset = offsetOf(record, log);
@@ -329,11 +331,11 @@ class RecoveryTest {
   @Test
   void aResetKeepsOnlyTheBlobsThatAreSound() throws IOException {
     load();
-    List<Blob> blobs = rig.store.largeBlobs();
+    List<Blob> blobs = rig.store.images().largeBlobs();
     assertThat(blobs).hasSizeGreaterThan(1);
     flip(blobs.getFirst().name(), 100);
     rig.writer.close();
-    rig.store.reset();
+    rig.store.recovery().reset();
     rig.loop.pass(Duration.ofSeconds(10));
 
     assertStartedEmpty();
@@ -346,13 +348,13 @@ class RecoveryTest {
   @ParameterizedTest
   @ValueSource(ints = {10, 4106})
   void aPromiseSurvivesDamageToEitherSlot(int offset) throws IOException {
-    rig.store.promise(new Epoch(9));
+    rig.store.identity().promise(new Epoch(9));
     rig.store.close();
     flip("identity", offset);
     rig.open();
 
-    assertThat(rig.store.promised()).isEqualTo(new Epoch(9));
-    assertThat(rig.store.diskId()).isEqualTo(diskId);
+    assertThat(rig.store.identity().promised()).isEqualTo(new Epoch(9));
+    assertThat(rig.store.identity().diskId()).isEqualTo(diskId);
   }
 
   @ParameterizedTest
@@ -360,7 +362,7 @@ class RecoveryTest {
   void theLossOfTheNewestLogFileChangesTheDiskIdAndCostsNoOtherRecord(boolean onlyEmptied)
       throws IOException {
     rig.save(put("a", 1));
-    LogId kept = rig.store.last();
+    LogId kept = rig.store.log().last();
     rig.restart();
     rig.lead().save(put("b", 1));
     rig.store.close();
@@ -371,14 +373,14 @@ class RecoveryTest {
     }
 
     rig.open();
-    long renewed = rig.store.diskId();
+    long renewed = rig.store.identity().diskId();
     assertThat(renewed).isNotEqualTo(diskId);
-    assertThat(rig.store.last()).isEqualTo(kept);
+    assertThat(rig.store.log().last()).isEqualTo(kept);
 
     rig.restart();
     rig.lead().save(put("c", 1));
     rig.restart();
-    assertThat(rig.store.diskId()).isEqualTo(renewed);
+    assertThat(rig.store.identity().diskId()).isEqualTo(renewed);
     assertThat(rig.lead().stock()).containsOnlyKeys("a", "c");
   }
 
@@ -387,7 +389,7 @@ class RecoveryTest {
   void theLossOfAMiddleLogFileCostsTheLaterOnesOnlyIfTheyAreGivenUp(boolean onlyEmptied)
       throws IOException {
     rig.save(put("a", 1));
-    LogId kept = rig.store.last();
+    LogId kept = rig.store.log().last();
     rig.restart();
     rig.lead().save(put("b", 1));
     Path middle = rig.path.resolve(rig.files("log").getLast());
@@ -401,17 +403,19 @@ class RecoveryTest {
     }
 
     rig.open();
-    assertThat(rig.store.repairs().wanted()).extracting(Blob::name).containsExactly("log");
-    assertThat(rig.store.validEnd().last()).isEqualTo(kept);
+    assertThat(rig.store.recovery().repairs().wanted())
+        .extracting(Blob::name)
+        .containsExactly("log");
+    assertThat(rig.store.recovery().validEnd().last()).isEqualTo(kept);
 
-    rig.store.promise(new Epoch(10_000));
-    assertThat(rig.store.salvage(Set.of("log"))).isTrue();
+    rig.store.identity().promise(new Epoch(10_000));
+    assertThat(rig.store.recovery().salvage(Set.of("log"))).isTrue();
     assertThat(rig.stock()).containsOnlyKeys("a");
 
     rig.store.close();
     Files.write(middle, copy);
     rig.open();
-    assertThat(rig.store.diskId()).isEqualTo(diskId);
+    assertThat(rig.store.identity().diskId()).isEqualTo(diskId);
     assertThat(rig.lead().stock()).containsOnlyKeys("a", "b", "c");
   }
 
@@ -429,14 +433,16 @@ class RecoveryTest {
     rig.open();
     rig.restart();
 
-    assertThat(rig.store.repairs().wanted()).extracting(Blob::name).containsExactly("identity");
-    assertThat(rig.store.diskId()).as("that of a witness").isNotEqualTo(diskId);
-    rig.store.promise(new Epoch(10_000));
-    assertThat(rig.store.salvage(Set.of("identity"))).isTrue();
+    assertThat(rig.store.recovery().repairs().wanted())
+        .extracting(Blob::name)
+        .containsExactly("identity");
+    assertThat(rig.store.identity().diskId()).as("that of a witness").isNotEqualTo(diskId);
+    rig.store.identity().promise(new Epoch(10_000));
+    assertThat(rig.store.recovery().salvage(Set.of("identity"))).isTrue();
     assertThat(rig.stock()).isEqualTo(stock);
 
     rig.restart();
-    assertThat(rig.store.isDamaged()).as("whether the salvage is undone").isTrue();
+    assertThat(rig.store.recovery().isDamaged()).as("whether the salvage is undone").isTrue();
   }
 
   @ParameterizedTest
@@ -444,9 +450,9 @@ class RecoveryTest {
   void aDamagedFrameIsRepairedFromItsRecord(int before, int bytes) throws IOException {
     rig.save(put("a", 1));
     rig.save(put("b", 1));
-    byte[] record = rig.store.read(rig.store.last().position()).bytes();
+    byte[] record = rig.store.log().read(rig.store.log().last().position()).bytes();
     rig.save(put("c", 1));
-    LogId last = rig.store.last();
+    LogId last = rig.store.log().last();
     rig.store.close();
     String log = rig.files("log").getLast();
     for (int i = 0; i < bytes; i++) {
@@ -455,8 +461,8 @@ class RecoveryTest {
 
     rig.open();
 
-    assertThat(rig.store.last()).isEqualTo(last);
-    assertThat(rig.store.diskId()).isEqualTo(diskId);
+    assertThat(rig.store.log().last()).isEqualTo(last);
+    assertThat(rig.store.identity().diskId()).isEqualTo(diskId);
     assertThat(rig.lead().stock()).containsOnlyKeys("a", "b", "c");
   }
 
@@ -464,41 +470,41 @@ class RecoveryTest {
   void aLastRecordThatIsLostWithItsFrameChangesTheDiskIdAndCostsNoEarlierRecord()
       throws IOException {
     rig.save(put("a", 1));
-    LogId kept = rig.store.last();
+    LogId kept = rig.store.log().last();
     rig.save(put("b", 1));
     loseWithItsFrame(kept.position().next());
 
-    assertThat(rig.store.last()).isEqualTo(kept);
-    assertThat(rig.store.diskId()).isNotEqualTo(diskId);
+    assertThat(rig.store.log().last()).isEqualTo(kept);
+    assertThat(rig.store.identity().diskId()).isNotEqualTo(diskId);
     assertThat(rig.lead().stock()).containsOnlyKeys("a");
   }
 
   @Test
   void anEarlierOneIsAskedForAndCostsNoEarlierRecordIfItIsGivenUp() throws IOException {
     rig.save(put("a", 1));
-    LogId kept = rig.store.last();
+    LogId kept = rig.store.log().last();
     rig.save(put("b", 1));
     rig.save(put("c", 1));
     loseWithItsFrame(kept.position().next());
 
-    assertThat(rig.store.repairs().wanted())
+    assertThat(rig.store.recovery().repairs().wanted())
         .extracting(Blob::name)
         .containsExactly("records-4-4-1");
-    assertThat(rig.store.validEnd().last()).isEqualTo(kept);
-    assertThat(rig.store.diskId()).isEqualTo(diskId);
+    assertThat(rig.store.recovery().validEnd().last()).isEqualTo(kept);
+    assertThat(rig.store.identity().diskId()).isEqualTo(diskId);
 
-    rig.store.promise(new Epoch(10_000));
-    assertThat(rig.store.salvage(Set.of("records-4-4-1"))).isTrue();
-    assertThat(rig.store.diskId()).isNotEqualTo(diskId);
+    rig.store.identity().promise(new Epoch(10_000));
+    assertThat(rig.store.recovery().salvage(Set.of("records-4-4-1"))).isTrue();
+    assertThat(rig.store.identity().diskId()).isNotEqualTo(diskId);
     assertThat(rig.stock()).containsOnlyKeys("a");
 
     rig.restart();
-    assertThat(rig.store.isDamaged()).as("whether the salvage is undone").isTrue();
-    assertThat(rig.store.diskId()).isEqualTo(diskId);
+    assertThat(rig.store.recovery().isDamaged()).as("whether the salvage is undone").isTrue();
+    assertThat(rig.store.identity().diskId()).isEqualTo(diskId);
   }
 
   private void loseWithItsFrame(LogPosition position) throws IOException {
-    byte[] record = rig.store.read(position).bytes();
+    byte[] record = rig.store.log().read(position).bytes();
     rig.store.close();
     String log = rig.files("log").getLast();
     int offset = offsetOf(record, log);
@@ -562,9 +568,9 @@ class RecoveryTest {
     rig.store.close();
     Files.delete(rig.path.resolve(run));
     rig.open();
-    rig.store.promise(new Epoch(10_000));
-    assertThat(rig.store.salvage(Set.of(run))).isTrue();
-    rig.store.dropFallback();
+    rig.store.identity().promise(new Epoch(10_000));
+    assertThat(rig.store.recovery().salvage(Set.of(run))).isTrue();
+    rig.store.recovery().dropFallback();
     rig.restart();
     rig.lead();
   }
@@ -584,10 +590,10 @@ class RecoveryTest {
   }
 
   private void assertStartedEmpty() {
-    assertThat(rig.store.diskId()).isNotEqualTo(diskId);
-    assertThat(rig.store.last()).isEqualTo(LogId.START);
-    assertThat(rig.store.clusterId()).isEqualTo(Rig.CLUSTER);
-    assertThat(rig.store.promised()).isEqualTo(new Epoch(1));
+    assertThat(rig.store.identity().diskId()).isNotEqualTo(diskId);
+    assertThat(rig.store.log().last()).isEqualTo(LogId.START);
+    assertThat(rig.store.identity().clusterId()).isEqualTo(Rig.CLUSTER);
+    assertThat(rig.store.identity().promised()).isEqualTo(new Epoch(1));
   }
 
   private int offsetOf(byte[] record, String file) throws IOException {

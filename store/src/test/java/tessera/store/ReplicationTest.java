@@ -48,7 +48,7 @@ class ReplicationTest {
       write(1);
       replica.follow(primary);
       assertThat(replica.stock()).isEqualTo(expected);
-      primary.writer.reclaim(primary.store.committed().position());
+      primary.writer.reclaim(primary.store.log().committed().position());
       replica.loop.pass(Duration.ofMillis(100));
       if (round % 41 == 0) {
         replica.restart();
@@ -59,7 +59,7 @@ class ReplicationTest {
       }
     }
     assertThat(primary.stock()).isEqualTo(expected);
-    assertThat(primary.store.largeBlobs()).isNotEmpty();
+    assertThat(primary.store.images().largeBlobs()).isNotEmpty();
     assertThat(primary.store.stats().segments()).isLessThan(16);
     assertThat(replica.files("checkpoint")).hasSize(1);
   }
@@ -68,10 +68,10 @@ class ReplicationTest {
   void anImageCarriesListingsAndKeysToANodeThatCanThenLead() {
     WriteOutcome first = primary.write(delete("absent"), "first");
     write(100);
-    long diskId = replica.store.diskId();
+    long diskId = replica.store.identity().diskId();
 
     replica.copy(primary);
-    assertThat(replica.store.diskId()).isNotEqualTo(diskId);
+    assertThat(replica.store.identity().diskId()).isNotEqualTo(diskId);
     assertThat(replica.stock()).isEqualTo(expected);
     write(20);
     replica.follow(primary);
@@ -87,30 +87,30 @@ class ReplicationTest {
     write(60);
     Image image = primary.image();
     image.blobs().forEach(blob -> replica.fetch(blob, primary));
-    Blob blob = primary.store.largeBlobs().getFirst();
+    Blob blob = primary.store.images().largeBlobs().getFirst();
     Files.delete(replica.path.resolve(blob.name()));
 
-    replica.store.install(image);
+    replica.store.recovery().install(image);
 
-    assertThat(replica.store.repairs().wanted()).containsExactly(blob);
-    assertThat(replica.store.reach().last()).isEqualTo(image.at());
+    assertThat(replica.store.recovery().repairs().wanted()).containsExactly(blob);
+    assertThat(replica.store.recovery().reach().last()).isEqualTo(image.at());
   }
 
   @Test
   void aLogThatIsSetAsideKeepsAFileWhoseNameABadCopyTakes() {
     write(60);
     replica.copy(primary);
-    Blob blob = primary.store.largeBlobs().getFirst();
-    replica.store.setLogAside();
-    replica.store.reset();
+    Blob blob = primary.store.images().largeBlobs().getFirst();
+    replica.store.recovery().setLogAside();
+    replica.store.recovery().reset();
     replica.loop.settle();
-    replica.store.dropSparesOtherThan(List.of());
+    replica.store.images().dropSparesOtherThan(List.of());
     replica.store.blobs().write(blob, new byte[(int) blob.lengthBytes()], () -> {});
     replica.loop.pass(Duration.ofSeconds(5));
 
     replica.restart();
 
-    assertThat(replica.store.isDamaged()).isFalse();
+    assertThat(replica.store.recovery().isDamaged()).isFalse();
     assertThat(replica.stock()).isEqualTo(expected);
     assertThat(replica.files("displaced")).isEmpty();
   }
@@ -136,7 +136,7 @@ class ReplicationTest {
   @Test
   void aBlobWithAWrongByteIsDroppedAndCanBeCopiedAgain() {
     write(60);
-    Blob blob = primary.store.largeBlobs().getFirst();
+    Blob blob = primary.store.images().largeBlobs().getFirst();
     byte[] bytes = primary.read(blob, 0, (int) blob.lengthBytes());
     bytes[50] ^= 1;
     replica.store.blobs().write(blob, bytes, () -> {});

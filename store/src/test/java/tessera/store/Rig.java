@@ -76,8 +76,8 @@ final class Rig implements AutoCloseable {
     quota = new QuotaDisk(disk);
     random = new SplittableRandom(path.getFileName().toString().hashCode());
     open();
-    if (store.clusterId() == 0) {
-      store.join(CLUSTER, group);
+    if (store.identity().clusterId() == 0) {
+      store.identity().join(CLUSTER, group);
     }
   }
 
@@ -151,9 +151,9 @@ final class Rig implements AutoCloseable {
   }
 
   Rig lead(Limits limits, boolean forced) {
-    store.promise(store.promised().next());
-    if (!store.promised().isAfter(store.last().epoch())) {
-      store.promise(store.last().epoch().next());
+    store.identity().promise(store.identity().promised().next());
+    if (!store.identity().promised().isAfter(store.log().last().epoch())) {
+      store.identity().promise(store.log().last().epoch().next());
     }
     writer =
         store.lead(new Config(schema.toJson(), limits).withFormats(formats), forced, this::commit);
@@ -164,12 +164,14 @@ final class Rig implements AutoCloseable {
   }
 
   void commit() {
-    store.sync(
-        () -> {
-          if (commits) {
-            store.commit(store.durable());
-          }
-        });
+    store
+        .log()
+        .sync(
+            () -> {
+              if (commits) {
+                store.log().commit(store.log().durable());
+              }
+            });
   }
 
   CompletableFuture<WriteOutcome> submit(String ndjson, String key) {
@@ -209,31 +211,31 @@ final class Rig implements AutoCloseable {
   void rest() {
     for (int second = 0; second < 10; second++) {
       logMerges();
-      writer.reclaim(store.committed().position());
+      writer.reclaim(store.log().committed().position());
       loop.pass(Duration.ofSeconds(1));
     }
   }
 
   /** Appends the records that this lacks, and commits as far as the other has. */
   void follow(Rig parent) {
-    while (parent.store.last().position().isAfter(store.last().position())) {
-      LogRecord record = parent.store.read(store.last().position().next());
+    while (parent.store.log().last().position().isAfter(store.log().last().position())) {
+      LogRecord record = parent.store.log().read(store.log().last().position().next());
       record.needs().forEach(blob -> fetch(blob, parent));
-      store.append(LogRecord.decode(record.bytes().clone()));
+      store.log().append(LogRecord.decode(record.bytes().clone()));
     }
-    store.commit(parent.store.committed().position());
+    store.log().commit(parent.store.log().committed().position());
     loop.settle();
   }
 
   void copy(Rig parent) {
     Image image = parent.image();
     image.blobs().forEach(blob -> fetch(blob, parent));
-    store.install(image);
+    store.recovery().install(image);
   }
 
   Image image() {
     CompletableFuture<Optional<Image>> image = new CompletableFuture<>();
-    store.image(image::complete);
+    store.images().image(image::complete);
     loop.settle();
     return image.resultNow().orElseThrow();
   }

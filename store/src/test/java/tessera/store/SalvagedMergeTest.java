@@ -32,12 +32,12 @@ class SalvagedMergeTest {
       rig.store.close();
       Files.delete(directory.resolve(input));
       rig.open();
-      assertThat(rig.store.isDamaged()).isTrue();
-      rig.store.promise(new Epoch(10_000));
+      assertThat(rig.store.recovery().isDamaged()).isTrue();
+      rig.store.identity().promise(new Epoch(10_000));
 
-      assertThat(rig.store.salvage(Set.of(input))).isTrue();
+      assertThat(rig.store.recovery().salvage(Set.of(input))).isTrue();
 
-      rig.store.dropFallback();
+      rig.store.recovery().dropFallback();
       rig.restart();
       assertThat(rig.lead().stock()).isEqualTo(before);
     }

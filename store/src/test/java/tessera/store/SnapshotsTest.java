@@ -103,7 +103,7 @@ class SnapshotsTest {
   void keptSnapshotsSurviveARestartAndReclaimedOnesDoNot() {
     rig.lead().save(put("a", 1));
     rig.save(put("a", 2));
-    rig.writer.reclaim(rig.store.committed().position());
+    rig.writer.reclaim(rig.store.log().committed().position());
     rig.save(put("a", 3));
     rig.save(put("a", 4));
     rig.loop.pass(Duration.ofSeconds(5));
@@ -138,9 +138,9 @@ class SnapshotsTest {
   @Test
   void useIsReportedOnceAfterItEnds() {
     rig.lead().save(put("a", 1));
-    LogPosition first = rig.store.committed().position();
+    LogPosition first = rig.store.log().committed().position();
     rig.save(put("b", 1));
-    LogPosition second = rig.store.committed().position();
+    LogPosition second = rig.store.log().committed().position();
     snapshots.takeOldestUsed();
     assertThat(snapshots.takeOldestUsed()).isEqualTo(second);
 
@@ -159,11 +159,11 @@ class SnapshotsTest {
     rig.rest();
     try (Snapshot reader = snapshots.newest()) {
       rig.writer.logGroup(new byte[] {1});
-      LogId last = rig.store.last();
+      LogId last = rig.store.log().last();
       rig.loop.pass(Duration.ofMinutes(6));
       rig.rest();
 
-      assertThat(rig.store.last()).isEqualTo(last);
+      assertThat(rig.store.log().last()).isEqualTo(last);
       assertThat(reader.isRevoked()).isFalse();
     }
   }

@@ -176,10 +176,10 @@ class VersionFloorTest {
     assertThat(rows()).isEqualTo(120_000);
 
     long seq = raise(99).token().seq();
-    LogPosition position = rig.store.last().position().next();
+    LogPosition position = rig.store.log().last().position().next();
     rig.loop.pass(ofSeconds(2));
 
-    var first = (Edit.Commit) rig.store.read(position).edit();
+    var first = (Edit.Commit) rig.store.log().read(position).edit();
     assertThat(first.removals().stream().mapToInt(each -> each.positions().length).sum())
         .isBetween(1, 70_000);
     assertThat(rows()).isEqualTo(1_600);

@@ -187,7 +187,7 @@ class VersionsTest {
 
     save(op("patch", 2, "'price':10.50,'title':'late'"));
 
-    var commit = (Edit.Commit) rig.store.read(rig.store.last().position()).edit();
+    var commit = (Edit.Commit) rig.store.log().read(rig.store.log().last().position()).edit();
     assertThat(commit.segments())
         .extracting(part -> part.id().kind())
         .containsExactly(PartId.Kind.VERSIONS);

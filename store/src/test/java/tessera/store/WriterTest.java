@@ -178,7 +178,7 @@ class WriterTest {
     for (int batch = 0; batch < 40; batch++) {
       rig.write(Rig.puts(0, 40, batch), null);
       logMergesOfSegments();
-      rig.writer.reclaim(rig.store.committed().position());
+      rig.writer.reclaim(rig.store.log().committed().position());
       rig.loop.pass(Duration.ofSeconds(1));
     }
 
@@ -214,7 +214,7 @@ class WriterTest {
   @Test
   void closingRefusesWhatWasQueuedAndRollsBackWhatWasStaged() {
     rig.save(put("a", 1));
-    LogPosition committed = rig.store.committed().position();
+    LogPosition committed = rig.store.log().committed().position();
     rig.commits = false;
     var logged = rig.submit(delete("a"), "key");
     rig.loop.settle();
@@ -227,7 +227,7 @@ class WriterTest {
         .map(each -> code(each.resultNow()))
         .containsExactly(OUTCOME_UNKNOWN, OUTCOME_UNKNOWN, UNAVAILABLE);
 
-    rig.store.truncateAfter(committed);
+    rig.store.log().truncateAfter(committed);
     rig.commits = true;
     assertThat(saved(rig.lead().write(patch("a", 2), "key")).missing()).isEmpty();
     assertThat(rig.stock()).isEqualTo(Map.of("a", 2L));

@@ -38,10 +38,10 @@ final class LocalStore implements AutoCloseable {
     this.schema = schema;
     this.loop = loop;
     store = Store.open(disk, loop, new SecureRandom(), Tuning.DEFAULT, ThreadLoop::halt);
-    if (store.clusterId() == 0) {
-      store.join(1);
+    if (store.identity().clusterId() == 0) {
+      store.identity().join(1);
     }
-    store.promise(store.promised().next());
+    store.identity().promise(store.identity().promised().next());
     writer = store.lead(new Config(schema.toJson(), Limits.DEFAULT), false, this::commit);
     writer.start();
     commit();
@@ -73,7 +73,7 @@ final class LocalStore implements AutoCloseable {
 
   /** Whether segments are still being copied into memory, as they are after a start. */
   boolean isLoading() {
-    return onLoop(store::isLoading);
+    return onLoop(store.recovery()::isLoading);
   }
 
   /** Such as "31 segments, 24% dead, 2,100 MiB". */
@@ -112,11 +112,13 @@ final class LocalStore implements AutoCloseable {
   }
 
   private void commit() {
-    store.sync(
-        () -> {
-          store.commit(store.durable());
-          serving.complete(true);
-        });
+    store
+        .log()
+        .sync(
+            () -> {
+              store.log().commit(store.log().durable());
+              serving.complete(true);
+            });
   }
 
   private void tend() {

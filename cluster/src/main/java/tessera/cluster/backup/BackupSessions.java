@@ -53,7 +53,7 @@ public final class BackupSessions {
             caughtUp -> {
               caughtUp.close();
               CompletableFuture<Started> result = new CompletableFuture<>();
-              self.loop().execute(() -> begin(self.store()::backUp, result));
+              self.loop().execute(() -> begin(self.store().images()::backUp, result));
               return result;
             });
   }
@@ -68,21 +68,22 @@ public final class BackupSessions {
   /** Starts a backup of all that this node has, however little that is. */
   CompletableFuture<Started> startOfWholeLog() {
     CompletableFuture<Started> result = new CompletableFuture<>();
-    if (self.store().isDamaged() || !self.store().repairs().wanted().isEmpty()) {
+    if (self.store().recovery().isDamaged()
+        || !self.store().recovery().repairs().wanted().isEmpty()) {
       result.completeExceptionally(Code.UNAVAILABLE.because("this node is damaged"));
-    } else if (self.store().hasFallback()) {
+    } else if (self.store().recovery().hasFallback()) {
       refuseForAnother(result);
-    } else if (self.store().last().equals(LogId.START)) {
+    } else if (self.store().log().last().equals(LogId.START)) {
       result.completeExceptionally(Code.UNAVAILABLE.because("this node is empty"));
     } else {
-      begin(self.store()::backUpWholeLog, result);
+      begin(self.store().images()::backUpWholeLog, result);
     }
     return result;
   }
 
   private void beginAt(long round, long since, CompletableFuture<Started> result) {
-    if (self.store().committedRound() >= round) {
-      begin(done -> self.store().backUpRound(round, done), result);
+    if (self.store().rounds().committed() >= round) {
+      begin(done -> self.store().images().backUpRound(round, done), result);
     } else if (self.passed(CATCH_UP, since)) {
       result.completeExceptionally(Code.TOO_STALE.because("this node is behind"));
     } else {
@@ -97,7 +98,7 @@ public final class BackupSessions {
   /** The limit is checked first, since an image is as large as a checkpoint. */
   private void begin(
       Consumer<Consumer<Optional<Backup>>> backUp, CompletableFuture<Started> result) {
-    if (self.store().isShortOfDisk()) {
+    if (self.store().disk().isShort()) {
       refuseForAnother(result);
     } else if (held.size() + beginning < MOST) {
       beginning++;
@@ -113,7 +114,7 @@ public final class BackupSessions {
 
   private void hold(Optional<Backup> made, CompletableFuture<Started> result) {
     beginning--;
-    if (made.isEmpty() || self.store().isShortOfDisk()) {
+    if (made.isEmpty() || self.store().disk().isShort()) {
       made.ifPresent(Backup::release);
       refuseForAnother(result);
     } else {
@@ -169,7 +170,7 @@ public final class BackupSessions {
       return;
     }
     boolean idle = self.passed(IDLE_LIMIT, found.usedAt());
-    if (idle || self.store().isShortOfDisk()) {
+    if (idle || self.store().disk().isShort()) {
       LOG.warn(
           "Giving up the backup of snapshot {}: {}",
           found.backup().contents().snapshot().seq(),

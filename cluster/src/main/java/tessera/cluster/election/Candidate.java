@@ -37,7 +37,7 @@ import tessera.cluster.role.Evidence;
 import tessera.cluster.role.NodeContext;
 import tessera.cluster.role.RoleState;
 import tessera.index.Refusal;
-import tessera.store.Store;
+import tessera.store.StoreLog;
 import tessera.store.env.DiskFullException;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
@@ -180,7 +180,8 @@ public final class Candidate implements RoleState {
     if (stage instanceof Fencing
         && message instanceof Fenced fenced
         && !passedOver.contains(from)) {
-      Optional.ofNullable(fenced.oldestPrimary()).ifPresent(self.store()::fencePrimariesBefore);
+      Optional.ofNullable(fenced.oldestPrimary())
+          .ifPresent(self.store().identity()::fencePrimariesBefore);
       // A node of a restore that was tried elsewhere can join once a forced claim has passed it.
       boolean foreign = fenced.log().last().epoch().leapsFrom(recorded);
       // What a failed recovery has salvaged is the latest log, and only an operator may choose it.
@@ -240,7 +241,7 @@ public final class Candidate implements RoleState {
     if (forced || stage instanceof Adopting) {
       return forced ? LONGEST_STALL : STALLED;
     }
-    long failed = recorded.value() - self.store().committed().epoch().value();
+    long failed = recorded.value() - self.store().log().committed().epoch().value();
     return Collections.min(
         List.of(STALLED.multipliedBy(1L << Math.clamp(failed, 0, 3)), LONGEST_STALL));
   }
@@ -294,11 +295,11 @@ public final class Candidate implements RoleState {
       giveUp("it was superseded");
       return;
     }
-    if (!forced && claim.isOfUnfinishedRecovery(self.store().committed().epoch())) {
+    if (!forced && claim.isOfUnfinishedRecovery(self.store().log().committed().epoch())) {
       giveUp("this log was salvaged by a recovery that failed");
       return;
     }
-    answers.put(self.member(), fencedLog(self.store(), claim));
+    answers.put(self.member(), fencedLog(self.store().log(), claim));
     moveTo(new Fencing());
     gatherEvidence();
   }
@@ -307,35 +308,33 @@ public final class Candidate implements RoleState {
    * What a fenced node reports of its log: only what would survive a power cut. It first drops what
    * a failed forced recovery has left, which would outrank the logs that it was to do without.
    */
-  public static LogEnd fencedLog(Store store, Roster claim) {
+  public static LogEnd fencedLog(StoreLog log, Roster claim) {
     Epoch since = claim.forcedSince();
-    if (since != null && claim.epoch().isAfter(store.last().epoch())) {
-      LogPosition kept = store.last().position();
-      while (kept.isAfter(store.committed().position()) && !since.isAfter(store.epochAt(kept))) {
+    if (since != null && claim.epoch().isAfter(log.last().epoch())) {
+      LogPosition kept = log.last().position();
+      while (kept.isAfter(log.committed().position()) && !since.isAfter(log.epochAt(kept))) {
         kept = new LogPosition(kept.value() - 1);
       }
-      store.truncateAfter(kept);
+      log.truncateAfter(kept);
     }
-    store.syncNow();
-    return new LogEnd(lastOffered(store, claim), store.retainedAfter());
+    log.syncNow();
+    return new LogEnd(lastOffered(log, claim), log.retainedAfter());
   }
 
   /**
    * A recovery has no evidence. A later leader may have committed the records past this node's
    * limit, and this may be their last copy.
    */
-  private static LogId lastOffered(Store store, Roster claim) {
-    return claim.forcer().isPresent() || claim.listsOnlyADisk()
-        ? store.last()
-        : store.lastCounted();
+  private static LogId lastOffered(StoreLog log, Roster claim) {
+    return claim.forcer().isPresent() || claim.listsOnlyADisk() ? log.last() : log.lastCounted();
   }
 
   /** A log that was set aside counts only behind one that goes as far, past any limit too. */
   private void keepRecordsToCover(LogReach setAside) {
-    Store store = self.store();
-    if (setAside.isCoveredBy(store.last())
+    StoreLog log = self.store().log();
+    if (setAside.isCoveredBy(log.last())
         && answers.values().stream().map(LogEnd::last).noneMatch(setAside::isCoveredBy)) {
-      answers.put(self.member(), new LogEnd(store.last(), store.retainedAfter()));
+      answers.put(self.member(), new LogEnd(log.last(), log.retainedAfter()));
     }
   }
 
@@ -379,7 +378,7 @@ public final class Candidate implements RoleState {
         .coordination()
         .coordinator()
         .notedCommit(
-            self.store().clusterId(),
+            self.store().identity().clusterId(),
             noted -> {
               if (noted.isEmpty()) {
                 ifClaimStands(this::readNotedCommit);
@@ -405,7 +404,7 @@ public final class Candidate implements RoleState {
   private void chooseLog(Versioned record) {
     Member holder = holderOfBestLog();
     LogId end = Objects.requireNonNull(answers.get(holder)).last();
-    if (end.compareTo(self.store().last()) <= 0) {
+    if (end.compareTo(self.store().log().last()) <= 0) {
       lead(record);
     } else {
       LOG.info("Adopting the log of {}, which ends at {}", holder.name(), end);
@@ -424,7 +423,7 @@ public final class Candidate implements RoleState {
     subscription.retry();
     LogId end = adopting.end();
     if (!end.position().isAfter(subscription.matched())) {
-      if (self.store().contains(end)) {
+      if (self.store().log().contains(end)) {
         lead(adopting.record());
       } else {
         giveUp("the log of " + adopting.holder().name() + " has changed");
@@ -474,7 +473,7 @@ public final class Candidate implements RoleState {
   private boolean mayLackAWrite() {
     ElectionQuorum quorum = quorum();
     LogId committed =
-        claim.heldByPrimary(Collections.max(List.of(self.store().committed(), notedCommit)));
+        claim.heldByPrimary(Collections.max(List.of(self.store().log().committed(), notedCommit)));
     return quorum.lacksADisk()
         || (quorum.restsOnRestarted()
             && answers.entrySet().stream()
@@ -532,12 +531,12 @@ public final class Candidate implements RoleState {
 
   /** Those that no answer names may fit no standby, and then nothing could commit after them. */
   private void dropUncountedRecords() {
-    Store store = self.store();
+    StoreLog log = self.store().log();
     LogId best = Objects.requireNonNull(answers.get(holderOfBestLog())).last();
-    if (store.lastCounted().compareTo(best) <= 0 && best.compareTo(store.last()) < 0) {
+    if (log.lastCounted().compareTo(best) <= 0 && best.compareTo(log.last()) < 0) {
       LOG.info("Dropping the records after {}, which this node logged and never committed", best);
       try {
-        store.truncateAfter(best.position());
+        log.truncateAfter(best.position());
       } catch (DiskFullException evenWithBallast) {
         LOG.warn("There is no room to drop them", evenWithBallast);
       }

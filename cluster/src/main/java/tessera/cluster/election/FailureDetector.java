@@ -276,7 +276,7 @@ public final class FailureDetector {
   }
 
   private boolean isMyTurn(Map<Member, NodeReport> nodeReports) {
-    if (self.roster().isOfUnfinishedRecovery(self.store().committed().epoch())) {
+    if (self.roster().isOfUnfinishedRecovery(self.store().log().committed().epoch())) {
       return false;
     }
 
@@ -297,7 +297,8 @@ public final class FailureDetector {
             .map(Map.Entry::getKey);
     LogPosition bestRetainsAfter =
         Collections.max(nodeReports.entrySet(), fitness).getValue().log().retainedAfter();
-    if (bestRetainsAfter.isAfter(self.store().committed().position()) && !hasBestLog(nodeReports)) {
+    if (bestRetainsAfter.isAfter(self.store().log().committed().position())
+        && !hasBestLog(nodeReports)) {
       return false;
     }
     if (deferringSince.isEmpty()) {
@@ -323,7 +324,7 @@ public final class FailureDetector {
 
   private boolean hasBestLog(Map<Member, NodeReport> nodeReports) {
     return nodeReports.values().stream()
-        .allMatch(nodeReport -> nodeReport.log().last().compareTo(self.store().last()) <= 0);
+        .allMatch(nodeReport -> nodeReport.log().last().compareTo(self.store().log().last()) <= 0);
   }
 
   private void claimIf(List<Member> present, Predicate<Roster> stillRight) {

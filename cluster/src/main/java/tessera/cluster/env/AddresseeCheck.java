@@ -31,7 +31,7 @@ public final class AddresseeCheck {
     if (to == null) {
       return false;
     }
-    long ownCluster = self.store().clusterId();
+    long ownCluster = self.store().identity().clusterId();
     boolean isNamed = to.name().equals(self.name()) && to.peer().equals(peer);
     boolean isInGroup = clusterId == ownCluster && to.group().equals(self.group());
     if (isNamed && (isInGroup || ownCluster == 0)) {

@@ -166,7 +166,7 @@ public final class CoordinatorClient {
     }
     GroupId next = groups.get(found.size());
     coordinator.read(
-        self.store().clusterId(),
+        self.store().identity().clusterId(),
         next,
         read -> {
           if (read.isPresent() && isOfThisCluster(read.get().record())) {
@@ -225,11 +225,11 @@ public final class CoordinatorClient {
   private void glanceAtPrimarysRecord() {
     if (!self.group().ordersWrites()) {
       coordinator.glance(
-          self.store().clusterId(),
+          self.store().identity().clusterId(),
           self.group().primaryGroup(),
           read ->
               read.map(Versioned::record)
-                  .filter(record -> record.clusterId() != self.store().clusterId())
+                  .filter(record -> record.clusterId() != self.store().identity().clusterId())
                   .ifPresent(this::meet));
     }
   }
@@ -250,7 +250,7 @@ public final class CoordinatorClient {
   private void glance() {
     Epoch promised = self.epoch();
     coordinator.glance(
-        self.store().clusterId(),
+        self.store().identity().clusterId(),
         self.group(),
         read -> read.filter(found -> isOurs(found, promised)).ifPresent(this::learn));
   }
@@ -288,7 +288,7 @@ public final class CoordinatorClient {
   public void read(Consumer<Optional<Versioned>> done) {
     Roster known = known();
     coordinator.read(
-        self.store().clusterId(),
+        self.store().identity().clusterId(),
         self.group(),
         read -> {
           Optional<Versioned> ours = read.filter(found -> isOurs(found, known.epoch()));
@@ -406,10 +406,10 @@ public final class CoordinatorClient {
    */
   private void findOwnRecord(Consumer<Optional<Versioned>> done) {
     coordinator.glance(
-        self.store().clusterId(),
+        self.store().identity().clusterId(),
         self.group().primaryGroup(),
         first -> {
-          long own = self.store().clusterId();
+          long own = self.store().identity().clusterId();
           if (first.isEmpty() || (own != 0 && !isOfThisCluster(first.get().record()))) {
             done.accept(first);
             return;
@@ -428,18 +428,18 @@ public final class CoordinatorClient {
   }
 
   private void enter(Versioned first, GroupId group, Consumer<Optional<Versioned>> done) {
-    if (self.store().clusterId() == 0) {
+    if (self.store().identity().clusterId() == 0) {
       self.join(first.record().clusterId(), group);
     }
     if (self.group().ordersWrites()) {
       done.accept(Optional.of(first));
     } else {
-      coordinator.glance(self.store().clusterId(), self.group(), done);
+      coordinator.glance(self.store().identity().clusterId(), self.group(), done);
     }
   }
 
   private boolean isOfThisCluster(ClusterRecord record) {
-    return record.clusterId() == self.store().clusterId()
+    return record.clusterId() == self.store().identity().clusterId()
         && record.group().partitions() == self.group().partitions();
   }
 
@@ -459,7 +459,7 @@ public final class CoordinatorClient {
     if (isOurs(read.get(), self.epoch())) {
       LOG.info(
           "Joined cluster {}{}",
-          self.store().clusterId(),
+          self.store().identity().clusterId(),
           self.group().isPartitioned() ? ", in " + self.group() : "");
       joined = true;
       learn(read.get());
@@ -471,14 +471,17 @@ public final class CoordinatorClient {
   /** Takes the epoch that the node had promised before it asked for the record. */
   private boolean isOurs(Versioned read, Epoch promised) {
     ClusterRecord record = read.record();
-    if (record.clusterId() != self.store().clusterId()) {
+    if (record.clusterId() != self.store().identity().clusterId()) {
       meet(record);
       // A read that began before this node moved gives the record of the cluster that it has left.
-      boolean isLeft = self.store().unloggedAncestor().equals(Optional.of(record.clusterId()));
-      if (!isLeft && !record.ancestors().contains(self.store().clusterId()) && complaints.isDue()) {
+      boolean isLeft =
+          self.store().identity().unloggedAncestor().equals(Optional.of(record.clusterId()));
+      if (!isLeft
+          && !record.ancestors().contains(self.store().identity().clusterId())
+          && complaints.isDue()) {
         LOG.error(
             "The data directory belongs to cluster {}, but the coordinators serve cluster {}",
-            self.store().clusterId(),
+            self.store().identity().clusterId(),
             record.clusterId());
       }
       return false;

@@ -68,9 +68,10 @@ public final class LocalNode {
     // A restored log names the group that was backed up, which may still be at work.
     this.roster =
         store
+            .log()
             .group()
             .map(RosterCodec::decode)
-            .filter(logged -> !store.promised().leapsFrom(logged.epoch()))
+            .filter(logged -> !store.identity().promised().leapsFrom(logged.epoch()))
             .orElse(Roster.INITIAL);
     // From a random start, so that a reply meant for an earlier run matches nothing in this one.
     this.lastId = environment.random().nextLong(1L << 62);
@@ -92,7 +93,7 @@ public final class LocalNode {
    * An empty node's is {@link GroupId#SOLE} until it joins, and never changes after. Any thread.
    */
   public GroupId group() {
-    return store.groupId();
+    return store.identity().groupId();
   }
 
   /** The other groups. All else that this class knows of other nodes is of the node's own. */
@@ -109,7 +110,7 @@ public final class LocalNode {
   }
 
   void join(long clusterId, GroupId group) {
-    store.join(clusterId, group);
+    store.identity().join(clusterId, group);
     if (group.isPartitioned()) {
       member = incarnate();
       listener.placed();
@@ -140,11 +141,11 @@ public final class LocalNode {
     return new Member(
         settings.name(),
         incarnation,
-        store.diskId(),
+        store.identity().diskId(),
         settings.peer(),
         settings.http(),
         settings.zone(),
-        store.groupId(),
+        store.identity().groupId(),
         environment.locks());
   }
 
@@ -181,10 +182,10 @@ public final class LocalNode {
 
   /** Whether the store has a salvaged state and nothing after it, so that nobody has read it. */
   public boolean holdsOnlyASalvage() {
-    LogId last = store.last();
+    LogId last = store.log().last();
     return last.epoch().leapsFrom(Epoch.NONE)
-        && last.position().equals(store.retainedAfter())
-        && store.epochAt(LogPosition.START.next()).equals(last.epoch());
+        && last.position().equals(store.log().retainedAfter())
+        && store.log().epochAt(LogPosition.START.next()).equals(last.epoch());
   }
 
   public Loop loop() {
@@ -217,13 +218,13 @@ public final class LocalNode {
   }
 
   public Epoch epoch() {
-    return store.promised();
+    return store.identity().promised();
   }
 
   /** Stores an epoch if it is newer, and ends all that belonged to older ones. */
   public void promise(Epoch epoch) {
-    if (epoch.isAfter(store.promised())) {
-      store.promise(epoch);
+    if (epoch.isAfter(store.identity().promised())) {
+      store.identity().promise(epoch);
       listener.newEpoch();
     }
   }
@@ -354,7 +355,7 @@ public final class LocalNode {
 
   private Envelope envelope(Member to, Message message) {
     return new Envelope(
-        store.clusterId(),
+        store.identity().clusterId(),
         member,
         epoch(),
         message,

@@ -15,7 +15,7 @@ import tessera.cluster.group.Coordinator;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Placements;
 import tessera.cluster.group.Roster;
-import tessera.store.Store;
+import tessera.store.StoreIdentity;
 import tessera.store.id.GroupId;
 
 /** Finds a node its group: that of its disk, its operator's choice, or where it is needed most. */
@@ -46,10 +46,10 @@ public final class NodePlacer {
   }
 
   /** Throws if the disk has joined another group than the operator has chosen. */
-  public static void requireAgreement(NodeSettings settings, Store store) {
-    GroupId ofDisk = store.groupId();
+  public static void requireAgreement(NodeSettings settings, StoreIdentity identity) {
+    GroupId ofDisk = identity.groupId();
     int chosen = settings.partition().orElse(ofDisk.partition());
-    if (store.clusterId() != 0 && chosen != ofDisk.partition()) {
+    if (identity.clusterId() != 0 && chosen != ofDisk.partition()) {
       throw new IllegalArgumentException(
           "the data directory belongs to %s, and not to %s; leave out --partition, or use an empty directory"
               .formatted(ofDisk, describe(chosen)));
@@ -60,7 +60,7 @@ public final class NodePlacer {
   void place(ClusterRecord cluster, Consumer<Optional<GroupId>> done) {
     int partitions = cluster.group().partitions();
     OptionalInt chosen =
-        self.store().clusterId() == 0
+        self.store().identity().clusterId() == 0
             ? self.chosenPartition()
             : OptionalInt.of(self.group().partition());
     Optional<GroupId> wanted =
@@ -100,11 +100,11 @@ public final class NodePlacer {
     keeping.postpone(KEEP.plus(KEEP_PER_NODE.multipliedBy(self.directory().registeredNodes())));
     var entry = new Placements.Entry(self.name(), self.member().zone(), self.group());
     coordinator.glance(
-        self.store().clusterId(),
+        self.store().identity().clusterId(),
         self.group().primaryGroup(),
         read ->
             read.map(Versioned::record)
-                .filter(record -> record.clusterId() == self.store().clusterId())
+                .filter(record -> record.clusterId() == self.store().identity().clusterId())
                 .filter(record -> record.group().equals(self.group().primaryGroup()))
                 .ifPresent(_ -> coordinator.place(found -> found.with(entry), _ -> {})));
   }
@@ -161,7 +161,7 @@ public final class NodePlacer {
               .formatted(
                   self.name(),
                   given.get(),
-                  self.store().clusterId() == 0 ? "--partition" : "data directory",
+                  self.store().identity().clusterId() == 0 ? "--partition" : "data directory",
                   wanted.get(),
                   self.name()));
       return Optional.empty();

@@ -35,7 +35,7 @@ public final class StallMeter {
     long gapMillis =
         Math.min(Duration.ofNanos(now - tickedAt).toMillis(), LONGEST_PAUSE.toMillis());
     long waitMillis =
-        Math.max(gapMillis - interval.toMillis(), self.store().syncingFor().toMillis());
+        Math.max(gapMillis - interval.toMillis(), self.store().disk().syncingFor().toMillis());
     stalledMillis.add(waitMillis > STALL.toMillis() ? gapMillis : 0, now);
     waitTimesMillis.add(waitMillis * gapMillis, now);
     tickedAt = now;

@@ -153,7 +153,7 @@ public final class Freshness implements ReadPoint {
 
   private void takeReached() {
     while (!pending.isEmpty() && pending.getFirst().token().seq() <= readableSeq.getAsLong()) {
-      if (pending.getFirst().heardIn().isAfter(self.store().last().epoch())) {
+      if (pending.getFirst().heardIn().isAfter(self.store().log().last().epoch())) {
         return;
       }
       try {

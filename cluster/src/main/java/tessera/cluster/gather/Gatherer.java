@@ -158,7 +158,7 @@ public final class Gatherer implements Partitions {
 
     @Override
     public CompletableFuture<byte[]> answer(Ask ask) {
-      if (ask.snapshot().clusterId() != self.store().clusterId()
+      if (ask.snapshot().clusterId() != self.store().identity().clusterId()
           || ask.partition() != self.group().partition()) {
         return refuse("does not hold that partition");
       }

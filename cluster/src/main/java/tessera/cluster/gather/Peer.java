@@ -119,7 +119,7 @@ final class Peer {
       watches.remove().reply.cancel(false);
     }
     watchedAt = self.now();
-    var known = new Token(self.store().clusterId(), Epoch.NONE, progress.seq());
+    var known = new Token(self.store().identity().clusterId(), Epoch.NONE, progress.seq());
     var watch = ask(new Ask(Ask.Kind.WATCH, member.group().partition(), known, new byte[0]));
     long id = self.nextId();
     watches.add(new Watch(id, watch));

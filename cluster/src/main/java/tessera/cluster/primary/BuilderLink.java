@@ -207,8 +207,8 @@ final class BuilderLink implements Builders.Builder {
    * recovery may have given them up.
    */
   void deliver() {
-    List<Round> rounds = self.store().untrimmedRounds();
-    long lacked = self.store().committedRound() - deliveredRound;
+    List<Round> rounds = self.store().rounds().untrimmed();
+    long lacked = self.store().rounds().committed() - deliveredRound;
     long due = Math.min(lacked, report.loggedRound() + MOST_ROUNDS_IN_FLIGHT - deliveredRound);
     if (hasReported && !hasOtherRound && lease.isHeld() && 0 < due && lacked <= rounds.size()) {
       int first = rounds.size() - (int) lacked;
@@ -248,13 +248,13 @@ final class BuilderLink implements Builders.Builder {
   private void onReport(Message.Progress progress) {
     reportId = progress.id();
     report = progress.report();
-    long last = self.store().committedRound();
-    long trimmed = last - self.store().untrimmedRounds().size();
+    long last = self.store().rounds().committed();
+    long trimmed = last - self.store().rounds().untrimmed().size();
     RoundsEnd logged = report.logged();
     hasOtherRound =
         logged == null
             ? report.loggedRound() > last
-            : !self.store().rounds().committed().has(logged);
+            : !self.store().rounds().reader().committed().has(logged);
     lacksTrimmedRound = progress.canCommit() && report.loggedRound() < trimmed;
     boolean canFollow = trimmed <= report.loggedRound() && !hasOtherRound;
     isAble =

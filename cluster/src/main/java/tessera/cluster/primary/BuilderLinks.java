@@ -25,7 +25,7 @@ final class BuilderLinks implements Builders {
   BuilderLinks(LocalNode self, ClusterRecord record, PrimaryLease lease, LongSupplier confirmedAt) {
     boolean isNew =
         !self.group().holdsListings()
-            && record.awaitsAlignment(self.store().rounds().logged().lastEpoch());
+            && record.awaitsAlignment(self.store().rounds().reader().logged().lastEpoch());
     aligner = isNew ? new GroupAligner(self, Objects.requireNonNull(record.origin())) : null;
     links =
         self.group().holdsListings()

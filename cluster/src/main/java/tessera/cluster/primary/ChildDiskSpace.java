@@ -77,7 +77,7 @@ final class ChildDiskSpace {
     }
     long logBytes = Objects.requireNonNullElse(child.report().logBytes(), 0L);
     return OptionalLong.of(
-        new DiskCapacity(diskBytes, logBytes).forLikeOf(self.store().capacity()));
+        new DiskCapacity(diskBytes, logBytes).forLikeOf(self.store().disk().capacity()));
   }
 
   boolean isShort(Member node) {

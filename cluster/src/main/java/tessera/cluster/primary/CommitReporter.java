@@ -30,7 +30,7 @@ final class CommitReporter {
   }
 
   void tick() {
-    LogId committed = self.store().committed();
+    LogId committed = self.store().log().committed();
     long seq = self.store().snapshots().seqAt(committed.position());
     // A partition's old disks show by the primary's rounds.
     if (!self.group().ordersWrites() || seq == reportedSeq || isCalling || !pause.isDue()) {
@@ -39,7 +39,7 @@ final class CommitReporter {
     isCalling = true;
     long calledAt = self.now();
     coordinator.noteCommit(
-        self.store().clusterId(),
+        self.store().identity().clusterId(),
         committed,
         isNoted -> {
           isCalling = false;

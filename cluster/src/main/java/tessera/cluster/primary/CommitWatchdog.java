@@ -26,8 +26,8 @@ final class CommitWatchdog {
   }
 
   void tick(Stream<Child> standbys) {
-    LogPosition nowCommitted = self.store().committed().position();
-    LogPosition last = self.store().last().position();
+    LogPosition nowCommitted = self.store().log().committed().position();
+    LogPosition last = self.store().log().last().position();
     if (nowCommitted.isAfter(committed)) {
       committed = nowCommitted;
       movedAt = self.now();
@@ -54,6 +54,7 @@ final class CommitWatchdog {
   }
 
   private boolean hasWaited(Duration time) {
-    return self.passed(time.plusMillis(self.store().uncommittedBytes() / BYTES_PER_MILLI), movedAt);
+    return self.passed(
+        time.plusMillis(self.store().log().uncommittedBytes() / BYTES_PER_MILLI), movedAt);
   }
 }

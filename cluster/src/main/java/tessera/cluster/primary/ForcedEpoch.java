@@ -52,7 +52,7 @@ final class ForcedEpoch {
   ForcedEpoch(NodeContext context) {
     this.context = context;
     this.self = context.self();
-    this.adopted = self.store().validEnd().last();
+    this.adopted = self.store().recovery().validEnd().last();
     this.polling = new IntervalTimer(self, Duration.ofMillis(500));
     this.accompaniedAt = self.now();
     this.oldGroupHeardAt = accompaniedAt;
@@ -109,7 +109,7 @@ final class ForcedEpoch {
     for (Map.Entry<Member, NodeReport> entry : nodeReports.entrySet()) {
       Member node = entry.getKey();
       LogId end = context.coordination().worthOf(entry.getValue());
-      if (!self.store().contains(entry.getValue().log().last())
+      if (!self.store().log().contains(entry.getValue().log().last())
           && (end.compareTo(adopted) > 0
               || context.fallback().hasOverlooked(node, entry.getValue()))) {
         giveUp(node.name() + " is back, with a log that ends at " + end);

@@ -70,7 +70,7 @@ final class GroupAligner {
     if (unheard.isPresent()) {
       return unheard.map(ASKING::formatted);
     }
-    RoundReader reader = self.store().rounds();
+    RoundReader reader = self.store().rounds().reader();
     SharedState own = reader.sharedState();
     standings.put(self.group(), new Message.Standing(id, reader.committed(), own));
     return isAligned(own) ? alignPartitions(own, reader.committed()) : alignOwnGroup(writer);

@@ -130,7 +130,8 @@ public final class Primary implements RoleState {
     this.rooms = new ChildDiskSpace(self, context.children(), writer::wouldFitIn);
     this.choice = new StandbySelector(self, context.children(), rooms, recruits);
     this.formats = new FormatUpgrader(context, writer, survey);
-    this.standbys = new Standbys(context, roster, store.last().position(), lease, new Regrouping());
+    this.standbys =
+        new Standbys(context, roster, store.log().last().position(), lease, new Regrouping());
     this.backpressure = new StandbyBackpressure(self);
     this.health =
         new PrimaryHealth(
@@ -139,7 +140,7 @@ public final class Primary implements RoleState {
             standbys,
             successor -> onMessage(self.member(), new HandOver(successor)));
     this.merges = new MergeGate(self, context.children(), standbys);
-    store.sync(this::commit);
+    store.log().sync(this::commit);
   }
 
   @Override
@@ -358,7 +359,7 @@ public final class Primary implements RoleState {
   private void onAppend() {
     if (!closed) {
       context.children().feedAll();
-      store.sync(this::commit);
+      store.log().sync(this::commit);
     }
   }
 
@@ -369,14 +370,15 @@ public final class Primary implements RoleState {
     }
     LogPosition acknowledged = standbys.reached(Child::durable).orElse(LogPosition.START);
     acknowledged = writer.allowCommit(acknowledged, this::commit);
-    LogPosition safe = acknowledged.min(store.durable());
-    if (safe.isAfter(store.committed().position()) && store.epochAt(safe).equals(self.epoch())) {
+    LogPosition safe = acknowledged.min(store.log().durable());
+    if (safe.isAfter(store.log().committed().position())
+        && store.log().epochAt(safe).equals(self.epoch())) {
       commit(safe);
     }
   }
 
   private void commit(LogPosition position) {
-    store.commit(position);
+    store.log().commit(position);
     builders.onCommit();
     context.transitions().committed();
     context.children().announceOffers();
@@ -403,11 +405,12 @@ public final class Primary implements RoleState {
       try (Snapshot newest = store.snapshots().newest()) {
         context.freshness().vouched(new FreshnessProof(newest.token(), ageNanos.getAsLong()));
         if (self.group().ordersWrites()) {
-          Long round = self.group().isPartitioned() ? store.committedRound() : null;
+          Long round = self.group().isPartitioned() ? store.rounds().committed() : null;
           context
               .latest()
               .answered(
-                  new Message.Latest(id, newest.token(), store.committed().position(), round));
+                  new Message.Latest(
+                      id, newest.token(), store.log().committed().position(), round));
         }
       }
     }

@@ -18,7 +18,8 @@ import tessera.cluster.group.ElectionQuorum;
 import tessera.cluster.group.Member;
 import tessera.cluster.replication.Child;
 import tessera.cluster.role.NodeContext;
-import tessera.store.Store;
+import tessera.store.DiskHealth;
+import tessera.store.StoreLog;
 import tessera.store.id.LogPosition;
 import tessera.store.write.StoreWriter;
 
@@ -48,7 +49,8 @@ final class PrimaryHealth {
 
   private final NodeContext context;
   private final LocalNode self;
-  private final Store store;
+  private final StoreLog log;
+  private final DiskHealth disk;
   private final StoreWriter writer;
   private final Standbys standbys;
   private final Consumer<Member> handOver;
@@ -69,7 +71,8 @@ final class PrimaryHealth {
       NodeContext context, StoreWriter writer, Standbys standbys, Consumer<Member> handOver) {
     this.context = context;
     this.self = context.self();
-    this.store = self.store();
+    this.log = self.store().log();
+    this.disk = self.store().disk();
     this.writer = writer;
     this.standbys = standbys;
     this.handOver = handOver;
@@ -83,7 +86,7 @@ final class PrimaryHealth {
 
   /** What keeps it from committing, if anything does. */
   Optional<String> ailment() {
-    if (store.isDiskHung()) {
+    if (disk.isHung()) {
       return Optional.of("its disk hangs");
     }
     return self.passed(STUCK, movedAt) ? Optional.of("no standby takes its log") : Optional.empty();
@@ -92,7 +95,7 @@ final class PrimaryHealth {
   void tick() {
     noteProgress();
     // Its log files may hold records that were dropped, and so seem not to fit its standbys.
-    if (!store.takesOnlyDeletes()) {
+    if (!disk.takesOnlyDeletes()) {
       noShorterAt = self.now();
     }
     if (!polling.isDue()) {
@@ -100,11 +103,11 @@ final class PrimaryHealth {
     }
     if (self.passed(POLL, commitsFlowedAt)) {
       // A flush that hangs in a read logs nothing, so no sync would show it.
-      store.probeDisk();
+      disk.probe();
     }
     if (!standbys.listed().isEmpty()
         && (ailment().isPresent()
-            || store.takesOnlyDeletes()
+            || disk.takesOnlyDeletes()
             || isSlow()
             || mayReturnHomeTo(standbys.listed()))) {
       context.poller().ask(standbys.listed(), POLL, this::polled);
@@ -121,7 +124,7 @@ final class PrimaryHealth {
   }
 
   private void noteProgress() {
-    LogPosition nowCommitted = store.committed().position();
+    LogPosition nowCommitted = log.committed().position();
     boolean commits = nowCommitted.isAfter(committed);
     if (commits || writer.isDrained()) {
       commitsFlowedAt = self.now();
@@ -133,7 +136,7 @@ final class PrimaryHealth {
     LogPosition nowDurable =
         followers.stream().map(Child::durable).reduce(durable, LogPosition::max);
     if (commits
-        || nowCommitted.equals(store.last().position())
+        || nowCommitted.equals(log.last().position())
         || nowDurable.isAfter(durable)
         || followers.stream().anyMatch(this::isBusy)) {
       movedAt = self.now();

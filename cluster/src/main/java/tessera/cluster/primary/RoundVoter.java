@@ -53,12 +53,12 @@ final class RoundVoter {
   /** Every read needs every partition, so one that cannot commit its rounds still shows them. */
   private void showUncommittedRounds() {
     long before = committedRound;
-    committedRound = self.store().committedRound();
+    committedRound = self.store().rounds().committed();
     if (committedRound > before || committedRound == writer.loggedRound()) {
       movedAt = self.now();
     } else if (self.passed(STALLED, movedAt)) {
       long shown = self.store().snapshots().readableSeq();
-      self.store().publishEarly();
+      self.store().rounds().publishEarly();
       if (self.store().snapshots().readableSeq() > shown) {
         onReadable.run();
       }
@@ -87,7 +87,7 @@ final class RoundVoter {
   }
 
   private void tellStanding(Member primary, long id) {
-    RoundReader reader = self.store().rounds();
+    RoundReader reader = self.store().rounds().reader();
     try {
       self.send(
           primary,
@@ -104,7 +104,7 @@ final class RoundVoter {
   private boolean canCommit() {
     return leader.writer().isPresent()
         && writer.loss().isEmpty()
-        && !self.store().isDiskHung()
+        && !self.store().disk().isHung()
         && commits.pace() != CommitPace.STALLED;
   }
 }

@@ -127,7 +127,7 @@ final class StandbySelector {
 
   /** Two standbys that are stuck stop the commit point, and so would seem level for ever. */
   private boolean holdsUpCommits(Child standby, LogPosition furthest) {
-    return furthest.isAfter(self.store().committed().position().max(standby.durable()))
+    return furthest.isAfter(self.store().log().committed().position().max(standby.durable()))
         && !standby.hasTakenLogWithin(LEVEL);
   }
 

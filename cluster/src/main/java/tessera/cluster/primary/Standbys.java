@@ -175,7 +175,7 @@ final class Standbys {
       proposed = listed;
     } else if (!standbys.equals(proposed())) {
       proposed = new Group(self.member(), standbys);
-      proposedAt = self.store().committed().position();
+      proposedAt = self.store().log().committed().position();
     }
   }
 
@@ -195,12 +195,12 @@ final class Standbys {
 
   /** What a group must have synced before it is listed. */
   private LogPosition needed() {
-    return opening.max(self.store().committed().position());
+    return opening.max(self.store().log().committed().position());
   }
 
   private boolean isReady() {
     return isProposing()
-        && !opening.isAfter(self.store().durable())
+        && !opening.isAfter(self.store().log().durable())
         && (proposed().isEmpty() || proposedHolds(needed()));
   }
 
@@ -243,19 +243,21 @@ final class Standbys {
    */
   private void send(Versioned record, Roster next) {
     Store store = self.store();
-    if (!hasTakenOver() || store.proposedRevision() >= next.revision()) {
+    if (!hasTakenOver() || store.identity().proposedRevision() >= next.revision()) {
       context.coordination().compareAndSet(record, next, this::onOutcome);
       return;
     }
-    store.noteProposal(
-        next.revision(),
-        isNoted -> {
-          if (isNoted && !closed) {
-            send(record, next);
-          } else {
-            onOutcome(Optional.empty());
-          }
-        });
+    store
+        .identity()
+        .noteProposal(
+            next.revision(),
+            isNoted -> {
+              if (isNoted && !closed) {
+                send(record, next);
+              } else {
+                onOutcome(Optional.empty());
+              }
+            });
   }
 
   private void onOutcome(Optional<Versioned> outcome) {

@@ -92,7 +92,7 @@ public final class SnapshotSelector {
   /** Call it before the store gives up its snapshots. */
   public void rememberFloor() {
     // Such a log may be an ancestor's, whose seqs say nothing of this cluster's.
-    boolean superseded = self.roster().forcedIn().isAfter(self.store().committed().epoch());
+    boolean superseded = self.roster().forcedIn().isAfter(self.store().log().committed().epoch());
     if (self.store().config().isPresent() && !self.holdsOnlyASalvage() && !superseded) {
       floorSeq = Math.max(floorSeq, self.store().snapshots().newestSeq());
     }
@@ -252,7 +252,7 @@ public final class SnapshotSelector {
       } else {
         attempt();
       }
-      Epoch reached = self.store().committed().epoch();
+      Epoch reached = self.store().log().committed().epoch();
       if (waiters.contains(this) && hasTokenAfter(reached)) {
         latest.find(found -> refuseIfOfAnotherHistory(found.token()));
       }
@@ -286,8 +286,8 @@ public final class SnapshotSelector {
 
     private boolean hasAllAwaited() {
       return hasReached(terms)
-          && !awaited.isAfter(self.store().committed().position())
-          && awaitedRound <= self.store().committedRound();
+          && !awaited.isAfter(self.store().log().committed().position())
+          && awaitedRound <= self.store().rounds().committed();
     }
 
     private void timeOut() {

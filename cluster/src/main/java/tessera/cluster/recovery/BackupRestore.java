@@ -128,7 +128,7 @@ public final class BackupRestore {
   }
 
   private void installOnceSurveyed(Store store) {
-    if (store.isSurveying()) {
+    if (store.recovery().isSurveying()) {
       loop.schedule(POLL, () -> installOnceSurveyed(store));
       return;
     }
@@ -140,22 +140,23 @@ public final class BackupRestore {
   private ClusterRecord install(Store store) {
     Epoch epoch = plan.epoch();
     OptionalLong parent = plan.parent;
-    store.join(plan.clusterId, plan.group);
-    plan.share().ifPresentOrElse(store::install, () -> store.install(plan.backup));
+    store.identity().join(plan.clusterId, plan.group);
+    plan.share()
+        .ifPresentOrElse(store.recovery()::install, () -> store.recovery().install(plan.backup));
     Config saved = store.config().orElseThrow();
     Config config = saved.withLimits(saved.limits().withNodesPerDisk(plan.nodesPerDisk));
     if (plan.group.isPartitioned()) {
       // A further rise would take a seq, which only a round may.
       config = config.raisedTo(Formats.LEAST_WRITTEN);
     }
-    store.promise(epoch);
+    store.identity().promise(epoch);
     store.openRestored(config, parent);
-    store.syncNow();
+    store.log().syncNow();
     // The log has the synonyms, which may be too many for a coordinator's record.
     return new ClusterRecord(
         plan.clusterId,
         config.withSynonyms(SynonymRules.NONE),
-        Roster.restored(epoch, nodeName, store.diskId()),
+        Roster.restored(epoch, nodeName, store.identity().diskId()),
         parent.isEmpty()
             ? null
             : new ClusterOrigin(List.of(parent.getAsLong()), List.of(), plan.backup.at()),

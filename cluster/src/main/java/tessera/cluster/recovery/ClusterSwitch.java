@@ -22,24 +22,34 @@ public record ClusterSwitch(NodeContext context, SnapshotSelector reads) {
     Store store = self.store();
     ClusterOrigin origin = record.origin();
     return origin != null
-        && origin.admits(store.clusterId(), self.member(), store.validEnd().beforeOpening())
+        && origin.admits(
+            store.identity().clusterId(),
+            self.member(),
+            store.recovery().validEnd().beforeOpening())
         && record.roster().epoch().leapsFrom(self.epoch())
-        && !store.hasFallback();
+        && !store.recovery().hasFallback();
   }
 
   /** The node must neither lead nor follow a parent. */
   public void moveTo(ClusterRecord record) {
     Store store = context.self().store();
-    LOG.warn("Leaving cluster {}, as an operator has asked", store.clusterId());
+    LOG.warn("Leaving cluster {}, as an operator has asked", store.identity().clusterId());
     context.freshness().forget();
     reads.forgetFloor();
-    if (!store.isDamaged()) {
+    if (!store.recovery().isDamaged()) {
       // What a failed recovery has left holds no write, and would outrank the best log.
-      store.truncateAfter(
-          store.validEnd().beforeOpening().position().max(store.committed().position()));
-      store.syncNow();
+      store
+          .log()
+          .truncateAfter(
+              store
+                  .recovery()
+                  .validEnd()
+                  .beforeOpening()
+                  .position()
+                  .max(store.log().committed().position()));
+      store.log().syncNow();
     }
-    store.moveTo(record.clusterId(), record.roster().epoch());
+    store.identity().moveTo(record.clusterId(), record.roster().epoch());
     context.self().learn(record.roster());
     LOG.info("Joined cluster {}", record.clusterId());
   }

@@ -333,7 +333,10 @@ public final class ForcedRecovery {
               + option(Stream.of(EVERYTHING)));
     }
     if (end.compareTo(context.coordination().worthOf(own)) > 0
-        && best.getValue().log().retainedAfter().isAfter(self.store().committed().position())) {
+        && best.getValue()
+            .log()
+            .retainedAfter()
+            .isAfter(self.store().log().committed().position())) {
       return Optional.of("this node is too far behind" + elsewhere);
     }
     if (self.group().isPartitioned() && !end.equals(context.coordination().worthOf(own))) {
@@ -343,7 +346,7 @@ public final class ForcedRecovery {
   }
 
   private Optional<String> objectionToSalvage() {
-    List<Blob> lost = self.store().repairs().wanted();
+    List<Blob> lost = self.store().recovery().repairs().wanted();
     if (lost.isEmpty()) {
       return Optional.of("this node is still checking its files");
     }
@@ -417,7 +420,7 @@ public final class ForcedRecovery {
                 salvage(silentNodes, unchanged.get(), asked);
                 return;
               }
-              damageReportsAtClaim = self.store().repairs().reports();
+              damageReportsAtClaim = self.store().recovery().repairs().reports();
               context
                   .transitions()
                   .claim(unchanged.get(), new ElectionReason(/* forced= */ true, witnesses));
@@ -443,7 +446,7 @@ public final class ForcedRecovery {
               LOG.warn("An operator gives up {}", mayGiveUp);
               boolean switched = context.fallback().salvage(mayGiveUp, heard, result);
               salvaged |= switched;
-              if (++tries <= MOST_TRIES && (switched || self.store().isDamaged())) {
+              if (++tries <= MOST_TRIES && (switched || self.store().recovery().isDamaged())) {
                 // Other damage may have come to light, which a peer may be able to repair.
                 callRollAgain(silentNodes);
               } else {
@@ -480,7 +483,7 @@ public final class ForcedRecovery {
   /** A repair may be over before the next look. */
   private boolean hasStoodAside() {
     return roleState.get() instanceof Repairing
-        || self.store().repairs().reports() != damageReportsAtClaim;
+        || self.store().recovery().repairs().reports() != damageReportsAtClaim;
   }
 
   private boolean isTakingOver() {

@@ -90,11 +90,14 @@ public final class NewClusterRecovery {
                 registered -> {
                   if (read.isEmpty() || registered.isEmpty()) {
                     fail(Code.UNAVAILABLE, "the coordinators did not answer");
-                  } else if (read.get().record().clusterId() != self.store().clusterId()) {
+                  } else if (read.get().record().clusterId()
+                      != self.store().identity().clusterId()) {
                     fail(
                         Code.INVALID_REQUEST,
                         "this node is of cluster %d, and its coordinators hold cluster %d; send the request to a node of that one"
-                            .formatted(self.store().clusterId(), read.get().record().clusterId()));
+                            .formatted(
+                                self.store().identity().clusterId(),
+                                read.get().record().clusterId()));
                   } else {
                     readPartitions(read.get(), registered.get());
                   }
@@ -287,7 +290,7 @@ public final class NewClusterRecovery {
 
   /** A node that is asked under another id reads the record, so the polls also spread the news. */
   private void awaitPrimary(long clusterId, List<FoundingGroup> groups, long idleSince) {
-    if (self.store().clusterId() != clusterId) {
+    if (self.store().identity().clusterId() != clusterId) {
       context.coordination().doubt();
     }
     context
@@ -303,7 +306,7 @@ public final class NewClusterRecovery {
       List<FoundingGroup> groups,
       Map<Member, NodeReport> nodeReports,
       long idleSince) {
-    boolean moved = self.store().clusterId() == clusterId;
+    boolean moved = self.store().identity().clusterId() == clusterId;
     Optional<Member> primary = workingPrimary(nodeReports);
     List<Member> holders = groups.stream().map(group -> group.best().getKey()).toList();
     NodeReport ofHolder = nodeReports.get(holders.getFirst());

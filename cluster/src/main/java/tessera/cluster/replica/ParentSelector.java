@@ -172,7 +172,8 @@ final class ParentSelector {
         !isStale(vouchAgeNanos, probeReply.path())
             && !isStale(probeReply.lagNanos(), probeReply.path())
             && !probeReply.path().contains(self.name());
-    boolean continues = !probeReply.retainedAfter().isAfter(self.store().committed().position());
+    boolean continues =
+        !probeReply.retainedAfter().isAfter(self.store().log().committed().position());
     return well
         && !relayAwaitsLargeRecord()
         && probeReply.room()

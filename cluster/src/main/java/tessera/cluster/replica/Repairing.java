@@ -85,7 +85,7 @@ public final class Repairing implements Inactive {
   public Repairing(NodeContext context) {
     this.context = context;
     this.self = context.self();
-    this.repairs = self.store().repairs();
+    this.repairs = self.store().recovery().repairs();
     this.damagedCopies = repairs.damagedCopies();
     this.fetcher = new BlobFetcher(self, repairs, () -> this);
     this.rounds = new IntervalTimer(self, BETWEEN_ROUNDS);
@@ -245,7 +245,7 @@ public final class Repairing implements Inactive {
     }
     String reason = "it " + trouble() + ", and no peer has one";
     boolean hasAskedAll = nodeReports.size() > 1 && ended.asked.containsAll(nodeReports.keySet());
-    if (hasAskedAll && self.store().isDamagedBeforeAnyWrite()) {
+    if (hasAskedAll && self.store().recovery().isDamagedBeforeAnyWrite()) {
       context.transitions().startOver(reason);
     } else if (isInvitedByForce() || (hasAskedAll && isDispensable(nodeReports, ended.damaged))) {
       context.fallback().replaceLog(reason);

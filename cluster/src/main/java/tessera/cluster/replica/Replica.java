@@ -244,7 +244,7 @@ public final class Replica implements RoleState {
             : to.offers();
     boolean mayStandBy =
         role() == Role.STANDBY || self.primary().filter(to.parent()::equals).isPresent();
-    DiskCapacity capacity = self.store().capacity();
+    DiskCapacity capacity = self.store().disk().capacity();
     Long diskBytes = mayStandBy ? capacity.totalBytes() : null;
     Long logBytes = mayStandBy ? capacity.logBytes() : null;
     List<Long> read = pin.isPresent() ? pins.unansweredReads() : null;
@@ -325,7 +325,7 @@ public final class Replica implements RoleState {
 
   private void follow(Member parent) {
     leaveParent();
-    LOG.info("Following {} from record {}", parent.name(), self.store().committed());
+    LOG.info("Following {} from record {}", parent.name(), self.store().log().committed());
     uplink = new Uplink(context, parent, copies);
     slowLinks.moved();
     pins.parentChanged();

@@ -34,10 +34,10 @@ final class UnusedBlobCleaner {
   void review(List<Blob> wanted, long lagNanos) {
 
     wanted.forEach(blob -> offeredAt.put(blob, self.now()));
-    if (self.store().isShortOfDisk()) {
+    if (self.store().disk().isShort()) {
       // The records that would show what is still needed may be waiting for this very room.
       offeredAt.keySet().retainAll(wanted);
-      self.store().dropSparesOtherThan(wanted);
+      self.store().images().dropSparesOtherThan(wanted);
       return;
     }
     Set<Blob> ended =

@@ -117,7 +117,10 @@ final class Uplink {
     }
     return subscription.isAccepted()
         ? Optional.of(
-            self.store().snapshots().takeOldestUsed().min(self.store().committed().position()))
+            self.store()
+                .snapshots()
+                .takeOldestUsed()
+                .min(self.store().log().committed().position()))
         : Optional.empty();
   }
 
@@ -209,11 +212,11 @@ final class Uplink {
   }
 
   private void advance(StateTransfer underWay) {
-    Optional<LogId> goal = underWay.goal().filter(self.store()::contains);
+    Optional<LogId> goal = underWay.goal().filter(self.store().log()::contains);
     if (goal.isPresent()) {
       // Installing the image would drop the records after it, which may be committed.
       transfer = null;
-      self.store().commit(goal.get().position());
+      self.store().log().commit(goal.get().position());
       context.transitions().committed();
       return;
     }
@@ -229,7 +232,7 @@ final class Uplink {
       return;
     }
     try {
-      if (image.get().at().position().isAfter(self.store().committed().position())) {
+      if (image.get().at().position().isAfter(self.store().log().committed().position())) {
         if (self.roster().isOfUnfinishedRecovery(image.get().at().epoch())) {
           context.fallback().keepIfForced();
         }
@@ -250,7 +253,7 @@ final class Uplink {
         LOG.info(
             "Copying from {}, which no longer has the records after {}",
             parent.name(),
-            self.store().committed());
+            self.store().log().committed());
         diverged = false;
         transfer = new StateTransfer(self, parent, copies);
       }
@@ -258,7 +261,7 @@ final class Uplink {
       case PASSED_OVER -> {
         // Until a group is listed the takeover may fail, and the next may adopt this log.
         if (self.primary().isPresent() && !context.fallback().isKept() && !wasGivenUp()) {
-          subscription.uncopiedWrite().ifPresent(self.store().doubtedCopies()::keep);
+          subscription.uncopiedWrite().ifPresent(self.store().recovery().doubtedCopies()::keep);
         }
         diverge();
       }
@@ -266,12 +269,12 @@ final class Uplink {
   }
 
   private boolean wasGivenUp() {
-    LogId committed = self.store().committed();
+    LogId committed = self.store().log().committed();
     return self.roster().forcedIn().isAfter(committed.epoch()) || self.holdsOnlyASalvage();
   }
 
   private void diverge() {
-    LogId committed = self.store().committed();
+    LogId committed = self.store().log().committed();
     if (wasGivenUp()) {
       context.fallback().replaceLog("a forced recovery gave up record " + committed);
       return;
@@ -282,7 +285,7 @@ final class Uplink {
     if (complaints.isDue()) {
       LOG.error(
           "Refusing reads: this log ends at {}, and is committed to {}, but {} has another history",
-          self.store().last(),
+          self.store().log().last(),
           committed,
           parent.name());
     }

@@ -18,7 +18,7 @@ import tessera.cluster.env.Message.Follow;
 import tessera.cluster.env.Message.RecordPiece;
 import tessera.cluster.env.Message.SubtreeReport;
 import tessera.cluster.group.Member;
-import tessera.store.Store;
+import tessera.store.StoreLog;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.log.RecordReader;
@@ -47,6 +47,7 @@ public final class Child {
   private record InFlight(StreamOffset upTo, long bytes) {}
 
   private final LocalNode self;
+  private final StoreLog log;
   private final Member member;
   private final Follow follow;
   private final Deque<InFlight> inFlight = new ArrayDeque<>();
@@ -85,6 +86,7 @@ public final class Child {
 
   Child(LocalNode self, Member member, Follow follow) {
     this.self = self;
+    this.log = self.store().log();
     this.member = member;
     this.follow = follow;
     this.rate = new ReplicationRate(self);
@@ -92,7 +94,7 @@ public final class Child {
     this.sent = follow.after().position();
     this.heardAt = self.now();
     this.goalSetAt = heardAt;
-    this.goal = self.store().committed().position();
+    this.goal = log.committed().position();
   }
 
   public Member member() {
@@ -198,7 +200,7 @@ public final class Child {
     if (!goal.isAfter(ack.matched())) {
       caughtUpAt = OptionalLong.of(goalSetAt);
 
-      goal = self.store().committed().position();
+      goal = log.committed().position();
       goalSetAt = heardAt;
     }
   }
@@ -211,29 +213,28 @@ public final class Child {
    * @param heartbeat whether to send even with no news, so that the child finds any gap
    */
   Optional<Decline.Reason> feed(boolean leading, boolean standby, boolean heartbeat) {
-    Store store = self.store();
     if (!verified) {
-      LogId trusted = leading || follow.tail() ? store.last() : store.committed();
+      LogId trusted = leading || follow.tail() ? log.last() : log.committed();
       if (sent.isAfter(trusted.position())) {
         // A relay may simply be behind its child, but not in a later epoch.
         boolean diverged = leading || trusted.epoch().isAfter(follow.after().epoch());
         return diverged ? Optional.of(Decline.Reason.DIVERGED) : Optional.empty();
       }
-      if (!store.contains(follow.after())) {
+      if (!log.contains(follow.after())) {
         return Optional.of(Decline.Reason.DIVERGED);
       }
     }
     if (follow.lastWrite() != null && wasPassedOver(follow.lastWrite())) {
       return Optional.of(Decline.Reason.PASSED_OVER);
     }
-    if (store.retainedAfter().isAfter(sent)) {
+    if (log.retainedAfter().isAfter(sent)) {
       return Optional.of(Decline.Reason.RECLAIMED);
     }
-    if (begun != null && !store.contains(begun.id())) {
+    if (begun != null && !log.contains(begun.id())) {
       begun = null;
     }
-    LogPosition committed = store.committed().position();
-    LogPosition limit = standby || follow.tail() ? store.last().position() : committed;
+    LogPosition committed = log.committed().position();
+    LogPosition limit = standby || follow.tail() ? log.last().position() : committed;
     boolean news =
         heartbeat
             || !verified
@@ -265,7 +266,7 @@ public final class Child {
     LogPosition after = sent;
     List<byte[]> records = begun == null ? nextRecords(limit) : List.of();
     RecordPiece piece = records.isEmpty() ? nextPiece(limit) : null;
-    toldCommitted = self.store().committed().position();
+    toldCommitted = log.committed().position();
     toldStandby = standby;
     var append = new Append(follow.session(), after, records, piece, toldCommitted, standby);
     if (append.carriesData()) {
@@ -285,11 +286,11 @@ public final class Child {
     int enoughBytes = self.tuning().pieceBytes();
     List<byte[]> records = new ArrayList<>();
     for (long bytes = 0; maySendUpTo(limit) && bytes < enoughBytes; ) {
-      RecordReader next = self.store().reader(sent.next());
+      RecordReader next = log.reader(sent.next());
       if (next.lengthBytes() > enoughBytes) {
         break;
       }
-      records.add(self.store().read(sent.next()).bytes());
+      records.add(log.read(sent.next()).bytes());
       bytes += next.lengthBytes();
       finish(next);
     }
@@ -299,7 +300,7 @@ public final class Child {
   /** An empty piece only says how far the stream has come, so that the child finds any gap. */
   private @Nullable RecordPiece nextPiece(LogPosition limit) {
     if (begun == null && maySendUpTo(limit)) {
-      begun = self.store().reader(sent.next());
+      begun = log.reader(sent.next());
     }
     RecordReader record = begun;
     if (record == null) {
@@ -323,10 +324,9 @@ public final class Child {
 
   /** Whether the epoch that took this write's place leapt, and so could not rule out its commit. */
   private boolean wasPassedOver(LogId write) {
-    Store store = self.store();
-    LogPosition end = write.position().min(store.last().position());
+    LogPosition end = write.position().min(log.last().position());
     return LongStream.rangeClosed(follow.after().position().value() + 1, end.value())
-        .mapToObj(position -> store.epochAt(new LogPosition(position)))
+        .mapToObj(position -> log.epochAt(new LogPosition(position)))
         .filter(epoch -> epoch.isAfter(write.epoch()))
         .limit(1)
         .anyMatch(epoch -> SeqJump.isForcedBetween(write.epoch(), epoch));

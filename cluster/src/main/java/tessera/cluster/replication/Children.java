@@ -191,7 +191,7 @@ public final class Children {
             self.roster(),
             session,
             room,
-            self.store().retainedAfter(),
+            self.store().log().retainedAfter(),
             above.offers(),
             parentStatus,
             pinGossip.forChild(),

@@ -55,15 +55,15 @@ public final class FileService {
 
   public void onAskFileList(Member from, AskFileList ask) {
     int percentBack = ask.percentBack();
-    List<Blob> blobs = self.store().largeBlobs(percentBack);
-    Long replayBytes = percentBack > 0 ? self.store().replayBytes(percentBack) : null;
+    List<Blob> blobs = self.store().images().largeBlobs(percentBack);
+    Long replayBytes = percentBack > 0 ? self.store().images().replayBytes(percentBack) : null;
     self.send(from, new Message.FileList(ask.id(), blobs, formats(), replayBytes));
   }
 
   public void onAskImage(Member from, AskImage ask) {
     Asker asker = new Asker(from, ask.id());
     if (awaitingImages.add(asker)) {
-      self.store().image(ask.percentBack(), made -> answer(asker, made));
+      self.store().images().image(ask.percentBack(), made -> answer(asker, made));
     }
   }
 
@@ -78,6 +78,7 @@ public final class FileService {
 
   private void sendWhole(Member to, AskChunk ask) {
     self.store()
+        .recovery()
         .repairs()
         .read(
             ask.blob(),

@@ -71,7 +71,7 @@ public final class StateTransfer {
   public boolean needsTheRoomOfTheOldState() {
     StoreStats own = self.store().stats();
     return lacksRoom()
-        && (self.store().hasFallback()
+        && (self.store().recovery().hasFallback()
             || (own.segments() > 0 && bytesOf(round()) < own.freeBytes() + own.diskBytes()));
   }
 
@@ -107,7 +107,7 @@ public final class StateTransfer {
         && asking.id() == fileList.id()
         && self.canRead(fileList.formats())) {
       // Whatever the peer has retired would otherwise fill the disk for as long as the copy lasts.
-      self.store().dropSparesOtherThan(fileList.blobs());
+      self.store().images().dropSparesOtherThan(fileList.blobs());
       listedBytes = bytesOf(fileList.blobs());
       replayBytes = requireNonNullElse(fileList.replayBytes(), 0L);
       long lackingBytes = bytesOf(lacking(fileList.blobs()));

@@ -19,7 +19,7 @@ import tessera.cluster.env.Message.Leave;
 import tessera.cluster.env.Message.RecordPiece;
 import tessera.cluster.group.Member;
 import tessera.index.io.CorruptDataException;
-import tessera.store.Store;
+import tessera.store.StoreLog;
 import tessera.store.config.Config;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.UnknownFormatException;
@@ -79,12 +79,13 @@ public final class Subscription {
     this.onCommit = onCommit;
     this.session = self.nextId();
     this.heardAt = self.now();
-    LogId start = self.store().committed();
+    LogId start = self.store().log().committed();
     this.received = start;
     this.matched = start.position();
     this.anyOrder = self.isFarFrom(parent);
     LogId write = lastWriteInDoubt();
-    this.uncopiedWrite = write == null || self.store().doubtedCopies().has(write) ? null : write;
+    this.uncopiedWrite =
+        write == null || self.store().recovery().doubtedCopies().has(write) ? null : write;
     self.send(parent, new Follow(session, start, tail, anyOrder, true, uncopiedWrite));
   }
 
@@ -95,14 +96,14 @@ public final class Subscription {
 
   /** The last write that is not known to be committed, if a takeover since may have lost one. */
   private @Nullable LogId lastWriteInDoubt() {
-    Store store = self.store();
-    LogId record = store.last();
+    StoreLog log = self.store().log();
+    LogId record = log.last();
     if (!self.roster().mayHaveLostWritesOf(record.epoch())) {
       return null;
     }
     try {
-      while (record.position().isAfter(store.committed().position())) {
-        LogRecord read = store.read(record.position());
+      while (record.position().isAfter(log.committed().position())) {
+        LogRecord read = log.read(record.position());
         if (read.edit() instanceof Edit.Commit
             || read.edit() instanceof Edit.Configure
             || read.edit() instanceof Edit.OfRound) {
@@ -210,7 +211,7 @@ public final class Subscription {
         || (append.after().equals(received.position())
             && piece != null
             && piece.offset() > assembler.heldBytesOf(piece)
-            && !self.store().contains(piece.record()));
+            && !self.store().log().contains(piece.record()));
   }
 
   private void receive(Append append) {
@@ -226,7 +227,7 @@ public final class Subscription {
   private void receive(RecordPiece piece) {
     if (!piece.isWellFormed()) {
       close();
-    } else if (self.store().contains(piece.record())) {
+    } else if (self.store().log().contains(piece.record())) {
       // So this log has all before it too. The acknowledgement spares the parent the other pieces.
       waiting.clear();
       arriving = null;
@@ -266,29 +267,29 @@ public final class Subscription {
   }
 
   private void advance() {
-    Store store = self.store();
+    StoreLog log = self.store().log();
     while (!waiting.isEmpty() && take(waiting.getFirst())) {
       matched = waiting.removeFirst().id().position();
     }
-    if (standby && matched.isAfter(store.durable())) {
-      store.sync(this::acknowledge);
-    } else if (!store.isSyncingFor(OVERDUE) || !matched.isAfter(store.durable())) {
+    if (standby && matched.isAfter(log.durable())) {
+      log.sync(this::acknowledge);
+    } else if (!self.store().disk().isSyncingFor(OVERDUE) || !matched.isAfter(log.durable())) {
       // Or a standby that was dropped for its disk would seem level, and be chosen again.
       acknowledge();
     }
     LogPosition ready =
         preparing.isEmpty() ? matched : new LogPosition(preparing.first().value() - 1);
     LogPosition committed = committedAbove.min(ready);
-    if (committed.isAfter(store.committed().position())) {
-      store.commit(committed);
+    if (committed.isAfter(log.committed().position())) {
+      log.commit(committed);
       onCommit.run();
     }
   }
 
   /** Makes the record part of this log, or returns false if that must wait. */
   private boolean take(LogRecord record) {
-    Store store = self.store();
-    if (store.contains(record.id())) {
+    StoreLog log = self.store().log();
+    if (log.contains(record.id())) {
       return true;
     }
     if (awaited().isPresent()) {
@@ -297,21 +298,21 @@ public final class Subscription {
     }
     noteWait(record);
     try {
-      if (store.last().position().isAfter(matched)) {
+      if (log.last().position().isAfter(matched)) {
         LOG.info(
             "Dropping the uncommitted records after {}, which {} does not have",
             matched,
             parent.name());
-        store.truncateAfter(matched);
+        log.truncateAfter(matched);
       }
       LogPosition position = record.id().position();
       boolean isCommitted = !position.isAfter(committedAbove);
       if (!isCommitted) {
         // A takeover can drop this one. There is no way round one that is committed.
-        store.requireRoomUnderQuota(record);
+        log.requireRoomUnderQuota(record);
       }
-      store.append(record, isCommitted);
-      if (store.prepare(record, () -> prepared(position))) {
+      log.append(record, isCommitted);
+      if (log.prepare(record, () -> prepared(position))) {
         preparing.add(position);
       }
       return true;
@@ -346,7 +347,9 @@ public final class Subscription {
           arriving != null && waiting.isEmpty() ? assembler.heldBytesOf(arriving) : null;
       // A restart would go back to a log that is set aside.
       LogPosition durable =
-          self.store().isLogSetAside() ? LogPosition.START : matched.min(self.store().durable());
+          self.store().recovery().isLogSetAside()
+              ? LogPosition.START
+              : matched.min(self.store().log().durable());
       self.send(parent, new Ack(session, matched, durable, nextBytes));
     }
   }

@@ -71,7 +71,7 @@ public final class GroupAgreement {
    * @param heard the nodes of this group among whose logs this node's is the best
    */
   public void seek(Epoch claimed, Collection<Member> heard, Consumer<Optional<Refusal>> done) {
-    if (self.store().rounds().committed().end().isSalvaged()) {
+    if (self.store().rounds().reader().committed().end().isSalvaged()) {
       // No primary works with it, and no read finds its seq, until a new cluster has aligned it.
       self.loop().execute(() -> done.accept(Optional.empty()));
     } else {
@@ -106,7 +106,8 @@ public final class GroupAgreement {
    */
   public boolean heeds(Envelope envelope) {
     return !(envelope.message() instanceof Message.Deliver(_, Epoch meant))
-        || (meant.equals(self.epoch()) && !self.store().oldestPrimary().isAfter(envelope.epoch()));
+        || (meant.equals(self.epoch())
+            && !self.store().identity().oldestPrimary().isAfter(envelope.epoch()));
   }
 
   public void onAnswer(Member from, Agreement answer) {
@@ -130,7 +131,7 @@ public final class GroupAgreement {
       self.loop().schedule(BEFORE_ANSWERING, () -> answerAPartition(from, ask));
     } else {
       // Any node answers, since its own group may be waiting for the primary's recovery.
-      self.store().fencePrimariesBefore(ask.claimed());
+      self.store().identity().fencePrimariesBefore(ask.claimed());
       ownRounds()
           .map(RoundHistory::end)
           .ifPresent(
@@ -151,9 +152,9 @@ public final class GroupAgreement {
 
   private Optional<RoundHistory> read(Function<RoundReader, RoundHistory> reading) {
     try {
-      return self.store().isDamaged()
+      return self.store().recovery().isDamaged()
           ? Optional.empty()
-          : Optional.of(reading.apply(self.store().rounds()));
+          : Optional.of(reading.apply(self.store().rounds().reader()));
     } catch (CorruptDataException reported) {
       return Optional.empty();
     }
@@ -241,7 +242,7 @@ public final class GroupAgreement {
   private void answerAPartition(Member from, AskAgreement ask) {
     int partition = from.group().partition();
     OptionalLong published = roleState.get().publishedByIdleBuilder(partition);
-    long committed = self.store().committedRound();
+    long committed = self.store().rounds().committed();
     if (published.isPresent() && freshness.lagNanos() < BEFORE_ANSWERING.toNanos()) {
       ownRounds()
           .filter(own -> own.end().round() == committed)

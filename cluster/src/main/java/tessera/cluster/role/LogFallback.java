@@ -68,7 +68,7 @@ public final class LogFallback {
 
   /** Whether this node keeps a log beside the one that it works on. */
   public boolean isKept() {
-    return self.store().hasFallback();
+    return self.store().recovery().hasFallback();
   }
 
   /** Whether it keeps one for another node's recovery. */
@@ -79,7 +79,7 @@ public final class LogFallback {
   /** Salvages the log, for as long as the request is under way. Gives whether it did. */
   public boolean salvage(Set<String> mayGiveUp, Set<String> asked, Future<?> request) {
     cause = new Salvage(request, Set.copyOf(asked));
-    boolean switched = self.store().salvage(mayGiveUp);
+    boolean switched = self.store().recovery().salvage(mayGiveUp);
     if (switched) {
       transitions.repaired();
     }
@@ -92,7 +92,7 @@ public final class LogFallback {
     if (leader.isPresent() && !isKept()) {
       cause = new Copy(leader.get());
       invitedAt = self.now();
-      self.store().keepFallback();
+      self.store().recovery().keepFallback();
       LOG.warn("Keeping this log until the recovery by {} has succeeded", leader.get().name());
     }
   }
@@ -108,7 +108,7 @@ public final class LogFallback {
 
   /** Whether a copy has lacked a record that this log knows to be committed. */
   public boolean hasDiverged() {
-    return hasDiverged && !wasGivenUp(self.store().reach().committed());
+    return hasDiverged && !wasGivenUp(self.store().recovery().reach().committed());
   }
 
   /** Whether this node has salvaged its log without having asked that one, which has data. */
@@ -130,10 +130,11 @@ public final class LogFallback {
     if (isKept()
         && !(cause instanceof SetAside)
         && self.roster().members().stream().limit(1).anyMatch(leader()::equals)) {
-      if (cause instanceof Copy && self.roster().forcedIn().isAfter(self.store().last().epoch())) {
+      if (cause instanceof Copy
+          && self.roster().forcedIn().isAfter(self.store().log().last().epoch())) {
         setAside();
       } else {
-        self.store().dropFallback();
+        self.store().recovery().dropFallback();
       }
     }
   }
@@ -165,26 +166,26 @@ public final class LogFallback {
   private void setAside() {
     cause = new SetAside(self.holdsOnlyASalvage());
 
-    self.store().setLogAside();
+    self.store().recovery().setLogAside();
   }
 
   private void watchCopy(SetAside setAside) {
     Store store = self.store();
-    LogReach kept = store.reach();
+    LogReach kept = store.recovery().reach();
     if (self.roster().forcer().isPresent()) {
       transitions.fallBack();
-    } else if (!kept.isCoveredBy(store.last()) || store.last().equals(LogId.START)) {
+    } else if (!kept.isCoveredBy(store.log().last()) || store.log().last().equals(LogId.START)) {
       if (rereading.isDue()) {
         Member asker = self.member();
         poller.ask(
             self.others().toList(), POLL, nodeReports -> fallBackIfNeeded(asker, nodeReports));
       }
-    } else if (store.contains(kept.committed())
+    } else if (store.log().contains(kept.committed())
         || wasGivenUp(kept.committed())
         || setAside.holdsOnlyASalvage()) {
-      store.syncNow();
-      store.dropFallback();
-      LOG.info("The copy has reached {}, so the log that was set aside can go", store.last());
+      store.log().syncNow();
+      store.recovery().dropFallback();
+      LOG.info("The copy has reached {}, so the log that was set aside can go", store.log().last());
     } else {
       LOG.error(
           "Keeping the old log: record {} is committed there, and the copy lacks it",
@@ -200,7 +201,7 @@ public final class LogFallback {
 
   /** Only with its old log can this node give a peer a piece of it, or an operator the rest. */
   private void fallBackIfNeeded(Member asker, Map<Member, NodeReport> nodeReports) {
-    if (!self.store().isLogSetAside() || !self.member().equals(asker)) {
+    if (!self.store().recovery().isLogSetAside() || !self.member().equals(asker)) {
       return;
     }
 

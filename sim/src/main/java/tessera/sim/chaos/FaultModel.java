@@ -68,12 +68,12 @@ record FaultModel(Cluster cluster) {
 
   boolean runsWithItsDisk(Member listed) {
     Machine machine = cluster.machine(listed);
-    return machine.isRunning() && machine.store().diskId() == listed.diskId();
+    return machine.isRunning() && machine.store().identity().diskId() == listed.diskId();
   }
 
   private boolean isReached(SimulatedGroup group, LogId seal) {
     return group.machines().stream()
-        .anyMatch(each -> each.takesPart() && each.store().last().compareTo(seal) >= 0);
+        .anyMatch(each -> each.takesPart() && each.store().log().last().compareTo(seal) >= 0);
   }
 
   private boolean isEvidence(List<Member> commitSet) {
@@ -81,7 +81,8 @@ record FaultModel(Cluster cluster) {
         commitSet.stream().filter(member -> cluster.machine(member).takesPart()).toList();
     List<Member> withDisks =
         present.stream()
-            .filter(member -> cluster.machine(member).store().diskId() == member.diskId())
+            .filter(
+                member -> cluster.machine(member).store().identity().diskId() == member.diskId())
             .toList();
     return present.stream().anyMatch(member -> cluster.machine(member).is(member))
         || (present.equals(commitSet) && !withDisks.isEmpty());

@@ -190,10 +190,12 @@ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
 
   /** That node has the best log, and it is damaged, or the asked one is damaged or behind. */
   private Machine requireReasonToSend(Machine asked, Machine named, String advice) {
-    LogId end = named.store().validEnd().last();
+    LogId end = named.store().recovery().validEnd().last();
     boolean isBest =
-        reachable().stream().allMatch(each -> each.store().validEnd().last().compareTo(end) <= 0);
-    boolean isBehind = named.store().retainedAfter().isAfter(asked.store().committed().position());
+        reachable().stream()
+            .allMatch(each -> each.store().recovery().validEnd().last().compareTo(end) <= 0);
+    boolean isBehind =
+        named.store().log().retainedAfter().isAfter(asked.store().log().committed().position());
     if (!isBest || (named.takesPart() && asked.takesPart() && !isBehind)) {
       throw cluster.stuck("%s wrongly says: %s".formatted(asked, advice));
     }
@@ -240,7 +242,8 @@ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
 
   private Set<String> consent(Set<String> off) {
     boolean allAreEmpty =
-        reachable().stream().allMatch(each -> each.store().validEnd().last().equals(LogId.START));
+        reachable().stream()
+            .allMatch(each -> each.store().recovery().validEnd().last().equals(LogId.START));
     Set<String> consent = new HashSet<>(off);
     if (allAreEmpty) {
       consent.add("catalogue");

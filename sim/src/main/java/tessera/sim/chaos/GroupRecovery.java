@@ -125,7 +125,9 @@ record GroupRecovery(Cluster cluster, Dice dice) {
     for (int tries = 0; tries < MOST_TRIES && !isLed(group); tries++) {
       Machine best =
           group.running().stream()
-              .max(Comparator.comparing(machine -> machine.store().validEnd().beforeOpening()))
+              .max(
+                  Comparator.comparing(
+                      machine -> machine.store().recovery().validEnd().beforeOpening()))
               .orElseThrow();
       refusal =
           request(

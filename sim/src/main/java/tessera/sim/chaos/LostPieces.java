@@ -17,10 +17,10 @@ record LostPieces(Cluster cluster) {
 
   /** The pieces for which a node goes on waiting. Fails if any of them could be had. */
   List<Blob> of(Machine needy) {
-    List<Blob> wanted = new ArrayList<>(needy.store().repairs().wanted());
+    List<Blob> wanted = new ArrayList<>(needy.store().recovery().repairs().wanted());
     if (!wanted.isEmpty()) {
       cluster.runFor(REPAIRING);
-      wanted.retainAll(needy.store().repairs().wanted());
+      wanted.retainAll(needy.store().recovery().repairs().wanted());
     }
     for (Blob piece : wanted) {
       for (Machine peer : cluster.groupOf(needy).running()) {
@@ -36,7 +36,11 @@ record LostPieces(Cluster cluster) {
     CompletableFuture<Optional<byte[]>> read = new CompletableFuture<>();
     peer.loop()
         .execute(
-            () -> peer.store().repairs().read(piece, 0, (int) piece.lengthBytes(), read::complete));
+            () ->
+                peer.store()
+                    .recovery()
+                    .repairs()
+                    .read(piece, 0, (int) piece.lengthBytes(), read::complete));
     return cluster
         .await(read)
         .filter(bytes -> Checksums.of(bytes, bytes.length) == (int) piece.checksum())

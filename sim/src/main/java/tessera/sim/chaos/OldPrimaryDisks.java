@@ -16,9 +16,9 @@ record OldPrimaryDisks(Cluster cluster, Dice dice) {
     List<Machine> group = cluster.primaryGroup().running();
     List<Backup> images = group.stream().map(Machine::backup).toList();
     // A round may be logged and not yet committed.
-    long imagedRound = 1 + cluster.primary().store().committedRound();
+    long imagedRound = 1 + cluster.primary().store().rounds().committed();
     cluster.runFor(dice.millis(100, 3_000));
-    if (cluster.partition(0).leader().store().committedRound() <= imagedRound) {
+    if (cluster.partition(0).leader().store().rounds().committed() <= imagedRound) {
       return;
     }
     group.forEach(Machine::cutPower);

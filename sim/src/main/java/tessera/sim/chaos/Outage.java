@@ -94,7 +94,7 @@ final class Outage {
 
   private void lose(List<Machine> lost) {
     clients.expectTrouble(Cluster.PATIENCE);
-    LogId before = cluster.primary().store().last();
+    LogId before = cluster.primary().store().log().last();
     boolean hitsGroup = !cluster.replicas().containsAll(lost);
     for (Machine machine : lost) {
       if (dice.chance(0.7)) {
@@ -115,7 +115,7 @@ final class Outage {
 
   private boolean hasCommittedAfter(LogId before) {
     return cluster.running().stream()
-        .anyMatch(each -> each.store().committed().compareTo(before) > 0);
+        .anyMatch(each -> each.store().log().committed().compareTo(before) > 0);
   }
 
   private void bringBack(Machine machine) {

@@ -117,7 +117,7 @@ final class RecordLoss {
 
   /** Its primary cannot know that the request never arrived. */
   private boolean hasProposedALaterGroup(Roster newest) {
-    return cluster.machine(newest.primary().orElseThrow()).store().proposedRevision()
+    return cluster.machine(newest.primary().orElseThrow()).store().identity().proposedRevision()
         == newest.revision() + 1;
   }
 }

@@ -37,7 +37,7 @@ record Tidiness(Cluster cluster) {
       return List.of(machine.loop().heap().takenBytes() + " bytes of its heap's ledger");
     }
     CompletableFuture<Optional<Image>> made = new CompletableFuture<>();
-    machine.loop().execute(() -> machine.store().image(made::complete));
+    machine.loop().execute(() -> machine.store().images().image(made::complete));
     return cluster
         .await(made)
         .map(state -> Leftovers.find(machine.store(), machine.disk(), state, sparesGone))

@@ -51,7 +51,7 @@ final class UnseenGroup {
   }
 
   void passBy() {
-    long oldId = primary.store().clusterId();
+    long oldId = primary.store().identity().clusterId();
     write(primary);
     cluster.awaitHealthy();
     cutOff();
@@ -67,7 +67,7 @@ final class UnseenGroup {
     cluster.awaitHealthy();
 
     for (Machine machine : unseen) {
-      if (machine.store().clusterId() != oldId) {
+      if (machine.store().identity().clusterId() != oldId) {
         throw cluster.stuck(machine + " has left its cluster unasked");
       }
     }

@@ -402,7 +402,8 @@ public final class Cluster {
 
   /** Whether a machine that is up belongs to a cluster which another has replaced. */
   public boolean isLeftBehind(Machine machine) {
-    return machine.store().clusterId() != 0 && machine.store().clusterId() != clusterId;
+    return machine.store().identity().clusterId() != 0
+        && machine.store().identity().clusterId() != clusterId;
   }
 
   /** Starts to put a listing with this id, through this machine, with the id as its key. */
@@ -507,19 +508,23 @@ public final class Cluster {
 
   void taskInterrupted(Machine machine) {
     check(
-        machine.store().clusterId(),
+        machine.store().identity().clusterId(),
         groupOf(machine),
         invariant -> invariant.taskInterrupted(machine));
   }
 
   void afterConfig(Machine machine, Config config) {
-    check(machine.store().clusterId(), groupOf(machine), each -> each.afterConfig(config));
+    check(
+        machine.store().identity().clusterId(), groupOf(machine), each -> each.afterConfig(config));
   }
 
   void afterTask(Machine machine) {
-    if (machine.store().clusterId() != 0) {
-      groupsByMachine.put(machine, group(machine.store().groupId()));
+    if (machine.store().identity().clusterId() != 0) {
+      groupsByMachine.put(machine, group(machine.store().identity().groupId()));
     }
-    check(machine.store().clusterId(), groupOf(machine), invariant -> invariant.afterTask(machine));
+    check(
+        machine.store().identity().clusterId(),
+        groupOf(machine),
+        invariant -> invariant.afterTask(machine));
   }
 }

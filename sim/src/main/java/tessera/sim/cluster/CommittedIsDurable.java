@@ -29,9 +29,9 @@ final class CommittedIsDurable implements Invariant {
   }
 
   static LogId lastSynced(Store store) {
-    return store.durable().value() == 0
+    return store.log().durable().value() == 0
         ? LogId.START
-        : new LogId(store.epochAt(store.durable()), store.durable());
+        : new LogId(store.log().epochAt(store.log().durable()), store.log().durable());
   }
 
   @Override

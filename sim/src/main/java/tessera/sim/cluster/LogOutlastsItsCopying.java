@@ -23,17 +23,18 @@ final class LogOutlastsItsCopying implements Invariant {
   @Override
   public void afterTask(Machine machine) {
     Store store = machine.store();
-    if (store.hasFallback()) {
+    if (store.recovery().hasFallback()) {
       return;
     }
-    var now = new Held(machine.loop(), store.diskId(), store.reach().committed());
+    var now =
+        new Held(machine.loop(), store.identity().diskId(), store.recovery().reach().committed());
     Held before = held.put(machine, now);
     if (before != null
         && before.process.equals(now.process)
         // Finding that records are lost adds one to the id of the same log.
         && Long.compareUnsigned(now.diskId - before.diskId, 1) > 0
         && before.committed.position().value() > ValidLogEnd.FIRST_RECORDS.size()
-        && before.committed.position().isAfter(store.reach().last().position())
+        && before.committed.position().isAfter(store.recovery().reach().last().position())
         && history.contains(before.committed)) {
       throw cluster.stuck(
           "%s let go of %s before it had a copy".formatted(machine, before.committed));

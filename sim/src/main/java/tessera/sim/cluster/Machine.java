@@ -442,13 +442,13 @@ public final class Machine {
             !isRunning()
                 ? "paused"
                 : !takesPart()
-                    ? "wanting " + store.repairs().wanted()
+                    ? "wanting " + store.recovery().repairs().wanted()
                     : isServing() ? "serving" : "not serving",
-            store.promised(),
-            store.last(),
-            store.durable(),
-            store.committed(),
-            store.retainedAfter(),
+            store.identity().promised(),
+            store.log().last(),
+            store.log().durable(),
+            store.log().committed(),
+            store.log().retainedAfter(),
             disk.list());
   }
 }

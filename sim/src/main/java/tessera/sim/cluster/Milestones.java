@@ -41,7 +41,9 @@ final class Milestones implements Invariant {
   public void afterTask(Machine machine) {
     Store store = machine.store();
     countRepair(machine);
-    Seen now = new Seen(machine.loop(), store.diskId(), store.last(), store.committed());
+    Seen now =
+        new Seen(
+            machine.loop(), store.identity().diskId(), store.log().last(), store.log().committed());
     Seen before = seen.put(machine, now);
     if (before == null || before.equals(now)) {
       return;
@@ -58,8 +60,8 @@ final class Milestones implements Invariant {
     if (before.diskId() != now.diskId()) {
       coverage.count(now.last().equals(LogId.START) ? "stores reset" : "images installed");
     } else if (before.last().position().isAfter(now.last().position())
-        || (before.last().position().isAfter(store.retainedAfter())
-            && !store.epochAt(before.last().position()).equals(before.last().epoch()))) {
+        || (before.last().position().isAfter(store.log().retainedAfter())
+            && !store.log().epochAt(before.last().position()).equals(before.last().epoch()))) {
       coverage.count("truncations");
     }
   }
@@ -69,10 +71,12 @@ final class Milestones implements Invariant {
       Long before = diskIdsInRepair.remove(machine.loop());
       if (before != null) {
         coverage.count(
-            before == machine.store().diskId() ? "repairs that kept the log" : "repairs given up");
+            before == machine.store().identity().diskId()
+                ? "repairs that kept the log"
+                : "repairs given up");
       }
     } else {
-      diskIdsInRepair.putIfAbsent(machine.loop(), machine.store().diskId());
+      diskIdsInRepair.putIfAbsent(machine.loop(), machine.store().identity().diskId());
     }
   }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.cluster.group.Roster;
 import tessera.index.io.CorruptDataException;
 import tessera.store.Store;
+import tessera.store.StoreLog;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
 import tessera.store.id.Epoch;
@@ -101,7 +102,7 @@ final class OneHistory implements Invariant {
   @Override
   public void afterTask(Machine machine) {
     Store store = machine.store();
-    LogId committed = store.committed();
+    LogId committed = store.log().committed();
     LogId before = checked.getOrDefault(machine, LogId.START);
     if (committed.equals(before)) {
       return;
@@ -111,9 +112,9 @@ final class OneHistory implements Invariant {
     long first = Math.min(before.position().value() + 1, committed.position().value());
     for (long at = Math.max(1, first); at <= committed.position().value(); at++) {
       LogPosition position = new LogPosition(at);
-      LogId id = new LogId(store.epochAt(position), position);
+      LogId id = new LogId(store.log().epochAt(position), position);
       checkPlace(machine, id);
-      if (!position.isAfter(store.retainedAfter())) {
+      if (!position.isAfter(store.log().retainedAfter())) {
         continue;
       }
       if (!machine.wasEverDamaged()) {
@@ -129,10 +130,10 @@ final class OneHistory implements Invariant {
     seqs.putIfAbsent(committed.position(), store.snapshots().newestSeq());
   }
 
-  /** Unlike {@link Store#read}, it tells the node of no damage, which it must find by itself. */
+  /** Unlike {@link StoreLog#read}, it tells the node of no damage, which it must find by itself. */
   private static Optional<LogRecord> readIfSound(Store store, LogPosition position) {
     try {
-      RecordReader reader = store.reader(position);
+      RecordReader reader = store.log().reader(position);
       return Optional.of(LogRecord.decode(reader.next(reader.lengthBytes())));
     } catch (CorruptDataException damaged) {
       return Optional.empty();
@@ -142,7 +143,7 @@ final class OneHistory implements Invariant {
   private void noteConfig(Machine machine, LogRecord record) {
     Optional<Config> config = configSetBy(record.edit());
     config.ifPresent(this::noteSeqsOf);
-    if (machine.store().groupId().ordersWrites()) {
+    if (machine.store().identity().groupId().ordersWrites()) {
       config.ifPresent(set -> cluster.afterConfig(machine, set));
     }
   }
@@ -174,7 +175,7 @@ final class OneHistory implements Invariant {
       judgedIn = forcedIn;
       Store kept = cluster.machine(roster.members().getFirst()).store();
       // The log that is kept may hold records that an earlier recovery gave up.
-      everCommitted.stream().filter(entry -> kept.contains(entry.id())).forEach(entries::add);
+      everCommitted.stream().filter(entry -> kept.log().contains(entry.id())).forEach(entries::add);
       surelyKeptSeq = seqOf(seqs.floorEntry(last().position()));
       maybeKeptSeq = seqOf(seqs.ceilingEntry(last().position()));
     }
@@ -185,7 +186,7 @@ final class OneHistory implements Invariant {
   }
 
   private void checkPlace(Machine machine, LogId id) {
-    if (contains(id) || forcedIn.isAfter(machine.store().committed().epoch())) {
+    if (contains(id) || forcedIn.isAfter(machine.store().log().committed().epoch())) {
       return;
     }
     if (!id.position().equals(last().position().next())) {
@@ -201,7 +202,7 @@ final class OneHistory implements Invariant {
 
   private void checkBytes(Machine machine, LogId id) {
     try {
-      LogRecord record = machine.store().read(id.position());
+      LogRecord record = machine.store().log().read(id.position());
       if (!checksums.containsKey(id)) {
         countPatches(record.edit());
         checkFormat(machine, record);

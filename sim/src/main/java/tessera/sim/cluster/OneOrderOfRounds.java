@@ -65,14 +65,14 @@ final class OneOrderOfRounds implements Invariant {
   public void afterTask(Machine machine) {
     Store store = machine.store();
     checkEarlyState(machine, store.snapshots().readableSeq());
-    if (!store.groupId().isPartitioned()
-        || store.committed().equals(checked.put(machine, store.committed()))) {
+    if (!store.identity().groupId().isPartitioned()
+        || store.log().committed().equals(checked.put(machine, store.log().committed()))) {
       return;
     }
-    if (store.groupId().ordersWrites()) {
+    if (store.identity().groupId().ordersWrites()) {
       store.snapshots().ancestors().forEach(ancestor -> foundedAfter.add(ancestor.lastSeq()));
-      store.untrimmedRounds().forEach(round -> checkDecision(machine, round));
-      checkTrimming(machine, store.committedRound() - store.untrimmedRounds().size());
+      store.rounds().untrimmed().forEach(round -> checkDecision(machine, round));
+      checkTrimming(machine, store.rounds().committed() - store.rounds().untrimmed().size());
     } else {
       checkPublication(machine, store);
     }
@@ -109,8 +109,8 @@ final class OneOrderOfRounds implements Invariant {
     if (decided.reversed().stream().noneMatch(round -> round.lastSeq() == seq)) {
       throw cluster.stuck("%s shows seq %d, which ends no committed round".formatted(machine, seq));
     }
-    Round next = round(machine.store().committedRound() + 1);
-    boolean hasLines = next.prepared().contains(machine.store().groupId().partition());
+    Round next = round(machine.store().rounds().committed() + 1);
+    boolean hasLines = next.prepared().contains(machine.store().identity().groupId().partition());
     cluster
         .world()
         .coverage()
@@ -175,7 +175,7 @@ final class OneOrderOfRounds implements Invariant {
   }
 
   private void checkPublication(Machine machine, Store store) {
-    long round = store.committedRound();
+    long round = store.rounds().committed();
     if (round > decided.size()) {
       throw cluster.stuck(
           "%s has published round %d, which is not committed".formatted(machine, round));
@@ -186,11 +186,13 @@ final class OneOrderOfRounds implements Invariant {
           "%s is at seq %d after round %d, and not at %d"
               .formatted(machine, seq, round, seqAfter(round)));
     }
-    int partition = store.groupId().partition();
+    int partition = store.identity().groupId().partition();
     Progress known = partitions.get(partition);
     // A new cluster's log may lack records of the old one's, and so be shorter.
-    if (store.committed().compareTo(known.last) > 0) {
-      partitions.set(partition, new Progress(store.committed(), round, store.preparedAttempt()));
+    if (store.log().committed().compareTo(known.last) > 0) {
+      partitions.set(
+          partition,
+          new Progress(store.log().committed(), round, store.rounds().preparedAttempt()));
       checkPrepared(partition);
     }
   }

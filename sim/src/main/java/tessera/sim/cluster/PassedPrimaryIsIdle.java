@@ -26,7 +26,7 @@ final class PassedPrimaryIsIdle implements Invariant {
     if (roster.candidate() == null && roster.forcedIn().equals(roster.epoch())) {
       cluster.group(group).machines().stream()
           .filter(each -> each.lagNanosAsPrimary().isPresent())
-          .filter(each -> roster.epoch().isAfter(each.store().promised()))
+          .filter(each -> roster.epoch().isAfter(each.store().identity().promised()))
           .filter(each -> !cluster.isLeftBehind(each))
           .forEach(each -> passed.put(each, stateOf(each)));
     }
@@ -51,8 +51,8 @@ final class PassedPrimaryIsIdle implements Invariant {
   private static Passed stateOf(Machine machine) {
     return new Passed(
         machine.self().orElseThrow(),
-        machine.store().promised(),
-        machine.store().committed(),
+        machine.store().identity().promised(),
+        machine.store().log().committed(),
         machine.lagNanosAsPrimary().orElseThrow());
   }
 }

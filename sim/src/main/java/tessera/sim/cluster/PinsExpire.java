@@ -44,11 +44,11 @@ final class PinsExpire implements Invariant {
         || !maxAgeOf(store).equals(maxAge)
         || machine.disk().isFilled()
         || machine.lagNanosAsPrimary().isEmpty()
-        || !store.committed().epoch().equals(store.promised())) {
+        || !store.log().committed().epoch().equals(store.identity().promised())) {
       watch(primary, store);
     } else if (due == null && nowNanos - sinceNanos > maxAge.plus(SLACK).toNanos()) {
-      due = store.last().position();
-    } else if (due != null && !due.isAfter(store.committed().position())) {
+      due = store.log().last().position();
+    } else if (due != null && !due.isAfter(store.log().committed().position())) {
       if (store.stats().oldestSnapshot() < newestSeqThen) {
         throw cluster.stuck(
             "%s keeps snapshot %d past the age limit"

@@ -38,7 +38,7 @@ final class SeqJumpsOnlyInDoubt implements Invariant {
   public void afterTask(Machine machine) {
     Store store = machine.store();
     for (Member member : listed) {
-      if (member.diskId() != store.diskId() && member.name().equals(machine.name())) {
+      if (member.diskId() != store.identity().diskId() && member.name().equals(machine.name())) {
         withAnotherDisk.add(member);
       }
     }
@@ -46,9 +46,9 @@ final class SeqJumpsOnlyInDoubt implements Invariant {
       throw cluster.stuck(machine + " keeps a doubted copy, though no takeover was in doubt");
     }
     if (!inDoubt.isEmpty()
-        && store.committed().epoch().isAfter(examined)
+        && store.log().committed().epoch().isAfter(examined)
         && store.config().isPresent()) {
-      examined = store.committed().epoch();
+      examined = store.log().committed().epoch();
       try (Snapshot newest = store.snapshots().newest()) {
         newest.manifest().orElseThrow().history().terms().forEach(this::note);
       }

@@ -70,10 +70,10 @@ final class ServesWithinLag implements Invariant {
   }
 
   private void noteLimit(Store store) {
-    if (forced || store.committed().compareTo(newest) <= 0 || store.config().isEmpty()) {
+    if (forced || store.log().committed().compareTo(newest) <= 0 || store.config().isEmpty()) {
       return;
     }
-    newest = store.committed();
+    newest = store.log().committed();
     Duration maxLag = store.config().orElseThrow().limits().maxLag();
     if (limits.isEmpty() || !limits.getLast().maxLag().equals(maxLag)) {
       if (!limits.isEmpty() && maxLag.compareTo(limits.getLast().maxLag()) < 0) {

@@ -55,7 +55,8 @@ public final class SimulatedGroup {
         && running.stream()
             .allMatch(
                 each ->
-                    each.isServing() && each.store().committed().equals(leader().store().last()));
+                    each.isServing()
+                        && each.store().log().committed().equals(leader().store().log().last()));
   }
 
   @Override

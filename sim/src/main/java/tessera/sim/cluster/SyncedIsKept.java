@@ -28,20 +28,22 @@ final class SyncedIsKept implements Invariant {
     Store store = machine.store();
     Held before = held.get(machine);
     if (before != null && machine.lossSince(before.by()) == Machine.Loss.NONE) {
-      if (before.promised().isAfter(store.promised())) {
+      if (before.promised().isAfter(store.identity().promised())) {
         throw cluster.stuck("%s forgot that it promised %s".formatted(machine, before.promised()));
       }
-      if (before.record().compareTo(store.last()) > 0 && history.contains(before.record())) {
+      if (before.record().compareTo(store.log().last()) > 0 && history.contains(before.record())) {
         throw cluster.stuck("%s lost %s, which it had synced".formatted(machine, before.record()));
       }
     }
     LogId synced = CommittedIsDurable.lastSynced(store);
     LogId record = synced.compareTo(history.last()) < 0 ? synced : history.last();
-    if (synced.epoch().leapsFrom(record.epoch()) && !store.contains(record)) {
+    if (synced.epoch().leapsFrom(record.epoch()) && !store.log().contains(record)) {
       // A forced epoch outranks records that its log never had.
-      record = store.committed();
+      record = store.log().committed();
     }
     LogId kept = record;
-    machine.self().ifPresent(self -> held.put(machine, new Held(self, store.promised(), kept)));
+    machine
+        .self()
+        .ifPresent(self -> held.put(machine, new Held(self, store.identity().promised(), kept)));
   }
 }

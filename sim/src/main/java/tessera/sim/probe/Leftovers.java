@@ -45,11 +45,11 @@ public final class Leftovers {
     }
     // The allowances for images and log files go by the checkpoint, so it must have caught up.
     if (!isCheckpointed(store)) {
-      leftovers.add("data in the log after the checkpoint at " + store.retainedAfter());
+      leftovers.add("data in the log after the checkpoint at " + store.log().retainedAfter());
     }
     // A small part stays in the log file in which it arrived, and each restart begins a new file.
-    int smallParts = parts.size() - store.largeBlobs().size();
-    long records = store.last().position().value() - store.retainedAfter().value();
+    int smallParts = parts.size() - store.images().largeBlobs().size();
+    long records = store.log().last().position().value() - store.log().retainedAfter().value();
     if (logs.size() > smallParts + Math.max(records, LOG_FILES_IN_USE)) {
       leftovers.addAll(logs);
     }
@@ -65,8 +65,8 @@ public final class Leftovers {
   private static boolean isCheckpointed(Store store) {
     try {
       return LongStream.rangeClosed(
-              store.retainedAfter().value() + 1, store.committed().position().value())
-          .noneMatch(position -> store.read(new LogPosition(position)).carriesData());
+              store.log().retainedAfter().value() + 1, store.log().committed().position().value())
+          .noneMatch(position -> store.log().read(new LogPosition(position)).carriesData());
     } catch (CorruptDataException stillToBeRepaired) {
       return false;
     }
@@ -74,7 +74,7 @@ public final class Leftovers {
 
   private static boolean isOfKeptState(String image, Store store) {
     return Long.parseLong(image.substring(image.lastIndexOf('-') + 1))
-        >= store.retainedAfter().value();
+        >= store.log().retainedAfter().value();
   }
 
   private static List<String> take(List<String> names, String prefix) {

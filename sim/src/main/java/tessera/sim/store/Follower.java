@@ -51,38 +51,41 @@ final class Follower {
   private void step(Leader current) {
     Store store = process.store();
     Store source = current.process().store();
-    if (source.promised().isAfter(store.promised())) {
-      store.promise(source.promised());
+    if (source.identity().promised().isAfter(store.identity().promised())) {
+      store.identity().promise(source.identity().promised());
       image = null;
     }
     dropConflicts(store, source);
-    if (source.retainedAfter().isAfter(store.last().position())) {
+    if (source.log().retainedAfter().isAfter(store.log().last().position())) {
       copyImage(current.process());
       return;
     }
-    for (int i = world.dice().between(1, 8); i > 0 && !store.last().equals(source.last()); i--) {
-      LogRecord record = source.read(store.last().position().next());
+    for (int i = world.dice().between(1, 8);
+        i > 0 && !store.log().last().equals(source.log().last());
+        i--) {
+      LogRecord record = source.log().read(store.log().last().position().next());
       if (!holdsAll(record.needs(), current.process())) {
         break;
       }
-      store.append(record);
+      store.log().append(record);
       if (world.dice().chance(0.5)) {
-        store.sync(() -> {});
+        store.log().sync(() -> {});
       }
     }
-    store.commit(source.committed().position().min(store.last().position()));
+    store.log().commit(source.log().committed().position().min(store.log().last().position()));
     if (awaited == null) {
       holdsAll(current.writer().offers(), current.process());
     }
   }
 
   private void dropConflicts(Store store, Store source) {
-    LogPosition shared = store.last().position().min(source.last().position());
-    while (shared.value() > 0 && !store.epochAt(shared).equals(source.epochAt(shared))) {
+    LogPosition shared = store.log().last().position().min(source.log().last().position());
+    while (shared.value() > 0
+        && !store.log().epochAt(shared).equals(source.log().epochAt(shared))) {
       shared = new LogPosition(shared.value() - 1);
     }
-    if (store.last().position().isAfter(shared)) {
-      store.truncateAfter(shared);
+    if (store.log().last().position().isAfter(shared)) {
+      store.log().truncateAfter(shared);
       world.coverage().count("truncations");
     }
   }
@@ -91,10 +94,10 @@ final class Follower {
     Image wanted = image;
     if (wanted == null) {
       awaited = source;
-      source.loop().execute(() -> source.store().image(this::imageMade));
+      source.loop().execute(() -> source.store().images().image(this::imageMade));
     } else if (holdsAll(wanted.blobs(), source)) {
       world.note(() -> "installs " + wanted);
-      process.store().install(wanted);
+      process.store().recovery().install(wanted);
       image = null;
       world.coverage().count("images installed");
     }

@@ -35,17 +35,20 @@ final class Leader {
 
   private void lead(Config config, Epoch epoch) {
     Store store = process.store();
-    store.promise(epoch);
+    store.identity().promise(epoch);
     StoreWriter next = store.lead(config, false, this::commitSoon);
-    store.syncNow();
-    store.commit(store.last().position());
+    store.log().syncNow();
+    store.log().commit(store.log().last().position());
     next.start();
     writer = next;
   }
 
   private void commitSoon() {
     Store store = process.store();
-    LogPosition appended = store.last().position();
-    store.sync(() -> process.loop().schedule(dice.millis(1, 20), () -> store.commit(appended)));
+    LogPosition appended = store.log().last().position();
+    store
+        .log()
+        .sync(
+            () -> process.loop().schedule(dice.millis(1, 20), () -> store.log().commit(appended)));
   }
 }

@@ -41,8 +41,8 @@ public final class StoreProcess {
               throw new Violation(damage, name + " found damage on a sound disk");
             });
     world.note(() -> "opened with " + this);
-    if (store.clusterId() == 0) {
-      store.join(CLUSTER_ID);
+    if (store.identity().clusterId() == 0) {
+      store.identity().join(CLUSTER_ID);
     }
   }
 
@@ -91,6 +91,6 @@ public final class StoreProcess {
   @Override
   public String toString() {
     return "%s: last %s, committed %s, files %s"
-        .formatted(name, store().last(), store().committed(), disk.list());
+        .formatted(name, store().log().last(), store().log().committed(), disk.list());
   }
 }

@@ -153,7 +153,7 @@ public final class StoreSimulation {
   private void reclaim() {
     Store store = leader.process().store();
     LogPosition unused = store.snapshots().takeOldestUsed();
-    leader.writer().reclaim(dice.chance(0.6) ? unused : store.committed().position());
+    leader.writer().reclaim(dice.chance(0.6) ? unused : store.log().committed().position());
   }
 
   private void pin(StoreProcess process) {
@@ -171,7 +171,12 @@ public final class StoreSimulation {
   private boolean isInStep() {
     return leader.isLeading()
         && follower.process().isUp()
-        && follower.process().store().committed().equals(leader.process().store().last());
+        && follower
+            .process()
+            .store()
+            .log()
+            .committed()
+            .equals(leader.process().store().log().last());
   }
 
   private void examine() {
@@ -204,7 +209,8 @@ public final class StoreSimulation {
     for (int i = 0; i < 5; i++) {
       settle();
       world.runFor(Duration.ofSeconds(1));
-      asLeader(() -> leader.writer().reclaim(leader.process().store().committed().position()));
+      asLeader(
+          () -> leader.writer().reclaim(leader.process().store().log().committed().position()));
     }
     settle();
     world.coverage().add("merges", leader.process().store().stats().merges());
@@ -213,7 +219,7 @@ public final class StoreSimulation {
     world.runFor(waitForSpares ? Leftovers.SPARE_LIFETIME : Duration.ofSeconds(5));
     for (StoreProcess process : List.of(follower.process(), leader.process())) {
       CompletableFuture<Optional<Image>> made = new CompletableFuture<>();
-      process.loop().execute(() -> process.store().image(made::complete));
+      process.loop().execute(() -> process.store().images().image(made::complete));
       await("an image is made", () -> made.isDone() && process.loop().isIdle());
       List<String> left =
           Leftovers.find(process.store(), process.disk(), made.join().orElseThrow(), waitForSpares);

@@ -95,8 +95,8 @@ class FoundBySimulationTest {
       cluster.runFor(ofMillis(500));
     }
     cluster.runFor(cluster.layout().limits().maxPinAge().multipliedBy(2));
-    assertThat(cluster.primary().store().retainedAfter())
-        .isGreaterThan(replica.store().last().position());
+    assertThat(cluster.primary().store().log().retainedAfter())
+        .isGreaterThan(replica.store().log().last().position());
     cluster.heal();
 
     cluster.awaitHealthy();
@@ -145,13 +145,14 @@ class FoundBySimulationTest {
         packet -> packet.message() instanceof Ack ack && ack.durable().isAfter(first.position()));
     network.drop(carrying(Append.class));
     acks.lift();
-    cluster.await("the first commits", () -> cluster.primary().store().committed().equals(first));
+    cluster.await(
+        "the first commits", () -> cluster.primary().store().log().committed().equals(first));
 
     declineAsReclaimed(network, packets);
     cluster.runFor(ofSeconds(1));
 
     assertThat(packets).anyMatch(sentTo(standby).and(carrying(ImageReply.class)));
-    assertThat(standby.store().last()).isEqualTo(second);
+    assertThat(standby.store().log().last()).isEqualTo(second);
   }
 
   @Test
@@ -168,7 +169,7 @@ class FoundBySimulationTest {
     cluster.save("missed");
     cluster.runFor(ofMillis(300));
 
-    Blob held = cluster.primary().store().largeBlobs().getFirst();
+    Blob held = cluster.primary().store().images().largeBlobs().getFirst();
     SimulatedNetwork.Rule image =
         cluster
             .network()
@@ -214,7 +215,8 @@ class FoundBySimulationTest {
     keeper.loop().stall(Lane.MAINTENANCE);
     cluster.save("kettle");
     cluster.runFor(ofSeconds(10));
-    assertThat(other.store().retainedAfter()).isGreaterThan(keeper.store().retainedAfter());
+    assertThat(other.store().log().retainedAfter())
+        .isGreaterThan(keeper.store().log().retainedAfter());
 
     List<Machine> wiped = List.of(primary, cluster.standbys().getFirst());
     wiped.forEach(Machine::wipe);
@@ -227,11 +229,11 @@ class FoundBySimulationTest {
   }
 
   private static LogId logWithoutCommit(Cluster cluster, Machine holder, String id) {
-    LogId before = holder.store().last();
+    LogId before = holder.store().log().last();
     var _ = cluster.put(cluster.primary(), id);
     cluster.await(
-        holder + " syncs " + id, () -> holder.store().durable().isAfter(before.position()));
-    return holder.store().last();
+        holder + " syncs " + id, () -> holder.store().log().durable().isAfter(before.position()));
+    return holder.store().log().last();
   }
 
   /** Ends the last of these streams of records as if its parent no longer had the next. */

@@ -60,12 +60,12 @@ class AfterFailedSyncTest extends Scenario {
     takeOver(s1);
     cluster.await("s2 ends", () -> !s2.isUp());
     s2.start();
-    Epoch promised = s2.store().promised();
+    Epoch promised = s2.store().identity().promised();
 
     s2.cutPower(Tear.NOTHING_KEPT);
     s2.start();
 
-    assertThat(s2.store().promised()).isEqualTo(promised);
+    assertThat(s2.store().identity().promised()).isEqualTo(promised);
   }
 
   @Test
@@ -73,7 +73,7 @@ class AfterFailedSyncTest extends Scenario {
     start(3);
     writeFor(ofSeconds(1));
     cluster.runFor(A_WHILE);
-    String name = s2.store().largeBlobs().getFirst().name();
+    String name = s2.store().images().largeBlobs().getFirst().name();
     byte[] sound = s2.disk().bytes(name);
     s2.flipByte(name, 300);
     s2.disk().failNextSyncOf(name);

@@ -162,7 +162,7 @@ class BestEffortBackupTest extends PartitionScenario {
           JointBackupTest.readStore(
               install(backup, group),
               store -> {
-                store.commit(store.last().position());
+                store.log().commit(store.log().last().position());
                 assertThat(store.keysKeptMillis()).as("the time since keys were lost").hasValue(0);
                 addStocks(store, stocks);
                 return honours(store, token);

@@ -93,7 +93,7 @@ class BuilderTest extends PartitionScenario {
   void halfOfABatchThatWasGivenUpIsNotPublished() {
     start();
     drop(around(cluster.partition(1).machines().toArray(Machine[]::new)));
-    LogPosition before = builder.store().last().position();
+    LogPosition before = builder.store().log().last().position();
     var _ = write(put(A, 1), put(B, 1));
     cluster.runFor(ofSeconds(1));
 
@@ -128,7 +128,7 @@ class BuilderTest extends PartitionScenario {
     var invalid = write(put(A2, 1), "{'put':{'id':'%s','stock':{}}}".formatted(B));
     var valid = write(put(A, 1));
     cluster.runFor(A_MOMENT);
-    long shared = p.store().committedRound() + 2;
+    long shared = p.store().rounds().committed() + 2;
     drop(roundsTo(builder).and(delivering(round -> round.number() == shared)));
     List<Packet> proposals = watch(sentTo(builder).and(carrying(Propose.class)));
     votes.lift();
@@ -179,7 +179,7 @@ class BuilderTest extends PartitionScenario {
   void aRoundThatIsOnlyLoggedIsNotPublished() {
     start();
     drop(sentBy(p).and(carrying(Append.class)));
-    LogPosition before = p.store().last().position();
+    LogPosition before = p.store().log().last().position();
     var _ = write(put(A, 1), put(B, 1));
     cluster.runFor(A_MOMENT);
     assertThat(hasLoggedAfter(p, before, Edit.Decide.class)).isTrue();
@@ -196,7 +196,7 @@ class BuilderTest extends PartitionScenario {
     start();
     drop(sentTo(p).and(carrying(Ack.class)));
     reserveRecordFor(p);
-    LogPosition before = p.store().last().position();
+    LogPosition before = p.store().log().last().position();
     var outcome = write(put(A, 1), put(B, 1));
     assertThat(refusalOf(cluster.await(outcome))).isEqualTo(Code.OUTCOME_UNKNOWN);
     assertThat(hasLoggedAfter(s1, before, Edit.Decide.class)).isTrue();

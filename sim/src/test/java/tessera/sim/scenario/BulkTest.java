@@ -73,7 +73,7 @@ class BulkTest extends Scenario {
     awaitSent("its file is asked for", carrying(AskChunk.class));
     cluster.await("it is logged", this::hasLoggedAFile);
     drop(carrying(Ack.class));
-    LogPosition position = p.store().last().position();
+    LogPosition position = p.store().log().last().position();
     cluster.await("the standbys have it", () -> hasSynced(s1, position) && hasSynced(s2, position));
 
     p.kill();
@@ -158,7 +158,7 @@ class BulkTest extends Scenario {
   }
 
   private boolean hasLoggedAFile() {
-    LogRecord last = p.store().read(p.store().last().position());
+    LogRecord last = p.store().log().read(p.store().log().last().position());
     return last.edit() instanceof Edit.Commit && !last.needs().isEmpty();
   }
 

@@ -158,7 +158,7 @@ class CommitTest extends GroupOfThreeScenario {
     cluster.runFor(A_WHILE);
 
     assertThat(refusalOf(cluster.await(cluster.put(p, W)))).isEqualTo(Code.UNAVAILABLE);
-    assertThat(p.store().committed()).isEqualTo(LogId.START);
+    assertThat(p.store().log().committed()).isEqualTo(LogId.START);
   }
 
   private static boolean isLog(String file) {

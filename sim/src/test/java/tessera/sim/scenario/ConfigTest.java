@@ -29,10 +29,10 @@ class ConfigTest extends Scenario {
     assertThat(cluster.await(cluster.setLimits(r, OTHER))).as("a repeat").isEqualTo(saved);
     assertThat(cluster.save("next").token().seq()).isEqualTo(seq + 2);
 
-    LogPosition logged = p.store().last().position();
+    LogPosition logged = p.store().log().last().position();
     writeFor(ofSeconds(1));
     cluster.runFor(OTHER.maxPinAge());
-    assertThat(p.store().retainedAfter()).isGreaterThan(logged);
+    assertThat(p.store().log().retainedAfter()).isGreaterThan(logged);
     r.wipe();
     cluster.machines().forEach(Machine::cutPower);
     assertRecoversWith(W);
@@ -99,7 +99,7 @@ class ConfigTest extends Scenario {
   void aChangeThatNoStandbyHasIsNotAnsweredAndDiesWithItsPrimary() {
     start(3);
     drop(around(p));
-    LogPosition before = p.store().last().position();
+    LogPosition before = p.store().log().last().position();
     CompletableFuture<WriteOutcome> outcome = cluster.setLimits(p, OTHER);
     cluster.await(p + " logs it", () -> hasLoggedAfter(p, before, Edit.Configure.class));
     assertThat(limitsOf(p)).isEqualTo(limits());

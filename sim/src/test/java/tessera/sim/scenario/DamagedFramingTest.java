@@ -88,15 +88,18 @@ class DamagedFramingTest extends Scenario {
     cluster.leaveFaultModel();
     List.of("a", "b", "c", W).forEach(cluster::save);
     do {
-      last = p.store().last();
+      last = p.store().log().last();
       cluster.runFor(ofSeconds(1));
-    } while (!p.store().last().equals(last));
+    } while (!p.store().log().last().equals(last));
     lastRecords =
         IntStream.range(0, 3)
             .mapToObj(
                 back ->
                     new String(
-                        p.store().read(new LogPosition(last.position().value() - back)).bytes(),
+                        p.store()
+                            .log()
+                            .read(new LogPosition(last.position().value() - back))
+                            .bytes(),
                         ISO_8859_1))
             .toList();
     diskIds = diskIds();
@@ -116,14 +119,14 @@ class DamagedFramingTest extends Scenario {
   }
 
   private List<Long> diskIds() {
-    return cluster.machines().stream().map(each -> each.store().diskId()).toList();
+    return cluster.machines().stream().map(each -> each.store().identity().diskId()).toList();
   }
 
   private void assertAllAreRepaired() {
     recover();
     assertThat(cluster.machines())
         .as("holders of the last record")
-        .allMatch(each -> each.store().contains(last));
+        .allMatch(each -> each.store().log().contains(last));
     assertThat(diskIds()).isEqualTo(diskIds);
   }
 }

@@ -24,9 +24,9 @@ class EarlierRunTest extends Scenario {
     Machine builder = cluster.partition(0).leader();
     var late =
         new Envelope(
-            builder.store().clusterId(),
+            builder.store().identity().clusterId(),
             builder.self().orElseThrow(),
-            builder.store().promised(),
+            builder.store().identity().promised(),
             new Message.Progress(Long.MAX_VALUE, PartitionReport.NONE, true));
     cluster.network().from(builder.name()).send(cluster.primary().name(), late);
     cluster.runFor(ofSeconds(1));
@@ -45,12 +45,19 @@ class EarlierRunTest extends Scenario {
     Member run = former.self().orElseThrow();
     var store = former.store();
     var earlier =
-        new Member(run.name(), 1, store.diskId(), run.peer(), run.http(), run.zone(), run.group());
+        new Member(
+            run.name(),
+            1,
+            store.identity().diskId(),
+            run.peer(),
+            run.http(),
+            run.zone(),
+            run.group());
     var late =
         new Envelope(
-            store.clusterId(),
+            store.identity().clusterId(),
             earlier,
-            store.promised(),
+            store.identity().promised(),
             new Message.LeaderReply(),
             Formats.WIRE,
             null,

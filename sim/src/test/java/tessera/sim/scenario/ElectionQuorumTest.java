@@ -102,10 +102,10 @@ class ElectionQuorumTest extends GroupOfThreeScenario {
     start(3);
     writeFor(ofSeconds(1));
     cluster.runFor(A_WHILE);
-    String file = s1.store().largeBlobs().getFirst().name();
+    String file = s1.store().images().largeBlobs().getFirst().name();
     saveOnlyOn(s1);
     cutFromCoordinator(p);
-    long diskId = s1.store().diskId();
+    long diskId = s1.store().identity().diskId();
     var hasStartedOver = new AtomicBoolean();
     // The primary is there to be asked, so the log can go, but nobody has the file.
     drop(carrying(Chunk.class).and(packet -> packet.payloadBytes() > 0));
@@ -128,7 +128,7 @@ class ElectionQuorumTest extends GroupOfThreeScenario {
             });
     s1.flipByte(file, 300);
     s1.service().reportDamage(new CorruptDataException(file, "wrong checksum"));
-    cluster.await(s1 + " starts over", () -> s1.store().diskId() != diskId);
+    cluster.await(s1 + " starts over", () -> s1.store().identity().diskId() != diskId);
     hasStartedOver.set(true);
     p.cutPower();
     cluster.heal();
@@ -162,13 +162,13 @@ class ElectionQuorumTest extends GroupOfThreeScenario {
     drop(sentBy(s1).and(carrying(Append.class)));
     claim(s1);
     Epoch abandoned = roster().epoch();
-    cluster.await(s1 + " opens its epoch", () -> s1.store().last().epoch().equals(abandoned));
-    LogId conflict = s1.store().last();
+    cluster.await(s1 + " opens its epoch", () -> s1.store().log().last().epoch().equals(abandoned));
+    LogId conflict = s1.store().log().last();
 
     var unheard = drop(sentBy(s1).and(carrying(Fenced.class)));
     var unlisted = drop(sentBy(p, r).and(carrying(Follow.class)));
     claim(s2);
-    cluster.await(s1 + " drops its record", () -> !s1.store().contains(conflict));
+    cluster.await(s1 + " drops its record", () -> !s1.store().log().contains(conflict));
     p.cutPower();
     unheard.lift();
     unlisted.lift();
@@ -185,7 +185,7 @@ class ElectionQuorumTest extends GroupOfThreeScenario {
     List<Packet> answers = watch(sentBy(r).and(carrying(Fenced.class)));
     Epoch old = roster().epoch();
     boot(p, s1, s2);
-    cluster.await("a takeover commits", () -> p.store().committed().epoch().isAfter(old));
+    cluster.await("a takeover commits", () -> p.store().log().committed().epoch().isAfter(old));
     cluster.await("the group serves", () -> Stream.of(p, s1, s2).allMatch(Machine::isServing));
 
     assertThat(answers).isNotEmpty();
@@ -229,7 +229,7 @@ class ElectionQuorumTest extends GroupOfThreeScenario {
     cluster.runFor(A_WHILE);
 
     assertThat(refusals).isNotEmpty();
-    assertThat(r.store().hasFallback()).as("the last copy is kept in use").isFalse();
+    assertThat(r.store().recovery().hasFallback()).as("the last copy is kept in use").isFalse();
     assertThat(cluster.holds(r, W)).as("the last copy is kept").isTrue();
     assertThat(r.isServing()).as("a diverged node serves").isFalse();
   }

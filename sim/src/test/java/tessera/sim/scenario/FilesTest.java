@@ -50,7 +50,7 @@ class FilesTest extends Scenario {
     cluster.save(W);
     cluster.runFor(ofMillis(200));
 
-    assertThat(s2.store().last()).isEqualTo(merge.previous());
+    assertThat(s2.store().log().last()).isEqualTo(merge.previous());
     p.cutPower();
     cluster.heal();
     takeOver(s2);
@@ -65,7 +65,7 @@ class FilesTest extends Scenario {
     writeFor(ofSeconds(3));
 
     assertThat(chunks.caught()).isPositive();
-    assertThat(recordsAfter(p, p.store().retainedAfter()))
+    assertThat(recordsAfter(p, p.store().log().retainedAfter()))
         .allMatch(record -> record.needs().isEmpty());
     p.cutPower();
     takeOver(s1);
@@ -104,7 +104,7 @@ class FilesTest extends Scenario {
         packet -> packet.message() instanceof AskChunk ask && ask.blob().lengthBytes() > 24 << 20;
     List<Packet> asked = watch(sentBy(r).and(askingForALargeFile));
     drop(sentBy(r).and(askingForALargeFile));
-    LogPosition before = p.store().last().position();
+    LogPosition before = p.store().log().last().position();
     for (int batch = 0; asked.isEmpty(); batch++) {
       saveLongListings(batch);
     }
@@ -135,7 +135,7 @@ class FilesTest extends Scenario {
     }
     List<Packet> asked = watch(sentBy(r).and(askingFor(16, 50)));
     drop(sentBy(r).and(askingFor(16, 50)));
-    LogPosition before = p.store().last().position();
+    LogPosition before = p.store().log().last().position();
     while (asked.isEmpty()) {
       saveLongListings(batch++);
     }
@@ -197,14 +197,15 @@ class FilesTest extends Scenario {
             .collect(joining("\n"));
     cluster.await(p.call(node -> node.write(patches.getBytes(UTF_8), null)));
     s1.loop().stall(Lane.FLUSH);
-    LogPosition before = p.store().last().position();
+    LogPosition before = p.store().log().last().position();
 
     copies.lift();
     cluster.await("the merge", () -> hasLoggedAfter(s1, before, Edit.Merge.class));
     cluster.save(W);
     cluster.runFor(ofMillis(200));
 
-    assertThat(s1.store().committed().position()).isLessThan(p.store().committed().position());
+    assertThat(s1.store().log().committed().position())
+        .isLessThan(p.store().log().committed().position());
     assertRecoversWith(W);
   }
 
@@ -250,23 +251,23 @@ class FilesTest extends Scenario {
     IntStream.range(0, 4).forEach(i -> cluster.save("small" + i));
     cutFromCoordinator(p);
     drop(around(p));
-    LogPosition committed = p.store().committed().position();
+    LogPosition committed = p.store().log().committed().position();
     p.loop().unstall(Lane.MERGE);
     cluster.await(
         "a merge and a reclaim are synced",
         () ->
             hasLoggedAfter(p, committed, Edit.Merge.class)
                 && hasLoggedAfter(p, committed, Edit.Reclaim.class)
-                && hasSynced(p, p.store().last().position()));
-    LogId uncommitted = p.store().last();
+                && hasSynced(p, p.store().log().last().position()));
+    LogId uncommitted = p.store().log().last();
     p.cutPower();
     boot(p);
 
-    assertThat(p.store().last()).isEqualTo(uncommitted);
-    assertThat(p.store().committed().position()).isLessThanOrEqualTo(committed);
+    assertThat(p.store().log().last()).isEqualTo(uncommitted);
+    assertThat(p.store().log().committed().position()).isLessThanOrEqualTo(committed);
     cluster.awaitPrimaryOtherThan(p);
     assertRecoversWith("small0");
-    assertThat(p.store().contains(uncommitted)).isFalse();
+    assertThat(p.store().log().contains(uncommitted)).isFalse();
   }
 
   @Test
@@ -327,12 +328,12 @@ class FilesTest extends Scenario {
     return append.piece() == null
         ? append.records().stream().map(LogRecord::decode)
         : Stream.of(
-            cluster.machine(packet.from()).store().read(append.piece().record().position()));
+            cluster.machine(packet.from()).store().log().read(append.piece().record().position()));
   }
 
   private LogRecord writeUntilAFileIsLogged() {
     for (int batch = 0; batch < 50; batch++) {
-      LogPosition before = p.store().last().position();
+      LogPosition before = p.store().log().last().position();
       writeFor(ofMillis(200));
       Optional<LogRecord> merge =
           recordsAfter(p, before).filter(record -> !record.needs().isEmpty()).findFirst();

@@ -350,7 +350,8 @@ class ForcedRecoveryTest extends GroupOfThreeScenario {
     cluster.runFor(A_WHILE);
     Epoch before = roster().epoch();
     failing = candidate.call(Service::forceRecovery);
-    cluster.await("the epoch is opened", () -> candidate.store().last().epoch().isAfter(before));
+    cluster.await(
+        "the epoch is opened", () -> candidate.store().log().last().epoch().isAfter(before));
     s2.kill();
     cluster.runFor(ofSeconds(1));
     return candidate;

@@ -134,7 +134,7 @@ class FoundingRaceTest extends PartitionScenario {
     List<ClusterRecord> changes = changesToTheReplacedCluster();
     var lastStep = foundUntilTheLastStep();
 
-    long replaced = p.store().clusterId();
+    long replaced = p.store().identity().clusterId();
     groupOf(A).running().forEach(this::urge);
     cluster.runFor(A_MOMENT);
     lastStep.lift();
@@ -201,7 +201,7 @@ class FoundingRaceTest extends PartitionScenario {
     for (int i = 0; i < 100 && !staying.isEmpty(); i++) {
       staying.forEach(this::urge);
       cluster.runFor(ofMillis(100));
-      staying.removeIf(node -> node.store().clusterId() != clusterId);
+      staying.removeIf(node -> node.store().identity().clusterId() != clusterId);
     }
     assertThat(staying).as("the nodes that have not moved").isEmpty();
   }
@@ -225,7 +225,7 @@ class FoundingRaceTest extends PartitionScenario {
     cluster.runFor(A_WHILE);
     assertThat(cluster.running())
         .as("the nodes of the new cluster")
-        .allMatch(each -> each.store().clusterId() == founded.clusterId());
+        .allMatch(each -> each.store().identity().clusterId() == founded.clusterId());
     recover();
     assertThat(stock(A)).contains(stock);
     assertThat(stock(B)).contains(1L);

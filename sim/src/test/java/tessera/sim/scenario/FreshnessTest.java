@@ -211,7 +211,7 @@ class FreshnessTest extends Scenario {
     takeOver(s1);
     saveAndOutwaitTheLimit();
 
-    assertThat(p.store().promised()).isLessThan(roster().epoch());
+    assertThat(p.store().identity().promised()).isLessThan(roster().epoch());
     assertThat(parentOf(r)).isEqualTo(p);
     assertRefusesUntilItHasCaughtUp(p, r);
   }

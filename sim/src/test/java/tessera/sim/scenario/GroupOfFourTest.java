@@ -299,7 +299,7 @@ class GroupOfFourTest extends Scenario {
     writeFor(ofSeconds(3));
 
     assertThat(chunks.caught()).isPositive();
-    assertThat(recordsAfter(p, p.store().retainedAfter()))
+    assertThat(recordsAfter(p, p.store().log().retainedAfter()))
         .as("records that two standbys cannot take")
         .allMatch(record -> record.needs().isEmpty());
     assertRecoversWith("batch1-0");

@@ -208,14 +208,16 @@ class GroupRecoveryTest extends PartitionScenario {
   void aPartitionPromisesNothingToAnother() {
     start();
     Machine other = groupOf(B).leader();
-    Epoch forced = SeqJump.forcedAfter(other.store().promised());
-    var stray = new AskAgreement(1, other.store().rounds().committed().end(), forced, null);
+    Epoch forced = SeqJump.forcedAfter(other.store().identity().promised());
+    var stray =
+        new AskAgreement(1, other.store().rounds().reader().committed().end(), forced, null);
     cluster
         .network()
         .from(other.name())
         .send(
             builder.name(),
-            new Envelope(other.store().clusterId(), other.self().orElseThrow(), forced, stray));
+            new Envelope(
+                other.store().identity().clusterId(), other.self().orElseThrow(), forced, stray));
     cluster.runFor(A_MOMENT);
 
     save(put(A, 1));
@@ -245,8 +247,8 @@ class GroupRecoveryTest extends PartitionScenario {
     drop(
         roundsTo(builder)
             .and(delivering(round -> round.config() != null && round.config().schemaSince() > 0)));
-    long before = p.store().committedRound();
-    drop(logTo(left).and(_ -> left.store().rounds().logged().end().round() > before));
+    long before = p.store().rounds().committed();
+    drop(logTo(left).and(_ -> left.store().rounds().reader().logged().end().round() > before));
     cutFromCoordinator(builder);
     builder.setJobTime(Duration.ofMillis(20));
     cluster.await(
@@ -414,10 +416,10 @@ class GroupRecoveryTest extends PartitionScenario {
     save(put(A, 5), delete(A2), put(B, 5));
     var late =
         new Envelope(
-            p.store().clusterId(),
+            p.store().identity().clusterId(),
             p.self().orElseThrow(),
-            p.store().promised(),
-            new Deliver(p.store().untrimmedRounds(), builder.store().promised()));
+            p.store().identity().promised(),
+            new Deliver(p.store().rounds().untrimmed(), builder.store().identity().promised()));
     leaveOnly(s1);
     behind.lift();
     undelivered.lift();
@@ -432,7 +434,8 @@ class GroupRecoveryTest extends PartitionScenario {
 
   /** A primary that was passed may yet hear of a new builder. */
   private static Envelope inTheEpochOf(Machine receiver, Envelope late) {
-    var again = new Deliver(((Deliver) late.message()).rounds(), receiver.store().promised());
+    var again =
+        new Deliver(((Deliver) late.message()).rounds(), receiver.store().identity().promised());
     return new Envelope(late.clusterId(), late.from(), late.epoch(), again);
   }
 

@@ -52,7 +52,9 @@ class GroupsTest extends Scenario {
     }
     cluster.awaitHealthy();
 
-    assertThat(row).map(each -> each.store().groupId()).isEqualTo(GroupId.primaryOf(2).allGroups());
+    assertThat(row)
+        .map(each -> each.store().identity().groupId())
+        .isEqualTo(GroupId.primaryOf(2).allGroups());
   }
 
   @Test
@@ -73,10 +75,11 @@ class GroupsTest extends Scenario {
     empty.forEach(Machine::leavePlacementToTheCluster);
     empty.forEach(Machine::start);
     cluster.await(
-        "they are placed", () -> empty.stream().allMatch(each -> each.store().clusterId() != 0));
+        "they are placed",
+        () -> empty.stream().allMatch(each -> each.store().identity().clusterId() != 0));
 
     assertThat(empty)
-        .map(each -> each.store().groupId())
+        .map(each -> each.store().identity().groupId())
         .as("their groups")
         .containsExactlyInAnyOrderElementsOf(groups);
   }
@@ -107,11 +110,11 @@ class GroupsTest extends Scenario {
     for (Machine node : emptied) {
       node.leavePlacementToTheCluster();
       node.start();
-      cluster.await("it is placed", () -> node.store().clusterId() != 0);
+      cluster.await("it is placed", () -> node.store().identity().clusterId() != 0);
     }
 
     assertThat(emptied)
-        .map(each -> each.store().groupId())
+        .map(each -> each.store().identity().groupId())
         .as("their groups")
         .isEqualTo(groups.stream().map(SimulatedGroup::id).toList());
   }
@@ -137,7 +140,7 @@ class GroupsTest extends Scenario {
     node.start();
     cluster.runFor(ofSeconds(20));
     assertThat(node.takesPart()).isFalse();
-    assertThat(node.store().clusterId()).isZero();
+    assertThat(node.store().identity().clusterId()).isZero();
 
     node.kill();
     String removed = cluster.await(p.call(service -> service.remove(node.name())));
@@ -151,7 +154,7 @@ class GroupsTest extends Scenario {
   void noOtherGroupCanRaiseANodesEpoch() {
     start(TWO_PARTITIONS);
     Machine builder = cluster.partition(0).leader();
-    Epoch before = builder.store().promised();
+    Epoch before = builder.store().identity().promised();
     Member primary = p.self().orElseThrow();
     var stranger = new Member("x", 1, 1, "x", "x", "", new GroupId(0, 3));
 
@@ -165,12 +168,12 @@ class GroupsTest extends Scenario {
             .from(p.name())
             .send(
                 builder.name(),
-                new Envelope(p.store().clusterId(), sender, before.next(), message));
+                new Envelope(p.store().identity().clusterId(), sender, before.next(), message));
       }
     }
     cluster.runFor(ofSeconds(1));
 
-    assertThat(builder.store().promised()).isEqualTo(before);
+    assertThat(builder.store().identity().promised()).isEqualTo(before);
   }
 
   @Test
@@ -196,7 +199,8 @@ class GroupsTest extends Scenario {
     cluster.await("a node claims the first epoch", () -> early.roster().candidate() != null);
     cluster.machine(early.roster().candidate()).restart();
     cluster.await("it has a builder", () -> early.roster().primary().isPresent());
-    assertThat(early.leader().store().epochAt(LogPosition.START.next()).value()).isGreaterThan(1);
+    assertThat(early.leader().store().log().epochAt(LogPosition.START.next()).value())
+        .isGreaterThan(1);
     cluster.runFor(ofSeconds(1));
 
     cluster.machines().forEach(Machine::start);

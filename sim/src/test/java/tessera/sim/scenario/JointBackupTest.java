@@ -71,18 +71,18 @@ class JointBackupTest extends PartitionScenario {
   void aPartitionIsRepairedByAFileUnderTheNameThatItHasInTheBackup() {
     start();
     cluster.leaveFaultModel();
-    for (int batch = 0; builder.store().largeBlobs().isEmpty(); batch++) {
+    for (int batch = 0; builder.store().images().largeBlobs().isEmpty(); batch++) {
       saveLongListings(batch);
     }
     cluster.runFor(ofSeconds(20));
-    Blob lost = builder.store().largeBlobs().getFirst();
+    Blob lost = builder.store().images().largeBlobs().getFirst();
     byte[] bytes = builder.disk().bytes(lost.name());
     List<Machine> nodes = cluster.partition(0).machines();
     nodes.forEach(Machine::kill);
     nodes.forEach(each -> each.disk().delete(lost.name()));
     nodes.forEach(Machine::start);
     cluster.runFor(ofSeconds(10));
-    assertThat(builder.store().repairs().wanted()).contains(lost);
+    assertThat(builder.store().recovery().repairs().wanted()).contains(lost);
 
     try (Disk.File file =
         builder.disk().create("p0-%s.%08x".formatted(lost.name(), lost.checksum()))) {
@@ -90,7 +90,7 @@ class JointBackupTest extends PartitionScenario {
     }
     cluster.runFor(ofSeconds(40));
 
-    assertThat(nodes).allMatch(each -> each.store().repairs().wanted().isEmpty());
+    assertThat(nodes).allMatch(each -> each.store().recovery().repairs().wanted().isEmpty());
     save(put(A, 7));
     assertThat(stock(A)).contains(7L);
   }
@@ -141,7 +141,7 @@ class JointBackupTest extends PartitionScenario {
     List<Machine> standbys = cluster.partition(0).standbys();
     standbys.forEach(standby -> standby.disk().fill(12 << 10));
     cluster.runFor(ofSeconds(1));
-    assertThat(standbys).allMatch(standby -> standby.store().isShortOfDisk());
+    assertThat(standbys).allMatch(standby -> standby.store().disk().isShort());
 
     Started backup = begin();
 
@@ -259,7 +259,7 @@ class JointBackupTest extends PartitionScenario {
     return readStore(
         data,
         store -> {
-          store.commit(store.last().position());
+          store.log().commit(store.log().last().position());
           try (Snapshot newest = store.snapshots().newest()) {
             return newest.manifest().orElseThrow().history().epochOf(token.seq()).orElseThrow();
           }

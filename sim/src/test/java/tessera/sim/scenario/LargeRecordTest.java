@@ -48,7 +48,7 @@ class LargeRecordTest extends Scenario {
 
     awaitCommitOn(cluster.machines(), 90);
 
-    assertThat(roster().epoch()).isEqualTo(p.store().epochAt(record));
+    assertThat(roster().epoch()).isEqualTo(p.store().log().epochAt(record));
     assertThat(bytesOf(log)).isLessThan((nodes - 1) * recordBytes * 3 / 2);
     assertRecoversWith(W + 0);
   }
@@ -90,7 +90,9 @@ class LargeRecordTest extends Scenario {
                 .or(
                     sentBy(s1)
                         .and(
-                            _ -> record != null && !record.isAfter(s1.store().last().position()))));
+                            _ ->
+                                record != null
+                                    && !record.isAfter(s1.store().log().last().position()))));
     logIt();
     cluster.runFor(ofMillis(200));
     assertThat(cluster.machines()).noneMatch(this::hasCommitted);
@@ -178,11 +180,11 @@ class LargeRecordTest extends Scenario {
           "{\"put\":{\"id\":\"%s\",\"picture\":\"%s\"}}\n"
               .formatted(W + i, HexFormat.of().formatHex(picture)));
     }
-    LogPosition before = p.store().last().position();
+    LogPosition before = p.store().log().last().position();
     var _ = p.call(node -> node.write(body.toString().getBytes(UTF_8), null));
     cluster.await(p + " logs it", () -> hasLoggedAfter(p, before, Edit.Commit.class));
-    record = p.store().last().position();
-    recordBytes = p.store().read(record).bytes().length;
+    record = p.store().log().last().position();
+    recordBytes = p.store().log().read(record).bytes().length;
   }
 
   private void awaitCommitOn(List<Machine> machines, int seconds) {
@@ -194,7 +196,7 @@ class LargeRecordTest extends Scenario {
   }
 
   private boolean hasCommitted(Machine machine) {
-    return machine.isUp() && !record.isAfter(machine.store().committed().position());
+    return machine.isUp() && !record.isAfter(machine.store().log().committed().position());
   }
 
   private static long bytesOf(List<Packet> packets) {

@@ -104,7 +104,7 @@ abstract class LastCopyScenario extends Scenario {
     start(3);
     Backup old = s1.backup();
     saveWithout(s2);
-    LogPosition damaged = p.store().last().position().next();
+    LogPosition damaged = p.store().log().last().position().next();
     saveBatch();
     saveBatch();
     Runnable flip = flipperOf(p, damaged, length -> length / 2);
@@ -113,7 +113,7 @@ abstract class LastCopyScenario extends Scenario {
     flip.run();
 
     assertGroupWaitsWith(p, s1, s2);
-    assertThat(p.store().isDamaged()).as("the log is at hand for an operator").isTrue();
+    assertThat(p.store().recovery().isDamaged()).as("the log is at hand for an operator").isTrue();
     p.kill();
     flip.run();
     assertAllRecoverWithTheWrite();
@@ -144,7 +144,7 @@ abstract class LastCopyScenario extends Scenario {
     reserveRecordFor(p);
     drop(logTo(p, s2).or(carrying(Chunk.class)));
     boot(p, s1, s2);
-    cluster.await("the log is set aside", () -> !p.store().isDamaged());
+    cluster.await("the log is set aside", () -> !p.store().recovery().isDamaged());
     s1.rollBack(old);
     cluster.heal();
     // Or it would see the need, and go back to its log.
@@ -178,7 +178,7 @@ abstract class LastCopyScenario extends Scenario {
     s1.flipByte("identity", 10);
     s1.flipByte("identity", 4106);
     List<Packet> acks =
-        watch(sentBy(s1).and(carrying(Ack.class)).and(_ -> s1.store().hasFallback()));
+        watch(sentBy(s1).and(carrying(Ack.class)).and(_ -> s1.store().recovery().hasFallback()));
     drop(
         sentTo(s1)
             .and(
@@ -186,8 +186,8 @@ abstract class LastCopyScenario extends Scenario {
                     packet.message() instanceof Append append
                         && append.after().isAfter(LogPosition.START)));
     s1.start();
-    cluster.await("the copy has begun", () -> s1.store().last().position().value() > 0);
-    s1.loop().execute(s1.store()::syncNow);
+    cluster.await("the copy has begun", () -> s1.store().log().last().position().value() > 0);
+    s1.loop().execute(s1.store().log()::syncNow);
     cluster.runFor(ofSeconds(1));
 
     assertAllRecoverWithTheWrite();
@@ -238,9 +238,10 @@ abstract class LastCopyScenario extends Scenario {
     start(5);
     assertAReplicaKeepsItsLastWriteAfter(
         replica -> {
-          replica.loop().execute(replica.store()::syncNow);
+          replica.loop().execute(replica.store().log()::syncNow);
           cluster.await(
-              "it is on the disk", () -> hasSynced(replica, replica.store().last().position()));
+              "it is on the disk",
+              () -> hasSynced(replica, replica.store().log().last().position()));
           replica.cutPower(Tear.NOTHING_KEPT);
         });
   }
@@ -249,12 +250,12 @@ abstract class LastCopyScenario extends Scenario {
   void assertAReplicaKeepsItsLastWriteAfter(Consumer<Machine> death) {
     impose(Fate.REFUSED, Kind.NOTE_COMMIT, cluster.primary());
     // The first sync of a log file syncs the identity too, and would take the marker along.
-    r.loop().execute(r.store()::syncNow);
+    r.loop().execute(r.store().log()::syncNow);
     Runnable rollBack = rollBackOfAllBut(r);
     cluster.save(W);
-    LogId write = p.store().last();
-    drop(logTo(r).and(_ -> r.store().committed().equals(write)));
-    cluster.await("the replica has applied it", () -> r.store().committed().equals(write));
+    LogId write = p.store().log().last();
+    drop(logTo(r).and(_ -> r.store().log().committed().equals(write)));
+    cluster.await("the replica has applied it", () -> r.store().log().committed().equals(write));
     death.accept(r);
     rollBack.run();
 
@@ -265,7 +266,7 @@ abstract class LastCopyScenario extends Scenario {
     start(3);
     impose(Fate.REFUSED, Kind.NOTE_COMMIT, cluster.primary());
     Runnable rollBack = rollBackOfAllBut(s2);
-    LogPosition before = p.store().last().position();
+    LogPosition before = p.store().log().last().position();
     drop(
         sentTo(s2)
             .and(
@@ -288,14 +289,14 @@ abstract class LastCopyScenario extends Scenario {
     List<String> copies = holder.disk().subdirectories();
     assertThat(copies).as("the last copy is kept").hasSize(1);
     assertThat(holder.isServing()).as("it has rejoined").isTrue();
-    assertThat(holder.store().contains(write)).isFalse();
+    assertThat(holder.store().log().contains(write)).isFalse();
     String trouble = "keeps writes that the cluster may have lost, in " + copies.getFirst();
     assertThat(cluster.await(holder.call(Service::cluster)).nodes())
         .anyMatch(node -> trouble.equals(node.trouble()));
 
     holder.rollBack(holder.disk().subdirectory(copies.getFirst()));
     holder.start();
-    assertThat(holder.store().contains(write)).as("the last copy is kept").isTrue();
+    assertThat(holder.store().log().contains(write)).as("the last copy is kept").isTrue();
   }
 
   private Runnable rollBackOfAllBut(Machine holder) {
@@ -318,7 +319,7 @@ abstract class LastCopyScenario extends Scenario {
   }
 
   void assertKeepsAndServesNothing(Machine holder, LogId write) {
-    assertThat(holder.store().contains(write)).as("the last copy is kept").isTrue();
+    assertThat(holder.store().log().contains(write)).as("the last copy is kept").isTrue();
     assertThat(holder.isServing()).isFalse();
     assertThat(cluster.await(holder.call(Service::cluster)).nodes())
         .anyMatch(node -> "keeps writes that the cluster may have lost".equals(node.trouble()));
@@ -379,7 +380,7 @@ abstract class LastCopyScenario extends Scenario {
       s1.flipByte(small.file().name(), (int) (small.offset() + small.lengthBytes() / 2));
     }
     p.start();
-    cluster.await("the copy begins", () -> !p.store().isDamaged());
+    cluster.await("the copy begins", () -> !p.store().recovery().isDamaged());
     assertThat(s1.takesPart()).as("the standby seems sound").isTrue();
     cluster.runFor(ofSeconds(1));
   }
@@ -423,7 +424,7 @@ abstract class LastCopyScenario extends Scenario {
 
   /** {@code offsetIn} takes the record's length. */
   static Runnable flipperOf(Machine machine, LogPosition position, IntUnaryOperator offsetIn) {
-    var record = new String(machine.store().read(position).bytes(), ISO_8859_1);
+    var record = new String(machine.store().log().read(position).bytes(), ISO_8859_1);
     for (String file : machine.disk().list()) {
       int offset = new String(machine.disk().bytes(file), ISO_8859_1).indexOf(record);
       if (offset >= 0) {

@@ -53,7 +53,7 @@ class LastCopyTest extends LastCopyScenario {
     List.of(p, s1, s2).forEach(each -> imposeOnListing(Fate.REFUSED, each));
     boot(p, s1, s2);
     cluster.runFor(A_WHILE);
-    assertThat(s1.store().last().epoch()).isGreaterThan(lost.epoch());
+    assertThat(s1.store().log().last().epoch()).isGreaterThan(lost.epoch());
     cutPower();
 
     assertSeqIsNotIssuedAgain(lost);
@@ -105,7 +105,9 @@ class LastCopyTest extends LastCopyScenario {
     boot(p, s1);
     cluster.await(
         "the epoch is opened",
-        () -> roster().wasClaimedInDoubt() && s1.store().last().epoch().equals(roster().epoch()));
+        () ->
+            roster().wasClaimedInDoubt()
+                && s1.store().log().last().epoch().equals(roster().epoch()));
     cluster.runFor(A_WHILE);
 
     assertThat(fences).as("the empty node's fences").isEmpty();
@@ -117,7 +119,7 @@ class LastCopyTest extends LastCopyScenario {
     start(5);
     LogId write = leaveTheWriteOnlyOnTheReplica(() -> {});
     r.start();
-    assertThat(r.store().committed()).isLessThan(write);
+    assertThat(r.store().log().committed()).isLessThan(write);
     cluster.runFor(A_WHILE);
 
     assertHasRejoinedBesideACopyOf(r, write);
@@ -131,7 +133,7 @@ class LastCopyTest extends LastCopyScenario {
     r.start();
     cluster.runFor(A_WHILE);
 
-    assertThat(r.store().contains(write)).as("the last copy is kept").isTrue();
+    assertThat(r.store().log().contains(write)).as("the last copy is kept").isTrue();
     assertThat(r.isServing()).isFalse();
     assertThat(cluster.await(r.call(Service::cluster)).nodes())
         .anyMatch(
@@ -163,7 +165,7 @@ class LastCopyTest extends LastCopyScenario {
     var unsent = drop(logTo(s1, s2));
     Pending open = log("open");
     cluster.await("it is synced", () -> hasSynced(p, open.position()));
-    LogId write = p.store().last();
+    LogId write = p.store().log().last();
     cutPower();
     unsent.lift();
     Backup own = p.backup();
@@ -182,7 +184,7 @@ class LastCopyTest extends LastCopyScenario {
     start(5);
     LogId write = leaveTheWriteOnlyOnTheReplica(() -> {});
     writeFor(A_WHILE);
-    assertThat(cluster.primary().store().retainedAfter()).isGreaterThan(write.position());
+    assertThat(cluster.primary().store().log().retainedAfter()).isGreaterThan(write.position());
     r.start();
     cluster.runFor(A_WHILE);
 
@@ -211,7 +213,7 @@ class LastCopyTest extends LastCopyScenario {
     startOn(Formats.LEAST_WRITTEN, 5);
     assertAReplicaKeepsItsLastWriteAfter(
         replica -> {
-          replica.loop().execute(replica.store()::syncNow);
+          replica.loop().execute(replica.store().log()::syncNow);
           cluster.runFor(ofSeconds(1));
           replica.cutPower();
         });
@@ -261,7 +263,7 @@ class LastCopyTest extends LastCopyScenario {
     startWithoutTheFirstRecords(5);
     saveOnlyOn(s1, s2);
     cluster.save("later");
-    long diskId = p.store().diskId();
+    long diskId = p.store().identity().diskId();
     List.of(p, s1, s2).forEach(Machine::cutPower);
     cluster.heal();
     cluster.runFor(A_WHILE);
@@ -269,7 +271,7 @@ class LastCopyTest extends LastCopyScenario {
     String old = "checkpoint-" + Long.toHexString(diskId);
     drop(sentTo(p).and(carrying(Chunk.class)));
     p.start();
-    cluster.await("it starts over", () -> p.store().last().equals(LogId.START));
+    cluster.await("it starts over", () -> p.store().log().last().equals(LogId.START));
     cluster.runFor(A_WHILE);
 
     assertThat(p.disk().list())
@@ -291,7 +293,7 @@ class LastCopyTest extends LastCopyScenario {
     recoverWithout(s2, p);
     cluster.runFor(A_WHILE);
 
-    assertThat(s1.store().hasFallback()).isTrue();
+    assertThat(s1.store().recovery().hasFallback()).isTrue();
     assertRecoversWith(W);
   }
 
@@ -299,9 +301,9 @@ class LastCopyTest extends LastCopyScenario {
     List<Machine> standbys = List.of(s1, s2, s3);
     List<Backup> old = standbys.stream().map(Machine::backup).toList();
     cluster.save(W);
-    LogId write = p.store().last();
+    LogId write = p.store().log().last();
     afterIt.run();
-    cluster.await("the replica has it", () -> r.store().contains(p.store().last()));
+    cluster.await("the replica has it", () -> r.store().log().contains(p.store().log().last()));
     Runnable flipFrame = flipperOf(r, write.position(), _ -> -1);
     cluster.machines().forEach(Machine::kill);
     flipFrame.run();

@@ -220,7 +220,7 @@ class LeaseTest extends GroupOfThreeScenario {
             .map(Machine::name)
             .collect(Collectors.toSet());
     cluster.await(copy.call(service -> service.foundCluster(names, Set.of())));
-    assertThat(cluster.save(W).token().clusterId()).isNotEqualTo(s1.store().clusterId());
+    assertThat(cluster.save(W).token().clusterId()).isNotEqualTo(s1.store().identity().clusterId());
   }
 
   @InBothGroups

@@ -95,7 +95,7 @@ class LonePrimaryTest extends Scenario {
     // So it proposes no group, which would warn it too.
     cutFromCoordinator(s1);
     p.start();
-    cluster.await(p + " has its log", () -> p.store().last().equals(s1.store().last()));
+    cluster.await(p + " has its log", () -> p.store().log().last().equals(s1.store().log().last()));
     cluster.runFor(ofSeconds(1));
     s1.cutPower();
     awaitPrimary(p);
@@ -114,7 +114,8 @@ class LonePrimaryTest extends Scenario {
   @Test
   void withTheFormerGroupItCan() {
     sealWithAWriteThatThePrimaryLost();
-    cluster.await("its log names the group", () -> hasSynced(s1, s1.store().last().position()));
+    cluster.await(
+        "its log names the group", () -> hasSynced(s1, s1.store().log().last().position()));
     s1.cutPower();
     cluster.coordinator().loseAll();
 
@@ -166,7 +167,7 @@ class LonePrimaryTest extends Scenario {
     start(3);
     claim(s1);
     cluster.await(
-        s1 + " opens its epoch", () -> s1.store().last().epoch().equals(roster().epoch()));
+        s1 + " opens its epoch", () -> s1.store().log().last().epoch().equals(roster().epoch()));
     drop(around(s1));
 
     assertThat(timeToSave(s2, W)).isLessThan(ofSeconds(4));

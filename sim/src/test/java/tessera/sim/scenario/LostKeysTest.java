@@ -72,7 +72,7 @@ class LostKeysTest extends PartitionScenario {
     boot(p, s1, s2);
     cluster.runFor(A_WHILE);
 
-    String record = p.store().repairs().wanted().getFirst().name();
+    String record = p.store().recovery().repairs().wanted().getFirst().name();
     cluster.await(p.call(service -> service.forceRecovery(Set.of(record))));
 
     assertNoNodeVouchesForTheKey();

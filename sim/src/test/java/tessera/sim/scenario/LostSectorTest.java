@@ -78,7 +78,7 @@ class LostSectorTest extends Scenario {
     cluster.machines().forEach(each -> zero(each, 8));
     boot(p, s1, s2);
     cluster.runFor(A_WHILE);
-    String lost = p.store().repairs().wanted().getFirst().name();
+    String lost = p.store().recovery().repairs().wanted().getFirst().name();
     assertThatExceptionOfType(Refusal.class)
         .isThrownBy(() -> cluster.await(p.call(Service::forceRecovery)))
         .withMessageContaining("--give-up " + lost);
@@ -128,6 +128,6 @@ class LostSectorTest extends Scenario {
   }
 
   private List<Long> diskIds() {
-    return cluster.machines().stream().map(each -> each.store().diskId()).toList();
+    return cluster.machines().stream().map(each -> each.store().identity().diskId()).toList();
   }
 }

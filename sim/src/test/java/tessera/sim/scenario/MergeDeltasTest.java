@@ -131,7 +131,9 @@ class MergeDeltasTest extends Scenario {
   private void awaitEverywhere(Blob merged) {
     cluster.await(
         "every node has applied the merge",
-        () -> cluster.machines().stream().allMatch(m -> m.store().largeBlobs().contains(merged)));
+        () ->
+            cluster.machines().stream()
+                .allMatch(m -> m.store().images().largeBlobs().contains(merged)));
     cluster.runFor(ofSeconds(1));
   }
 

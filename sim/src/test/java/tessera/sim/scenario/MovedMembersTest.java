@@ -123,6 +123,6 @@ class MovedMembersTest extends PartitionScenario {
   private void assertGoesOnFrom(Token saved) {
     assertRecoversWith(W);
     assertThat(refusalOf(s1, after(saved))).isEmpty();
-    assertThat(s1.store().clusterId()).isEqualTo(saved.clusterId());
+    assertThat(s1.store().identity().clusterId()).isEqualTo(saved.clusterId());
   }
 }

@@ -43,7 +43,9 @@ class NewClusterTest extends GroupOfThreeScenario {
     assertThat(own.clusterId()).isNotEqualTo(lost.clusterId());
     assertThat(List.of(andS3(p, s1)))
         .as("the old cluster")
-        .allMatch(each -> each.store().clusterId() == lost.clusterId() && cluster.holds(each, W));
+        .allMatch(
+            each ->
+                each.store().identity().clusterId() == lost.clusterId() && cluster.holds(each, W));
     assertThat(List.of(s2, r)).noneMatch(each -> cluster.holds(each, W));
   }
 
@@ -90,7 +92,7 @@ class NewClusterTest extends GroupOfThreeScenario {
         .contains(Code.WRITE_LOST);
 
     // By now only checkpoints and images name the ancestor.
-    while (!r.store().epochAt(r.store().retainedAfter()).isAfter(roster().forcedIn())) {
+    while (!r.store().log().epochAt(r.store().log().retainedAfter()).isAfter(roster().forcedIn())) {
       writeFor(ofSeconds(2));
     }
     p.wipe();
@@ -122,7 +124,8 @@ class NewClusterTest extends GroupOfThreeScenario {
     found(r, s2);
 
     Token repeated = cluster.save("kept").token();
-    assertThat(repeated).isEqualTo(new Token(r.store().clusterId(), kept.epoch(), kept.seq()));
+    assertThat(repeated)
+        .isEqualTo(new Token(r.store().identity().clusterId(), kept.epoch(), kept.seq()));
     assertThat(refusalOf(r, after(repeated))).isEmpty();
     cluster.save(W);
     assertThat(cluster.holds(cluster.primary(), W)).isTrue();
@@ -279,13 +282,13 @@ class NewClusterTest extends GroupOfThreeScenario {
   void aDamagedLastLogIsSalvagedOnceItsLostPieceIsNamed() {
     start(3);
     cluster.leaveFaultModel();
-    while (s1.store().largeBlobs().isEmpty()) {
+    while (s1.store().images().largeBlobs().isEmpty()) {
       writeFor(ofSeconds(1));
     }
     cluster.runFor(A_WHILE);
     Token last = cluster.save(W).token();
     cluster.awaitHealthy();
-    String piece = s1.store().largeBlobs().getFirst().name();
+    String piece = s1.store().images().largeBlobs().getFirst().name();
     cluster.machines().forEach(Machine::kill);
     s1.disk().delete(piece);
     s2.wipe();

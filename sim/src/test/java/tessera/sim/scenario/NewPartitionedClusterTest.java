@@ -114,7 +114,7 @@ class NewPartitionedClusterTest extends PartitionScenario {
     assertThat(away)
         .allMatch(
             each ->
-                each.store().clusterId() == theirs.clusterId()
+                each.store().identity().clusterId() == theirs.clusterId()
                     && each.store().snapshots().reached(theirs)
                     && !each.isServing());
     assertThat(refusalOf(s1, after(shared))).isEmpty();
@@ -348,7 +348,7 @@ class NewPartitionedClusterTest extends PartitionScenario {
     damageInTheLog(builder, new String(record, ISO_8859_1));
     cluster.machines().forEach(Machine::start);
     cluster.runFor(A_WHILE);
-    return Set.of(builder.store().repairs().wanted().getFirst().name());
+    return Set.of(builder.store().recovery().repairs().wanted().getFirst().name());
   }
 
   private void assertGoesOnWithoutA() {

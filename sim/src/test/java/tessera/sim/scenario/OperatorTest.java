@@ -127,7 +127,8 @@ class OperatorTest extends Scenario {
     for (int batch = 0; batch < 8; batch++) {
       saveLongListings(batch);
       for (int step = 0; step < 40; step++) {
-        held.computeIfAbsent(p.store().committed().position(), _ -> p.store().snapshots().newest());
+        held.computeIfAbsent(
+            p.store().log().committed().position(), _ -> p.store().snapshots().newest());
         cluster.runFor(ofMillis(5));
       }
     }

@@ -164,7 +164,7 @@ abstract class PartitionScenario extends Scenario {
 
   static Machine best(SimulatedGroup group) {
     return group.running().stream()
-        .max(Comparator.comparing(machine -> machine.store().last()))
+        .max(Comparator.comparing(machine -> machine.store().log().last()))
         .orElseThrow();
   }
 

@@ -20,7 +20,7 @@ class PassingReadErrorsTest extends Scenario {
   void theNodeKeepsItsLogAndGoesOn(double failing) {
     start(3);
     writeFor(ofSeconds(2));
-    long diskId = s1.store().diskId();
+    long diskId = s1.store().identity().diskId();
     var random = new Random(1);
 
     s1.disk().failReads(_ -> random.nextDouble() < failing);
@@ -29,7 +29,7 @@ class PassingReadErrorsTest extends Scenario {
     s1.disk().failReads(_ -> false);
 
     cluster.await(s1 + " is back", s1::takesPart);
-    assertThat(s1.store().diskId()).isEqualTo(diskId);
+    assertThat(s1.store().identity().diskId()).isEqualTo(diskId);
     assertRecoversWith("batch1-0");
   }
 
@@ -37,7 +37,7 @@ class PassingReadErrorsTest extends Scenario {
   void whatCanBeReadAgainNeedsNoPeer() {
     start(3);
     writeFor(ofSeconds(2));
-    long diskId = s1.store().diskId();
+    long diskId = s1.store().identity().diskId();
     drop(carrying(AskChunk.class));
 
     s1.disk().failReads(_ -> true);
@@ -46,7 +46,7 @@ class PassingReadErrorsTest extends Scenario {
     s1.disk().failReads(_ -> false);
 
     assertThat(world.runUntil(s1::takesPart, A_WHILE)).isTrue();
-    assertThat(s1.store().diskId()).isEqualTo(diskId);
+    assertThat(s1.store().identity().diskId()).isEqualTo(diskId);
   }
 
   @ParameterizedTest
@@ -55,7 +55,7 @@ class PassingReadErrorsTest extends Scenario {
     start(3);
     writeFor(ofSeconds(2));
     cluster.runFor(A_WHILE);
-    String file = s1.store().largeBlobs().getFirst().name();
+    String file = s1.store().images().largeBlobs().getFirst().name();
     byte[] sound = s1.disk().bytes(file);
     var random = new Random(1);
     s1.disk().failReads(name -> name.startsWith("scratch-") && random.nextDouble() < failing);
@@ -79,7 +79,7 @@ class PassingReadErrorsTest extends Scenario {
     int[] reads = {0};
     s1.disk().failReads(name -> name.startsWith("scratch-") && ++reads[0] % 5 == 0);
     var passed = new CompletableFuture<Boolean>();
-    s1.loop().execute(() -> s1.store().repairs().examineAgain(passed::complete));
+    s1.loop().execute(() -> s1.store().recovery().repairs().examineAgain(passed::complete));
     cluster.await("the trial ends", passed::isDone);
 
     assertThat(passed).isCompletedWithValue(false);
@@ -89,7 +89,7 @@ class PassingReadErrorsTest extends Scenario {
   void noSingleReadThatFailsAtAStartCostsTheLog() {
     start(3);
     writeFor(ofSeconds(1));
-    long diskId = s1.store().diskId();
+    long diskId = s1.store().identity().diskId();
     int[] reads = {0};
     for (int failing = 0; failing <= reads[0]; failing++) {
       int chosen = failing;
@@ -99,7 +99,9 @@ class PassingReadErrorsTest extends Scenario {
       s1.start();
       s1.disk().failReads(_ -> false);
       cluster.await(s1 + " is back", s1::takesPart);
-      assertThat(s1.store().diskId()).as("after read %d failed", chosen).isEqualTo(diskId);
+      assertThat(s1.store().identity().diskId())
+          .as("after read %d failed", chosen)
+          .isEqualTo(diskId);
     }
     assertThat(reads[0]).isPositive();
     assertRecoversWith("batch1-0");

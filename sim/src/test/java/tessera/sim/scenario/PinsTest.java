@@ -455,7 +455,7 @@ class PinsTest extends Scenario {
     p.loop().stall(Lane.FLUSH);
     var outcomes = IntStream.range(0, 4).mapToObj(i -> cluster.put(p, "shared" + i)).toList();
     cluster.runFor(ofMillis(200));
-    LogPosition before = p.store().last().position();
+    LogPosition before = p.store().log().last().position();
     p.loop().unstall(Lane.FLUSH);
     List<Token> tokens =
         outcomes.stream()
@@ -480,7 +480,7 @@ class PinsTest extends Scenario {
     writeFor(TWO_LEASES);
     try (Snapshot scan = cluster.read(s1, after(saveBatch()))) {
       writeFor(TWO_LEASES);
-      assertThat(r.store().retainedAfter()).isGreaterThan(LogPosition.START);
+      assertThat(r.store().log().retainedAfter()).isGreaterThan(LogPosition.START);
       r.cutPower();
       recover();
 
@@ -620,7 +620,7 @@ class PinsTest extends Scenario {
     Packet image = images.getFirst();
     writeFor(TWO_LEASES.multipliedBy(2));
 
-    assertThat(cluster.machine(image.from()).store().retainedAfter())
+    assertThat(cluster.machine(image.from()).store().log().retainedAfter())
         .as("the reclaim point during a copy")
         .isLessThanOrEqualTo(((ImageReply) image.message()).image().at().position());
     slowly.lift();
@@ -633,7 +633,7 @@ class PinsTest extends Scenario {
     start(5, FOR_EVER, 0);
     r.wipe();
     long lastRoundBytes = 8 * cluster.layout().tuning().logFileBytes();
-    while (p.store().largeBlobs().stream().mapToLong(Blob::lengthBytes).sum()
+    while (p.store().images().largeBlobs().stream().mapToLong(Blob::lengthBytes).sum()
         < 2 * lastRoundBytes) {
       writeFor(TWO_LEASES);
     }
@@ -699,7 +699,10 @@ class PinsTest extends Scenario {
         var ofTheNewest = new AskImage(((AskImage) ask.message()).id(), 0);
         var envelope =
             new Envelope(
-                r.store().clusterId(), r.self().orElseThrow(), r.store().promised(), ofTheNewest);
+                r.store().identity().clusterId(),
+                r.self().orElseThrow(),
+                r.store().identity().promised(),
+                ofTheNewest);
         cluster.network().from(r.name()).send(ask.to(), envelope);
       }
       asks.clear();

@@ -212,7 +212,7 @@ class QuotaTest extends Scenario {
 
   private boolean isSettled() {
     return cluster.machines().stream()
-        .allMatch(node -> node.store().last().equals(node.store().committed()));
+        .allMatch(node -> node.store().log().last().equals(node.store().log().committed()));
   }
 
   private void saveInTheEnd(int lines, IntFunction<String> line) {

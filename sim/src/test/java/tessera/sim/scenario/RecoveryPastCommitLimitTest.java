@@ -36,7 +36,7 @@ class RecoveryPastCommitLimitTest extends Scenario {
     drop(sentTo(p).and(carrying(Ack.class)));
     var _ = p.call(node -> node.write(largeBatch(), null));
     cluster.runFor(ofMillis(300));
-    assertThat(p.store().lastCounted()).isLessThan(p.store().last());
+    assertThat(p.store().log().lastCounted()).isLessThan(p.store().log().last());
     p.kill();
     cluster.heal();
   }

@@ -164,13 +164,13 @@ class RepairTest extends Scenario {
     saveOnlyOn(s1);
     cluster.save("later");
     p.rollBack(old);
-    LogPosition first = s1.store().retainedAfter().next();
+    LogPosition first = s1.store().log().retainedAfter().next();
     flipRecordAtRest(s1, first);
     cluster.heal();
     var chunks = drop(carrying(Chunk.class));
     boot(p, s1);
 
-    assertThat(s1.store().isDamaged()).isTrue();
+    assertThat(s1.store().recovery().isDamaged()).isTrue();
     assertWaits(s2, s1);
     chunks.lift();
     assertRecoversWith(W);
@@ -189,7 +189,7 @@ class RepairTest extends Scenario {
     flipRecordAtRest(s2, positions.get(2));
 
     cluster.machines().forEach(Machine::start);
-    assertThat(cluster.machines()).allMatch(each -> each.store().isDamaged());
+    assertThat(cluster.machines()).allMatch(each -> each.store().recovery().isDamaged());
 
     assertRecoversWith(W);
     assertStaysRepaired(diskIds);
@@ -227,16 +227,18 @@ class RepairTest extends Scenario {
   @Test
   void aNodeKeepsItsLogWhileNobodyCanDoWithoutIt() {
     start(3);
-    long diskId = s1.store().diskId();
+    long diskId = s1.store().identity().diskId();
     LogPosition onlyCopy = saveOnlyOnAndLosePrimary();
     flipRecordAtRest(s1, onlyCopy);
     boot(s1);
 
     cluster.runFor(A_WHILE);
-    assertThat(s1.store().diskId()).as("the disk id, without evidence").isEqualTo(diskId);
+    assertThat(s1.store().identity().diskId())
+        .as("the disk id, without evidence")
+        .isEqualTo(diskId);
 
     assertRecoversWith(W);
-    assertThat(s1.store().diskId()).isEqualTo(diskId);
+    assertThat(s1.store().identity().diskId()).isEqualTo(diskId);
   }
 
   @Test
@@ -254,7 +256,7 @@ class RepairTest extends Scenario {
   @Test
   void aDamagedNodeThatIsAskedToForceARecoveryNamesASoundOneAndKeepsItsLog() {
     start(3);
-    long diskId = s1.store().diskId();
+    long diskId = s1.store().identity().diskId();
     flipRecordAtRest(s1, saveOnlyOnAndLosePrimary());
     boot(s1);
     cluster.runFor(A_WHILE);
@@ -263,7 +265,7 @@ class RepairTest extends Scenario {
         .isThrownBy(() -> recoverWithout(s1, p))
         .withMessageContaining("send the request to " + s2);
 
-    assertThat(s1.store().diskId()).isEqualTo(diskId);
+    assertThat(s1.store().identity().diskId()).isEqualTo(diskId);
   }
 
   @Test
@@ -330,7 +332,7 @@ class RepairTest extends Scenario {
     cluster.machines().forEach(Machine::restart);
     flipRecordAtRest(opener, config);
     opener.start();
-    assertThat(opener.store().isDamaged()).isTrue();
+    assertThat(opener.store().recovery().isDamaged()).isTrue();
 
     recover();
   }
@@ -340,7 +342,8 @@ class RepairTest extends Scenario {
     start(3);
     cluster.leaveFaultModel();
     for (Machine machine : cluster.machines()) {
-      String config = new String(machine.store().read(new LogPosition(2)).bytes(), ISO_8859_1);
+      String config =
+          new String(machine.store().log().read(new LogPosition(2)).bytes(), ISO_8859_1);
       machine.kill();
       for (String file : machine.disk().list()) {
         int offset = latin1(machine, file).indexOf(config);
@@ -358,7 +361,7 @@ class RepairTest extends Scenario {
     cluster.runFor(ofSeconds(40));
 
     assertThat(diskIds()).as("the disk ids").isEqualTo(diskIds);
-    assertThat(cluster.machines()).allMatch(each -> each.store().isDamaged());
+    assertThat(cluster.machines()).allMatch(each -> each.store().recovery().isDamaged());
   }
 
   @Test
@@ -479,7 +482,7 @@ class RepairTest extends Scenario {
   void aNodeWhoseFileNoPeerStillHasCopiesThePresentState() {
     start(5);
     Blob file = largeFile();
-    long diskId = r.store().diskId();
+    long diskId = r.store().identity().diskId();
     r.kill();
     r.flipByte(file.name(), r.disk().length(file.name()) - 1);
     while (Stream.of(p, s1, s2).anyMatch(each -> each.disk().list().contains(file.name()))) {
@@ -487,14 +490,14 @@ class RepairTest extends Scenario {
     }
 
     assertRecoversWith("batch1-0");
-    assertThat(r.store().diskId()).isNotEqualTo(diskId);
+    assertThat(r.store().identity().diskId()).isNotEqualTo(diskId);
   }
 
   /** Writes until there is a segment with a file of its own, and lets the cluster come to rest. */
   private Blob largeFile() {
     writeFor(ofSeconds(1));
     cluster.runFor(A_WHILE);
-    return p.store().largeBlobs().getFirst();
+    return p.store().images().largeBlobs().getFirst();
   }
 
   private void damage(Machine machine, Blob file) {
@@ -505,7 +508,7 @@ class RepairTest extends Scenario {
 
   private LogPosition saveOnlyOnAndLosePrimary() {
     saveOnlyOn(s1);
-    LogPosition position = s1.store().last().position();
+    LogPosition position = s1.store().log().last().position();
     p.cutPower();
     cluster.heal();
     return position;
@@ -513,7 +516,7 @@ class RepairTest extends Scenario {
 
   /** Kills the process, and damages the body of one record of its log. */
   private static void flipRecordAtRest(Machine machine, LogPosition position) {
-    byte[] record = machine.store().read(position).bytes();
+    byte[] record = machine.store().log().read(position).bytes();
     machine.kill();
     for (String file : machine.disk().list()) {
       int offset = latin1(machine, file).indexOf(new String(record, ISO_8859_1));
@@ -543,7 +546,7 @@ class RepairTest extends Scenario {
   }
 
   private List<Long> diskIds() {
-    return cluster.machines().stream().map(each -> each.store().diskId()).toList();
+    return cluster.machines().stream().map(each -> each.store().identity().diskId()).toList();
   }
 
   /** Two passes of the scrub find nothing, and no node has given up its log. */

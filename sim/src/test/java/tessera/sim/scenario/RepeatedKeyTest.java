@@ -68,9 +68,9 @@ class RepeatedKeyTest extends Scenario {
     start(3);
     s1.wipe();
     Saved first = cluster.save(W);
-    LogPosition position = p.store().last().position();
+    LogPosition position = p.store().log().last().position();
     writeFor(limits().maxLag().plusSeconds(8));
-    assertThat(p.store().retainedAfter()).isGreaterThan(position);
+    assertThat(p.store().log().retainedAfter()).isGreaterThan(position);
     recover();
     takeOver(s1);
 

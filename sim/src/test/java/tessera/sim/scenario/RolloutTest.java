@@ -102,11 +102,11 @@ class RolloutTest extends Scenario {
     r.kill();
     r.install(Formats.Range.THIS_RELEASE);
     r.start();
-    long diskId = r.store().diskId();
+    long diskId = r.store().identity().diskId();
     cluster.runFor(A_WHILE);
 
     assertThat(r.isServing()).isFalse();
-    assertThat(r.store().diskId()).isEqualTo(diskId);
+    assertThat(r.store().identity().diskId()).isEqualTo(diskId);
     assertThat(cluster.await(s1.call(Service::cluster)).nodes())
         .filteredOn(node -> node.name().equals(r.name()))
         .extracting(ClusterStatus.Entry::trouble)

@@ -227,14 +227,14 @@ class RoundRunnerTest extends PartitionScenario {
         .isNotInstanceOf(Saved.class);
     recover();
     assertThat(List.of(stock(A), stock(B))).containsExactly(Optional.empty(), Optional.of(1L));
-    assertThat(cluster.primary().store().untrimmedRounds()).hasSize(1);
+    assertThat(cluster.primary().store().rounds().untrimmed()).hasSize(1);
   }
 
   @Test
   void aNewPrimaryEndsTheRoundThatItsPredecessorOpened() {
     start();
     var votes = holdARoundOpen();
-    LogPosition prepared = builder.store().last().position();
+    LogPosition prepared = builder.store().log().last().position();
     p.cutPower();
     votes.discard();
     cluster.awaitPrimaryOtherThan(p);

@@ -87,12 +87,12 @@ class RoundsTest extends Scenario {
       assertThat(outcome).isInstanceOf(Saved.class);
       cluster.runFor(ofMillis(170));
     }
-    before = p.store().last().position();
+    before = p.store().log().last().position();
     return output;
   }
 
   private List<LogRecord> mergesWithRounds() {
-    return recordsAfter(p, before.max(p.store().retainedAfter()))
+    return recordsAfter(p, before.max(p.store().log().retainedAfter()))
         .filter(record -> record.edit() instanceof Edit.Merge merge && !merge.rounds().isEmpty())
         .toList();
   }

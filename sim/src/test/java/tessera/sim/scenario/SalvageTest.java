@@ -156,7 +156,7 @@ class SalvageTest extends GroupOfThreeScenario {
     boot(s1, s2);
     cluster.runFor(ofSeconds(2));
     var answer = s1.call(service -> service.forceRecovery(Set.of(lost)));
-    cluster.await("the salvage", () -> !s1.store().isDamaged());
+    cluster.await("the salvage", () -> !s1.store().recovery().isDamaged());
     s2.kill();
     assertThatExceptionOfType(Refusal.class).isThrownBy(() -> cluster.await(answer));
 
@@ -181,7 +181,7 @@ class SalvageTest extends GroupOfThreeScenario {
     drop(logTo(s2));
     var answer = s1.call(service -> service.forceRecovery(Set.of()));
     cluster.await(
-        "the forced epoch is opened", () -> s1.store().last().epoch().isAfter(last.epoch()));
+        "the forced epoch is opened", () -> s1.store().log().last().epoch().isAfter(last.epoch()));
     s2.kill();
     assertThatExceptionOfType(Refusal.class).isThrownBy(() -> cluster.await(answer));
     cluster.heal();
@@ -189,7 +189,9 @@ class SalvageTest extends GroupOfThreeScenario {
     boot(p);
     cluster.runFor(A_WHILE);
 
-    assertThat(p.store().isDamaged()).as("whether it still has its damaged log").isTrue();
+    assertThat(p.store().recovery().isDamaged())
+        .as("whether it still has its damaged log")
+        .isTrue();
     assertRefused(s1, Set.of(), "send the request to " + p);
     force(p, Set.of(lost));
     assertListings(listings - files.getLast().listings());
@@ -230,8 +232,8 @@ class SalvageTest extends GroupOfThreeScenario {
     cluster.await(
         "the epoch is opened",
         () ->
-            s1.store().last().epoch().equals(roster().epoch())
-                && !s1.store().last().equals(s1.store().committed()));
+            s1.store().log().last().epoch().equals(roster().epoch())
+                && !s1.store().log().last().equals(s1.store().log().committed()));
 
     boot(s2);
 
@@ -243,16 +245,17 @@ class SalvageTest extends GroupOfThreeScenario {
   @InBothGroups
   void theSecondNodeOfAFailedSalvageGetsItsOwnLogBack() {
     var _ = beginSalvage();
-    LogId own = r.store().last();
-    long diskId = r.store().diskId();
+    LogId own = r.store().log().last();
+    long diskId = r.store().identity().diskId();
     imposeOnListing(Fate.REFUSED, s1);
-    cluster.await("the salvage is copied", () -> r.store().last().epoch().isAfter(own.epoch()));
+    cluster.await(
+        "the salvage is copied", () -> r.store().log().last().epoch().isAfter(own.epoch()));
     s1.wipe();
     cluster.heal();
     cluster.runFor(A_WHILE);
 
-    assertThat(r.store().last()).isEqualTo(own);
-    assertThat(r.store().diskId()).isEqualTo(diskId);
+    assertThat(r.store().log().last()).isEqualTo(own);
+    assertThat(r.store().identity().diskId()).isEqualTo(diskId);
   }
 
   @InBothGroups
@@ -270,7 +273,8 @@ class SalvageTest extends GroupOfThreeScenario {
   @ValueSource(strings = {"salvager", "second", "both", "network", "coordinators"})
   void aSalvageThatIsStruckAtAnyMomentHappensWhollyOrNotAtAll(String victim) {
     var answer = beginSalvage();
-    cluster.await("the second claim", () -> !s1.store().last().equals(s1.store().committed()));
+    cluster.await(
+        "the second claim", () -> !s1.store().log().last().equals(s1.store().log().committed()));
     var dice = world.dice();
     List<Packet> sent = watch(sentBy(r).and(packet -> !isHeartbeat(packet)));
     int moment = dice.between(0, 40);
@@ -330,7 +334,8 @@ class SalvageTest extends GroupOfThreeScenario {
     boot(s1, s2);
     cluster.runFor(ofSeconds(2));
     var answer = s1.call(Service::forceRecovery);
-    cluster.await("the epoch is opened", () -> s1.store().last().epoch().isAfter(last.epoch()));
+    cluster.await(
+        "the epoch is opened", () -> s1.store().log().last().epoch().isAfter(last.epoch()));
 
     s2.restart();
 
@@ -359,7 +364,7 @@ class SalvageTest extends GroupOfThreeScenario {
     boot(s1, r);
     cluster.runFor(ofSeconds(2));
     var answer = s1.call(service -> service.forceRecovery(Set.of(lost)));
-    cluster.await("the salvage", () -> !s1.store().isDamaged());
+    cluster.await("the salvage", () -> !s1.store().recovery().isDamaged());
     return answer;
   }
 
@@ -392,7 +397,7 @@ class SalvageTest extends GroupOfThreeScenario {
   @InBothGroups
   void aBackupsFileRepairsEveryNodeUnderTheNameThatItHasThere() {
     load();
-    Blob lost = p.store().largeBlobs().getFirst();
+    Blob lost = p.store().images().largeBlobs().getFirst();
     byte[] bytes = p.disk().bytes(lost.name());
     String inBackup = "%s.%08x".formatted(lost.name(), lost.checksum());
     cluster.machines().forEach(Machine::kill);
@@ -452,10 +457,10 @@ class SalvageTest extends GroupOfThreeScenario {
   }
 
   private Blob saveALargeFile() {
-    while (s2.store().largeBlobs().isEmpty()) {
+    while (s2.store().images().largeBlobs().isEmpty()) {
       writeFor(ofSeconds(1));
     }
-    return s2.store().largeBlobs().getLast();
+    return s2.store().images().largeBlobs().getLast();
   }
 
   private void force(Machine through, Set<String> mayGiveUp) {

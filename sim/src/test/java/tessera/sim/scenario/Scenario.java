@@ -278,9 +278,9 @@ abstract class Scenario implements AutoCloseable {
   void urge(Machine node) {
     Envelope request =
         new Envelope(
-            node.store().clusterId(),
+            node.store().identity().clusterId(),
             node.self().orElseThrow(),
-            node.store().promised(),
+            node.store().identity().promised(),
             new TakeOver());
     cluster.network().from(node.name()).send(node.name(), request);
   }
@@ -288,7 +288,8 @@ abstract class Scenario implements AutoCloseable {
   /** Returns once the record holds this node's claim to a new epoch. */
   void claim(Machine node) {
     cluster.await(
-        node + " knows the epoch", () -> node.store().promised().equals(roster().epoch()));
+        node + " knows the epoch",
+        () -> node.store().identity().promised().equals(roster().epoch()));
     Epoch before = roster().epoch();
     urge(node);
     cluster.await(
@@ -304,7 +305,7 @@ abstract class Scenario implements AutoCloseable {
         node + " is the primary",
         () ->
             roster().primary().filter(node::is).isPresent()
-                && node.store().committed().epoch().equals(roster().epoch()));
+                && node.store().log().committed().epoch().equals(roster().epoch()));
   }
 
   void takeOver(Machine node) {
@@ -368,7 +369,7 @@ abstract class Scenario implements AutoCloseable {
   Token saveOnlyOn(Machine... standbys) {
     drop(carrying(Append.class).and(sentTo(standbys).negate()));
     Token token = cluster.save(W).token();
-    LogPosition position = p.store().last().position();
+    LogPosition position = p.store().log().last().position();
     assertThat(cluster.machines())
         .filteredOn(each -> each.isUp() && hasLogged(each, position))
         .containsExactlyInAnyOrderElementsOf(
@@ -395,18 +396,18 @@ abstract class Scenario implements AutoCloseable {
   }
 
   Pending log(String id) {
-    LogPosition before = p.store().last().position();
+    LogPosition before = p.store().log().last().position();
     CompletableFuture<WriteOutcome> outcome = cluster.put(p, id);
     cluster.await(p + " logs " + id, () -> hasLoggedAfter(p, before, Edit.Commit.class));
-    return new Pending(p.store().last().position(), outcome);
+    return new Pending(p.store().log().last().position(), outcome);
   }
 
   static boolean hasLogged(Machine machine, LogPosition position) {
-    return !position.isAfter(machine.store().last().position());
+    return !position.isAfter(machine.store().log().last().position());
   }
 
   static boolean hasSynced(Machine machine, LogPosition position) {
-    return !position.isAfter(machine.store().durable());
+    return !position.isAfter(machine.store().log().durable());
   }
 
   static boolean hasLoggedAfter(Machine machine, LogPosition after, Class<? extends Edit> kind) {
@@ -415,8 +416,8 @@ abstract class Scenario implements AutoCloseable {
 
   static Stream<LogRecord> recordsAfter(Machine machine, LogPosition after) {
     Store store = machine.store();
-    return LongStream.rangeClosed(after.value() + 1, store.last().position().value())
-        .mapToObj(position -> store.read(new LogPosition(position)));
+    return LongStream.rangeClosed(after.value() + 1, store.log().last().position().value())
+        .mapToObj(position -> store.log().read(new LogPosition(position)));
   }
 
   /** Saves a hundred new listings. A few such batches make a merge with a file of its own. */

@@ -249,6 +249,6 @@ class SchemaTest extends SchemaScenario {
   }
 
   private long largeBytes() {
-    return s1.store().largeBlobs().stream().mapToLong(Blob::lengthBytes).sum();
+    return s1.store().images().largeBlobs().stream().mapToLong(Blob::lengthBytes).sum();
   }
 }

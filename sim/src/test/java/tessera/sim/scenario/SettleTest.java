@@ -236,9 +236,9 @@ class SettleTest extends Scenario {
   }
 
   private void takeOverFromAnImage() {
-    LogPosition position = p.store().last().position();
+    LogPosition position = p.store().log().last().position();
     writeFor(limits().maxLag().plusSeconds(8));
-    assertThat(p.store().retainedAfter()).isGreaterThan(position);
+    assertThat(p.store().log().retainedAfter()).isGreaterThan(position);
     recover();
     takeOver(s1);
   }

@@ -159,7 +159,7 @@ class SmallDiskTest extends Scenario {
     int lines = listings * 55 / 100;
 
     assertThat(refusalOf(write(lines, i -> put(listings + i)))).isEqualTo(Code.UNAVAILABLE);
-    assertThat(p.store().takesOnlyDeletes()).isFalse();
+    assertThat(p.store().disk().takesOnlyDeletes()).isFalse();
     cluster.runFor(A_WHILE);
 
     assertThat(write(lines, i -> put(listings + i))).as("the second try").isInstanceOf(Saved.class);
@@ -169,7 +169,7 @@ class SmallDiskTest extends Scenario {
   void aFullPrimarySaysThatItCannotCommit() {
     start(3);
     cluster.machines().forEach(machine -> machine.disk().fill(0));
-    cluster.await("it is short", () -> p.store().isShortOfDisk());
+    cluster.await("it is short", () -> p.store().disk().isShort());
     List.of(s1, s2).forEach(Machine::kill);
     cluster.runFor(A_WHILE);
 

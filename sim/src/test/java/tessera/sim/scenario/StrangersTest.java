@@ -61,7 +61,8 @@ class StrangersTest extends GroupOfThreeScenario {
     Roster before = roster();
     var restored = new Epoch(p.loop().wallMillis());
     var probe =
-        new Envelope(p.store().clusterId(), r.self().orElseThrow(), restored, new Probe(1, null));
+        new Envelope(
+            p.store().identity().clusterId(), r.self().orElseThrow(), restored, new Probe(1, null));
 
     cluster.machines().forEach(each -> cluster.network().from(r.name()).send(each.name(), probe));
     cluster.runFor(A_WHILE);
@@ -74,7 +75,8 @@ class StrangersTest extends GroupOfThreeScenario {
   void aTokenOfAHistoryWithALaterEpochIsReportedAsLost() {
     start(4);
     long restored = p.loop().wallMillis();
-    var token = new Token(p.store().clusterId(), new Epoch(restored), restored * 1000 + 1);
+    var token =
+        new Token(p.store().identity().clusterId(), new Epoch(restored), restored * 1000 + 1);
 
     assertThat(cluster.machines())
         .allSatisfy(each -> assertThat(refusalOf(each, after(token))).contains(Code.WRITE_LOST));

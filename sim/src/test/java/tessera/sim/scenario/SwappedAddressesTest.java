@@ -153,9 +153,9 @@ class SwappedAddressesTest extends PartitionScenario {
   private void send(Machine receiver, Addressee to, Message message) {
     var envelope =
         new Envelope(
-            p.store().clusterId(),
+            p.store().identity().clusterId(),
             p.self().orElseThrow(),
-            p.store().promised(),
+            p.store().identity().promised(),
             message,
             Formats.WIRE,
             null,

@@ -40,7 +40,7 @@ class TakeoverTest extends GroupOfThreeScenario {
   @Test
   void aCandidateAdoptsAWriteThatOnlyOneStandbyHasAndDoesNotKnowCommitted() {
     start(3);
-    LogPosition before = p.store().last().position();
+    LogPosition before = p.store().log().last().position();
     drop(packet -> packet.message() instanceof Append append && append.committed().isAfter(before));
     saveOnlyOn(s1);
     p.cutPower();
@@ -199,7 +199,7 @@ class TakeoverTest extends GroupOfThreeScenario {
     s1.kill();
     s2.kill();
     assertThat(cluster.standbys()).containsExactly(s2);
-    LogId longer = p.store().last();
+    LogId longer = p.store().log().last();
     // While the old primary's word on freshness is young, nodes would follow each other.
     cluster.runFor(ofSeconds(2));
 
@@ -208,7 +208,7 @@ class TakeoverTest extends GroupOfThreeScenario {
     unaware.lift();
     boot(s1, s2);
 
-    assertThat(p.store().contains(longer)).isTrue();
+    assertThat(p.store().log().contains(longer)).isTrue();
     assertThat(List.of(s1, s2)).noneMatch(each -> hasLogged(each, longer.position()));
     takeOver(p);
 
@@ -264,7 +264,7 @@ class TakeoverTest extends GroupOfThreeScenario {
     cluster.runFor(ofSeconds(3));
 
     assertThat(answers).extracting(Packet::from).contains(p.name(), s1.name());
-    assertThat(r.store().last().epoch()).as("a superseded epoch").isLessThan(superseded);
+    assertThat(r.store().log().last().epoch()).as("a superseded epoch").isLessThan(superseded);
     assertRecoversWith(W);
   }
 
@@ -277,11 +277,11 @@ class TakeoverTest extends GroupOfThreeScenario {
     p.cutPower();
     claim(s1);
     cluster.await(
-        s1 + " opens its epoch", () -> s1.store().last().epoch().equals(roster().epoch()));
+        s1 + " opens its epoch", () -> s1.store().log().last().epoch().equals(roster().epoch()));
     cluster.heal();
     cluster.runFor(ofSeconds(1));
 
-    assertThat(s2.store().last()).isEqualTo(s1.store().last());
+    assertThat(s2.store().log().last()).isEqualTo(s1.store().log().last());
     assertThat(cluster.primary()).isEqualTo(p);
     assertRecoversWith(W);
   }
@@ -294,8 +294,8 @@ class TakeoverTest extends GroupOfThreeScenario {
     claim(s1);
     cluster.runFor(ofSeconds(1));
 
-    assertThat(s2.store().last().epoch()).isEqualTo(roster().epoch());
-    assertThat(s2.store().durable()).isEqualTo(s1.store().last().position());
+    assertThat(s2.store().log().last().epoch()).isEqualTo(roster().epoch());
+    assertThat(s2.store().log().durable()).isEqualTo(s1.store().log().last().position());
     assertThat(cluster.primary()).isEqualTo(p);
     assertRecoversWith("first");
   }
@@ -327,7 +327,8 @@ class TakeoverTest extends GroupOfThreeScenario {
     claim(r);
     cluster.await(
         "both standbys are fenced",
-        () -> Stream.of(s1, s2).allMatch(each -> each.store().promised().isAfter(first)));
+        () ->
+            Stream.of(s1, s2).allMatch(each -> each.store().identity().promised().isAfter(first)));
     r.cutPower();
     cluster.await("another takes over", () -> roster().primary().isPresent());
 

@@ -26,7 +26,7 @@ class TornLogFileTest extends Scenario {
       saveBatch();
       cluster.runFor(ofMillis(10));
     }
-    LogId kept = s2.store().last();
+    LogId kept = s2.store().log().last();
     cluster.save("torn");
     cluster.runFor(ofMillis(10));
     Runnable tear = LastCopyScenario.flipperOf(s2, kept.position().next(), n -> n / 2);
@@ -39,11 +39,11 @@ class TornLogFileTest extends Scenario {
     IntStream.range(0, HEADER_BYTES).forEach(at -> s2.flipByte(created.getFirst(), at));
 
     s2.start();
-    assertThat(s2.store().last()).isEqualTo(kept);
+    assertThat(s2.store().log().last()).isEqualTo(kept);
     s2.cutPower(Tear.NAMES_ONLY);
     s2.start();
 
-    assertThat(s2.store().isDamaged()).isFalse();
-    assertThat(s2.store().last()).isEqualTo(kept);
+    assertThat(s2.store().recovery().isDamaged()).isFalse();
+    assertThat(s2.store().log().last()).isEqualTo(kept);
   }
 }

@@ -107,7 +107,7 @@ class TwoRowsTest extends PartitionScenario {
     start();
     drop(carrying(Voted.class).and(packet -> packet.from().equals(builder.name())));
     var sale = write(sell(A));
-    cluster.await("it is prepared", () -> builder.store().preparedAttempt().isPresent());
+    cluster.await("it is prepared", () -> builder.store().rounds().preparedAttempt().isPresent());
     standby.cutPower();
     assertThat(cluster.await(sale)).isNotInstanceOf(Saved.class);
     save(sell(B));
@@ -141,11 +141,11 @@ class TwoRowsTest extends PartitionScenario {
   void aReaderKeepsItsSnapshotWhenTheBuildersEpochEnds() {
     showASaleThatOnlyTheBuilderHasPublished();
     try (Snapshot snapshot = cluster.read(builder, FRESH)) {
-      Epoch led = builder.store().promised();
+      Epoch led = builder.store().identity().promised();
       drop(logTo(standby));
       boot(standby);
       urge(standby);
-      cluster.await("it is fenced", () -> builder.store().promised().isAfter(led));
+      cluster.await("it is fenced", () -> builder.store().identity().promised().isAfter(led));
       standby.cutPower();
       assertThat(snapshot.isRevoked()).isFalse();
       assertThat(new Reader().get(snapshot.index(), A2)).as("a deleted listing").isEmpty();

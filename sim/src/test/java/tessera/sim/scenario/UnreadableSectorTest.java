@@ -108,13 +108,13 @@ class UnreadableSectorTest extends Scenario {
   private Blob largeFile() {
     writeFor(ofSeconds(2));
     cluster.runFor(A_WHILE);
-    return p.store().largeBlobs().stream()
+    return p.store().images().largeBlobs().stream()
         .max(Comparator.comparingLong(Blob::lengthBytes))
         .orElseThrow();
   }
 
   private List<Long> diskIds() {
-    return cluster.machines().stream().map(each -> each.store().diskId()).toList();
+    return cluster.machines().stream().map(each -> each.store().identity().diskId()).toList();
   }
 
   private static List<String> files(Machine machine, String prefix) {

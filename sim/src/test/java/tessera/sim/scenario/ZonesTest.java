@@ -275,7 +275,7 @@ class ZonesTest extends Scenario {
     List<Packet> log = watch(crossing);
 
     saveLongListings(1);
-    LogPosition record = p.store().committed().position();
+    LogPosition record = p.store().log().committed().position();
     cluster.await(
         "every node has it",
         () -> cluster.machines().stream().allMatch(each -> hasLogged(each, record)));

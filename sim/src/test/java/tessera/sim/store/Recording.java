@@ -87,9 +87,9 @@ record Recording(List<byte[]> records, byte[] output, List<byte[]> batches)
       byte[] output =
           leader.writer().offers().stream().findAny().map(this::log).orElse(new byte[0]);
       await(() -> store.stats().segments() == 1);
-      LogPosition merge = store.committed().position();
+      LogPosition merge = store.log().committed().position();
       leader.writer().reclaim(merge);
-      await(() -> store.committed().position().isAfter(merge));
+      await(() -> store.log().committed().position().isAfter(merge));
       return new Recording(records, output, batches);
     }
 
@@ -109,8 +109,8 @@ record Recording(List<byte[]> records, byte[] output, List<byte[]> batches)
 
     private void await(BooleanSupplier condition) {
       assertThat(world.runUntil(condition, Duration.ofSeconds(1))).isTrue();
-      while (records.size() < store.last().position().value()) {
-        records.add(store.read(new LogPosition(records.size() + 1)).bytes());
+      while (records.size() < store.log().last().position().value()) {
+        records.add(store.log().read(new LogPosition(records.size() + 1)).bytes());
       }
     }
 

@@ -38,13 +38,13 @@ final class Replayer {
 
   /** Durably brings a new store to the old state. */
   void replayInputs() {
-    store.join(StoreProcess.CLUSTER_ID);
-    store.promise(Epoch.NONE.next());
-    while (recording.beforeMerge().isAfter(store.last().position())) {
-      store.append(recording.record(store.last().position().next()));
+    store.identity().join(StoreProcess.CLUSTER_ID);
+    store.identity().promise(Epoch.NONE.next());
+    while (recording.beforeMerge().isAfter(store.log().last().position())) {
+      store.log().append(recording.record(store.log().last().position().next()));
     }
-    store.syncNow();
-    store.commit(recording.beforeMerge());
+    store.log().syncNow();
+    store.log().commit(recording.beforeMerge());
   }
 
   /** Goes on from wherever the log ends, until the inputs' files are gone. */
@@ -55,8 +55,8 @@ final class Replayer {
   }
 
   private void step(Runnable then) {
-    store.commit(store.last().position());
-    LogPosition next = store.last().position().next();
+    store.log().commit(store.log().last().position());
+    LogPosition next = store.log().last().position().next();
     if (next.value() > recording.records().size()) {
       then.run();
       return;
@@ -65,8 +65,8 @@ final class Replayer {
     Blob lacking =
         record.needs().stream().filter(blob -> !store.blobs().holds(blob)).findFirst().orElse(null);
     if (lacking == null) {
-      store.append(record);
-      store.sync(() -> step(then));
+      store.log().append(record);
+      store.log().sync(() -> step(then));
     } else {
       byte[] output = recording.output();
       int from = (int) store.blobs().received(lacking);

@@ -157,10 +157,10 @@ class TornMergeTest {
     SimulatedLoop loop = new SimulatedLoop(world, "again");
     Replayer replayer = new Replayer(recording, disk, loop);
     Store store = replayer.store;
-    assertThat(store.last().position()).isGreaterThanOrEqualTo(recording.beforeMerge());
-    store.commit(recording.beforeMerge());
+    assertThat(store.log().last().position()).isGreaterThanOrEqualTo(recording.beforeMerge());
+    store.log().commit(recording.beforeMerge());
     examine(recording, world, store);
-    store.commit(store.last().position());
+    store.log().commit(store.log().last().position());
     State found = examine(recording, world, store);
 
     assertThat(world.runUntil(replayer.replayMerge()::isDone, PATIENCE)).isTrue();
@@ -180,7 +180,7 @@ class TornMergeTest {
   }
 
   private static State stateOf(Recording recording, Store store) {
-    boolean merged = store.committed().position().isAfter(recording.beforeMerge());
+    boolean merged = store.log().committed().position().isAfter(recording.beforeMerge());
     assertThat(store.stats().segments()).isEqualTo(merged ? 1 : Recording.INPUTS);
     return merged ? State.NEW : State.OLD;
   }

@@ -1,6 +1,7 @@
 package tessera.store.context;
 
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import tessera.index.io.CorruptDataException;
 import tessera.store.config.Tuning;
 import tessera.store.env.DiskFullException;
@@ -35,6 +36,16 @@ public record StoreContext(
         }
       }
       default -> throw Jobs.fatal(failure);
+    }
+  }
+
+  /** Runs the action, and reports any damage that it throws. */
+  public <T> T reportingDamage(Supplier<T> action) {
+    try {
+      return action.get();
+    } catch (CorruptDataException damage) {
+      onDamage.accept(damage);
+      throw damage;
     }
   }
 }

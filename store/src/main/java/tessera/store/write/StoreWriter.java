@@ -11,7 +11,7 @@ import tessera.store.round.SharedState;
 
 /**
  * The primary's side of a store, for one epoch: it turns batches and merges into records. It never
- * decides what is committed; {@link Store#commit} tells it. Belongs to the loop.
+ * decides what is committed; {@code StoreLog.commit} tells it. Belongs to the loop.
  */
 public interface StoreWriter {
   /** Starts to take batches and to merge. Until then it refuses with {@code unavailable}. */

@@ -230,10 +230,10 @@ final class Catalogue implements AutoCloseable {
             damage -> {
               throw damage;
             });
-    if (store.clusterId() == 0) {
-      store.join(1);
+    if (store.identity().clusterId() == 0) {
+      store.identity().join(1);
     }
-    store.promise(store.promised().next());
+    store.identity().promise(store.identity().promised().next());
     Config config = new Config(firstSchema.toJson(), LIMITS).withFormats(formats);
     writer = store.lead(config, false, this::commit);
     commit();
@@ -250,7 +250,7 @@ final class Catalogue implements AutoCloseable {
   }
 
   private void commit() {
-    store.sync(() -> store.commit(store.durable()));
+    store.log().sync(() -> store.log().commit(store.log().durable()));
   }
 
   private WriteOutcome.Saved save(Consumer<Consumer<WriteOutcome>> request) {
