@@ -316,7 +316,7 @@ public final class Log {
     sync.files.forEach(file -> file.isListed = true);
     if (sync.truncations == truncations && sync.upTo.isAfter(durable)) {
       durable = sync.upTo;
-      files.getLast().markSynced(durable);
+      files.getLast().header().markSynced(durable);
     }
   }
 
@@ -327,7 +327,7 @@ public final class Log {
   private LogFile createFile(LogPosition first) {
     LogFile.Name name = new LogFile.Name(diskId, nextFileNumber++, first.value());
     LogFile file = LogFile.create(context.directory(), name);
-    file.markSynced(durable.min(new LogPosition(first.value() - 1)));
+    file.header().markSynced(durable.min(new LogPosition(first.value() - 1)));
     return file;
   }
 

@@ -122,15 +122,15 @@ public final class LogGap {
       if (length <= 0) {
         return false;
       }
-      records[i] = new Extent(file.file(), offset + LogFile.FRAME_BYTES, length, in.getInt());
+      records[i] = new Extent(file.file(), offset + LogFrames.FRAME_BYTES, length, in.getInt());
       offset = records[i].offset() + length + LogRecord.TRAILER_BYTES;
     }
     if (offset != toOffset) {
       return false;
     }
-    file.restoreMark();
+    file.header().restoreMark();
     file.file().sync();
-    file.restoreFraming(List.of(records));
+    file.frames().restoreFraming(List.of(records));
     file.file().sync();
     return true;
   }

@@ -126,8 +126,10 @@ public final class LogRecovery {
    * A power cut may keep a new file's records and not its header, which {@link #lastSynced} needs.
    */
   private void supplyFirstMark(LogFile file) {
-    if (file.number() > note.newestFile() && file.end() > file.first() && file.hasLostMark()) {
-      file.markSynced(new LogPosition(Math.min(knownSynced, file.first() - 1)));
+    if (file.number() > note.newestFile()
+        && file.end() > file.first()
+        && file.header().hasLostMark()) {
+      file.header().markSynced(new LogPosition(Math.min(knownSynced, file.first() - 1)));
     }
   }
 
@@ -154,7 +156,7 @@ public final class LogRecovery {
       LogFile file = chain.get(i);
       long limit = limitOf(i);
       try {
-        synced = Math.max(synced, Math.min(file.syncedMark(), limit - 1));
+        synced = Math.max(synced, Math.min(file.header().syncedMark(), limit - 1));
         if (file.first() != reached) {
           continue;
         }
@@ -204,8 +206,8 @@ public final class LogRecovery {
     long synced = markedSynced;
     for (int i = 0; i < chain.size(); i++) {
       LogFile file = chain.get(i);
-      boolean isLost = file.number() <= note.newestFile() && file.hasLostMark();
-      long mark = isLost ? file.presumedMark() : file.readableSyncedMark();
+      boolean isLost = file.number() <= note.newestFile() && file.header().hasLostMark();
+      long mark = isLost ? file.header().presumedMark() : file.header().readableSyncedMark();
       synced = Math.max(synced, Math.min(mark, limitOf(i) - 1));
     }
     return synced;
@@ -291,8 +293,8 @@ public final class LogRecovery {
     for (int i = 0; i < chain.size(); i++) {
       LogFile file = chain.get(i);
       long limit = limitOf(i);
-      for (Iterator<LogFile.Found> sound = file.soundRecords().iterator(); sound.hasNext(); ) {
-        LogFile.Found found = sound.next();
+      for (Iterator<LogFrames.Found> sound = file.soundRecords().iterator(); sound.hasNext(); ) {
+        LogFrames.Found found = sound.next();
         LogRecord record = found.record();
         if (record.id().position().value() < limit) {
           epochs.put(record.id().position(), record.id().epoch());
@@ -313,7 +315,7 @@ public final class LogRecovery {
   }
 
   /** The marker speaks for all earlier records of its epoch, since one leader wrote those. */
-  private LogPosition committedGiven(LogFile.Found found) {
+  private LogPosition committedGiven(LogFrames.Found found) {
     LogRecord record = found.record();
     if (found.isCommitted()) {
       return record.id().position();
@@ -335,7 +337,7 @@ public final class LogRecovery {
       }
     }
     while (file.end() < limit && !file.nextIsUnshippable()) {
-      Optional<LogFile.Found> next = file.peek();
+      Optional<LogFrames.Found> next = file.peek();
       if (next.isEmpty()) {
         return;
       }
