@@ -1,0 +1,231 @@
+package tessera.cluster;
+
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.election.Candidate;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Message.Ack;
+import tessera.cluster.env.Message.Append;
+import tessera.cluster.env.Message.AskChunk;
+import tessera.cluster.env.Message.AskFileList;
+import tessera.cluster.env.Message.AskImage;
+import tessera.cluster.env.Message.AskLatest;
+import tessera.cluster.env.Message.AskNodeReport;
+import tessera.cluster.env.Message.AskStatus;
+import tessera.cluster.env.Message.Bounced;
+import tessera.cluster.env.Message.Chunk;
+import tessera.cluster.env.Message.Confirm;
+import tessera.cluster.env.Message.Confirmed;
+import tessera.cluster.env.Message.Decline;
+import tessera.cluster.env.Message.Fence;
+import tessera.cluster.env.Message.Fenced;
+import tessera.cluster.env.Message.Follow;
+import tessera.cluster.env.Message.Forward;
+import tessera.cluster.env.Message.Forwarded;
+import tessera.cluster.env.Message.HandOver;
+import tessera.cluster.env.Message.ImageReply;
+import tessera.cluster.env.Message.Invite;
+import tessera.cluster.env.Message.Latest;
+import tessera.cluster.env.Message.Leave;
+import tessera.cluster.env.Message.Leaving;
+import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.env.Message.Outdated;
+import tessera.cluster.env.Message.Probe;
+import tessera.cluster.env.Message.ProbeReply;
+import tessera.cluster.env.Message.Reconfigure;
+import tessera.cluster.env.Message.StatusReply;
+import tessera.cluster.env.Message.TakeOver;
+import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.group.Member;
+import tessera.cluster.primary.Primary;
+import tessera.cluster.replica.Repairing;
+import tessera.cluster.role.Inactive;
+import tessera.cluster.role.NodeContext;
+import tessera.cluster.role.RoleState;
+import tessera.store.Store;
+import tessera.store.id.GroupId;
+
+/** Gives each message that a node should heed to the part or the role that it is for. */
+final class MessageRouter {
+  private static final Logger LOG = LoggerFactory.getLogger(MessageRouter.class);
+
+  private final NodeParts parts;
+  private final NodeContext context;
+  private final LocalNode self;
+  private final Store store;
+  private final Supplier<RoleState> roleState;
+
+  MessageRouter(NodeParts parts, Supplier<RoleState> roleState) {
+    this.parts = parts;
+    this.context = parts.context;
+    this.self = context.self();
+    this.store = self.store();
+    this.roleState = roleState;
+  }
+
+  void route(Envelope envelope) {
+    if (!heeds(envelope)) {
+      return;
+    }
+    Member from = envelope.from();
+    boolean isOwnGroup = from.group().equals(self.group());
+    self.reachability().onMessage(from, envelope.message());
+    self.directory().learnFrom(envelope);
+    parts.route.heardFrom(from);
+    if (isOwnGroup) {
+      self.promise(envelope.epoch());
+    }
+    if (roleState.get() instanceof Inactive && Inactive.ignores(envelope.message())) {
+      return;
+    }
+    switch (envelope.message()) {
+      case Probe probe -> {
+        context.children().onProbe(from, probe);
+        roleState.get().onReport();
+      }
+      case AskNodeReport ask -> self.send(from, parts.reporter.report(ask));
+      case NodeReport nodeReport -> {
+        context.poller().onNodeReport(from, nodeReport);
+        if (roleState.get() instanceof Candidate candidate) {
+          candidate.onMessage(from, nodeReport);
+        }
+      }
+      case Message.AskSurvey _,
+          Message.AskHandOver _,
+          Message.AskRemoval _,
+          Message.GroupAnswer _ ->
+          parts.admin.onMessage(from, envelope.message());
+      case Message.AskAgreement ask -> context.agreement().onAsk(from, ask);
+      case Message.Agreement answer -> context.agreement().onAnswer(from, answer);
+      case AskStatus askStatus -> parts.statusCollector.onAskStatus(from, askStatus);
+      case StatusReply statusReply -> parts.statusCollector.onStatusReply(from, statusReply);
+      case AskLatest ask -> context.latest().find(found -> self.send(from, found.inAnswerTo(ask)));
+      case Latest latest when !isOwnGroup -> context.latest().answered(latest);
+      case Message.AskVouch _, Message.Vouch _ ->
+          roleState.get().onMessage(from, envelope.message());
+      case Forward write ->
+          parts.admission.take(from.name(), write, reply -> self.send(from, reply));
+      case Message.Settle request -> parts.admission.take(request, reply -> self.send(from, reply));
+      case Reconfigure request -> parts.admission.take(request, reply -> self.send(from, reply));
+      case Message.Relay request -> parts.relay.take(request, reply -> self.send(from, reply));
+      case Message.Wanted answer -> {
+        parts.admission.onWanted(answer);
+        parts.relay.onWanted(answer);
+      }
+      case Forwarded _, Bounced _, Message.Working _, Message.AskWanted _ ->
+          parts.writes.onReply(from, envelope.message());
+      case Message.Deliver _,
+          Message.Propose _,
+          Message.SendAhead _,
+          Message.AskProgress _,
+          Message.AskStanding _,
+          Message.Standing _,
+          Message.Align _,
+          Message.Voted _,
+          Message.Progress _ -> {
+        if (roleState.get() instanceof Primary leader) {
+          leader.onMessage(from, envelope.message());
+        }
+      }
+      case AskChunk ask -> {
+        context.fetcher().noteAsk(from, ask);
+        parts.files.onAskChunk(from, ask);
+      }
+      case AskFileList ask -> parts.files.onAskFileList(from, ask);
+      case AskImage ask -> parts.files.onAskImage(from, ask);
+      case Message.AskBackup ask -> parts.backups.onAsk(from, ask);
+      case Message.BackupBytes answer -> parts.backups.onBytes(answer);
+      case Message.EndBackup end -> parts.backups.onEnd(end);
+      case Message.HoldBackup ask -> parts.backups.onHold(from, ask);
+      case Message.HoldingBackup _, Message.HeldBackup _ ->
+          parts.backups.onHolding(from, envelope.message());
+      case Chunk chunk when roleState.get() instanceof Repairing repairing ->
+          repairing.onChunk(from, chunk);
+      case Chunk chunk -> context.fetcher().onChunk(from, chunk);
+      case Leaving _ -> self.noteLeaving(from);
+      case Message.AskLeader _ -> self.send(from, new Message.LeaderReply());
+      case Message.AskMembers _ ->
+          self.send(from, new Message.Members(self.directory().allMembers()));
+      case Outdated _, Message.LeaderReply _, Message.Members _ -> {}
+      case Message.Via _, Message.Ping _, Message.Pong _ -> {}
+      case Follow _,
+          Leave _,
+          Append _,
+          Ack _,
+          Decline _,
+          ProbeReply _,
+          Confirm _,
+          Confirmed _,
+          Latest _,
+          Message.FileList _,
+          ImageReply _,
+          Fence _,
+          Fenced _,
+          Invite _,
+          HandOver _,
+          TakeOver _ -> {
+        if (isOwnGroup && envelope.epoch().equals(self.epoch())) {
+          receivedInEpoch(from, envelope.message());
+        } else {
+          self.send(from, new Outdated());
+        }
+      }
+    }
+  }
+
+  /** Each group counts its own epochs, so another's says nothing here. */
+  private boolean heeds(Envelope envelope) {
+    GroupId sender = envelope.from().group();
+    if (store.identity().clusterId() == 0
+        || envelope.clusterId() != store.identity().clusterId()
+        || sender.partitions() != self.group().partitions()) {
+      return false;
+    }
+    return sender.equals(self.group())
+        ? context.coordination().believes(envelope.from(), envelope.epoch())
+        : envelope.message().crossesGroups() && context.agreement().heeds(envelope);
+  }
+
+  /** These messages mean something only between two nodes of one epoch. */
+  private void receivedInEpoch(Member from, Message message) {
+    switch (message) {
+      case Follow follow when roleState.get().admits(from) ->
+          context.children().onFollow(from, follow);
+      case Leave leave -> context.children().onLeave(from, leave);
+      case Ack ack -> {
+        context.children().onAck(from, ack);
+        roleState.get().onMessage(from, ack);
+      }
+      case Fence fence -> {
+        if (fence.claim().isAfter(self.roster())) {
+          LOG.info(
+              "Fenced by {}, which claims epoch {}: this log ends at {}, and takes no more from older epochs",
+              from.name(),
+              fence.claim().epoch(),
+              store.log().last());
+        }
+        self.learn(fence.claim());
+        if (store.recovery().isLogSetAside()) {
+          self.send(from, parts.reporter.report(new AskNodeReport(0)));
+        } else if (!context.fallback().isKept()) {
+          self.send(
+              from,
+              new Fenced(
+                  Candidate.fencedLog(store.log(), fence.claim()),
+                  store.identity().oldestPrimary()));
+        }
+      }
+      case Invite _ -> {
+        context.fallback().onInvite(from);
+        roleState.get().onMessage(from, message);
+      }
+      case TakeOver _ -> {
+        parts.writes.onHandover();
+        roleState.get().onMessage(from, message);
+      }
+      default -> roleState.get().onMessage(from, message);
+    }
+  }
+}
