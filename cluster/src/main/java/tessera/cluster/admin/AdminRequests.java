@@ -18,6 +18,7 @@ import tessera.cluster.api.Role;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.HandOver;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Coordinator;
 import tessera.cluster.group.Coordinator.Sighting;
 import tessera.cluster.group.Member;
@@ -40,7 +41,7 @@ import tessera.store.id.GroupId;
  */
 public final class AdminRequests {
 
-  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final Duration PATIENCE = Timeouts.DEFAULT.handover().request();
   private static final Duration RECHECK = Duration.ofMillis(25);
 
   private final NodeContext context;

@@ -13,6 +13,7 @@ import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.HandOver;
 import tessera.cluster.env.Message.Leaving;
 import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.cluster.role.NodeContext;
@@ -24,7 +25,7 @@ import tessera.cluster.role.RoleState;
  */
 public final class GracefulShutdown {
   private static final Logger LOG = LoggerFactory.getLogger(GracefulShutdown.class);
-  private static final Duration PATIENCE = Duration.ofSeconds(6);
+  private static final Duration PATIENCE = Timeouts.DEFAULT.handover().shutdown();
   private static final Duration POLL = Duration.ofMillis(400);
   private static final Duration BETWEEN_POLLS = Duration.ofMillis(50);
 

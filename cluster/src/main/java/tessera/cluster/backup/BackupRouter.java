@@ -15,6 +15,7 @@ import tessera.cluster.env.Message.AskBackup;
 import tessera.cluster.env.Message.BackupBytes;
 import tessera.cluster.env.Message.EndBackup;
 import tessera.cluster.env.NodePoller;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Member;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
@@ -25,7 +26,7 @@ import tessera.index.Refusal.Code;
  */
 public final class BackupRouter implements BackupService {
   /** Less than a client's. */
-  private static final Duration PATIENCE = Duration.ofSeconds(25);
+  private static final Duration PATIENCE = Timeouts.DEFAULT.backup().request();
 
   /** A holder that has just started may not be in this node's copy of the registry. */
   private static final Duration UNTIL_LISTED = Duration.ofSeconds(5);

@@ -15,6 +15,7 @@ import tessera.cluster.api.BackupService.Started;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.AskBackup;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.read.SnapshotSelector;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
@@ -27,9 +28,9 @@ import tessera.store.id.LogId;
 public final class BackupSessions {
   private static final Logger LOG = LoggerFactory.getLogger(BackupSessions.class);
   private static final int MOST = 2;
-  static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
+  static final Duration IDLE_LIMIT = Timeouts.DEFAULT.backup().idle();
   private static final Duration WATCH_INTERVAL = Duration.ofMillis(250);
-  private static final Duration CATCH_UP = Duration.ofSeconds(5);
+  private static final Duration CATCH_UP = Timeouts.DEFAULT.backup().catchUp();
   private static final ReadConsistency FRESH =
       new ReadConsistency(List.of(), OptionalLong.empty(), true, CATCH_UP).withChanges();
 

@@ -21,6 +21,7 @@ import tessera.cluster.api.BackupService.Started;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.NodePoller;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Member;
 import tessera.index.Refusal;
 import tessera.store.checkpoint.GroupImages;
@@ -37,9 +38,9 @@ import tessera.store.id.GroupId;
  */
 final class JointBackups {
   private static final Duration UNTIL_HEARD = Duration.ofSeconds(1);
-  private static final Duration UNTIL_HELD = Duration.ofSeconds(20);
+  private static final Duration UNTIL_HELD = Timeouts.DEFAULT.backup().untilHeld();
   private static final Duration POLL = Duration.ofSeconds(3);
-  private static final Duration RENEWAL = Duration.ofSeconds(10);
+  private static final Duration RENEWAL = Timeouts.DEFAULT.backup().renewal();
 
   private final LocalNode self;
   private final BackupService holders;

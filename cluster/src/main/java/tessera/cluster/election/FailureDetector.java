@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.ElectionQuorum;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
@@ -36,10 +37,11 @@ import tessera.store.id.LogPosition;
  */
 public final class FailureDetector {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
-  private static final Duration SILENCE = Duration.ofMillis(1500);
+  private static final Duration SILENCE = Timeouts.DEFAULT.failover().silence();
 
   /** Enough silence when the primary's machine has also closed our connection. */
-  private static final Duration SILENCE_AFTER_HANG_UP = Duration.ofMillis(300);
+  private static final Duration SILENCE_AFTER_HANG_UP =
+      Timeouts.DEFAULT.failover().silenceAfterHangUp();
 
   /** Nodes outside the group let its members go first. */
   private static final Duration OUTSIDER_DELAY = Duration.ofSeconds(1);

@@ -35,7 +35,7 @@ import tessera.store.id.LogId;
  */
 public final class CoordinatorClient {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorClient.class);
-  private static final Duration POLL = Duration.ofSeconds(2);
+  private static final Duration POLL = Timeouts.DEFAULT.registry().poll();
   private static final Duration EAGER_POLL = Duration.ofMillis(250);
 
   /** Eager polls are spaced so that all the nodes together make no more than 100 a second. */

@@ -36,7 +36,7 @@ public final class GroupDirectory {
   private static final Duration FORGET_AFTER = Duration.ofMinutes(1);
 
   /** For how long the registry keeps a run that has ended. */
-  private static final Duration SESSION = Duration.ofSeconds(15);
+  private static final Duration SESSION = Timeouts.DEFAULT.registry().session();
 
   private static final int MOST_CALLED = 8;
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Ask;
 import tessera.cluster.api.Load;
 import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Member;
 import tessera.store.id.Epoch;
 import tessera.store.id.Token;
@@ -17,10 +18,10 @@ import tessera.store.id.Token;
  * A node of a partition, which may be this one, as a gatherer knows it. It is watched on the loop.
  */
 final class Peer {
-  private static final Duration SILENT = Duration.ofMillis(600);
+  private static final Duration SILENT = Timeouts.DEFAULT.watch().silent();
 
   /** How often a spare is watched, and how soon an unanswered watch is followed by another. */
-  private static final Duration PACE = Duration.ofMillis(150);
+  private static final Duration PACE = Timeouts.DEFAULT.watch().pace();
 
   private static final int MOST_OPEN_WATCHES = 16;
 

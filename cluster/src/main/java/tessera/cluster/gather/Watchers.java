@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import tessera.cluster.api.Load;
 import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.fresh.Freshness;
 import tessera.index.Refusal;
 
@@ -15,7 +16,7 @@ import tessera.index.Refusal;
  * Tells the gatherers that watch this node of each new seq, and else that it lives. On the loop.
  */
 final class Watchers {
-  private static final Duration LONGEST_WAIT = Duration.ofMillis(100);
+  private static final Duration LONGEST_WAIT = Timeouts.DEFAULT.watch().longestWait();
 
   private record Watch(long knownSeq, long since, CompletableFuture<byte[]> reply) {}
 

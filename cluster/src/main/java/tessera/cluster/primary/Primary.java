@@ -22,6 +22,7 @@ import tessera.cluster.env.Message.FreshnessProof;
 import tessera.cluster.env.Message.HandOver;
 import tessera.cluster.env.Message.Invite;
 import tessera.cluster.env.Message.TakeOver;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.fresh.SentTimes;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Member;
@@ -48,18 +49,18 @@ public final class Primary implements RoleState {
   private static final Logger LOG = LoggerFactory.getLogger(Primary.class);
 
   /** With no word from a commit set for this long, writes are refused rather than left in doubt. */
-  private static final Duration UNCONFIRMED = Duration.ofSeconds(1);
+  private static final Duration UNCONFIRMED = Timeouts.DEFAULT.failover().unconfirmed();
 
   /** Served time stops this soon after the standbys fall silent. */
   private static final Duration LATELY = Duration.ofMillis(250);
 
   /** Taking writes again while the successor is about to claim would leave those in doubt. */
-  private static final Duration HANDOVER = Duration.ofSeconds(5);
+  private static final Duration HANDOVER = Timeouts.DEFAULT.handover().limit();
 
   /**
    * A change of the group would defeat a successor's claim, so a handover puts it off this long.
    */
-  private static final Duration RECORD_LEFT_ALONE = Duration.ofSeconds(1);
+  private static final Duration RECORD_LEFT_ALONE = Timeouts.DEFAULT.handover().recordLeftAlone();
 
   private record Handover(Member successor, long since, IntervalTimer repeat) {}
 

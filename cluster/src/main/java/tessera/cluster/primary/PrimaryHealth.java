@@ -14,6 +14,7 @@ import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.NodeReport;
 import tessera.cluster.env.Message.TakeOver;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.ElectionQuorum;
 import tessera.cluster.group.Member;
 import tessera.cluster.replication.Child;
@@ -33,7 +34,7 @@ final class PrimaryHealth {
   private static final Duration POLL = Duration.ofSeconds(1);
 
   /** Longer than a standby takes to find that its own disk hangs. */
-  private static final Duration STUCK = Duration.ofSeconds(15);
+  private static final Duration STUCK = Timeouts.DEFAULT.failover().stuck();
 
   /** Longer than old snapshots and merges usually take to give their room back. */
   private static final Duration SHORT = Duration.ofSeconds(20);

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.MovedMembers;
 import tessera.store.env.Loop;
@@ -21,10 +22,10 @@ import tessera.store.env.Loop;
  * fenced process hold one of those locks until the lease is over.
  */
 final class PrimaryLease {
-  static final Duration TERM = Duration.ofSeconds(30);
+  static final Duration TERM = Timeouts.DEFAULT.lease().term();
 
   /** How long another node waits for a term to end, since its clock may run faster. */
-  static final Duration TERM_AND_MARGIN = TERM.plusSeconds(3);
+  static final Duration TERM_AND_MARGIN = TERM.plus(Timeouts.DEFAULT.lease().margin());
 
   private final Loop loop;
 

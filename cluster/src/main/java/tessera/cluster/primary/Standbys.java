@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Group;
 import tessera.cluster.group.Member;
@@ -31,7 +32,7 @@ import tessera.store.id.LogPosition;
  * groups.
  */
 final class Standbys {
-  private static final Duration AUDIT = Duration.ofSeconds(5);
+  private static final Duration AUDIT = Timeouts.DEFAULT.lease().renewal();
   private static final Duration RETRY = Duration.ofMillis(50);
 
   /** How long a new primary looks for a standby, before it may list itself alone. */

@@ -19,6 +19,7 @@ import tessera.cluster.election.Candidate;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.LogEnd;
 import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Coordinator.Sighting;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.FencedNodes;
@@ -62,7 +63,7 @@ public final class ForcedRecovery {
   private static final Duration BETWEEN_POLLS = Duration.ofMillis(250);
 
   /** Longer than a dead node stays in the registry. */
-  private static final Duration ROLL_CALL = Duration.ofSeconds(20);
+  private static final Duration ROLL_CALL = Timeouts.DEFAULT.registry().rollCall();
 
   private static final Logger LOG = LoggerFactory.getLogger(ForcedRecovery.class);
 

@@ -12,6 +12,7 @@ import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.Condition;
 import tessera.cluster.env.Message.ParentStatus;
 import tessera.cluster.env.Message.ProbeReply;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Member;
 import tessera.cluster.replication.RelayTree;
 
@@ -21,10 +22,10 @@ import tessera.cluster.replication.RelayTree;
  */
 final class ParentSelector {
   /** A parent is unwell once its word on freshness, or its own snapshot, is this old. */
-  private static final Duration STALE = Duration.ofMillis(600);
+  private static final Duration STALE = Timeouts.DEFAULT.tree().staleVouch();
 
   /** What a level below the second may add to that age: a heartbeat, and as much to spare. */
-  private static final Duration PER_LEVEL = Duration.ofMillis(200);
+  private static final Duration PER_LEVEL = Timeouts.DEFAULT.tree().perLevel();
 
   private static final Duration INVITATION = Duration.ofSeconds(1);
   private static final Duration SHUNNED = Duration.ofSeconds(3);

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.replication.PinGossip;
 import tessera.store.id.LogPosition;
 
@@ -18,7 +19,7 @@ import tessera.store.id.LogPosition;
  */
 final class PinReports {
   /** Spans the time that it takes to notice that a parent has lost touch with the primary. */
-  private static final Duration IN_DOUBT = Duration.ofMillis(1500);
+  private static final Duration IN_DOUBT = Timeouts.DEFAULT.tree().pinsInDoubt();
 
   private static final class Use {
     final LogPosition position;

@@ -24,6 +24,7 @@ import tessera.cluster.env.Message.Probe;
 import tessera.cluster.env.Message.ProbeReply;
 import tessera.cluster.env.Message.SubtreeReport;
 import tessera.cluster.env.Message.TakeOver;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.fresh.SentTimes;
 import tessera.cluster.group.Member;
 import tessera.cluster.replication.CopyAttempts;
@@ -36,7 +37,7 @@ import tessera.store.space.DiskCapacity;
 /** Follows the log through a parent, probes for freshness, and stands ready to take over. */
 public final class Replica implements RoleState {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-  private static final Duration HEARTBEAT = Duration.ofMillis(100);
+  private static final Duration HEARTBEAT = Timeouts.DEFAULT.tree().heartbeat();
 
   private final NodeContext context;
   private final LocalNode self;

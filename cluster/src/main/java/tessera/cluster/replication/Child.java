@@ -17,6 +17,7 @@ import tessera.cluster.env.Message.Decline;
 import tessera.cluster.env.Message.Follow;
 import tessera.cluster.env.Message.RecordPiece;
 import tessera.cluster.env.Message.SubtreeReport;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Member;
 import tessera.store.StoreLog;
 import tessera.store.id.LogId;
@@ -39,7 +40,7 @@ public final class Child {
    */
   private static final long FIRST_WINDOW_BYTES = 256 << 10;
 
-  private static final Duration SILENT = Duration.ofSeconds(1);
+  private static final Duration SILENT = Timeouts.DEFAULT.tree().silentChild();
 
   /** After this long a child that was late with a file is given another chance. */
   private static final Duration LATE_FOR = Duration.ofSeconds(5);

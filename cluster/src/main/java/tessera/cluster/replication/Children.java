@@ -22,6 +22,7 @@ import tessera.cluster.env.Message.ParentStatus;
 import tessera.cluster.env.Message.Probe;
 import tessera.cluster.env.Message.ProbeReply;
 import tessera.cluster.env.Message.SubtreeReport;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.fresh.CommonSeq;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.Member;
@@ -35,7 +36,7 @@ public final class Children {
   /** Twice the tree's degree, which leaves room for the orphans of a dead sibling. */
   private static final int MOST = 8;
 
-  private static final Duration GONE = Duration.ofSeconds(3);
+  private static final Duration GONE = Timeouts.DEFAULT.tree().goneChild();
 
   // A child is late with an offer that it lacks after this time, plus the file's time at this rate.
   private static final Duration PROMPT = Duration.ofMillis(50);

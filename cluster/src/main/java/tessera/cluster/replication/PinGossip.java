@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.SnapshotPins;
+import tessera.cluster.env.Timeouts;
 import tessera.store.id.LogPosition;
 
 /**
@@ -21,7 +22,7 @@ public final class PinGossip {
   public static final int MOST_READ = 256;
 
   /** Each child asks several times within this. */
-  private static final Duration REPEATED_FOR = Duration.ofMillis(400);
+  private static final Duration REPEATED_FOR = Timeouts.DEFAULT.tree().pinNews();
 
   private final LocalNode self;
   private final NavigableSet<Long> readBelow = new TreeSet<>();

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.SubtreeReport;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Member;
 
 /**
@@ -13,7 +14,7 @@ import tessera.cluster.group.Member;
  */
 public final class SilentChildren {
   /** Three heartbeats. The news must reach the primary while what was read is still closing. */
-  public static final Duration SILENT = Duration.ofMillis(300);
+  public static final Duration SILENT = Timeouts.DEFAULT.tree().quietChild();
 
   private final LocalNode self;
   private final Map<Member, Long> reportedAt = new HashMap<>();

@@ -18,6 +18,7 @@ import tessera.cluster.api.ClusterStatus.Tolerance;
 import tessera.cluster.api.Role;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Coordinator.Server;
 import tessera.cluster.group.Coordinator.Sighting;
 import tessera.cluster.group.ElectionQuorum;
@@ -30,7 +31,7 @@ import tessera.store.config.Config;
  * those that did not answer, so that a dead node stays in view until an operator removes it.
  */
 public final class ClusterSurvey {
-  public static final Duration POLL = Duration.ofMillis(400);
+  public static final Duration POLL = Timeouts.DEFAULT.survey().poll();
 
   /** A primary that has vouched for anyone within this time is at work. */
   private static final Duration AT_WORK = Duration.ofSeconds(1);

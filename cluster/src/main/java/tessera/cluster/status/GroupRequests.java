@@ -14,6 +14,7 @@ import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.GroupAnswer;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Leader;
 import tessera.cluster.group.Member;
 import tessera.index.Refusal;
@@ -22,10 +23,10 @@ import tessera.store.id.GroupId;
 /** Takes an operator's request to a node of the group that it is about. On the loop. */
 public final class GroupRequests {
   /** A survey of a small group takes a little less than this when one of its nodes is silent. */
-  private static final Duration BEFORE_ASKING_ANOTHER = Duration.ofMillis(500);
+  private static final Duration BEFORE_ASKING_ANOTHER = Timeouts.DEFAULT.survey().askAnother();
 
   /** One of a large group may take nearly this long. */
-  private static final Duration SURVEY_PATIENCE = Duration.ofMillis(2500);
+  private static final Duration SURVEY_PATIENCE = Timeouts.DEFAULT.survey().otherGroup();
 
   /** A group as one of its nodes finds it. */
   public record Surveyed(Member by, ClusterStatus status) {}

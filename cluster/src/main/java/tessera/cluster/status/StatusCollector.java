@@ -16,6 +16,7 @@ import tessera.cluster.api.ClusterStatus.Entry;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message.AskStatus;
 import tessera.cluster.env.Message.StatusReply;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Member;
 import tessera.cluster.replication.Child;
 import tessera.cluster.replication.Children;
@@ -25,7 +26,7 @@ import tessera.cluster.replication.Children;
  * thousand nodes directly would open two thousand connections to the one that asks.
  */
 public final class StatusCollector {
-  private static final Duration PATIENCE = Duration.ofMillis(1500);
+  private static final Duration PATIENCE = Timeouts.DEFAULT.survey().wholeTree();
 
   /** Each level waits this much less than the one above, so a silent node hides only its own. */
   private static final Duration PER_LEVEL = Duration.ofMillis(200);

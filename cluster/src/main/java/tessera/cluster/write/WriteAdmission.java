@@ -17,6 +17,7 @@ import tessera.cluster.env.Message.Forward;
 import tessera.cluster.env.Message.Forwarded;
 import tessera.cluster.env.Message.Reconfigure;
 import tessera.cluster.env.Message.Working;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.primary.Primary;
 import tessera.index.Refusal.Code;
 import tessera.index.memory.HeapPool;
@@ -37,7 +38,7 @@ public final class WriteAdmission {
       new WriteOutcome.Refused(Code.OVERLOADED, "a standby is falling behind");
   private static final WriteOutcome MUCH_TO_INDEX =
       new WriteOutcome.Refused(Code.OVERLOADED, "too many patched listings wait to be indexed");
-  private static final Duration REMIND_EVERY = Duration.ofSeconds(3);
+  private static final Duration REMIND_EVERY = Timeouts.DEFAULT.forwarding().reminder();
   private static final Duration REMIND_FOR = Duration.ofMinutes(5);
 
   private final LocalNode self;

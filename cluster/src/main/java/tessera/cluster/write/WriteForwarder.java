@@ -22,6 +22,7 @@ import tessera.cluster.env.Message.Forward;
 import tessera.cluster.env.Message.Forwarded;
 import tessera.cluster.env.Message.Reconfigure;
 import tessera.cluster.env.Message.Wanted;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.Leader;
 import tessera.cluster.group.Member;
@@ -42,13 +43,13 @@ public final class WriteForwarder {
   private static final Duration HOLD = Duration.ofSeconds(1);
 
   /** How long a write is held through a handover, which takes seconds when the cores are busy. */
-  private static final Duration HANDOVER_HOLD = Duration.ofSeconds(8);
+  private static final Duration HANDOVER_HOLD = Timeouts.DEFAULT.handover().heldWrite();
 
   /** A primary that has bounced one batch is spared the others for this long. */
   private static final Duration AFTER_BOUNCE = Duration.ofMillis(100);
 
   /** It does not run while a batch is crossing, which may be this one or one ahead of it. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration TIMEOUT = Timeouts.DEFAULT.forwarding().timeout();
 
   /** After this long it runs regardless. */
   private static final Duration LONGEST_CROSSING = Duration.ofMinutes(20);
@@ -60,7 +61,7 @@ public final class WriteForwarder {
   private static final Duration LAST_WORDS_AFTER_HANDOVER = Duration.ofSeconds(3);
 
   /** A primary that has not vouched for this long is sent nothing, which keeps outcomes certain. */
-  private static final Duration DOUBTED = Duration.ofSeconds(1);
+  private static final Duration DOUBTED = Timeouts.DEFAULT.failover().unconfirmed();
 
   private static final WriteOutcome NO_PRIMARY =
       new WriteOutcome.Refused(

@@ -21,6 +21,7 @@ import java.util.function.UnaryOperator;
 import org.apache.zookeeper.data.ACL;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Coordinator;
 import tessera.cluster.group.Member;
@@ -33,7 +34,7 @@ import tessera.store.id.LogId;
 /** A node's {@link Coordinator}: it moves the blocking calls off the loop, and their answers on. */
 public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperCoordinator.class);
-  private static final Duration SESSION = Duration.ofSeconds(15);
+  private static final Duration SESSION = Timeouts.DEFAULT.registry().session();
   private static final Duration PATIENCE = Duration.ofSeconds(1);
   private static final Duration DELISTING = Duration.ofSeconds(3);
   private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(30);
@@ -41,7 +42,7 @@ public final class ZooKeeperCoordinator implements Coordinator, AutoCloseable {
   /**
    * Longer than a node's own interval, so that maintenance adds no calls while the node is asking.
    */
-  private static final Duration MAINTENANCE_AFTER = Duration.ofSeconds(3);
+  private static final Duration MAINTENANCE_AFTER = Timeouts.DEFAULT.registry().maintenanceAfter();
 
   private interface RecordCall<T> {
     Optional<T> run() throws IOException;
