@@ -4,40 +4,49 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.election.Candidate;
+import tessera.cluster.env.AdminMessage;
+import tessera.cluster.env.BackupMessage;
+import tessera.cluster.env.DirectoryMessage;
+import tessera.cluster.env.FileMessage;
+import tessera.cluster.env.FileMessage.AskChunk;
+import tessera.cluster.env.FileMessage.AskFileList;
+import tessera.cluster.env.FileMessage.AskImage;
+import tessera.cluster.env.FileMessage.Chunk;
+import tessera.cluster.env.FileMessage.ImageReply;
+import tessera.cluster.env.HeartbeatMessage;
+import tessera.cluster.env.HeartbeatMessage.AskLatest;
+import tessera.cluster.env.HeartbeatMessage.Confirm;
+import tessera.cluster.env.HeartbeatMessage.Confirmed;
+import tessera.cluster.env.HeartbeatMessage.Latest;
+import tessera.cluster.env.HeartbeatMessage.Outdated;
+import tessera.cluster.env.HeartbeatMessage.Probe;
+import tessera.cluster.env.HeartbeatMessage.ProbeReply;
+import tessera.cluster.env.LinkMessage;
 import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.LogMessage.Ack;
+import tessera.cluster.env.LogMessage.Append;
+import tessera.cluster.env.LogMessage.Decline;
+import tessera.cluster.env.LogMessage.Follow;
+import tessera.cluster.env.LogMessage.Leave;
 import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.Ack;
-import tessera.cluster.env.Message.Append;
-import tessera.cluster.env.Message.AskChunk;
-import tessera.cluster.env.Message.AskFileList;
-import tessera.cluster.env.Message.AskImage;
-import tessera.cluster.env.Message.AskLatest;
-import tessera.cluster.env.Message.AskNodeReport;
-import tessera.cluster.env.Message.AskStatus;
-import tessera.cluster.env.Message.Bounced;
-import tessera.cluster.env.Message.Chunk;
-import tessera.cluster.env.Message.Confirm;
-import tessera.cluster.env.Message.Confirmed;
-import tessera.cluster.env.Message.Decline;
-import tessera.cluster.env.Message.Fence;
-import tessera.cluster.env.Message.Fenced;
-import tessera.cluster.env.Message.Follow;
-import tessera.cluster.env.Message.Forward;
-import tessera.cluster.env.Message.Forwarded;
-import tessera.cluster.env.Message.HandOver;
-import tessera.cluster.env.Message.ImageReply;
-import tessera.cluster.env.Message.Invite;
-import tessera.cluster.env.Message.Latest;
-import tessera.cluster.env.Message.Leave;
-import tessera.cluster.env.Message.Leaving;
-import tessera.cluster.env.Message.NodeReport;
-import tessera.cluster.env.Message.Outdated;
-import tessera.cluster.env.Message.Probe;
-import tessera.cluster.env.Message.ProbeReply;
-import tessera.cluster.env.Message.Reconfigure;
-import tessera.cluster.env.Message.StatusReply;
-import tessera.cluster.env.Message.TakeOver;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.env.RoundMessage;
+import tessera.cluster.env.StatusMessage.AskNodeReport;
+import tessera.cluster.env.StatusMessage.AskStatus;
+import tessera.cluster.env.StatusMessage.NodeReport;
+import tessera.cluster.env.StatusMessage.StatusReply;
+import tessera.cluster.env.TakeoverMessage;
+import tessera.cluster.env.TakeoverMessage.Fence;
+import tessera.cluster.env.TakeoverMessage.Fenced;
+import tessera.cluster.env.TakeoverMessage.HandOver;
+import tessera.cluster.env.TakeoverMessage.Invite;
+import tessera.cluster.env.TakeoverMessage.Leaving;
+import tessera.cluster.env.TakeoverMessage.TakeOver;
+import tessera.cluster.env.WriteMessage;
+import tessera.cluster.env.WriteMessage.Bounced;
+import tessera.cluster.env.WriteMessage.Forward;
+import tessera.cluster.env.WriteMessage.Forwarded;
+import tessera.cluster.env.WriteMessage.Reconfigure;
 import tessera.cluster.group.Member;
 import tessera.cluster.primary.Primary;
 import tessera.cluster.replica.Repairing;
@@ -92,39 +101,28 @@ final class MessageRouter {
           candidate.onMessage(from, nodeReport);
         }
       }
-      case Message.AskSurvey _,
-          Message.AskHandOver _,
-          Message.AskRemoval _,
-          Message.GroupAnswer _ ->
-          parts.admin.onMessage(from, envelope.message());
-      case Message.AskAgreement ask -> context.agreement().onAsk(from, ask);
-      case Message.Agreement answer -> context.agreement().onAnswer(from, answer);
+      case AdminMessage request -> parts.admin.onMessage(from, request);
+      case TakeoverMessage.AskAgreement ask -> context.agreement().onAsk(from, ask);
+      case TakeoverMessage.Agreement answer -> context.agreement().onAnswer(from, answer);
       case AskStatus askStatus -> parts.statusCollector.onAskStatus(from, askStatus);
       case StatusReply statusReply -> parts.statusCollector.onStatusReply(from, statusReply);
       case AskLatest ask -> context.latest().find(found -> self.send(from, found.inAnswerTo(ask)));
       case Latest latest when !isOwnGroup -> context.latest().answered(latest);
-      case Message.AskVouch _, Message.Vouch _ ->
+      case HeartbeatMessage.AskVouch _, HeartbeatMessage.Vouch _ ->
           roleState.get().onMessage(from, envelope.message());
       case Forward write ->
           parts.admission.take(from.name(), write, reply -> self.send(from, reply));
-      case Message.Settle request -> parts.admission.take(request, reply -> self.send(from, reply));
+      case WriteMessage.Settle request ->
+          parts.admission.take(request, reply -> self.send(from, reply));
       case Reconfigure request -> parts.admission.take(request, reply -> self.send(from, reply));
-      case Message.Relay request -> parts.relay.take(request, reply -> self.send(from, reply));
-      case Message.Wanted answer -> {
+      case WriteMessage.Relay request -> parts.relay.take(request, reply -> self.send(from, reply));
+      case WriteMessage.Wanted answer -> {
         parts.admission.onWanted(answer);
         parts.relay.onWanted(answer);
       }
-      case Forwarded _, Bounced _, Message.Working _, Message.AskWanted _ ->
+      case Forwarded _, Bounced _, WriteMessage.Working _, WriteMessage.AskWanted _ ->
           parts.writes.onReply(from, envelope.message());
-      case Message.Deliver _,
-          Message.Propose _,
-          Message.SendAhead _,
-          Message.AskProgress _,
-          Message.AskStanding _,
-          Message.Standing _,
-          Message.Align _,
-          Message.Voted _,
-          Message.Progress _ -> {
+      case RoundMessage _ -> {
         if (roleState.get() instanceof Primary leader) {
           leader.onMessage(from, envelope.message());
         }
@@ -135,21 +133,16 @@ final class MessageRouter {
       }
       case AskFileList ask -> parts.files.onAskFileList(from, ask);
       case AskImage ask -> parts.files.onAskImage(from, ask);
-      case Message.AskBackup ask -> parts.backups.onAsk(from, ask);
-      case Message.BackupBytes answer -> parts.backups.onBytes(answer);
-      case Message.EndBackup end -> parts.backups.onEnd(end);
-      case Message.HoldBackup ask -> parts.backups.onHold(from, ask);
-      case Message.HoldingBackup _, Message.HeldBackup _ ->
-          parts.backups.onHolding(from, envelope.message());
+      case BackupMessage backup -> parts.backups.onMessage(from, backup);
       case Chunk chunk when roleState.get() instanceof Repairing repairing ->
           repairing.onChunk(from, chunk);
       case Chunk chunk -> context.fetcher().onChunk(from, chunk);
       case Leaving _ -> self.noteLeaving(from);
-      case Message.AskLeader _ -> self.send(from, new Message.LeaderReply());
-      case Message.AskMembers _ ->
-          self.send(from, new Message.Members(self.directory().allMembers()));
-      case Outdated _, Message.LeaderReply _, Message.Members _ -> {}
-      case Message.Via _, Message.Ping _, Message.Pong _ -> {}
+      case DirectoryMessage.AskLeader _ -> self.send(from, new DirectoryMessage.LeaderReply());
+      case DirectoryMessage.AskMembers _ ->
+          self.send(from, new DirectoryMessage.Members(self.directory().allMembers()));
+      case Outdated _, DirectoryMessage.LeaderReply _, DirectoryMessage.Members _ -> {}
+      case LinkMessage _ -> {}
       case Follow _,
           Leave _,
           Append _,
@@ -159,7 +152,7 @@ final class MessageRouter {
           Confirm _,
           Confirmed _,
           Latest _,
-          Message.FileList _,
+          FileMessage.FileList _,
           ImageReply _,
           Fence _,
           Fenced _,

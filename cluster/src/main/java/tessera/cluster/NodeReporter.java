@@ -6,10 +6,10 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.AskNodeReport;
-import tessera.cluster.env.Message.LogEnd;
-import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.env.StatusMessage;
+import tessera.cluster.env.StatusMessage.AskNodeReport;
+import tessera.cluster.env.StatusMessage.NodeReport;
+import tessera.cluster.env.TakeoverMessage.LogEnd;
 import tessera.cluster.group.Member;
 import tessera.cluster.replica.Readiness;
 import tessera.cluster.replica.Repairing;
@@ -76,7 +76,8 @@ final class NodeReporter {
             ? context.agreement().ownRoundsToPassOn().orElse(null)
             : null,
         roleState.get() instanceof Repairing || store.recovery().isLogSetAside()
-            ? new Message.UnusableLog(store.recovery().reach(), store.recovery().isLogSetAside())
+            ? new StatusMessage.UnusableLog(
+                store.recovery().reach(), store.recovery().isLogSetAside())
             : null);
   }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import tessera.cluster.env.HeartbeatMessage;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Network.Envelope;
 import tessera.cluster.group.Group;
@@ -48,7 +49,7 @@ final class Frames implements Target {
   @Override
   public List<byte[]> seeds() {
     List<byte[]> seeds = new ArrayList<>();
-    for (Class<?> type : Message.class.getPermittedSubclasses()) {
+    for (Class<?> type : Message.kinds()) {
       var sender = (Member) sample(Member.class);
       seeds.add(CODEC.encode(new Envelope(7, sender, new Epoch(3), (Message) sample(type))));
     }
@@ -66,7 +67,7 @@ final class Frames implements Target {
     } else if (kind == Group.class) {
       return new Group((Member) sample(Member.class), List.of((Member) sample(Member.class)));
     } else if (kind == Message.class) {
-      return sample(Message.Confirm.class);
+      return sample(HeartbeatMessage.Confirm.class);
     } else if (kind == int[].class) {
       return new int[] {1, 2, 3};
     } else if (kind.isEnum()) {

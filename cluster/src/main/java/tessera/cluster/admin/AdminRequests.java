@@ -15,9 +15,9 @@ import tessera.cluster.api.Caller;
 import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.api.NodeStatus;
 import tessera.cluster.api.Role;
+import tessera.cluster.env.AdminMessage;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.HandOver;
+import tessera.cluster.env.TakeoverMessage.HandOver;
 import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Coordinator;
 import tessera.cluster.group.Coordinator.Sighting;
@@ -88,19 +88,19 @@ public final class AdminRequests {
   }
 
   /** Takes a request about this node's group that another's node has passed on, or its answer. */
-  public void onMessage(Member from, Message message) {
+  public void onMessage(Member from, AdminMessage message) {
     switch (message) {
-      case Message.AskSurvey(long id) ->
-          survey.take(status -> self.send(from, new Message.GroupAnswer(id, status, null, "")));
-      case Message.AskHandOver ask -> {
+      case AdminMessage.AskSurvey(long id) ->
+          survey.take(
+              status -> self.send(from, new AdminMessage.GroupAnswer(id, status, null, "")));
+      case AdminMessage.AskHandOver ask -> {
         if (self.name().equals(ask.successor())) {
           keepRoleHere();
         }
         handOver(ask.successor(), ask.epoch(), requests.answering(from, ask.id()));
       }
-      case Message.AskRemoval ask -> remove(ask.name(), requests.answering(from, ask.id()));
-      case Message.GroupAnswer answer -> requests.onAnswer(from, answer);
-      default -> throw new IllegalArgumentException("not an operator's request: " + message);
+      case AdminMessage.AskRemoval ask -> remove(ask.name(), requests.answering(from, ask.id()));
+      case AdminMessage.GroupAnswer answer -> requests.onAnswer(from, answer);
     }
   }
 
@@ -135,7 +135,7 @@ public final class AdminRequests {
                         found ->
                             requests.change(
                                 found.by(),
-                                id -> new Message.AskRemoval(id, name),
+                                id -> new AdminMessage.AskRemoval(id, name),
                                 PATIENCE,
                                 result));
                     return;
@@ -251,7 +251,8 @@ public final class AdminRequests {
         .filter(node -> node.name().equals(leader))
         .findFirst()
         .ifPresent(
-            node -> self.send(node, new Message.AskHandOver(self.nextId(), leader, Epoch.NONE)));
+            node ->
+                self.send(node, new AdminMessage.AskHandOver(self.nextId(), leader, Epoch.NONE)));
   }
 
   private void keepRoleHere() {
@@ -269,7 +270,7 @@ public final class AdminRequests {
         () ->
             requests.change(
                 group.by(),
-                id -> new Message.AskHandOver(id, name, group.status().epoch()),
+                id -> new AdminMessage.AskHandOver(id, name, group.status().epoch()),
                 PATIENCE.plusSeconds(1),
                 result);
     caller.confirm(() -> self.loop().execute(ask), result::completeExceptionally);

@@ -9,11 +9,11 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.zookeeper.data.Id;
 import tessera.cluster.api.BackupService;
+import tessera.cluster.env.BackupMessage;
+import tessera.cluster.env.BackupMessage.AskBackup;
+import tessera.cluster.env.BackupMessage.BackupBytes;
+import tessera.cluster.env.BackupMessage.EndBackup;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.AskBackup;
-import tessera.cluster.env.Message.BackupBytes;
-import tessera.cluster.env.Message.EndBackup;
 import tessera.cluster.env.NodePoller;
 import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Member;
@@ -77,31 +77,38 @@ public final class BackupRouter implements BackupService {
             });
   }
 
-  public void onHold(Member from, Message.HoldBackup ask) {
-    self.send(from, new Message.HoldingBackup(ask.id()));
+  public void onMessage(Member from, BackupMessage message) {
+    switch (message) {
+      case BackupMessage.HoldBackup ask -> onHold(from, ask);
+      case BackupMessage.HoldingBackup _, BackupMessage.HeldBackup _ ->
+          joint.onAnswer(from, message);
+      case AskBackup ask -> onAsk(from, ask);
+      case BackupBytes answer -> onBytes(answer);
+      case EndBackup end -> onEnd(end);
+    }
+  }
+
+  private void onHold(Member from, BackupMessage.HoldBackup ask) {
+    self.send(from, new BackupMessage.HoldingBackup(ask.id()));
     var _ =
         hold(ask)
             .handle(
                 (held, failure) ->
-                    new Message.HeldBackup(
+                    new BackupMessage.HeldBackup(
                         ask.id(),
                         held,
                         failure == null ? "" : JointBackups.refusalOf(failure).detail()))
             .thenAcceptAsync(answer -> self.send(from, answer), self.loop()::execute);
   }
 
-  private CompletableFuture<Started> hold(Message.HoldBackup ask) {
+  private CompletableFuture<Started> hold(BackupMessage.HoldBackup ask) {
     if (Boolean.TRUE.equals(ask.wholeLog())) {
       return own.startOfWholeLog();
     }
     return self.group().ordersWrites() ? own.start() : own.startAt(ask.round());
   }
 
-  public void onHolding(Member from, Message answer) {
-    joint.onAnswer(from, answer);
-  }
-
-  public void onAsk(Member from, AskBackup ask) {
+  private void onAsk(Member from, AskBackup ask) {
     readHere(
         ask,
         bytes -> self.send(from, new BackupBytes(ask.id(), bytes, null, "")),
@@ -110,7 +117,7 @@ public final class BackupRouter implements BackupService {
                 from, new BackupBytes(ask.id(), new byte[0], refusal.code(), refusal.detail())));
   }
 
-  public void onBytes(BackupBytes answer) {
+  private void onBytes(BackupBytes answer) {
     CompletableFuture<byte[]> result = asked.remove(answer.id());
     Refusal.Code refusal = answer.refusal();
     if (result != null && refusal == null) {
@@ -120,7 +127,7 @@ public final class BackupRouter implements BackupService {
     }
   }
 
-  public void onEnd(EndBackup end) {
+  private void onEnd(EndBackup end) {
     own.release(end.backup());
     joint.release(end.backup());
   }

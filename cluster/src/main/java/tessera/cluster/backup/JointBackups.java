@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.BackupService;
 import tessera.cluster.api.BackupService.Started;
+import tessera.cluster.env.BackupMessage;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.NodePoller;
@@ -104,7 +105,7 @@ final class JointBackups {
     return held.containsKey(number);
   }
 
-  void read(Message.AskBackup ask, Consumer<byte[]> done, Consumer<Refusal> refused) {
+  void read(BackupMessage.AskBackup ask, Consumer<byte[]> done, Consumer<Refusal> refused) {
     Joint joint = Objects.requireNonNull(held.get(ask.backup()));
     joint.usedAt = self.now();
     var name = GroupImages.Name.parse(ask.file());
@@ -132,9 +133,9 @@ final class JointBackups {
   }
 
   void onAnswer(Member from, Message answer) {
-    if (answer instanceof Message.HoldingBackup(long id)) {
+    if (answer instanceof BackupMessage.HoldingBackup(long id)) {
       Optional.ofNullable(asked.get(id)).ifPresent(ask -> ask.isHeard = true);
-    } else if (answer instanceof Message.HeldBackup reply) {
+    } else if (answer instanceof BackupMessage.HeldBackup reply) {
       Ask ask = asked.remove(reply.id());
       Started image = reply.held();
       if (ask == null || ask.joint.result.isDone()) {
@@ -200,8 +201,9 @@ final class JointBackups {
             .mapToLong(image -> image.contents().round())
             .findFirst()
             .orElse(0);
-    self.send(node, new Message.HoldBackup(id, round, ask.joint.bestLogs == null ? null : true));
-    var silence = new Message.HeldBackup(id, null, node.name() + " does not answer");
+    self.send(
+        node, new BackupMessage.HoldBackup(id, round, ask.joint.bestLogs == null ? null : true));
+    var silence = new BackupMessage.HeldBackup(id, null, node.name() + " does not answer");
     self.loop()
         .schedule(
             UNTIL_HEARD,

@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.env.StatusMessage.NodeReport;
 import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.ElectionQuorum;
 import tessera.cluster.group.Member;

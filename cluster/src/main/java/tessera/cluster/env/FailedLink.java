@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tessera.cluster.env.Message.Ping;
-import tessera.cluster.env.Message.Pong;
+import tessera.cluster.env.LinkMessage.Ping;
+import tessera.cluster.env.LinkMessage.Pong;
 import tessera.cluster.group.Member;
 
 /**

@@ -96,10 +96,11 @@ public final class GroupDirectory {
         watch(from.group()).confirmedAt = self.now();
       }
     }
-    if (envelope.message() instanceof Message.LeaderReply && !from.group().equals(self.group())) {
+    if (envelope.message() instanceof DirectoryMessage.LeaderReply
+        && !from.group().equals(self.group())) {
       otherGroupAnsweredAt = self.now();
     }
-    if (envelope.message() instanceof Message.Members(List<Member> told)) {
+    if (envelope.message() instanceof DirectoryMessage.Members(List<Member> told)) {
       told.stream().filter(run -> !sightingsByName.containsKey(run.name())).forEach(this::sight);
       publish();
     }
@@ -113,7 +114,7 @@ public final class GroupDirectory {
             Comparator.comparing(self.reachability()::isCutFrom)
                 .thenComparing(node -> !node.group().ordersWrites()))
         .limit(MOST_CALLED)
-        .forEach(node -> self.send(node, new Message.AskLeader()));
+        .forEach(node -> self.send(node, new DirectoryMessage.AskLeader()));
   }
 
   /** Whether there are other groups, and none has answered since this reading of the clock. */
@@ -129,7 +130,8 @@ public final class GroupDirectory {
     if (registered.isEmpty() && askingMembers.isDue()) {
       List<Member> known = Stream.concat(self.others(), allMembers().stream()).toList();
       if (!known.isEmpty()) {
-        self.send(known.get(Math.floorMod(turn++, known.size())), new Message.AskMembers());
+        self.send(
+            known.get(Math.floorMod(turn++, known.size())), new DirectoryMessage.AskMembers());
       }
     }
     if (self.primary().filter(self.member()::equals).isPresent()) {
@@ -151,7 +153,7 @@ public final class GroupDirectory {
     if (!to.group().equals(own)) {
       return leader(own);
     }
-    return message instanceof Message.ProbeReply && !own.ordersWrites()
+    return message instanceof HeartbeatMessage.ProbeReply && !own.ordersWrites()
         ? leader(own.primaryGroup())
         : Optional.empty();
   }
@@ -219,7 +221,7 @@ public final class GroupDirectory {
     void tick() {
       Optional<Member> leader = leader(group).map(Leader::member);
       if (leader.isPresent() && askingLeader.isDue()) {
-        self.send(leader.get(), new Message.AskLeader());
+        self.send(leader.get(), new DirectoryMessage.AskLeader());
       }
       boolean answers =
           leader.filter(run -> !self.isUnreachable(run)).isPresent()
@@ -231,7 +233,7 @@ public final class GroupDirectory {
       List<Member> all = members(group);
       if (!all.isEmpty() && self.passed(interval, askedMemberAt)) {
         askedMemberAt = self.now();
-        self.send(all.get(Math.floorMod(next++, all.size())), new Message.AskLeader());
+        self.send(all.get(Math.floorMod(next++, all.size())), new DirectoryMessage.AskLeader());
       }
     }
   }

@@ -319,14 +319,15 @@ public final class LocalNode {
    */
   private boolean mayDetour(Member to, Message message) {
     boolean isPoll =
-        message instanceof Message.AskNodeReport || message instanceof Message.NodeReport;
+        message instanceof StatusMessage.AskNodeReport
+            || message instanceof StatusMessage.NodeReport;
     return message.crossesGroups() && !(isPoll && to.group().equals(group()));
   }
 
   void sendVia(@Nullable Member relay, Member to, Message message) {
     reachability.noteUse(to);
     Envelope envelope = envelope(to, message);
-    passOn(relay == null ? envelope : envelope(relay, new Message.Via(envelope)));
+    passOn(relay == null ? envelope : envelope(relay, new LinkMessage.Via(envelope)));
   }
 
   void passOn(Envelope envelope) {

@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import tessera.cluster.env.Message.AskNodeReport;
-import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.env.StatusMessage.AskNodeReport;
+import tessera.cluster.env.StatusMessage.NodeReport;
 import tessera.cluster.group.Member;
 
 /** Asks nodes for their reports, and gathers what comes back in time. */

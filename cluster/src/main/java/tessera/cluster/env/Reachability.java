@@ -128,16 +128,16 @@ public final class Reachability {
   public void onMessage(Member from, Message message) {
     heardFrom(from);
     switch (message) {
-      case Message.Via(Network.Envelope passed) -> self.passOn(passed);
-      case Message.Ping ping -> {
+      case LinkMessage.Via(Network.Envelope passed) -> self.passOn(passed);
+      case LinkMessage.Ping ping -> {
         // Not by a silent detour: if both ends did that, neither would learn that the link is back.
         Member via =
             ping.via() != null
                 ? ping.via()
                 : linkTo(from).flatMap(FailedLink::workingDetour).orElse(null);
-        self.sendVia(via, from, new Message.Pong(ping.id(), ping.via(), ping.isLarge()));
+        self.sendVia(via, from, new LinkMessage.Pong(ping.id(), ping.via(), ping.isLarge()));
       }
-      case Message.Pong pong -> {
+      case LinkMessage.Pong pong -> {
         FailedLink link = failed.get(from.peer());
         if (link != null && link.onPong(from, pong)) {
           mended(from);

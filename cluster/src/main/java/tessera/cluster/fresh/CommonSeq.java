@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.joining;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.HeartbeatMessage.FreshnessProof;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message.FreshnessProof;
 import tessera.store.id.Epoch;
 
 /**

@@ -7,8 +7,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import tessera.cluster.env.HeartbeatMessage.Latest;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message.Latest;
 
 /**
  * Finds a token that names every write acknowledged so far, for {@code fresh} reads here and below.

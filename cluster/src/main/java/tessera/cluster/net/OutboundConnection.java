@@ -18,9 +18,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.cluster.env.Message.Forward;
-import tessera.cluster.env.Message.Forwarded;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.env.WriteMessage.Forward;
+import tessera.cluster.env.WriteMessage.Forwarded;
 
 /**
  * The sending end of one connection, from its first message until it fails or falls idle. All but

@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
+import tessera.cluster.env.RoundMessage;
 import tessera.cluster.group.Leader;
 import tessera.cluster.group.Member;
 import tessera.store.id.Epoch;
@@ -122,7 +123,7 @@ final class BuilderLink implements Builders.Builder {
   public void sendAhead(List<LinesAhead> lines) {
     if (isAvailable()) {
       lines.forEach(each -> knownUntilRound.put(each.batchId(), each.lastRound()));
-      send(new Message.SendAhead(lines));
+      send(new RoundMessage.SendAhead(lines));
     }
   }
 
@@ -132,7 +133,7 @@ final class BuilderLink implements Builders.Builder {
     proposedIn = epoch();
     vote = null;
     deliver();
-    send(new Message.Propose(withoutKnownLines(next)));
+    send(new RoundMessage.Propose(withoutKnownLines(next)));
   }
 
   private Proposal withoutKnownLines(Proposal whole) {
@@ -213,7 +214,8 @@ final class BuilderLink implements Builders.Builder {
     if (hasReported && !hasOtherRound && lease.isHeld() && 0 < due && lacked <= rounds.size()) {
       int first = rounds.size() - (int) lacked;
       deliveredRound += due;
-      send(new Message.Deliver(List.copyOf(rounds.subList(first, first + (int) due)), epoch()));
+      send(
+          new RoundMessage.Deliver(List.copyOf(rounds.subList(first, first + (int) due)), epoch()));
     }
   }
 
@@ -221,9 +223,9 @@ final class BuilderLink implements Builders.Builder {
     if (builder == null || !from.equals(builder.member())) {
       return;
     }
-    if (message instanceof Message.Voted(Vote cast) && cast.attempt().equals(awaited())) {
+    if (message instanceof RoundMessage.Voted(Vote cast) && cast.attempt().equals(awaited())) {
       vote = cast;
-    } else if (message instanceof Message.Progress progress) {
+    } else if (message instanceof RoundMessage.Progress progress) {
       if (reportId < progress.id() && progress.id() <= lastAskedId) {
         onReport(progress);
       }
@@ -234,18 +236,18 @@ final class BuilderLink implements Builders.Builder {
   private void ask(@Nullable KeptBatch kept) {
     Attempt awaited = awaited();
     lastAskedId = self.nextId();
-    send(new Message.AskProgress(lastAskedId, /* inOrder= */ false, awaited, kept));
+    send(new RoundMessage.AskProgress(lastAskedId, /* inOrder= */ false, awaited, kept));
     if (hasReported && lacksAny(report, deliveredRound, awaited)) {
       if (questions.size() == MOST_QUESTIONS) {
         questions.removeFirst();
       }
       lastAskedId = self.nextId();
       questions.add(new Question(lastAskedId, deliveredRound, awaited));
-      send(new Message.AskProgress(questions.getLast().id, /* inOrder= */ true, null, null));
+      send(new RoundMessage.AskProgress(questions.getLast().id, /* inOrder= */ true, null, null));
     }
   }
 
-  private void onReport(Message.Progress progress) {
+  private void onReport(RoundMessage.Progress progress) {
     reportId = progress.id();
     report = progress.report();
     long last = self.store().rounds().committed();
@@ -294,7 +296,7 @@ final class BuilderLink implements Builders.Builder {
     return confirmedAt.getAsLong() - since >= BEFORE_ALARM.toNanos();
   }
 
-  private void resendWhatWasLost(Message.Progress answer) {
+  private void resendWhatWasLost(RoundMessage.Progress answer) {
     Question question =
         questions.stream().filter(each -> each.id == answer.id()).findAny().orElse(null);
     if (question == null) {
@@ -310,7 +312,7 @@ final class BuilderLink implements Builders.Builder {
     deliveredRound = report.loggedRound();
     deliver();
     if (proposal != null && vote == null) {
-      send(new Message.Propose(proposal));
+      send(new RoundMessage.Propose(proposal));
     }
   }
 

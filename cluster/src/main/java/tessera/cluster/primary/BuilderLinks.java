@@ -7,6 +7,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
+import tessera.cluster.env.RoundMessage;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Member;
 import tessera.store.round.Builders;
@@ -83,7 +84,7 @@ final class BuilderLinks implements Builders {
   }
 
   void onMessage(Member from, Message message) {
-    if (aligner != null && message instanceof Message.Standing standing) {
+    if (aligner != null && message instanceof RoundMessage.Standing standing) {
       aligner.onStanding(from, standing);
     } else if (!links.isEmpty() && from.group().holdsListings()) {
       links.get(from.group().partition()).onMessage(from, message);

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
+import tessera.cluster.env.RoundMessage;
 import tessera.cluster.group.ClusterOrigin;
 import tessera.cluster.group.Member;
 import tessera.store.id.GroupId;
@@ -35,7 +36,7 @@ final class GroupAligner {
   private final LocalNode self;
   private final ClusterOrigin origin;
   private final IntervalTimer polling;
-  private final Map<GroupId, Message.Standing> standings = new HashMap<>();
+  private final Map<GroupId, RoundMessage.Standing> standings = new HashMap<>();
   private final long id;
   private Optional<String> obstacle = Optional.of("it is aligning the groups of the new cluster");
 
@@ -54,11 +55,11 @@ final class GroupAligner {
   void tick(StoreWriter writer) {
     if (obstacle.isPresent() && polling.isDue()) {
       obstacle = advance(writer);
-      partitions().forEach(group -> send(group, new Message.AskStanding(id)));
+      partitions().forEach(group -> send(group, new RoundMessage.AskStanding(id)));
     }
   }
 
-  void onStanding(Member builder, Message.Standing standing) {
+  void onStanding(Member builder, RoundMessage.Standing standing) {
     if (standing.id() == id) {
       standings.put(builder.group(), standing);
     }
@@ -72,7 +73,7 @@ final class GroupAligner {
     }
     RoundReader reader = self.store().rounds().reader();
     SharedState own = reader.sharedState();
-    standings.put(self.group(), new Message.Standing(id, reader.committed(), own));
+    standings.put(self.group(), new RoundMessage.Standing(id, reader.committed(), own));
     return isAligned(own) ? alignPartitions(own, reader.committed()) : alignOwnGroup(writer);
   }
 
@@ -106,7 +107,7 @@ final class GroupAligner {
         return Optional.of(describeLoss(isAligned ? self.group() : group));
       }
       if (!isAligned) {
-        send(group, new Message.Align(own));
+        send(group, new RoundMessage.Align(own));
         awaited = Optional.of(group).map(ASKING::formatted);
       }
     }
@@ -122,7 +123,7 @@ final class GroupAligner {
     return state.ancestorIds().containsAll(origin.ancestors());
   }
 
-  private Message.Standing of(GroupId group) {
+  private RoundMessage.Standing of(GroupId group) {
     return Objects.requireNonNull(standings.get(group));
   }
 
@@ -133,7 +134,7 @@ final class GroupAligner {
   private void deliver(GroupId group, List<Round> rounds) {
     self.directory()
         .leader(group)
-        .ifPresent(builder -> send(group, new Message.Deliver(rounds, builder.epoch())));
+        .ifPresent(builder -> send(group, new RoundMessage.Deliver(rounds, builder.epoch())));
   }
 
   private void send(GroupId group, Message message) {

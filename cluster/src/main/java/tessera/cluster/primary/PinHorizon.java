@@ -3,7 +3,7 @@ package tessera.cluster.primary;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.ToLongFunction;
-import tessera.cluster.env.Message.LeasedSeqs;
+import tessera.cluster.env.HeartbeatMessage.LeasedSeqs;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 

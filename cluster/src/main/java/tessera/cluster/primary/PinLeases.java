@@ -3,8 +3,8 @@ package tessera.cluster.primary;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import tessera.cluster.env.HeartbeatMessage.LeasedSeqs;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message.LeasedSeqs;
 import tessera.store.id.LogPosition;
 import tessera.store.read.Snapshots;
 

@@ -12,16 +12,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.api.Role;
+import tessera.cluster.env.HeartbeatMessage;
+import tessera.cluster.env.HeartbeatMessage.Confirm;
+import tessera.cluster.env.HeartbeatMessage.Confirmed;
+import tessera.cluster.env.HeartbeatMessage.FreshnessProof;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.LogMessage.Ack;
 import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.Ack;
-import tessera.cluster.env.Message.Confirm;
-import tessera.cluster.env.Message.Confirmed;
-import tessera.cluster.env.Message.FreshnessProof;
-import tessera.cluster.env.Message.HandOver;
-import tessera.cluster.env.Message.Invite;
-import tessera.cluster.env.Message.TakeOver;
+import tessera.cluster.env.RoundMessage;
+import tessera.cluster.env.TakeoverMessage.HandOver;
+import tessera.cluster.env.TakeoverMessage.Invite;
+import tessera.cluster.env.TakeoverMessage.TakeOver;
 import tessera.cluster.env.Timeouts;
 import tessera.cluster.fresh.SentTimes;
 import tessera.cluster.group.Coordinator.Versioned;
@@ -289,15 +291,15 @@ public final class Primary implements RoleState {
     switch (message) {
       case Ack _ when isListed() -> commit();
       case Ack _ -> regroup();
-      case Message.Deliver _,
-          Message.Propose _,
-          Message.SendAhead _,
-          Message.AskProgress _,
-          Message.AskStanding _,
-          Message.Align _
+      case RoundMessage.Deliver _,
+          RoundMessage.Propose _,
+          RoundMessage.SendAhead _,
+          RoundMessage.AskProgress _,
+          RoundMessage.AskStanding _,
+          RoundMessage.Align _
           when voter != null ->
           voter.onMessage(from, message);
-      case Message.Voted _, Message.Progress _, Message.Standing _ ->
+      case RoundMessage.Voted _, RoundMessage.Progress _, RoundMessage.Standing _ ->
           builders.onMessage(from, message);
       case Confirmed answer -> onConfirmed(from, answer.id());
       case HandOver request when handover == null && standbys.counts(request.successor()) -> {
@@ -338,7 +340,7 @@ public final class Primary implements RoleState {
     PinGossip news = context.children().pinGossip();
     // A node may not have replayed the last reclaim yet, and no report can take that back.
     LogPosition closingBefore = pins.closingBefore().max(writer.reclaimPoint());
-    if (news.hear(new Message.SnapshotPins(closingBefore, news.takeRead()))) {
+    if (news.hear(new HeartbeatMessage.SnapshotPins(closingBefore, news.takeRead()))) {
       context.transitions().committed();
     }
   }
@@ -410,7 +412,7 @@ public final class Primary implements RoleState {
           context
               .latest()
               .answered(
-                  new Message.Latest(
+                  new HeartbeatMessage.Latest(
                       id, newest.token(), store.log().committed().position(), round));
         }
       }

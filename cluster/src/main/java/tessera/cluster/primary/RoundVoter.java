@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import tessera.cluster.api.Role;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
+import tessera.cluster.env.RoundMessage;
 import tessera.cluster.group.Member;
 import tessera.cluster.replication.Child;
 import tessera.index.io.CorruptDataException;
@@ -66,22 +67,23 @@ final class RoundVoter {
   }
 
   void onMessage(Member from, Message message) {
-    Consumer<Vote> cast = vote -> self.send(from, new Message.Voted(vote));
+    Consumer<Vote> cast = vote -> self.send(from, new RoundMessage.Voted(vote));
     switch (message) {
-      case Message.Deliver(List<Round> rounds, _) -> writer.deliver(rounds);
-      case Message.Propose(Proposal proposal) when canCommit() -> {
+      case RoundMessage.Deliver(List<Round> rounds, _) -> writer.deliver(rounds);
+      case RoundMessage.Propose(Proposal proposal) when canCommit() -> {
         writer.setOutrunningAStandby(leader.isOutrunningAStandby());
         writer.propose(proposal, cast);
       }
-      case Message.SendAhead(List<LinesAhead> lines) -> writer.parseAhead(lines);
-      case Message.AskProgress ask -> {
+      case RoundMessage.SendAhead(List<LinesAhead> lines) -> writer.parseAhead(lines);
+      case RoundMessage.AskProgress ask -> {
         Optional.ofNullable(ask.awaited()).flatMap(writer::voteOn).ifPresent(cast);
         Optional.ofNullable(ask.kept()).ifPresent(writer::keepOnly);
-        self.send(from, new Message.Progress(ask.id(), writer.report(commits.pace()), canCommit()));
+        self.send(
+            from, new RoundMessage.Progress(ask.id(), writer.report(commits.pace()), canCommit()));
       }
-      case Message.AskStanding(long id) when leader.role() == Role.PRIMARY ->
+      case RoundMessage.AskStanding(long id) when leader.role() == Role.PRIMARY ->
           tellStanding(from, id);
-      case Message.Align(SharedState first) -> writer.align(first);
+      case RoundMessage.Align(SharedState first) -> writer.align(first);
       default -> {}
     }
   }
@@ -91,7 +93,8 @@ final class RoundVoter {
     try {
       self.send(
           primary,
-          new Message.Standing(id, reader.withPublished(reader.committed()), reader.sharedState()));
+          new RoundMessage.Standing(
+              id, reader.withPublished(reader.committed()), reader.sharedState()));
     } catch (CorruptDataException reported) {
       // The node is about to stand aside, and the primary asks its successor.
     }

@@ -1,12 +1,12 @@
 package tessera.cluster.primary;
 
 import java.time.Duration;
+import tessera.cluster.env.HeartbeatMessage.AskVouch;
+import tessera.cluster.env.HeartbeatMessage.FreshnessProof;
+import tessera.cluster.env.HeartbeatMessage.Vouch;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.AskVouch;
-import tessera.cluster.env.Message.FreshnessProof;
-import tessera.cluster.env.Message.Vouch;
 import tessera.cluster.fresh.SentTimes;
 import tessera.cluster.group.Member;
 import tessera.cluster.replication.PinGossip;

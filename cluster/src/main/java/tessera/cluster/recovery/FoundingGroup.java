@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.cluster.api.Role;
-import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.env.StatusMessage.NodeReport;
 import tessera.cluster.group.ElectionQuorum;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.env.StatusMessage.NodeReport;
 import tessera.store.id.GroupId;
 import tessera.store.round.Alignment;
 import tessera.store.round.RoundHistory;

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 import tessera.cluster.api.Caller;
 import tessera.cluster.api.Role;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.env.StatusMessage.NodeReport;
 import tessera.cluster.group.ClusterOrigin;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Coordinator;

@@ -7,13 +7,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.cluster.env.FileMessage;
+import tessera.cluster.env.FileMessage.ImageReply;
+import tessera.cluster.env.HeartbeatMessage.ProbeReply;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.LogMessage.Append;
+import tessera.cluster.env.LogMessage.Decline;
 import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.Append;
-import tessera.cluster.env.Message.Decline;
-import tessera.cluster.env.Message.ImageReply;
-import tessera.cluster.env.Message.ProbeReply;
 import tessera.cluster.group.Member;
 import tessera.cluster.replication.CopyAttempts;
 import tessera.cluster.replication.SilentChildren;
@@ -160,7 +161,7 @@ final class Uplink {
               parent.name());
         }
       }
-      case Message.FileList fileList when transfer != null -> transfer.onFileList(fileList);
+      case FileMessage.FileList fileList when transfer != null -> transfer.onFileList(fileList);
       case ImageReply imageReply when transfer != null -> transfer.onImageReply(imageReply);
       default -> {}
     }

@@ -4,14 +4,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import tessera.cluster.env.FileMessage;
+import tessera.cluster.env.FileMessage.AskChunk;
+import tessera.cluster.env.FileMessage.AskFileList;
+import tessera.cluster.env.FileMessage.AskImage;
+import tessera.cluster.env.FileMessage.Chunk;
+import tessera.cluster.env.FileMessage.ImageReply;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.AskChunk;
-import tessera.cluster.env.Message.AskFileList;
-import tessera.cluster.env.Message.AskImage;
-import tessera.cluster.env.Message.Chunk;
-import tessera.cluster.env.Message.Decline;
-import tessera.cluster.env.Message.ImageReply;
+import tessera.cluster.env.LogMessage.Decline;
 import tessera.cluster.group.Member;
 import tessera.store.blob.DeltaCache;
 import tessera.store.blob.MergeDelta;
@@ -57,7 +57,7 @@ public final class FileService {
     int percentBack = ask.percentBack();
     List<Blob> blobs = self.store().images().largeBlobs(percentBack);
     Long replayBytes = percentBack > 0 ? self.store().images().replayBytes(percentBack) : null;
-    self.send(from, new Message.FileList(ask.id(), blobs, formats(), replayBytes));
+    self.send(from, new FileMessage.FileList(ask.id(), blobs, formats(), replayBytes));
   }
 
   public void onAskImage(Member from, AskImage ask) {

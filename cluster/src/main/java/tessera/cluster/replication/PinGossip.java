@@ -8,8 +8,8 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.HeartbeatMessage.SnapshotPins;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message.SnapshotPins;
 import tessera.cluster.env.Timeouts;
 import tessera.store.id.LogPosition;
 

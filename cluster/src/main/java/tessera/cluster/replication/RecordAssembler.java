@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message.RecordPiece;
+import tessera.cluster.env.LogMessage.RecordPiece;
 import tessera.index.LengthPrefixed;
 import tessera.store.id.LogId;
 

@@ -7,7 +7,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message.Append;
+import tessera.cluster.env.LogMessage.Append;
 import tessera.store.config.SizeLimits;
 
 /**

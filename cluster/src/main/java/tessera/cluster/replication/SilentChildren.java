@@ -3,8 +3,8 @@ package tessera.cluster.replication;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import tessera.cluster.env.HeartbeatMessage.SubtreeReport;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message.SubtreeReport;
 import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Member;
 

@@ -6,13 +6,13 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import tessera.cluster.env.FileMessage;
+import tessera.cluster.env.FileMessage.AskFileList;
+import tessera.cluster.env.FileMessage.AskImage;
+import tessera.cluster.env.FileMessage.ImageReply;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.AskFileList;
-import tessera.cluster.env.Message.AskImage;
-import tessera.cluster.env.Message.Decline;
-import tessera.cluster.env.Message.ImageReply;
+import tessera.cluster.env.LogMessage.Decline;
 import tessera.cluster.group.Member;
 import tessera.store.StoreStats;
 import tessera.store.checkpoint.Image;
@@ -102,7 +102,7 @@ public final class StateTransfer {
         : Optional.empty();
   }
 
-  public void onFileList(Message.FileList fileList) {
+  public void onFileList(FileMessage.FileList fileList) {
     if (stage instanceof Asking asking
         && asking.id() == fileList.id()
         && self.canRead(fileList.formats())) {

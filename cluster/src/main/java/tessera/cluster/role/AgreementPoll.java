@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message.AskAgreement;
+import tessera.cluster.env.TakeoverMessage.AskAgreement;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.PartitionQuorum;
 import tessera.cluster.group.Roster;

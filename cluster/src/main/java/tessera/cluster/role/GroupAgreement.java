@@ -12,10 +12,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import tessera.cluster.env.CoordinatorClient;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.Agreement;
-import tessera.cluster.env.Message.AskAgreement;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.env.RoundMessage;
+import tessera.cluster.env.TakeoverMessage.Agreement;
+import tessera.cluster.env.TakeoverMessage.AskAgreement;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Member;
@@ -105,7 +105,7 @@ public final class GroupAgreement {
    * builder of that time has promised not to take it, and it is not meant for any later one.
    */
   public boolean heeds(Envelope envelope) {
-    return !(envelope.message() instanceof Message.Deliver(_, Epoch meant))
+    return !(envelope.message() instanceof RoundMessage.Deliver(_, Epoch meant))
         || (meant.equals(self.epoch())
             && !self.store().identity().oldestPrimary().isAfter(envelope.epoch()));
   }

@@ -2,12 +2,12 @@ package tessera.cluster.role;
 
 import java.util.List;
 import tessera.cluster.api.Role;
+import tessera.cluster.env.FileMessage.AskFileList;
+import tessera.cluster.env.FileMessage.AskImage;
+import tessera.cluster.env.HeartbeatMessage.Probe;
+import tessera.cluster.env.LogMessage.Follow;
 import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.AskFileList;
-import tessera.cluster.env.Message.AskImage;
-import tessera.cluster.env.Message.Fence;
-import tessera.cluster.env.Message.Follow;
-import tessera.cluster.env.Message.Probe;
+import tessera.cluster.env.TakeoverMessage.Fence;
 import tessera.cluster.group.Member;
 
 /**

@@ -17,7 +17,7 @@ import tessera.cluster.api.ClusterStatus.Missing;
 import tessera.cluster.api.ClusterStatus.Tolerance;
 import tessera.cluster.api.Role;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.env.StatusMessage.NodeReport;
 import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Coordinator.Server;
 import tessera.cluster.group.Coordinator.Sighting;

@@ -11,9 +11,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.env.AdminMessage;
+import tessera.cluster.env.AdminMessage.GroupAnswer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.GroupAnswer;
 import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Leader;
 import tessera.cluster.group.Member;
@@ -107,7 +108,7 @@ public final class GroupRequests {
 
   private void askInTurn(long id, Iterator<Member> nodes) {
     if (open.containsKey(id) && nodes.hasNext()) {
-      self.send(nodes.next(), new Message.AskSurvey(id));
+      self.send(nodes.next(), new AdminMessage.AskSurvey(id));
       self.loop().schedule(BEFORE_ASKING_ANOTHER, () -> askInTurn(id, nodes));
     }
   }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import tessera.cluster.api.ClusterStatus.Tolerance;
-import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.env.StatusMessage.NodeReport;
 import tessera.cluster.group.Group;
 import tessera.cluster.group.Member;
 import tessera.cluster.role.NodeContext;

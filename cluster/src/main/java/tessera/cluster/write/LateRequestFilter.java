@@ -6,9 +6,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.AskWanted;
-import tessera.cluster.env.Message.ClockReading;
-import tessera.cluster.env.Message.Wanted;
+import tessera.cluster.env.WriteMessage.AskWanted;
+import tessera.cluster.env.WriteMessage.ClockReading;
+import tessera.cluster.env.WriteMessage.Wanted;
 
 /**
  * Lets a request through to the primary's writer only if its client was waiting a moment ago.

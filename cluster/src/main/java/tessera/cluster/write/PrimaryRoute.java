@@ -4,10 +4,10 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.DirectoryMessage.AskLeader;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.env.Message.AskLeader;
-import tessera.cluster.env.Message.AskNodeReport;
+import tessera.cluster.env.StatusMessage.AskNodeReport;
 import tessera.cluster.group.Member;
 
 /**

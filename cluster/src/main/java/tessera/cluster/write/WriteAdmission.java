@@ -11,13 +11,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.Bounced;
-import tessera.cluster.env.Message.ClockReading;
-import tessera.cluster.env.Message.Forward;
-import tessera.cluster.env.Message.Forwarded;
-import tessera.cluster.env.Message.Reconfigure;
-import tessera.cluster.env.Message.Working;
 import tessera.cluster.env.Timeouts;
+import tessera.cluster.env.WriteMessage;
+import tessera.cluster.env.WriteMessage.Bounced;
+import tessera.cluster.env.WriteMessage.ClockReading;
+import tessera.cluster.env.WriteMessage.Forward;
+import tessera.cluster.env.WriteMessage.Forwarded;
+import tessera.cluster.env.WriteMessage.Reconfigure;
+import tessera.cluster.env.WriteMessage.Working;
 import tessera.cluster.primary.Primary;
 import tessera.index.Refusal.Code;
 import tessera.index.memory.HeapPool;
@@ -65,7 +66,7 @@ public final class WriteAdmission {
 
   /**
    * Replies exactly once with {@link Forwarded} or {@link Bounced}, and before that perhaps with
-   * {@link Message.AskWanted} and {@link Working}.
+   * {@link WriteMessage.AskWanted} and {@link Working}.
    */
   public void take(String sender, Forward write, Consumer<Message> reply) {
     if (writer().isEmpty()) {
@@ -159,7 +160,7 @@ public final class WriteAdmission {
   }
 
   /** A key may be settled at any time, so it does not matter whether its client still waits. */
-  public void take(Message.Settle request, Consumer<Message> reply) {
+  public void take(WriteMessage.Settle request, Consumer<Message> reply) {
     writer()
         .ifPresentOrElse(
             open ->
@@ -167,7 +168,7 @@ public final class WriteAdmission {
             () -> reply.accept(new Bounced(request.id())));
   }
 
-  public void onWanted(Message.Wanted answer) {
+  public void onWanted(WriteMessage.Wanted answer) {
     lateRequests.onWanted(answer);
   }
 

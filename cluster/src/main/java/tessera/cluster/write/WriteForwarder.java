@@ -15,14 +15,15 @@ import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Caller;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.AskWanted;
-import tessera.cluster.env.Message.Bounced;
-import tessera.cluster.env.Message.ClockReading;
-import tessera.cluster.env.Message.Forward;
-import tessera.cluster.env.Message.Forwarded;
-import tessera.cluster.env.Message.Reconfigure;
-import tessera.cluster.env.Message.Wanted;
 import tessera.cluster.env.Timeouts;
+import tessera.cluster.env.WriteMessage;
+import tessera.cluster.env.WriteMessage.AskWanted;
+import tessera.cluster.env.WriteMessage.Bounced;
+import tessera.cluster.env.WriteMessage.ClockReading;
+import tessera.cluster.env.WriteMessage.Forward;
+import tessera.cluster.env.WriteMessage.Forwarded;
+import tessera.cluster.env.WriteMessage.Reconfigure;
+import tessera.cluster.env.WriteMessage.Wanted;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.group.Leader;
 import tessera.cluster.group.Member;
@@ -181,7 +182,7 @@ public final class WriteForwarder {
 
     } else {
       send(
-          id -> new Message.Settle(id, key),
+          id -> new WriteMessage.Settle(id, key),
           Caller.PATIENT,
           () -> {},
           outcome ->
@@ -206,7 +207,7 @@ public final class WriteForwarder {
     } else if (reply instanceof AskWanted question) {
       noteCrossed(question.id());
       onAskWanted(from, question);
-    } else if (reply instanceof Message.Working(long id)) {
+    } else if (reply instanceof WriteMessage.Working(long id)) {
       Sent one = sent.get(id);
       if (one != null) {
         // If it is bounced later, it is held as long as one that had just arrived.
@@ -371,7 +372,8 @@ public final class WriteForwarder {
     sent.put(id, new Sent(id, write, primary.get(), self.now() + TIMEOUT.toNanos()));
     Member hop = route.nextHopTo(primary.get()).orElseThrow();
     route.expectWordFrom(primary.get());
-    deliver(hop, hop.name().equals(primary.get().name()) ? request : new Message.Relay(request));
+    deliver(
+        hop, hop.name().equals(primary.get().name()) ? request : new WriteMessage.Relay(request));
   }
 
   private void deliver(Member primary, Message message) {
@@ -381,7 +383,7 @@ public final class WriteForwarder {
       admission.take(self.name(), batch, reply -> onReply(primary, reply));
     } else if (message instanceof Wanted answer) {
       admission.onWanted(answer);
-    } else if (message instanceof Message.Settle request) {
+    } else if (message instanceof WriteMessage.Settle request) {
       admission.take(request, reply -> onReply(primary, reply));
     } else {
       admission.take((Reconfigure) message, reply -> onReply(primary, reply));

@@ -19,6 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.env.StatusMessage;
+import tessera.cluster.env.WriteMessage;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Member;
 import tessera.index.Refusal;
@@ -46,8 +48,13 @@ class FrameCodecTest {
     return new Envelope(7, SENDER, new Epoch(3), message);
   }
 
-  static Class<?>[] messageTypes() {
-    return Message.class.getPermittedSubclasses();
+  static List<Class<? extends Message>> messageTypes() {
+    return Message.kinds();
+  }
+
+  @Test
+  void noTwoMessagesShareAName() {
+    assertThat(Message.kinds()).map(Class::getSimpleName).doesNotHaveDuplicates();
   }
 
   @ParameterizedTest
@@ -78,7 +85,7 @@ class FrameCodecTest {
 
   @Test
   void everyFlippedBitAndEveryCutIsNoticed() {
-    byte[] frame = CODEC.encode(envelope(new Message.AskNodeReport(1)));
+    byte[] frame = CODEC.encode(envelope(new StatusMessage.AskNodeReport(1)));
     for (int bit = 0; bit < 8 * frame.length; bit++) {
       byte[] flipped = frame.clone();
       flipped[bit / 8] ^= (byte) (1 << (bit % 8));
@@ -93,7 +100,8 @@ class FrameCodecTest {
   @Test
   void aNullOrAbsentComponentIsRefusedUnlessDeclared() {
     byte[] withNull =
-        CODEC.encode(envelope(new Message.Forward(1, null, "key", Message.ClockReading.NONE)));
+        CODEC.encode(
+            envelope(new WriteMessage.Forward(1, null, "key", WriteMessage.ClockReading.NONE)));
     assertThatThrownBy(() -> CODEC.decode(withNull)).hasMessageContaining("body");
     byte[] ofAnotherType = new FrameCodec<>(Member.class).encode(SENDER);
     assertThatThrownBy(() -> CODEC.decode(ofAnotherType)).isInstanceOf(RuntimeException.class);
@@ -104,8 +112,9 @@ class FrameCodecTest {
     var refusal = new WriteOutcome.Refused(Refusal.Code.INVALID_REQUEST, "field \ud83d!");
     Envelope received =
         CODEC.decode(
-            CODEC.encode(envelope(new Message.Forwarded(1, refusal, Message.ClockReading.NONE))));
-    assertThat(((Message.Forwarded) received.message()).outcome())
+            CODEC.encode(
+                envelope(new WriteMessage.Forwarded(1, refusal, WriteMessage.ClockReading.NONE))));
+    assertThat(((WriteMessage.Forwarded) received.message()).outcome())
         .isEqualTo(new WriteOutcome.Refused(Refusal.Code.INVALID_REQUEST, "field \ufffd!"));
   }
 

@@ -13,9 +13,9 @@ import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.Forward;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.env.WriteMessage;
+import tessera.cluster.env.WriteMessage.Forward;
 import tessera.index.memory.HeapPool;
 
 /** A large frame takes its room on the heap before it is read. */
@@ -25,7 +25,7 @@ class InboundConnectionTest {
   private final byte[] frame =
       CODEC.encode(
           FrameCodecTest.envelope(
-              new Forward(1, new byte[3 << 20], null, Message.ClockReading.NONE)));
+              new Forward(1, new byte[3 << 20], null, WriteMessage.ClockReading.NONE)));
   private final HeapPool ledger = HeapPool.OF_THIS_JVM;
   private final long beforeBytes = ledger.takenBytes();
   private final BlockingQueue<Envelope> received = new LinkedBlockingQueue<>();

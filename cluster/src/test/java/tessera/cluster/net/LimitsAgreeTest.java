@@ -13,8 +13,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.cluster.env.LogMessage;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.env.WriteMessage;
 import tessera.index.listing.OperationReader;
 import tessera.index.memory.HeapBudget;
 import tessera.store.config.SizeLimits;
@@ -40,7 +42,9 @@ class LimitsAgreeTest {
   @Test
   void theLargestBatchIsTakenAndForwarded() {
     byte[] body = new byte[OperationReader.MAX_BATCH_BYTES];
-    assertThat(frameBytes(new Message.Forward(1, body, "k".repeat(256), Message.ClockReading.NONE)))
+    assertThat(
+            frameBytes(
+                new WriteMessage.Forward(1, body, "k".repeat(256), WriteMessage.ClockReading.NONE)))
         .isLessThan((int) SizeLimits.UNANSWERED_BATCH_BYTES)
         .isLessThan(FIRST_RELEASE_FRAME_BYTES);
     assertThat(SizeLimits.UNANSWERED_BATCH_BYTES)
@@ -77,7 +81,7 @@ class LimitsAgreeTest {
                 APPEND_BYTES / SMALLEST_RECORD_BYTES, new byte[SMALLEST_RECORD_BYTES]));
     records.add(new byte[lastRecordBytes]);
     LogPosition far = new LogPosition(Long.MAX_VALUE);
-    return new Message.Append(Long.MAX_VALUE, far, records, null, far, true);
+    return new LogMessage.Append(Long.MAX_VALUE, far, records, null, far, true);
   }
 
   private static int frameBytes(Message message) {

@@ -23,10 +23,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.AskNodeReport;
-import tessera.cluster.env.Message.Forward;
 import tessera.cluster.env.Network;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.env.StatusMessage.AskNodeReport;
+import tessera.cluster.env.WriteMessage;
+import tessera.cluster.env.WriteMessage.Forward;
 import tessera.cluster.secrets.Authority;
 import tessera.cluster.secrets.Certificates;
 
@@ -111,7 +112,8 @@ class PeerNetworkTest {
     for (int id = 0; id < 2000; id++) {
       a.send(
           b.address,
-          new Forward(id, new byte[id % 200 == 0 ? 3 * MIB : id], null, Message.ClockReading.NONE));
+          new Forward(
+              id, new byte[id % 200 == 0 ? 3 * MIB : id], null, WriteMessage.ClockReading.NONE));
     }
     for (int id = 0; id < 2000; id++) {
       assertThat(((Forward) b.next()).id()).isEqualTo(id);
@@ -126,7 +128,8 @@ class PeerNetworkTest {
       link.delay(Duration.ofMillis(100));
       assertThat(a.network.crossingNanos()).isZero();
       for (int id = 0; a.network.crossingNanos() == 0; id++) {
-        a.send(link.address(), new Forward(id, new byte[MIB], null, Message.ClockReading.NONE));
+        a.send(
+            link.address(), new Forward(id, new byte[MIB], null, WriteMessage.ClockReading.NONE));
         b.next();
       }
       assertThat(b.network.crossingNanos()).isZero();
@@ -162,11 +165,13 @@ class PeerNetworkTest {
                 SslContextBuilder.forClient().keyManager(foreign.key(), foreign.certificate())));
     for (PeerTls tls : strangers) {
       Peer stranger = new Peer(tls);
-      stranger.send(member.address, new Forward(1, new byte[100], null, Message.ClockReading.NONE));
+      stranger.send(
+          member.address, new Forward(1, new byte[100], null, WriteMessage.ClockReading.NONE));
       assertThat(stranger.next()).isEqualTo(member.address);
     }
     Peer impostor = new Peer(PeerTls.of(foreign));
-    member.send(impostor.address, new Forward(2, new byte[100], null, Message.ClockReading.NONE));
+    member.send(
+        impostor.address, new Forward(2, new byte[100], null, WriteMessage.ClockReading.NONE));
     assertThat(member.next()).isEqualTo(impostor.address);
     assertThat(impostor.poll(100)).isNull();
 
@@ -177,12 +182,15 @@ class PeerNetworkTest {
                 channel ->
                     channel.pipeline().addFirst(asANodeShowsClients.newHandler(channel.alloc())),
                 Encryption.NONE));
-    member.send(balancer.address, new Forward(2, new byte[100], null, Message.ClockReading.NONE));
+    member.send(
+        balancer.address, new Forward(2, new byte[100], null, WriteMessage.ClockReading.NONE));
     assertThat(member.next()).isEqualTo(balancer.address);
     assertThat(balancer.poll(100)).isNull();
 
     new Peer(PeerTls.of(authority))
-        .send(member.address, new Forward(3, new byte[3 * MIB], null, Message.ClockReading.NONE));
+        .send(
+            member.address,
+            new Forward(3, new byte[3 * MIB], null, WriteMessage.ClockReading.NONE));
     assertThat(((Forward) member.next()).id()).isEqualTo(3);
   }
 
@@ -202,7 +210,7 @@ class PeerNetworkTest {
     Peer b = new Peer();
     byte[] body = new byte[256 * MIB];
     new Random(1).nextBytes(body);
-    a.send(b.address, new Forward(1, body, null, Message.ClockReading.NONE));
+    a.send(b.address, new Forward(1, body, null, WriteMessage.ClockReading.NONE));
     assertThat(Arrays.mismatch(((Forward) b.next()).body(), body)).isEqualTo(-1);
   }
 
@@ -212,7 +220,7 @@ class PeerNetworkTest {
     Peer b = new Peer();
     byte[] body = new byte[MIB];
     for (int id = 0; id < 1000; id++) {
-      a.send(b.address, new Forward(id, body, null, Message.ClockReading.NONE));
+      a.send(b.address, new Forward(id, body, null, WriteMessage.ClockReading.NONE));
     }
     // Longer than a silent connection would be kept.
     Thread.sleep(3000);
@@ -229,7 +237,7 @@ class PeerNetworkTest {
     }
     assertThat(ids).isSorted().doesNotHaveDuplicates().hasSizeBetween(32, 200);
     assertThat(a.poll(0)).isNull();
-    a.send(b.address, new Forward(-1, body, null, Message.ClockReading.NONE));
+    a.send(b.address, new Forward(-1, body, null, WriteMessage.ClockReading.NONE));
     assertThat(((Forward) b.next()).id()).isEqualTo(-1);
   }
 
@@ -309,17 +317,17 @@ class PeerNetworkTest {
     Peer b = new Peer();
     try (var link = new CuttableLink(b.address)) {
       link.loseLargerThan(1400);
-      a.send(link.address(), new Forward(1, new byte[10], null, Message.ClockReading.NONE));
+      a.send(link.address(), new Forward(1, new byte[10], null, WriteMessage.ClockReading.NONE));
       assertThat(((Forward) b.next()).id()).isEqualTo(1);
       assertThat(a.poll(3500)).isNull();
       assertThat(a.stalls).isZero();
 
-      a.send(link.address(), new Forward(2, new byte[4000], null, Message.ClockReading.NONE));
+      a.send(link.address(), new Forward(2, new byte[4000], null, WriteMessage.ClockReading.NONE));
       assertThat(a.next()).as("a report of a death").isNull();
       assertThat(a.stalls).as("reports, before the connection is given up").isOne();
       assertThat(a.next()).as("a report of a death").isNull();
       assertThat(a.stalls).isEqualTo(2);
-      a.send(link.address(), new Forward(3, new byte[10], null, Message.ClockReading.NONE));
+      a.send(link.address(), new Forward(3, new byte[10], null, WriteMessage.ClockReading.NONE));
       assertThat(((Forward) b.next()).id()).isEqualTo(3);
     }
   }

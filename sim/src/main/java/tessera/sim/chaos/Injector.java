@@ -9,7 +9,6 @@ import static tessera.sim.cluster.Cluster.sentTo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -60,11 +59,7 @@ final class Injector {
           "{'fields': {'note': {'type': 'integer'}}}",
           "{'fields': {'note': {'type': 'keyword', 'searched': true}}}");
 
-  static final List<Class<? extends Message>> MESSAGE_KINDS =
-      Stream.of(Message.class.getPermittedSubclasses())
-          .sorted(Comparator.comparing(Class::getName))
-          .<Class<? extends Message>>map(kind -> kind.asSubclass(Message.class))
-          .toList();
+  static final List<Class<? extends Message>> MESSAGE_KINDS = Message.kinds();
 
   private static final String PARTS = "(segment|keys)-.*";
 

@@ -2,7 +2,7 @@ package tessera.sim.cluster;
 
 import java.util.HashMap;
 import java.util.Map;
-import tessera.cluster.env.Message.Chunk;
+import tessera.cluster.env.FileMessage.Chunk;
 import tessera.cluster.group.Roster;
 import tessera.sim.world.Coverage;
 import tessera.sim.world.SimulatedLoop;

@@ -12,10 +12,16 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.FileMessage;
+import tessera.cluster.env.LinkMessage;
+import tessera.cluster.env.LogMessage;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Network;
 import tessera.cluster.env.Network.Door;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.env.RoundMessage;
+import tessera.cluster.env.StatusMessage;
+import tessera.cluster.env.WriteMessage;
 import tessera.cluster.group.Member;
 import tessera.store.config.Formats;
 import tessera.store.env.Loop;
@@ -80,17 +86,17 @@ public final class SimulatedNetwork {
 
     private static long payloadBytesOf(Message message) {
       return switch (message) {
-        case Message.Via(Envelope passed) -> payloadBytesOf(passed.message());
-        case Message.Ping ping -> ping.padding().length;
-        case Message.Append append -> append.dataBytes();
-        case Message.Forward batch -> batch.body().length;
-        case Message.SendAhead(var ahead) ->
+        case LinkMessage.Via(Envelope passed) -> payloadBytesOf(passed.message());
+        case LinkMessage.Ping ping -> ping.padding().length;
+        case LogMessage.Append append -> append.dataBytes();
+        case WriteMessage.Forward batch -> batch.body().length;
+        case RoundMessage.SendAhead(var ahead) ->
             ahead.stream().mapToInt(each -> each.lines().ndjson().length).sum();
-        case Message.Propose(var proposal) ->
+        case RoundMessage.Propose(var proposal) ->
             proposal.entries().stream()
                 .mapToLong(entry -> entry.lines() == null ? 0 : entry.lines().ndjson().length)
                 .sum();
-        case Message.Chunk chunk ->
+        case FileMessage.Chunk chunk ->
             chunk.bytes().length + (chunk.delta() == null ? 0 : chunk.delta().steps().length);
         default -> 0;
       };
@@ -340,7 +346,7 @@ public final class SimulatedNetwork {
 
   private static Envelope pollFrom(String from) {
     return new Envelope(
-        0, new Member(from, 0, 0, from, from, ""), Epoch.NONE, new Message.AskNodeReport(0));
+        0, new Member(from, 0, 0, from, from, ""), Epoch.NONE, new StatusMessage.AskNodeReport(0));
   }
 
   private void send(Packet packet) {

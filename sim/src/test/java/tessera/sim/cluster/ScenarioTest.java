@@ -13,7 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.ReadConsistency;
-import tessera.cluster.env.Message.Append;
+import tessera.cluster.env.LogMessage.Append;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.sim.world.Violation;
 import tessera.sim.world.World;

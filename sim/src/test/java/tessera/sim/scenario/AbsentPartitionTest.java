@@ -7,7 +7,7 @@ import static tessera.sim.cluster.Cluster.carrying;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.env.Message.Deliver;
+import tessera.cluster.env.RoundMessage.Deliver;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.ReadConsistency;
-import tessera.cluster.env.Message.Confirmed;
+import tessera.cluster.env.HeartbeatMessage.Confirmed;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;

@@ -3,8 +3,8 @@ package tessera.sim.scenario;
 import static tessera.sim.cluster.Cluster.carrying;
 
 import java.util.function.Predicate;
-import tessera.cluster.env.Message.Relay;
-import tessera.cluster.env.Message.Via;
+import tessera.cluster.env.LinkMessage.Via;
+import tessera.cluster.env.WriteMessage.Relay;
 import tessera.sim.world.SimulatedNetwork.Packet;
 
 /** No detour works, so the standby's parent takes its writes. */

@@ -7,7 +7,7 @@ import static tessera.sim.cluster.Cluster.sentBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.env.Message.AskFileList;
+import tessera.cluster.env.FileMessage.AskFileList;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.store.env.Loop.Lane;

@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.around;
 
 import org.junit.jupiter.api.Test;
-import tessera.cluster.env.Message;
+import tessera.cluster.env.DirectoryMessage;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.env.RoundMessage;
 import tessera.cluster.group.Member;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
@@ -27,7 +28,7 @@ class EarlierRunTest extends Scenario {
             builder.store().identity().clusterId(),
             builder.self().orElseThrow(),
             builder.store().identity().promised(),
-            new Message.Progress(Long.MAX_VALUE, PartitionReport.NONE, true));
+            new RoundMessage.Progress(Long.MAX_VALUE, PartitionReport.NONE, true));
     cluster.network().from(builder.name()).send(cluster.primary().name(), late);
     cluster.runFor(ofSeconds(1));
 
@@ -58,7 +59,7 @@ class EarlierRunTest extends Scenario {
             store.identity().clusterId(),
             earlier,
             store.identity().promised(),
-            new Message.LeaderReply(),
+            new DirectoryMessage.LeaderReply(),
             Formats.WIRE,
             null,
             null);

@@ -22,9 +22,10 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.Append;
-import tessera.cluster.env.Message.AskChunk;
+import tessera.cluster.env.FileMessage;
+import tessera.cluster.env.FileMessage.AskChunk;
+import tessera.cluster.env.HeartbeatMessage;
+import tessera.cluster.env.LogMessage.Append;
 import tessera.cluster.env.Message.Channel;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
@@ -86,7 +87,7 @@ class FilesTest extends Scenario {
         "s1 reports the file",
         sentBy(s1)
             .and(Scenario::isHeartbeat)
-            .and(packet -> !((Message.Probe) packet.message()).report().held().isEmpty()));
+            .and(packet -> !((HeartbeatMessage.Probe) packet.message()).report().held().isEmpty()));
     s1.pause();
 
     for (int i = 0; i < 40; i++) {
@@ -284,16 +285,16 @@ class FilesTest extends Scenario {
                     small.checkpointBytes())));
     r.kill();
     writeFor(ofSeconds(11));
-    List<Packet> listings = watch(sentTo(r).and(carrying(Message.FileList.class)));
+    List<Packet> listings = watch(sentTo(r).and(carrying(FileMessage.FileList.class)));
     List<Packet> asked = watch(sentBy(r).and(carrying(AskChunk.class)));
     var slow = hold(sentBy(r).and(carrying(AskChunk.class)));
     r.start();
     writeFor(ofSeconds(15));
-    List<Blob> round = ((Message.FileList) listings.getLast().message()).blobs();
+    List<Blob> round = ((FileMessage.FileList) listings.getLast().message()).blobs();
     assertThat(round).as("retired meanwhile").anyMatch(blob -> !p.store().blobs().holds(blob));
 
     slow.lift();
-    awaitSent("a second round", sentBy(r).and(carrying(Message.AskFileList.class)));
+    awaitSent("a second round", sentBy(r).and(carrying(FileMessage.AskFileList.class)));
 
     assertThat(asked.stream().map(packet -> ((AskChunk) packet.message()).blob()))
         .containsAll(round.stream().filter(blob -> !r.store().blobs().holds(blob)).toList());
@@ -305,15 +306,15 @@ class FilesTest extends Scenario {
     start(5);
     r.kill();
     writeFor(ofSeconds(24));
-    List<Packet> listings = watch(sentTo(r).and(carrying(Message.FileList.class)));
+    List<Packet> listings = watch(sentTo(r).and(carrying(FileMessage.FileList.class)));
     r.start();
     cluster.await("a listing", () -> !listings.isEmpty());
-    var later = hold(sentBy(r).and(carrying(Message.AskFileList.class)));
-    List<Blob> round = ((Message.FileList) listings.getFirst().message()).blobs();
+    var later = hold(sentBy(r).and(carrying(FileMessage.AskFileList.class)));
+    List<Blob> round = ((FileMessage.FileList) listings.getFirst().message()).blobs();
     cluster.await("the round", () -> round.stream().allMatch(r.store().blobs()::holds));
     writeFor(ofSeconds(15));
     List<Blob> retired = round.stream().filter(blob -> !p.store().blobs().holds(blob)).toList();
-    drop(sentTo(r).and(carrying(Message.ImageReply.class)));
+    drop(sentTo(r).and(carrying(FileMessage.ImageReply.class)));
 
     later.lift();
     cluster.runFor(ofSeconds(1));

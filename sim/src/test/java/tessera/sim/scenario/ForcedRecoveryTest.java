@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import tessera.cluster.api.Caller;
 import tessera.cluster.api.Service;
-import tessera.cluster.env.Message.Fenced;
+import tessera.cluster.env.TakeoverMessage.Fenced;
 import tessera.cluster.group.Roster;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;

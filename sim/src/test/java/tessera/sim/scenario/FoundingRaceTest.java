@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.env.Message.AskNodeReport;
+import tessera.cluster.env.StatusMessage.AskNodeReport;
 import tessera.cluster.group.ClusterRecord;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;

@@ -28,7 +28,8 @@ import tessera.cluster.api.Ask;
 import tessera.cluster.api.Load;
 import tessera.cluster.api.Partitions;
 import tessera.cluster.api.ReadConsistency;
-import tessera.cluster.env.Message;
+import tessera.cluster.env.HeartbeatMessage;
+import tessera.cluster.env.LinkMessage;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.index.listing.Partitioner;
@@ -404,8 +405,11 @@ class GathererTest extends Scenario {
     drop(
         sentBy(p)
             .and(sentTo(all(partition)))
-            .and(carrying(Message.Vouch.class).or(carrying(Message.Latest.class)).negate()));
-    drop(sentBy(p).and(carrying(Message.Via.class)));
+            .and(
+                carrying(HeartbeatMessage.Vouch.class)
+                    .or(carrying(HeartbeatMessage.Latest.class))
+                    .negate()));
+    drop(sentBy(p).and(carrying(LinkMessage.Via.class)));
     Token token = cluster.save(idIn(0, W)).token();
     cluster.runFor(ofMillis(200));
     return token;

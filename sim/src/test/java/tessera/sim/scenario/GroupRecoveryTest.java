@@ -15,10 +15,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
-import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.AskAgreement;
-import tessera.cluster.env.Message.Deliver;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.env.RoundMessage.Deliver;
+import tessera.cluster.env.TakeoverMessage;
+import tessera.cluster.env.TakeoverMessage.AskAgreement;
 import tessera.cluster.group.Roster;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
@@ -195,7 +195,7 @@ class GroupRecoveryTest extends PartitionScenario {
     groupOf(A).machines().forEach(Machine::kill);
     emptied.wipe();
     groupOf(A).machines().forEach(each -> each.setJobTime(Duration.ofMillis(100)));
-    var claims = watch(sentBy(emptied).and(carrying(Message.Fence.class)));
+    var claims = watch(sentBy(emptied).and(carrying(TakeoverMessage.Fence.class)));
 
     groupOf(A).machines().forEach(Machine::start);
     cluster.runFor(A_WHILE);

@@ -16,8 +16,10 @@ import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Caller;
 import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.api.Service;
+import tessera.cluster.env.DirectoryMessage;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.env.TakeoverMessage;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
@@ -161,8 +163,8 @@ class GroupsTest extends Scenario {
     for (Member sender : List.of(primary, stranger)) {
       for (Message message :
           List.of(
-              new Message.AskLeader(),
-              new Message.Fence(roster().claimedBy(sender).claimedBy(sender)))) {
+              new DirectoryMessage.AskLeader(),
+              new TakeoverMessage.Fence(roster().claimedBy(sender).claimedBy(sender)))) {
         cluster
             .network()
             .from(p.name())
@@ -229,7 +231,9 @@ class GroupsTest extends Scenario {
     cluster.runFor(ofSeconds(3));
 
     List<Packet> questions =
-        watch(carrying(Message.AskLeader.class).or(carrying(Message.AskMembers.class)));
+        watch(
+            carrying(DirectoryMessage.AskLeader.class)
+                .or(carrying(DirectoryMessage.AskMembers.class)));
     cluster.runFor(ofSeconds(5));
 
     assertThat(questions)

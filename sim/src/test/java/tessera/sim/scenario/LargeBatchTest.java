@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.env.Message.Channel;
-import tessera.cluster.env.Message.Forwarded;
+import tessera.cluster.env.WriteMessage.Forwarded;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
 import tessera.store.env.Loop.Lane;

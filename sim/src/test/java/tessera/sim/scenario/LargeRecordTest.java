@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.cluster.env.Message.Append;
+import tessera.cluster.env.LogMessage.Append;
 import tessera.cluster.env.Network;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Service;
-import tessera.cluster.env.Message;
+import tessera.cluster.env.RoundMessage;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
@@ -438,7 +438,7 @@ class NewPartitionedClusterTest extends PartitionScenario {
             sentBy(groupOf(A).machines().toArray(Machine[]::new))
                 .and(
                     packet ->
-                        packet.message() instanceof Message.Standing standing
+                        packet.message() instanceof RoundMessage.Standing standing
                             && !standing.state().ancestorIds().isEmpty()));
     assertThatThrownBy(() -> found(p)).hasMessageContaining("is founded");
     assertThat(unheard.caught()).isPositive();
@@ -494,7 +494,9 @@ class NewPartitionedClusterTest extends PartitionScenario {
     start();
     Token saved = save(put(A, 1), put(B, 1));
     loseTheRecordsAndADiskOfEachGroup();
-    drop(sentTo(groupOf(A).machines().toArray(Machine[]::new)).and(carrying(Message.Align.class)));
+    drop(
+        sentTo(groupOf(A).machines().toArray(Machine[]::new))
+            .and(carrying(RoundMessage.Align.class)));
     assertThatThrownBy(() -> found(builder)).hasMessageContaining("is founded");
 
     cluster.machines().forEach(Machine::cutPower);

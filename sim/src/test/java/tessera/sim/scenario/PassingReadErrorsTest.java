@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.cluster.env.Message.AskChunk;
+import tessera.cluster.env.FileMessage.AskChunk;
 import tessera.sim.cluster.Machine;
 
 /** A disk may fail reads for a while, and then have every byte. */

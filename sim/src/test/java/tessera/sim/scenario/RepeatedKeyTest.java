@@ -7,7 +7,7 @@ import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.env.Message.Ack;
+import tessera.cluster.env.LogMessage.Ack;
 import tessera.index.Refusal.Code;
 import tessera.store.id.LogPosition;
 import tessera.store.write.WriteOutcome;

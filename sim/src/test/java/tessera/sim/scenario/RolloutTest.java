@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.Caller;
 import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.api.Service;
-import tessera.cluster.env.Message.NodeReport;
+import tessera.cluster.env.StatusMessage.NodeReport;
 import tessera.sim.cluster.Machine;
 import tessera.store.config.Formats;
 import tessera.store.write.WriteOutcome.Saved;

@@ -18,12 +18,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.Caller;
+import tessera.cluster.env.LogMessage;
 import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.AskProgress;
-import tessera.cluster.env.Message.Deliver;
-import tessera.cluster.env.Message.Progress;
-import tessera.cluster.env.Message.Propose;
-import tessera.cluster.env.Message.Voted;
+import tessera.cluster.env.RoundMessage;
+import tessera.cluster.env.RoundMessage.AskProgress;
+import tessera.cluster.env.RoundMessage.Deliver;
+import tessera.cluster.env.RoundMessage.Progress;
+import tessera.cluster.env.RoundMessage.Propose;
+import tessera.cluster.env.RoundMessage.Voted;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
@@ -302,8 +304,8 @@ class RoundRunnerTest extends PartitionScenario {
   void aLargeBatchTravelsWhileTheRoundBeforeItIsOpen(boolean isLost) {
     start();
     var votes = holdARoundOpen();
-    List<Packet> ahead = watch(carrying(Message.SendAhead.class));
-    drop(carrying(Message.SendAhead.class).and(_ -> isLost));
+    List<Packet> ahead = watch(carrying(RoundMessage.SendAhead.class));
+    drop(carrying(RoundMessage.SendAhead.class).and(_ -> isLost));
     String padding = " ".repeat(10_000);
     var outcome = queued(write(put(A, 1) + padding, put(B, 1) + padding));
     assertThat(ahead).hasSize(2);
@@ -324,12 +326,12 @@ class RoundRunnerTest extends PartitionScenario {
   void smallBatchesTravelTogetherWhileTheRoundBeforeThemCommits(boolean isLost) {
     start();
     var votes = holdARoundOpen();
-    List<Packet> ahead = watch(carrying(Message.SendAhead.class));
-    drop(carrying(Message.SendAhead.class).and(_ -> isLost));
+    List<Packet> ahead = watch(carrying(RoundMessage.SendAhead.class));
+    drop(carrying(RoundMessage.SendAhead.class).and(_ -> isLost));
     var first = queued(write(put(A, 1), put(B, 1)));
     var second = queued(write(put(A, 2), put(B, 3)));
     assertThat(ahead).isEmpty();
-    var acks = hold(sentTo(p).and(carrying(Message.Ack.class)));
+    var acks = hold(sentTo(p).and(carrying(LogMessage.Ack.class)));
     votes.lift();
     cluster.runFor(ofMillis(100));
     assertThat(ahead).hasSize(2);

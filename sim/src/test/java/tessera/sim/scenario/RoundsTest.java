@@ -13,7 +13,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.env.Message.Chunk;
+import tessera.cluster.env.FileMessage.Chunk;
 import tessera.sim.world.SimulatedNetwork.Rule;
 import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;

@@ -9,10 +9,10 @@ import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.env.Message.Ack;
-import tessera.cluster.env.Message.Append;
-import tessera.cluster.env.Message.Confirmed;
-import tessera.cluster.env.Message.Follow;
+import tessera.cluster.env.HeartbeatMessage.Confirmed;
+import tessera.cluster.env.LogMessage.Ack;
+import tessera.cluster.env.LogMessage.Append;
+import tessera.cluster.env.LogMessage.Follow;
 import tessera.index.schema.Schema;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;

@@ -8,9 +8,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
+import tessera.cluster.env.HeartbeatMessage.Probe;
 import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.Probe;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.env.StatusMessage;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Roster;
 import tessera.index.Refusal.Code;
@@ -124,7 +125,8 @@ class StrangersTest extends GroupOfThreeScenario {
   }
 
   private static boolean isPoll(Message message) {
-    return message instanceof Message.AskNodeReport || message instanceof Message.NodeReport;
+    return message instanceof StatusMessage.AskNodeReport
+        || message instanceof StatusMessage.NodeReport;
   }
 
   private void copyTheGroupAndWrite() {

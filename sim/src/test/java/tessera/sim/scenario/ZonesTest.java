@@ -17,9 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.Caller;
 import tessera.cluster.api.ClusterStatus.Tolerance;
 import tessera.cluster.api.Service;
-import tessera.cluster.env.Message;
-import tessera.cluster.env.Message.Append;
-import tessera.cluster.env.Message.Follow;
+import tessera.cluster.env.HeartbeatMessage;
+import tessera.cluster.env.LogMessage.Append;
+import tessera.cluster.env.LogMessage.Follow;
 import tessera.cluster.env.Network;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
@@ -376,7 +376,7 @@ class ZonesTest extends Scenario {
   }
 
   private List<String> announcedFarZones() {
-    return ((Message.ProbeReply) heartbeats.getLast().message()).parentStatus().farZones();
+    return ((HeartbeatMessage.ProbeReply) heartbeats.getLast().message()).parentStatus().farZones();
   }
 
   private void separate() {
@@ -394,7 +394,8 @@ class ZonesTest extends Scenario {
     heartbeats =
         watch(
             packet ->
-                packet.from().equals(p.name()) && packet.message() instanceof Message.ProbeReply);
+                packet.from().equals(p.name())
+                    && packet.message() instanceof HeartbeatMessage.ProbeReply);
   }
 
   /** One zone of three is 70 ms away. It held a standby until the distance showed. */

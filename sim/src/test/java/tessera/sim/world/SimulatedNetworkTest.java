@@ -9,9 +9,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import tessera.cluster.env.Message.AskNodeReport;
 import tessera.cluster.env.Network;
 import tessera.cluster.env.Network.Envelope;
+import tessera.cluster.env.StatusMessage.AskNodeReport;
 import tessera.cluster.group.Member;
 import tessera.store.id.Epoch;
 
