@@ -191,6 +191,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [How Tessera is measured beside its peers](benchmark-method.md)
 - [The `market` workload, and why `3657139` collapses on it](market-workload.md)
 - [A shop's pages in the benchmark, and how they are checked](shop-workload.md)
+- [The `bazaar` workload, and one command for the main number](bazaar-workload.md)
 - [Checking answers at 400M listings](checking-400m.md)
 - [Renaming and regrouping](renaming.md)
 - [A manual that a newcomer reads](a-short-manual.md)

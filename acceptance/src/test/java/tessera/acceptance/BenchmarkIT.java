@@ -5,11 +5,13 @@ import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import tessera.bench.cluster.LocalCluster;
 import tessera.bench.engine.TesseraEngine;
 import tessera.bench.http.Http;
@@ -18,8 +20,12 @@ import tessera.bench.measure.Load;
 import tessera.bench.measure.Mix;
 import tessera.bench.measure.Result;
 import tessera.bench.measure.Run;
+import tessera.bench.workload.Corpus;
+import tessera.bench.workload.PublicText;
 
 class BenchmarkIT {
+  private static final Path BAZAAR_DATA = Path.of("../bench/src/test/resources/bazaar");
+
   @ParameterizedTest
   @CsvSource({"FLASH, 1, browse/s", "MARKET, 0, paged/s"})
   void measuresARunningClusterAndChecksItsAnswers(
@@ -44,14 +50,15 @@ class BenchmarkIT {
     }
   }
 
-  @Test
-  void checksAShopsPagesInFull(@TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
-    Result result = run(Mix.SHOP, 0, Load.Features.NONE, directory);
+  @ParameterizedTest
+  @EnumSource(names = {"SHOP", "BAZAAR"})
+  void checksAShopsPagesInFull(Mix mix, @TempDir(cleanup = ON_SUCCESS) Path directory)
+      throws Exception {
+    Result result = run(mix, 0, Load.Features.NONE, directory);
 
     assertThat(result.faults()).isEmpty();
     assertThat(result.checked()).isGreaterThan(50);
     assertThat(result.checkedInPart()).isZero();
-    assertThat(result.differByFixes()).isZero();
     assertThat(result.inspection().answers()).isGreaterThan(50);
   }
 
@@ -59,7 +66,8 @@ class BenchmarkIT {
       throws Exception {
     var load =
         new Load(
-            new Catalogue(mix, 5_000),
+            new Catalogue(
+                mix, Set.of(), 5_000, Corpus.NONE, Optional.of(PublicText.read(BAZAAR_DATA))),
             100,
             batchSize,
             0,

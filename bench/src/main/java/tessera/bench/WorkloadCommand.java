@@ -15,6 +15,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.bench.compare.CatalogueOptions;
 import tessera.bench.measure.Catalogue;
+import tessera.bench.measure.QuerySource;
 import tessera.bench.measure.Scenario;
 
 @Command(name = "workload", description = "Prints lines of a workload as NDJSON.")
@@ -23,12 +24,13 @@ final class WorkloadCommand implements Callable<Integer> {
     LISTINGS,
     WRITES,
     QUERIES,
-    SCHEMA
+    SCHEMA,
+    SYNONYMS
   }
 
   @Parameters(
       paramLabel = "KIND",
-      description = "listings, writes or queries; or schema, for tessera init --schema")
+      description = "listings, writes or queries; schema, for tessera init --schema; or synonyms")
   Kind kind;
 
   @Option(names = "--seed")
@@ -46,7 +48,8 @@ final class WorkloadCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Catalogue catalogue = workload.catalogue();
     Scenario scenario = catalogue.scenario(seed);
-    long end = from + (kind == Kind.SCHEMA ? 1 : count);
+    var queries = new QuerySource(scenario);
+    long end = from + (kind == Kind.SCHEMA || kind == Kind.SYNONYMS ? 1 : count);
     // System.out would swallow the error that says that the reader has gone.
     try (Writer out =
         new BufferedWriter(
@@ -56,8 +59,9 @@ final class WorkloadCommand implements Callable<Integer> {
             switch (kind) {
               case LISTINGS -> scenario.load(n).object();
               case WRITES -> scenario.update(n).line();
-              case QUERIES -> scenario.query(n).line();
+              case QUERIES -> queries.query(n, "").line();
               case SCHEMA -> catalogue.schema().toJson();
+              case SYNONYMS -> "{\"synonyms\":" + scenario.synonyms() + "}";
             });
         out.write('\n');
       }

@@ -16,6 +16,7 @@ import tessera.bench.cluster.Await;
 import tessera.bench.compare.CatalogueOptions;
 import tessera.bench.engine.Query;
 import tessera.bench.measure.Catalogue;
+import tessera.bench.measure.QuerySource;
 import tessera.bench.measure.Scenario;
 import tessera.index.schema.Schema;
 import tessera.store.env.ThreadLoop;
@@ -100,7 +101,10 @@ public final class AgedCommand implements Callable<Integer> {
     Path count = directory.resolve("updates.txt");
     try (var store =
         LocalStore.open(
-            Files.createDirectories(directory.resolve("store")), schema, memoryMib << 20)) {
+            Files.createDirectories(directory.resolve("store")),
+            schema,
+            scenario.synonyms().toString(),
+            memoryMib << 20)) {
       if (!Files.exists(count)) {
         long startNanos = System.nanoTime();
         try (var load =
@@ -133,7 +137,8 @@ public final class AgedCommand implements Callable<Integer> {
       List<Query> listed = Files.readAllLines(searchFile).stream().map(Query::of).toList();
       return n -> listed.get((int) (n % listed.size()));
     }
-    return n -> queryClass.isEmpty() ? scenario.query(n) : scenario.query(n, queryClass);
+    var source = new QuerySource(scenario);
+    return n -> source.query(n, queryClass);
   }
 
   private void search(LocalStore store, Schema schema, Scenario scenario) throws IOException {

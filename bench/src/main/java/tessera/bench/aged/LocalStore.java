@@ -12,6 +12,7 @@ import tessera.index.schema.Schema;
 import tessera.store.Store;
 import tessera.store.config.Config;
 import tessera.store.config.Limits;
+import tessera.store.config.SynonymRules;
 import tessera.store.config.Tuning;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
@@ -34,7 +35,7 @@ final class LocalStore implements AutoCloseable {
   private final StoreWriter writer;
   private final CompletableFuture<Boolean> serving = new CompletableFuture<>();
 
-  private LocalStore(FileDisk disk, ThreadLoop loop, Schema schema) {
+  private LocalStore(FileDisk disk, ThreadLoop loop, Schema schema, String synonyms) {
     this.schema = schema;
     this.loop = loop;
     store = Store.open(disk, loop, new SecureRandom(), Tuning.DEFAULT, ThreadLoop::halt);
@@ -42,18 +43,22 @@ final class LocalStore implements AutoCloseable {
       store.identity().join(1);
     }
     store.identity().promise(store.identity().promised().next());
-    writer = store.lead(new Config(schema.toJson(), Limits.DEFAULT), false, this::commit);
+    Config config =
+        new Config(schema.toJson(), Limits.DEFAULT).withSynonyms(new SynonymRules(synonyms, 0));
+    writer = store.lead(config, false, this::commit);
     writer.start();
     commit();
     loop.schedule(TICK, this::tend);
   }
 
   /** Opens what the directory holds, if anything, and returns once it can be searched. */
-  static LocalStore open(Path directory, Schema schema, long memoryBytes) throws IOException {
+  static LocalStore open(Path directory, Schema schema, String synonyms, long memoryBytes)
+      throws IOException {
     FileDisk disk = FileDisk.open(directory);
     var loop = new ThreadLoop("store", memoryBytes, ThreadLoop::halt);
     LocalStore opened =
-        CompletableFuture.supplyAsync(() -> new LocalStore(disk, loop, schema), loop::execute)
+        CompletableFuture.supplyAsync(
+                () -> new LocalStore(disk, loop, schema, synonyms), loop::execute)
             .join();
     opened.serving.join();
     return opened;

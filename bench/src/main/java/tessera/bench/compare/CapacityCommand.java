@@ -24,6 +24,9 @@ import tessera.bench.measure.Load;
     sortOptions = false,
     description = "Finds the searches a second that a replica holds beside a stream of updates.")
 public final class CapacityCommand implements Callable<Integer> {
+  /** Searches beside the timed ones, which the watched listings settle. */
+  private static final int CHECKED_PER_SECOND = 5;
+
   @Option(
       names = "--home",
       paramLabel = "DIR",
@@ -33,8 +36,8 @@ public final class CapacityCommand implements Callable<Integer> {
   @Option(names = "--runs", description = "Of each.")
   int rounds = 1;
 
-  @Option(names = "--phases", split = ",", description = "Of flat, held, half, idle and top.")
-  Set<Phase> phases = EnumSet.of(Phase.FLAT, Phase.HELD, Phase.HALF, Phase.IDLE);
+  @Option(names = "--phases", split = ",", description = "Of flat, busy, held, half, idle and top.")
+  Set<Phase> phases = EnumSet.of(Phase.FLAT, Phase.BUSY);
 
   @Option(names = "--updates", description = "A second.")
   int updatesPerSecond = 60_000;
@@ -49,13 +52,13 @@ public final class CapacityCommand implements Callable<Integer> {
   int exports;
 
   @Option(names = "--age", description = "How long the updates run first, with few searches.")
-  Duration age = Duration.ofSeconds(90);
+  Duration age = Duration.ofSeconds(40);
 
   @Option(names = "--warm-up", description = "How long searches then run flat out, unmeasured.")
-  Duration warmUp = Duration.ofSeconds(30);
+  Duration warmUp = Duration.ofSeconds(50);
 
   @Option(names = "--duration", description = "Of each phase, and of each rate that is tried.")
-  Duration duration = Duration.ofSeconds(20);
+  Duration duration = Duration.ofSeconds(60);
 
   @Option(names = "--tries", description = "How many rates are tried for the held one.")
   int tries = 5;
@@ -71,7 +74,7 @@ public final class CapacityCommand implements Callable<Integer> {
   double searchesPerSecond;
 
   @Mixin CatalogueOptions workload;
-  @Mixin Rig rig;
+  @Mixin Rig rig = new Rig(12, 16);
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -93,7 +96,8 @@ public final class CapacityCommand implements Callable<Integer> {
             queryClass,
             true,
             false,
-            new Load.Besides(exports, 20_000, 0, 0),
+            new Load.Besides(
+                exports, 20_000, 0, catalogue.mix().hasPages() ? CHECKED_PER_SECOND : 0),
             Load.Features.NONE,
             Duration.ZERO,
             duration,
@@ -115,7 +119,7 @@ public final class CapacityCommand implements Callable<Integer> {
             describe(),
             (engine, seed, progress) ->
                 new Capacity(engine, load, plan, cores, seed, progress).run());
-    return rig.report(runs, Table.full(runs));
+    return rig.report(runs, Table.full(runs) + Table.headlines(runs));
   }
 
   private String describe() {

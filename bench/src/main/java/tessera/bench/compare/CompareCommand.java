@@ -63,8 +63,8 @@ public final class CompareCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Load load = traffic.load(0, 1);
     Catalogue catalogue = load.catalogue();
-    if (!peers.isEmpty() && catalogue.mix() == Mix.SHOP) {
-      throw new ParameterException(rig.spec.commandLine(), "Only Tessera takes --workload shop");
+    if (!peers.isEmpty() && catalogue.mix().hasPages()) {
+      throw new ParameterException(rig.spec.commandLine(), "Only Tessera takes shop and bazaar");
     }
     if (peers.contains(Peer.LUCENE) && catalogue.mix() == Mix.MARKET) {
       throw new ParameterException(rig.spec.commandLine(), "Lucene needs --workload reference");

@@ -9,7 +9,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import tessera.bench.measure.Load;
-import tessera.bench.measure.Mix;
 
 /** The flags that say what traffic to send. */
 final class LoadOptions {
@@ -98,8 +97,9 @@ final class LoadOptions {
     if (slice < 0 || slice >= slices) {
       throw new ParameterException(spec.commandLine(), "--slice must be from 0 to --slices - 1");
     }
-    if (workload.mix == Mix.SHOP && !features.pattern().isEmpty()) {
-      throw new ParameterException(spec.commandLine(), "shop has no --features; try --class");
+    if (workload.mix.hasPages() && !features.pattern().isEmpty()) {
+      throw new ParameterException(
+          spec.commandLine(), "shop and bazaar have no --features; try --class");
     }
     return new Load(
         workload.catalogue(),

@@ -100,17 +100,33 @@ final class Rig {
       description = "Of an engine's first run. Each later run takes the next.")
   long seed = 1;
 
+  @Option(
+      names = "--oracle",
+      description = "Another build ranks as this checkout does, so judge its whole pages too.")
+  boolean oracleFitsAll;
+
   @Mixin SecretsOption secrets;
+
+  Rig() {}
+
+  /** With other defaults. */
+  Rig(int primaryCores, int driverCores) {
+    this.primaryCores = primaryCores;
+    this.driverCores = driverCores;
+  }
 
   Contender tessera(String name, Path checkout, String options, Catalogue catalogue)
       throws IOException {
+    var starter =
+        new TesseraStarter(
+            checkout, partitions, replicas, options, replicaOptions, catalogue.schema());
     return new Contender(
         name,
         options,
         secrets.security(),
-        new TesseraStarter(
-                checkout, partitions, replicas, options, replicaOptions, catalogue.schema())
-            ::start);
+        oracleFitsAll || Files.isSameFile(checkout, HOME)
+            ? starter::start
+            : (http, site) -> starter.start(http, site).ofAnotherBuild());
   }
 
   int readers() {

@@ -7,6 +7,7 @@ import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -22,6 +23,16 @@ final class Table {
   private static final Pattern DETAIL_BESIDE_SEARCHES =
       Pattern.compile(".*(B/update|MiB.*|load.*|B/listing.*)|updates/CPU-s");
 
+  private static final List<Map.Entry<String, String>> HEADLINE_FIGURES =
+      List.of(
+          Map.entry("flat: searches/s/core", "%s searches/s/core flat out"),
+          Map.entry("flat: updates/s", "beside %s updates/s"),
+          Map.entry("busy: search p99 ms", "at 70%% p99 %s ms"),
+          Map.entry("busy: search missed %", "%s%% refused"),
+          Map.entry("busy: ack p99 ms", "ack p99 %s ms"),
+          Map.entry("busy: largest merge %", "through a merge of %s%%"),
+          Map.entry("replica index MiB", "index memory %s MiB"));
+
   private Table() {}
 
   static String full(Runs runs) {
@@ -36,6 +47,28 @@ final class Table {
         name ->
             !DETAIL.matcher(name).matches()
                 && !(searched && DETAIL_BESIDE_SEARCHES.matcher(name).matches()));
+  }
+
+  /** One line for each run of {@code capacity}. */
+  static String headlines(Runs runs) {
+    return runs.engines().stream()
+        .flatMap(engine -> runs.of(engine).stream().map(run -> headline(engine, run)))
+        .collect(joining());
+  }
+
+  private static String headline(String engine, Result run) {
+    return HEADLINE_FIGURES.stream()
+        .filter(figure -> run.figures().containsKey(figure.getKey()))
+        .map(
+            figure ->
+                figure
+                    .getValue()
+                    .formatted(number(run.figures().getOrDefault(figure.getKey(), Double.NaN))))
+        .collect(
+            joining(
+                ", ",
+                "%s, seed %d: ".formatted(engine, run.seed()),
+                ", %d wrong%n".formatted(run.faults().size())));
   }
 
   /** Three significant digits. An infinite time is that of a request that was missed. */
@@ -127,13 +160,12 @@ final class Table {
           ? "UNCHECKED"
           : "%d/%d (their hits alone)".formatted(run.faults().size(), inspected);
     }
-    return "%d/%d (%d in full, %d in part%s%s)"
+    return "%d/%d (%d in full, %d in part%s)"
         .formatted(
             run.faults().size(),
             run.checked(),
             run.checked() - run.checkedInPart(),
             run.checkedInPart(),
-            run.differByFixes() == 0 ? "" : ", " + run.differByFixes() + " differ by later fixes",
             hits);
   }
 }

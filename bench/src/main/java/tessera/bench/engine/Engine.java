@@ -5,6 +5,7 @@ import static java.lang.Double.NaN;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -67,6 +68,7 @@ public interface Engine {
    * @param indexBytes the segments that a search reads, deleted listings included
    * @param fileBytes those, the log, unfinished merges and whatever old readers keep
    * @param mergeDebt how many segments are overdue for a merge
+   * @param indexMemoryBytes the process's own memory for the index, outside the heap
    */
   record Stats(
       double cpuSeconds,
@@ -78,8 +80,10 @@ public interface Engine {
       double deadShare,
       double indexBytes,
       double fileBytes,
-      double mergeDebt) {
-    public static final Stats UNKNOWN = new Stats(NaN, NaN, NaN, NaN, NaN, NaN, NaN, NaN, NaN, NaN);
+      double mergeDebt,
+      double indexMemoryBytes) {
+    public static final Stats UNKNOWN =
+        new Stats(NaN, NaN, NaN, NaN, NaN, NaN, NaN, NaN, NaN, NaN, NaN);
   }
 
   Server primary();
@@ -120,6 +124,11 @@ public interface Engine {
   /** Whether acknowledgements number the batches, and reads say how many they saw. */
   boolean hasSnapshots();
 
+  /** Whether this checkout's oracle describes its typos, given-up words and scores. */
+  default boolean ranksAsOracle() {
+    return hasSnapshots();
+  }
+
   /** How many unacknowledged updates keep it as busy as it can usefully be. */
   int saturatingUpdates();
 
@@ -132,6 +141,11 @@ public interface Engine {
   Scan export(Server server, String request) throws IOException;
 
   Stats stats(Server server);
+
+  /** By name, the share of a server's listings that each of its segments has, if it tells. */
+  default Map<String, Double> segmentShares(Server server) {
+    return Map.of();
+  }
 
   /** Puts rules in force. An engine that has them from its start gives no acknowledgement. */
   default Optional<Ack> setSynonyms(JsonNode rules) {

@@ -198,6 +198,7 @@ public record OpenSearchEngine(Http http, Server primary, List<Server> replicas)
             .sum(),
         node.requiredAt("/indices/store/size_in_bytes").asDouble()
             + node.requiredAt("/indices/translog/size_in_bytes").asDouble(),
+        Double.NaN,
         Double.NaN);
   }
 }

@@ -34,7 +34,8 @@ public final class Proc {
           own.deadShare(),
           own.indexBytes(),
           own.fileBytes(),
-          own.mergeDebt());
+          own.mergeDebt(),
+          own.indexMemoryBytes());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

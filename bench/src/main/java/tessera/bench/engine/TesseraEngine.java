@@ -33,7 +33,8 @@ public record TesseraEngine(
     int saturatingUpdates,
     List<Server> readers,
     List<Place> places,
-    List<Server> writers)
+    List<Server> writers,
+    boolean ranksAsOracle)
     implements Engine {
 
   private static final int STATS_TIMEOUT_SECONDS = 5;
@@ -61,16 +62,17 @@ public record TesseraEngine(
         saturatingUpdates,
         replicas.isEmpty() ? List.of(primary) : replicas,
         List.of(),
-        List.of(primary));
+        List.of(primary),
+        hasSnapshots);
   }
 
   /** Finds all the nodes of a running cluster by asking one. */
-  public static Engine find(Http http, String address) {
+  public static TesseraEngine find(Http http, String address) {
     return find(http, address, Map.of());
   }
 
   /** The cluster of nodes that have been started here. Without partitions the first must lead. */
-  static Engine of(Http http, List<Server> nodes, int partitions) {
+  static TesseraEngine of(Http http, List<Server> nodes, int partitions) {
     return partitions == 1
         ? new TesseraEngine(
             http, nodes.getFirst(), nodes.subList(1, nodes.size()), true, SATURATING_UPDATES)
@@ -80,7 +82,7 @@ public record TesseraEngine(
             nodes.stream().collect(Collectors.toMap(Server::http, node -> node)));
   }
 
-  private static Engine find(Http http, String address, Map<String, Server> started) {
+  private static TesseraEngine find(Http http, String address, Map<String, Server> started) {
     JsonNode cluster = http.call(address, Request.get("/v1/cluster")).json();
     int partitions = cluster.path("partitions").asInt(1);
     List<JsonNode> nodes =
@@ -117,13 +119,28 @@ public record TesseraEngine(
         saturating,
         replicas.subList(0, holders),
         places,
-        all.subList(0, 1));
+        all.subList(0, 1),
+        true);
   }
 
   /** The same, but it sends each write to any node. */
   public TesseraEngine writingAnywhere() {
     return new TesseraEngine(
-        http, primary, replicas, hasSnapshots, saturatingUpdates, readers, places, servers());
+        http,
+        primary,
+        replicas,
+        hasSnapshots,
+        saturatingUpdates,
+        readers,
+        places,
+        servers(),
+        ranksAsOracle);
+  }
+
+  /** The same, known to be another build than the oracle's. */
+  public TesseraEngine ofAnotherBuild() {
+    return new TesseraEngine(
+        http, primary, replicas, hasSnapshots, saturatingUpdates, readers, places, writers, false);
   }
 
   private static boolean hasRole(JsonNode node, String role) {
@@ -249,7 +266,23 @@ public record TesseraEngine(
         leads(server) ? deadShare(server) : Double.NaN,
         metrics.getOrDefault("tessera_segment_bytes", Double.NaN),
         metrics.getOrDefault("tessera_disk_bytes", Double.NaN),
-        metrics.getOrDefault("tessera_merge_debt", Double.NaN));
+        metrics.getOrDefault("tessera_merge_debt", Double.NaN),
+        metrics.getOrDefault("tessera_index_memory_bytes", Double.NaN));
+  }
+
+  @Override
+  public Map<String, Double> segmentShares(Server server) {
+    List<JsonNode> segments = segments(server);
+    double all = segments.stream().mapToDouble(it -> it.path("listings").asDouble()).sum();
+    return segments.stream()
+        .collect(
+            Collectors.toMap(
+                it -> it.path("name").asString(), it -> it.path("listings").asDouble() / all));
+  }
+
+  private List<JsonNode> segments(Server server) {
+    Reply reply = ask(server, "/v1/storage");
+    return reply.isOk() ? Json.values(reply.json().path("segments")) : List.of();
   }
 
   private boolean leads(Server server) {
@@ -260,10 +293,9 @@ public record TesseraEngine(
 
   /** The nodes of a group have the same segments, so its leader speaks for all. */
   private double deadShare(Server leader) {
-    Reply reply = ask(leader, "/v1/storage");
     double live = 0;
     double dead = 0;
-    for (JsonNode segment : reply.isOk() ? reply.json().path("segments") : List.<JsonNode>of()) {
+    for (JsonNode segment : segments(leader)) {
       live += segment.path("listings").asDouble(Double.NaN);
       dead += segment.path("deleted").asDouble(Double.NaN);
     }

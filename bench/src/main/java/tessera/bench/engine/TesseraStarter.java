@@ -30,7 +30,7 @@ public record TesseraStarter(
   private static final int PORTS_PER_COORDINATOR = 3;
   private static final int MOST_IN_PRIMARY_GROUP = 4;
 
-  public Engine start(Http http, Site site) throws IOException, InterruptedException {
+  public TesseraEngine start(Http http, Site site) throws IOException, InterruptedException {
     String coordinators = startCoordinators(site, http.security());
     List<Server> nodes = new ArrayList<>();
     int onPrimaryCores = partitions == 1 ? 1 : Math.min(replicas + 1, MOST_IN_PRIMARY_GROUP);

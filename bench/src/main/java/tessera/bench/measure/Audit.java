@@ -1,5 +1,6 @@
 package tessera.bench.measure;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -17,17 +18,19 @@ final class Audit {
   private final Engine engine;
   private final Schema schema;
   private final Feed feed;
+  private final boolean hasPages;
   private final Consumer<String> progress;
   private Optional<Market> market = Optional.empty();
   private volatile Optional<WriteHistory> history = Optional.empty();
-  private Optional<Inspector> inspector = Optional.empty();
+  private final List<Inspector> inspectors = new ArrayList<>();
   private Optional<Incidents> incidents = Optional.empty();
   private List<String> lost = List.of();
 
-  Audit(Engine engine, Schema schema, Feed feed, Consumer<String> progress) {
+  Audit(Engine engine, Schema schema, Feed feed, boolean hasPages, Consumer<String> progress) {
     this.engine = engine;
     this.schema = schema;
     this.feed = feed;
+    this.hasPages = hasPages;
     this.progress = progress;
   }
 
@@ -49,23 +52,31 @@ final class Audit {
     return history.map(WriteHistory::save).orElse(null);
   }
 
+  /** Present if it knows every snapshot since the first load. */
+  Optional<WriteHistory> wholeHistory() {
+    return history.filter(WriteHistory::isWhole);
+  }
+
+  /** One for each spell of traffic. */
   Optional<Inspector> newInspector() {
-    inspector = market.map(it -> new Inspector(schema, it, history, progress));
-    return inspector;
+    Optional<Inspector> next =
+        market.map(it -> new Inspector(engine, schema, it, hasPages, history, progress));
+    next.ifPresent(inspectors::add);
+    return next;
   }
 
   void ended(Incidents ofTraffic) {
     incidents = Optional.of(ofTraffic);
     ofTraffic.summary().forEach(progress);
-    inspector.map(Inspector::summary).ifPresent(progress);
+    if (!inspectors.isEmpty()) {
+      progress.accept(inspectors.getLast().summary());
+    }
   }
 
   /** Every write must have been answered, and have reached every replica. */
   void readBack() {
     List<Incidents.Gap> gaps = incidents.map(Incidents::gaps).orElse(List.of());
-    history
-        .filter(WriteHistory::isWhole)
-        .ifPresent(it -> lost = new ReadBack(engine, it).faults(gaps, progress));
+    wholeHistory().ifPresent(it -> lost = new ReadBack(engine, it).faults(gaps, progress));
   }
 
   Stream<String> faults() {
@@ -73,12 +84,13 @@ final class Audit {
         history.stream()
             .flatMap(it -> it.reusedSeqs().stream())
             .map(seq -> "two batches were acknowledged with the seq " + seq);
-    return Stream.of(reused, lost.stream(), inspector.stream().flatMap(it -> it.faults().stream()))
+    return Stream.of(reused, lost.stream(), inspectors.stream().flatMap(it -> it.faults().stream()))
         .flatMap(faults -> faults);
   }
 
   Result.Inspection inspection() {
     return new Result.Inspection(
-        inspector.map(Inspector::answers).orElse(0L), incidents.map(Incidents::csv).orElse(""));
+        inspectors.stream().mapToLong(Inspector::answers).sum(),
+        incidents.map(Incidents::csv).orElse(""));
   }
 }

@@ -23,8 +23,16 @@ public final class Capacity {
   /** Searches flat out would starve a cold JVM's compiler, so a few run while the index ages. */
   private static final double LIGHT_RATE_PER_CORE = 200;
 
+  private static final double LIGHT_PAGES_PER_CORE = 30;
+
   /** Of the flat-out rate. */
-  private static final double FIRST_TRY = 0.7;
+  private static final double BUSY_SHARE = 0.7;
+
+  /** A merge is large if its output has this share of the listings. */
+  private static final double LARGE_MERGE_SHARE = 0.2;
+
+  private static final int MOST_BUSY_STEPS = 3;
+  private static final Duration SAMPLE_FOR_ORACLE = Duration.ofSeconds(5);
 
   /** Each spell of traffic runs this long before it is measured. */
   private static final Duration LEAD_IN = Duration.ofSeconds(3);
@@ -33,6 +41,8 @@ public final class Capacity {
   public enum Phase {
     /** Searches flat out, beside the updates. */
     FLAT,
+    /** An open loop at 70% of that rate, in steps until one has met a large merge. */
+    BUSY,
     /** The highest open-loop rate at which p99 is within 20 ms, found by bisection. */
     HELD,
     /** Latency at half that rate. */
@@ -56,6 +66,7 @@ public final class Capacity {
   public record Plan(
       Set<Phase> phases, Duration age, Duration warm, int tries, Duration stay, double rate) {}
 
+  private final Engine engine;
   private final Run run;
   private final Load load;
   private final Plan plan;
@@ -71,6 +82,7 @@ public final class Capacity {
    */
   public Capacity(
       Engine engine, Load load, Plan plan, int cores, long seed, Consumer<String> progress) {
+    this.engine = engine;
     this.run = new Run(engine, load, seed, progress);
     this.load = load;
     this.plan = plan;
@@ -79,13 +91,17 @@ public final class Capacity {
   }
 
   public Result run() throws InterruptedException {
+    run.enableAudit();
     double loadedPerSecond = run.load();
     double updates = load.updatesPerSecond();
     Duration lastThird = Duration.ofSeconds(Math.ceilDiv(plan.age.toSeconds(), 3));
-    Spell aged =
-        spell("ageing", updates, LIGHT_RATE_PER_CORE * cores, plan.age.minus(lastThird), lastThird);
+    double light = load.catalogue().mix().hasPages() ? LIGHT_PAGES_PER_CORE : LIGHT_RATE_PER_CORE;
+    Spell aged = spell("ageing", updates, light * cores, plan.age.minus(lastThird), lastThird);
     Spell warmed = spell("warming", updates, FLAT_OUT, Duration.ZERO, plan.warm);
     Spell flat = plan.phases.contains(Phase.FLAT) ? flatOut() : warmed;
+    if (plan.phases.contains(Phase.BUSY)) {
+      busy(BUSY_SHARE * flat.figure("searches/s"));
+    }
     double held = plan.phases.contains(Phase.HELD) ? held(flat.figure("searches/s")) : 0;
     if (plan.phases.contains(Phase.HALF)) {
       half(held > 0 ? held / 2 : plan.rate);
@@ -93,6 +109,8 @@ public final class Capacity {
     if (plan.stay.isPositive()) {
       spell("staying busy", updates, plan.rate, Duration.ZERO, plan.stay);
     }
+    run.sampleForOracle(
+        load.at(updates, BUSY_SHARE * flat.figure("searches/s"), LEAD_IN, SAMPLE_FOR_ORACLE));
     if (plan.phases.contains(Phase.IDLE)) {
       idle(flat);
     }
@@ -104,6 +122,8 @@ public final class Capacity {
     put(
         "shipped B/update",
         shippedPerUpdate(besideUpdates.isEmpty() ? List.of(aged) : besideUpdates));
+    put("replica index MiB", worst(besideUpdates, "replica index MiB"));
+    put("replica MiB", worst(besideUpdates, "replica MiB"));
     put("first load/s", loadedPerSecond);
     return run.finish(figures, flat.timeline());
   }
@@ -117,11 +137,49 @@ public final class Capacity {
     return flat;
   }
 
+  /** Each figure is that of the worst step. */
+  private void busy(double rate) throws InterruptedException {
+    List<Spell> steps = new ArrayList<>();
+    double merged = 0;
+    while (merged < LARGE_MERGE_SHARE && steps.size() < MOST_BUSY_STEPS) {
+      Set<String> before = engine.segmentShares(engine.readers().getFirst()).keySet();
+      steps.add(measure("busy at %,.0f/s".formatted(rate), rate));
+      for (var segment : engine.segmentShares(engine.readers().getFirst()).entrySet()) {
+        merged = before.contains(segment.getKey()) ? merged : Math.max(merged, segment.getValue());
+      }
+    }
+    put("busy: searches/s/core", rate / cores);
+    for (String name :
+        List.of(
+            "search p50 ms",
+            "search p99 ms",
+            "search served p99 ms",
+            "ack p99 ms",
+            "ack missed %")) {
+      put("busy: " + name, worst(steps, name));
+    }
+    double missed = worst(steps, "search missed %");
+    put("busy: search missed %", Double.isNaN(missed) ? 0 : missed);
+    put("busy: largest merge %", 100 * merged);
+    put("busy: steps", steps.size());
+    put("busy: replica cores", worst(steps, "replica cores"));
+    put("busy: driver late p99 ms", worst(steps, "driver late p99 ms"));
+  }
+
+  /** NaN if none has the figure. */
+  private static double worst(List<Spell> spells, String name) {
+    return spells.stream()
+        .mapToDouble(spell -> spell.figure(name))
+        .filter(value -> !Double.isNaN(value))
+        .max()
+        .orElse(Double.NaN);
+  }
+
   /** Returns 0 if no rate that was tried is held. */
   private double held(double flatOut) throws InterruptedException {
     double low = 0;
     double high = flatOut;
-    double rate = FIRST_TRY * flatOut;
+    double rate = BUSY_SHARE * flatOut;
     Spell best = null;
     for (int i = 0; i < plan.tries; i++) {
       Spell spell = measure("trying %,.0f/s".formatted(rate), rate);

@@ -21,6 +21,9 @@ final class Features {
 
   /** Those whose whole name matches. */
   static List<Feature> matching(Pattern names, Scenario scenario) {
+    if (names.pattern().isEmpty()) {
+      return List.of();
+    }
     return all(scenario).stream()
         .filter(feature -> names.matcher(feature.name()).matches())
         .toList();

@@ -16,6 +16,7 @@ final class Feed {
   private final Scenario scenario;
   private final int slice;
   private final int slices;
+  private final QuerySource source;
 
   private final Pages pages = new Pages();
   private final AtomicLong updates = new AtomicLong();
@@ -26,6 +27,7 @@ final class Feed {
     this.scenario = scenario;
     this.slice = slice;
     this.slices = slices;
+    source = new QuerySource(scenario, slice, slices);
   }
 
   Scenario scenario() {
@@ -55,8 +57,8 @@ final class Feed {
 
   /** Takes a class of query, or an empty string for the mix. */
   Query nextQuery(String kind) {
-    long n = sliced(queries.getAndIncrement());
-    return pages.orSecondPage(kind.isEmpty() ? scenario.query(n) : scenario.query(n, kind));
+    Query query = source.query(sliced(queries.getAndIncrement()), kind);
+    return scenario.repeats() ? pages.orSecondPage(query) : query;
   }
 
   Probe nextProbe() {

@@ -83,10 +83,9 @@ final class Figures {
     put("replica cores", replicaGrowths(Stats::cpuSeconds).max().orElse(Double.NaN) / seconds);
     put("driver cores", (last.driverCpuSeconds() - first.driverCpuSeconds()) / seconds);
     put("driver late p99 ms", traffic.lateness.millisAt(99));
-    put("primary MiB", peakMemoryBytes(0) / MIB);
-    put(
-        "replica MiB",
-        replicas().mapToDouble(this::peakMemoryBytes).max().orElse(Double.NaN) / MIB);
+    put("primary MiB", peak(0, Stats::memoryBytes) / MIB);
+    put("replica MiB", replicaPeak(Stats::memoryBytes) / MIB);
+    put("replica index MiB", replicaPeak(Stats::indexMemoryBytes) / MIB);
     put("primary MiB growth", growth(0, Stats::memoryBytes) / MIB);
   }
 
@@ -169,9 +168,13 @@ final class Figures {
     return replicas().mapToDouble(server -> growth(server, counter));
   }
 
-  private double peakMemoryBytes(int server) {
+  private double replicaPeak(ToDoubleFunction<Stats> gauge) {
+    return replicas().mapToDouble(server -> peak(server, gauge)).max().orElse(Double.NaN);
+  }
+
+  private double peak(int server, ToDoubleFunction<Stats> gauge) {
     return timeline.stream()
-        .mapToDouble(moment -> moment.servers().get(server).memoryBytes())
+        .mapToDouble(moment -> gauge.applyAsDouble(moment.servers().get(server)))
         .max()
         .orElseThrow();
   }

@@ -11,8 +11,11 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tessera.bench.engine.Engine.Answer;
 import tessera.bench.engine.Query;
 import tessera.bench.engine.Update;
@@ -29,24 +32,15 @@ import tools.jackson.databind.JsonNode;
  */
 final class FullCheck {
   // An answer costs the oracle in proportion to the catalogue.
-  private static final long READS_TIMES_LISTINGS = 2_000_000_000;
+  private static final long READS_TIMES_LISTINGS = 1_000_000_000;
   private static final int MIN_READS = 200;
   private static final int MAX_READS = 1_000;
 
   private static final int BATCHES_PER_TASK = 16;
+  private static final int PRODUCTS_PER_BATCH = 200;
 
   /** The oracle holds the versions that about so many updates have made, beside the catalogue. */
   private static final int UPDATES_PER_STEP = 1_000_000;
-
-  /** A new cluster with an earlier analysis is of 0.3.0 or before. */
-  static final int FIRST_ANALYSIS_THAT_ALWAYS_GUESSES = 4;
-
-  /**
-   * What was found of one answer.
-   *
-   * @param differsByFixes whether it is right for its earlier release, and would not be for this
-   */
-  record Verdict(Optional<String> fault, boolean differsByFixes) {}
 
   private record Read(Query query, Answer answer) {
     long snapshot() {
@@ -57,16 +51,19 @@ final class FullCheck {
   private record Prepared(long seq, int size, Oracle.Prepared batch) {}
 
   private final Schema schema;
+  private final JsonNode synonyms;
   private final int updatesPerStep;
+  private final NavigableMap<Long, List<Update>> probesBySeq = new TreeMap<>();
   private final NavigableMap<Long, Supplier<List<Update>>> batchesBySeq = new TreeMap<>();
   private final Reservoir<Read> reads;
 
-  FullCheck(Schema schema, long listings) {
-    this(schema, listings, UPDATES_PER_STEP);
+  FullCheck(Schema schema, JsonNode synonyms, long listings) {
+    this(schema, synonyms, listings, UPDATES_PER_STEP);
   }
 
-  FullCheck(Schema schema, long listings, int updatesPerStep) {
+  FullCheck(Schema schema, JsonNode synonyms, long listings, int updatesPerStep) {
     this.schema = schema;
+    this.synonyms = synonyms;
     this.updatesPerStep = updatesPerStep;
     reads = new Reservoir<>(Math.clamp(READS_TIMES_LISTINGS / listings, MIN_READS, MAX_READS));
   }
@@ -74,6 +71,9 @@ final class FullCheck {
   /** Must be told of every batch that was saved, in any order. */
   synchronized void saved(Batch batch, long seq) {
     batchesBySeq.put(seq, batch.again());
+    if (Probe.isOne(batch.updates().getFirst().id())) {
+      probesBySeq.put(seq, batch.updates());
+    }
   }
 
   /** Offers the answer to a search that was served. */
@@ -81,38 +81,84 @@ final class FullCheck {
     reads.offer(() -> new Read(query, answer));
   }
 
-  /** One for each answer that was kept, in the order of their snapshots. */
-  synchronized List<Verdict> verdicts(Consumer<String> progress) {
+  /** Drops the answers so far. Fewer writes lie between the later ones, so they cost less. */
+  synchronized void startAgain() {
+    reads.clear();
+  }
+
+  /**
+   * What is wrong with each answer that was kept, in the order of their snapshots.
+   *
+   * @param history spares replaying the updates before the first answer, if they are many
+   */
+  synchronized List<Optional<String>> faults(
+      Optional<WriteHistory> history, Consumer<String> progress) {
     var replay = new Replay(progress);
-    if (!replay.waiting.isEmpty()) {
-      batchesBySeq.headMap(replay.waiting.lastKey(), true).entrySet().stream()
-          .gather(Gatherers.windowFixed(BATCHES_PER_TASK))
-          .gather(
-              Gatherers.mapConcurrent(
-                  2 * Runtime.getRuntime().availableProcessors(),
-                  batches -> batches.stream().map(replay::prepare).toList()))
-          .forEachOrdered(batches -> batches.forEach(replay::apply));
-      replay.judgeUpTo(Long.MAX_VALUE);
+    if (replay.waiting.isEmpty()) {
+      return List.of();
     }
-    return replay.verdicts;
+    long first = replay.waiting.firstKey();
+    long from = 0;
+    if (history.isPresent() && history.get().updatesUpTo(first) > updatesPerStep) {
+      replay.startAt(first, history.get());
+      from = first;
+    }
+    inParallel(
+            batchesBySeq.subMap(from, false, replay.waiting.lastKey(), true).entrySet().stream(),
+            saved -> replay.prepare(saved.getKey(), saved.getValue().get()))
+        .forEachOrdered(replay::apply);
+    replay.judgeUpTo(Long.MAX_VALUE);
+    return replay.faults;
+  }
+
+  private static <T> Stream<Prepared> inParallel(Stream<T> batches, Function<T, Prepared> prepare) {
+    return batches
+        .gather(Gatherers.windowFixed(BATCHES_PER_TASK))
+        .gather(
+            Gatherers.mapConcurrent(
+                2 * Runtime.getRuntime().availableProcessors(),
+                some -> some.stream().map(prepare).toList()))
+        .flatMap(List::stream);
   }
 
   private final class Replay {
     final NavigableMap<Long, List<Read>> waiting =
         reads.stream().collect(groupingBy(Read::snapshot, TreeMap::new, toList()));
-    final List<Verdict> verdicts = new ArrayList<>();
+    final List<Optional<String>> faults = new ArrayList<>();
     private final Oracle oracle = new Oracle(schema);
     private final Consumer<String> progress;
     private long updates;
 
     Replay(Consumer<String> progress) {
       this.progress = progress;
+      oracle.setSynonyms(synonyms, 0);
     }
 
-    Prepared prepare(Map.Entry<Long, Supplier<List<Update>>> saved) {
-      List<Update> batch = saved.getValue().get();
-      return new Prepared(
-          saved.getKey(), batch.size(), oracle.prepare(Update.ndjson(batch).getBytes(UTF_8)));
+    /** Gives the oracle the listings of one snapshot, in batches that take earlier seqs. */
+    void startAt(long snapshot, WriteHistory history) {
+      int count = (int) history.market().size();
+      int perBatch = Math.max(PRODUCTS_PER_BATCH, (int) Math.ceilDiv(count, snapshot - 1));
+      Stream<List<Integer>> products =
+          IntStream.range(0, count).boxed().gather(Gatherers.windowFixed(perBatch));
+      inParallel(
+              products,
+              some ->
+                  prepare(
+                      snapshot,
+                      some.stream()
+                          .flatMap(product -> history.listingsOf(product, snapshot))
+                          .map(listing -> Update.put(listing.toString()))
+                          .toList()))
+          .forEachOrdered(next -> oracle.apply(next.batch, oracle.seq() + 1));
+      List<Update> probes =
+          probesBySeq.headMap(snapshot, true).values().stream().flatMap(List::stream).toList();
+      oracle.apply(prepare(snapshot, probes).batch, snapshot);
+      oracle.forgetEarlierSnapshots();
+      progress.accept("the oracle has the listings of the snapshot " + snapshot);
+    }
+
+    Prepared prepare(long seq, List<Update> batch) {
+      return new Prepared(seq, batch.size(), oracle.prepare(Update.ndjson(batch).getBytes(UTF_8)));
     }
 
     void apply(Prepared next) {
@@ -129,25 +175,16 @@ final class FullCheck {
       List<Read> due = reached.values().stream().flatMap(List::stream).toList();
       reached.clear();
       due.stream()
-          .gather(Gatherers.mapConcurrent(Runtime.getRuntime().availableProcessors(), this::judge))
-          .forEachOrdered(verdicts::add);
-      progress.accept(
-          "replayed %,d writes, checked %d answers".formatted(updates, verdicts.size()));
+          .gather(Gatherers.mapConcurrent(Runtime.getRuntime().availableProcessors(), this::fault))
+          .forEachOrdered(faults::add);
+      progress.accept("replayed %,d writes, checked %d answers".formatted(updates, faults.size()));
     }
 
-    private Verdict judge(Read read) {
-      Optional<String> fault = fault(read, Oracle.Guessing.ALWAYS);
-      if (fault.isEmpty() || schema.analysis().version() >= FIRST_ANALYSIS_THAT_ALWAYS_GUESSES) {
-        return new Verdict(fault, false);
-      }
-      Optional<String> byItsOwnRules = fault(read, Oracle.Guessing.AS_LAST_RESORT);
-      return new Verdict(byItsOwnRules, byItsOwnRules.isEmpty());
-    }
-
-    private Optional<String> fault(Read read, Oracle.Guessing guessing) {
+    private Optional<String> fault(Read read) {
       JsonNode search = Json.parse(read.query.argument());
       long snapshot = read.snapshot();
-      return Pages.askedFor(search, oracle.pages(snapshot, search, Unheld.NONE, guessing))
+      return Pages.askedFor(
+              search, oracle.pages(snapshot, search, Unheld.NONE, Oracle.Guessing.ALWAYS))
           .differenceFrom(read.answer.body().get())
           .map(difference -> "%s at %d: %s".formatted(search, snapshot, difference));
     }

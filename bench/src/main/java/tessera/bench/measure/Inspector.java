@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import tessera.bench.engine.Engine;
 import tessera.bench.engine.Engine.Answer;
 import tessera.bench.engine.Engine.Server;
 import tessera.bench.engine.Query;
@@ -21,10 +22,12 @@ import tessera.bench.workload.Market;
 import tessera.index.schema.Schema;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Puts every answer and every exported listing through a {@link HitCheck} while the traffic runs,
- * on a quarter of the driver's cores. What it has no time for is counted and passed over.
+ * Puts every answer and every exported listing through a {@link HitCheck} and the {@link PageRules}
+ * while the traffic runs, on a quarter of the driver's cores. What it has no time for is counted
+ * and passed over.
  */
 final class Inspector implements Sender {
   /** Whatever waits here is copied in the collector's pauses, which count as latency. */
@@ -33,11 +36,15 @@ final class Inspector implements Sender {
   private static final int MAX_FAULTS = 1_000;
   private static final int FAULTS_TOLD_AT_ONCE = 3;
   private static final int WORDS_CHECKED_ONE_IN = 50;
+  private static final int ASKED_AGAIN_ONE_IN = 100;
   private static final long NAP_NANOS = MILLISECONDS.toNanos(5);
 
   /** A read can see a batch before the driver hears that it was saved. */
   private static final long ACK_PATIENCE_NANOS = SECONDS.toNanos(1);
 
+  private final Engine engine;
+  private final boolean hasPages;
+  private final JsonNode synonyms;
   private final Schema schema;
   private final Market market;
   private final Optional<WriteHistory> history;
@@ -48,6 +55,7 @@ final class Inspector implements Sender {
   private final LongAdder answers = new LongAdder();
   private final LongAdder withoutHistory = new LongAdder();
   private final LongAdder withWords = new LongAdder();
+  private final LongAdder withPrimary = new LongAdder();
   private final LongAdder hitCount = new LongAdder();
   private final LongAdder exported = new LongAdder();
   private final LongAdder passedOver = new LongAdder();
@@ -56,7 +64,15 @@ final class Inspector implements Sender {
 
   /** Starts at once. */
   Inspector(
-      Schema schema, Market market, Optional<WriteHistory> history, Consumer<String> progress) {
+      Engine engine,
+      Schema schema,
+      Market market,
+      boolean hasPages,
+      Optional<WriteHistory> history,
+      Consumer<String> progress) {
+    this.engine = engine;
+    this.hasPages = hasPages;
+    synonyms = market.synonyms();
     this.schema = schema;
     this.market = market;
     this.history = history;
@@ -96,12 +112,13 @@ final class Inspector implements Sender {
 
   String summary() {
     return ("inspected %,d answers with %,d hits (%,d without knowing the writes, %,d with their"
-            + " words) and %,d exported listings; %,d passed over; %d wrong")
+            + " words, %,d beside the primary's) and %,d exported listings; %,d passed over; %d wrong")
         .formatted(
             answers.sum(),
             hitCount.sum(),
             withoutHistory.sum(),
             withWords.sum(),
+            withPrimary.sum(),
             exported.sum(),
             passedOver.sum(),
             faults().size());
@@ -145,20 +162,70 @@ final class Inspector implements Sender {
     long snapshot = body.required("snapshot").asLong();
     List<JsonNode> hits = body.required("hits").valueStream().toList();
     HitCheck check = checkAt(snapshot);
-    Optional<String> fault = check.fault(request, hits);
+    Optional<String> fault =
+        check
+            .fault(withScopeAsFilter(request), hits)
+            .or(() -> PageRules.faultInShape(request, body));
     if (check.history().isEmpty()) {
       withoutHistory.increment();
     } else if (fault.isEmpty()
         && request.has("q")
         && !hits.isEmpty()
-        && schema.analysis().version() >= FullCheck.FIRST_ANALYSIS_THAT_ALWAYS_GUESSES
         && ThreadLocalRandom.current().nextInt(WORDS_CHECKED_ONE_IN) == 0) {
-      fault = check.faultInWords(request, hits);
+      fault =
+          engine.ranksAsOracle() && synonyms.isEmpty()
+              ? check.faultInWords(request, hits)
+              : faultInWordsOfAHit(request, body, snapshot);
       withWords.increment();
+    }
+    if (hasPages && ThreadLocalRandom.current().nextInt(ASKED_AGAIN_ONE_IN) == 0) {
+      compareWithPrimary(server, request, body, snapshot);
     }
     fault.ifPresent(it -> note(request, server, snapshot, it));
     answers.increment();
     hitCount.add(hits.size());
+  }
+
+  private static JsonNode withScopeAsFilter(JsonNode request) {
+    if (!request.has("scope")) {
+      return request;
+    }
+    ObjectNode copy = request.deepCopy().asObject();
+    copy.withObjectProperty("filter").withArrayProperty("$and").add(request.path("scope"));
+    return copy;
+  }
+
+  private Optional<String> faultInWordsOfAHit(JsonNode request, JsonNode body, long snapshot) {
+    if (body.path("fallback").asBoolean(false) || request.has("pinned")) {
+      return Optional.empty();
+    }
+    JsonNode hits = body.path("hits");
+    String id = hits.get(ThreadLocalRandom.current().nextInt(hits.size())).path("id").asString();
+    return history
+        .flatMap(it -> it.listing(id, snapshot, market))
+        .flatMap(listing -> PageRules.faultInWords(schema, synonyms, request, listing));
+  }
+
+  /** It does not wait. A primary that is busy, or has let the snapshot go, tells nothing. */
+  private void compareWithPrimary(Server server, JsonNode request, JsonNode body, long snapshot) {
+    ObjectNode again = request.deepCopy().asObject();
+    if (!again.has("after")) {
+      again.put("at", snapshot);
+    }
+    var _ =
+        engine
+            .read(engine.primary(), new Query("again", again.toString()))
+            .thenAccept(
+                answer -> {
+                  if (answer.served()) {
+                    enqueue(
+                        () -> {
+                          PageRules.difference(body, answer.body().get())
+                              .ifPresent(fault -> note(request, server, snapshot, fault));
+                          withPrimary.increment();
+                        });
+                  }
+                });
   }
 
   private HitCheck checkAt(long snapshot) {

@@ -10,6 +10,7 @@ import tessera.bench.engine.Query;
 import tessera.bench.engine.Update;
 import tessera.bench.workload.Market;
 import tessera.bench.workload.Searches;
+import tessera.bench.workload.Variant;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 
@@ -23,13 +24,18 @@ final class MarketScenario extends Scenario {
   private final long listings;
   private final Market market;
   private final boolean isShop;
+  private final boolean repeats;
   private final Searches searches;
 
   MarketScenario(long seed, Catalogue catalogue) {
     this.seed = seed;
     listings = catalogue.listings();
-    market = new Market(seed, listings, catalogue.variants(), catalogue.corpus());
-    isShop = catalogue.mix() == Mix.SHOP;
+    market =
+        catalogue.mix() == Mix.BAZAAR
+            ? Market.bazaar(seed, listings, catalogue.publicText().orElseThrow())
+            : new Market(seed, listings, catalogue.variants(), catalogue.corpus());
+    isShop = catalogue.mix().hasPages();
+    repeats = !catalogue.variants().contains(Variant.UNIQUE);
     searches = isShop ? market.shopSearches() : market;
   }
 
@@ -63,6 +69,16 @@ final class MarketScenario extends Scenario {
   @Override
   public List<String> classes() {
     return Stream.concat(searches.classes().stream(), Stream.of(GET)).toList();
+  }
+
+  @Override
+  public boolean repeats() {
+    return repeats;
+  }
+
+  @Override
+  public JsonNode synonyms() {
+    return market.synonyms();
   }
 
   @Override

@@ -44,7 +44,8 @@ final class PartitionStats {
             .mapToDouble(Stats::mergeDebt)
             .filter(debt -> debt >= 0)
             .max()
-            .orElse(Double.NaN));
+            .orElse(Double.NaN),
+        Double.NaN);
   }
 
   private static boolean answered(Stats server) {

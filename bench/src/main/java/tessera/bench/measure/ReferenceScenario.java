@@ -60,7 +60,7 @@ final class ReferenceScenario extends Scenario {
   @Override
   public Update load(long n) {
     return switch (mix) {
-      case MARKET, SHOP, REFERENCE, CHURN, FLASH -> plain(n);
+      case MARKET, SHOP, BAZAAR, REFERENCE, CHURN, FLASH -> plain(n);
       case LONG -> lengthened(plain(n), random(~n));
       case VERSIONED -> new Update(Workload.withVersion(plain(n).line(), Workload.FIRST_VERSION));
     };
@@ -70,7 +70,7 @@ final class ReferenceScenario extends Scenario {
   public Update update(long n) {
     boolean background = n % REFERENCE_ONE_IN == 0;
     return switch (mix) {
-      case MARKET, SHOP, REFERENCE -> reference(n);
+      case MARKET, SHOP, BAZAAR, REFERENCE -> reference(n);
       case CHURN -> background ? reference(n) : churn(n - n / REFERENCE_ONE_IN - 1);
       case FLASH -> background ? reference(n) : sale(random(n));
       case LONG -> lengthened(reference(n), random(n));

@@ -26,6 +26,11 @@ final class Reservoir<T> {
     }
   }
 
+  void clear() {
+    kept.clear();
+    offered = 0;
+  }
+
   Stream<T> stream() {
     return kept.stream();
   }

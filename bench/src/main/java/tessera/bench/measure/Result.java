@@ -10,7 +10,6 @@ import java.util.stream.Stream;
  * @param figures by name, in the order to show them
  * @param checked how many answers were compared with the oracle's or another engine's
  * @param checkedInPart of those, how many were compared without their facets and whole totals
- * @param differByFixes how many are right for their earlier release, and would not be for this
  * @param faults how those that differ do
  * @param digests by search, a hash of its answer before any update
  */
@@ -20,7 +19,6 @@ public record Result(
     List<Moment> timeline,
     int checked,
     int checkedInPart,
-    int differByFixes,
     List<String> faults,
     Map<String, Long> digests,
     Inspection inspection) {
@@ -43,14 +41,6 @@ public record Result(
             .map(digest -> digest.getKey() + ": the engines' answers differ");
     List<String> all = Stream.concat(faults.stream(), differences).toList();
     return new Result(
-        seed,
-        figures,
-        timeline,
-        checked + digests.size(),
-        checkedInPart,
-        differByFixes,
-        all,
-        digests,
-        inspection);
+        seed, figures, timeline, checked + digests.size(), checkedInPart, all, digests, inspection);
   }
 }

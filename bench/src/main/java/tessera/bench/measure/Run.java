@@ -92,11 +92,10 @@ public final class Run {
     feed = new Feed(scenario, load.slice(), load.slices());
 
     Schema schema = engine.inForce(load.catalogue().schema());
-    audit = new Audit(engine, schema, feed, progress);
-    boolean isShop = load.catalogue().mix() == Mix.SHOP;
+    audit = new Audit(engine, schema, feed, load.catalogue().mix().hasPages(), progress);
     fullCheck =
-        isShop && earlier.isEmpty()
-            ? Optional.of(new FullCheck(schema, load.catalogue().listings()))
+        load.catalogue().mix().hasPages() && engine.ranksAsOracle() && earlier.isEmpty()
+            ? Optional.of(new FullCheck(schema, scenario.synonyms(), load.catalogue().listings()))
             : Optional.empty();
     sample =
         new Sample(
@@ -123,7 +122,7 @@ public final class Run {
   public Result run() throws InterruptedException {
     // An encore or a feature may change the schema or the synonyms.
     if (load.features().names().pattern().isEmpty()) {
-      audit.enable();
+      enableAudit();
     }
     return run(_ -> Map.of());
   }
@@ -159,17 +158,29 @@ public final class Run {
     return spell(sent, _ -> {});
   }
 
+  /** Every answer of the spells to come has its hits checked, and the writes are read back. */
+  void enableAudit() {
+    audit.enable();
+  }
+
+  /**
+   * Sends one more spell, if whole pages are to be judged, and keeps only its answers for that. The
+   * oracle can then start from its first snapshot.
+   */
+  void sampleForOracle(Load sent) throws InterruptedException {
+    if (fullCheck.isPresent()) {
+      fullCheck.get().startAgain();
+      spell(sent);
+    }
+  }
+
   /** Checks the answers of all the spells. */
   Result finish(Map<String, Double> figures, List<Moment> timeline) throws InterruptedException {
     List<Optional<String>> checks = new ArrayList<>();
-    int differByFixes = 0;
     if (load.slice() == 0 && hearsOfEveryWrite()) {
       checks.addAll(checkWatched());
       audit.readBack();
-      for (var verdict : fullCheck.map(check -> check.verdicts(progress)).orElse(List.of())) {
-        checks.add(verdict.fault());
-        differByFixes += verdict.differsByFixes() ? 1 : 0;
-      }
+      fullCheck.ifPresent(check -> checks.addAll(check.faults(audit.wholeHistory(), progress)));
     }
     writeLedger();
     List<String> faults =
@@ -180,7 +191,6 @@ public final class Run {
         timeline,
         checks.size(),
         (int) sample.checkedInPart(),
-        differByFixes,
         faults,
         digests,
         audit.inspection());
@@ -280,6 +290,9 @@ public final class Run {
             .formatted(
                 load.slice() == 0 ? listings : listings / loading.loaders, seconds, driverCores));
     engine.loaded();
+    if (load.slice() == 0 && !scenario.synonyms().isEmpty()) {
+      sample.setSynonyms(scenario.synonyms());
+    }
     List<Ledger.Saved> watched = isAlone || load.slice() > 0 ? List.of() : watchedOfAllLoaders();
     long seq = save(loadedBy(load.slice()).put(), loadedBy(load.slice()).word()).seq();
     if (!isAlone) {
@@ -455,7 +468,7 @@ public final class Run {
 
     List<Optional<String>> checks = new ArrayList<>(sample.checkKeptReads());
     progress.accept("checked against the oracle: " + sample.checkedByClass());
-    if (fullCheck.isPresent()) {
+    if (load.catalogue().mix().hasPages()) {
       return checks;
     }
     Stream<Query> searches =

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjLongConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import tessera.bench.engine.Engine;
@@ -55,6 +56,9 @@ final class Sample {
   private static final int MAX_OTHERS = 200;
 
   private static final int BATCHES_PREPARED_AT_ONCE = 4_096;
+
+  private static final Pattern RULED_BY_RELEASE =
+      Pattern.compile("\"(typos|match|relevance|preset)\"");
 
   /** The watched part of a batch, with the moments, by count of events, that it was in flight. */
   private record Written(List<Update> updates, Ack ack, long sentAt, long answeredAt) {}
@@ -168,10 +172,17 @@ final class Sample {
   void setSynonyms(List<List<String>> words) {
     ArrayNode rules = Json.object().arrayNode();
     words.forEach(rule -> rule.forEach(rules.addObject().putArray("words")::add));
+    setSynonyms(rules);
+  }
+
+  void setSynonyms(JsonNode rules) {
     engine
         .setSynonyms(rules)
         .ifPresent(
             ack -> {
+              if (!ack.saved()) {
+                throw new IllegalStateException("the synonyms were not set: " + ack.cause());
+              }
               oracle.setSynonyms(rules, ack.seq());
               synonyms = rules;
               synonymsSince = ack.seq();
@@ -184,9 +195,12 @@ final class Sample {
     if (query.isGet()) {
       return watchedIds.contains(query.argument());
     }
-    // The peers' nearest equivalent of typos matches other listings, in another order.
-    return watch.confines(query.argument())
-        && (engine.hasSnapshots() || !query.argument().contains("\"typos\""));
+    return watch.confines(query.argument()) && canJudge(query);
+  }
+
+  /** Other engines, and other releases, have rules of their own for typos and relevance. */
+  boolean canJudge(Query query) {
+    return engine.ranksAsOracle() || !RULED_BY_RELEASE.matcher(query.argument()).find();
   }
 
   /** Offers the answer to a covered read, to be checked later. */

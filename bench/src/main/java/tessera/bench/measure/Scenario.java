@@ -6,6 +6,8 @@ import java.util.function.DoubleUnaryOperator;
 import tessera.bench.engine.Query;
 import tessera.bench.engine.Update;
 import tessera.bench.workload.Market;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
 
 /** A workload as the driver sends it. All is a pure function of the seed and a number. */
 public abstract sealed class Scenario implements Watch permits MarketScenario, ReferenceScenario {
@@ -25,6 +27,16 @@ public abstract sealed class Scenario implements Watch permits MarketScenario, R
   public abstract Query query(long n, String kind);
 
   public abstract List<String> classes();
+
+  /** False if a {@link QuerySource} is to give no query twice. */
+  public boolean repeats() {
+    return true;
+  }
+
+  /** The rules that are set with the first load. */
+  public JsonNode synonyms() {
+    return Json.object().arrayNode();
+  }
 
   /** Present if every listing can be made again from its id and its updates' numbers. */
   Optional<Market> market() {

@@ -31,6 +31,9 @@ final class Traffic implements AutoCloseable {
   private static final int MAX_READS_IN_FLIGHT_PER_REPLICA = 3_000;
   private static final int SATURATING_READS_PER_REPLICA = 64;
 
+  /** More would queue for so long that a replica shed them, and it would spend its time on that. */
+  private static final int SATURATING_PAGES_PER_REPLICA = 32;
+
   private static final int BACK_OFF_MILLIS = 250;
 
   /** Prime, so that probes fall evenly over the cycle of any flush or refresh. */
@@ -193,7 +196,9 @@ final class Traffic implements AutoCloseable {
     double perSecond = load.searchesPerSecond();
     int replicas = engine.readers().size();
     if (Double.isInfinite(perSecond)) {
-      return new Circuit(SATURATING_READS_PER_REPLICA * replicas, this::read);
+      boolean hasPages = load.catalogue().mix().hasPages();
+      int each = hasPages ? SATURATING_PAGES_PER_REPLICA : SATURATING_READS_PER_REPLICA;
+      return new Circuit(each * replicas, this::read);
     }
     int perReplica = MAX_READS_IN_FLIGHT_PER_REPLICA / Math.min(load.slices(), 3);
     Arrivals arrivals = arrivals(perSecond, scenario.searchSwell(), feed.place());
@@ -308,6 +313,7 @@ final class Traffic implements AutoCloseable {
         n ->
             scenario
                 .checkable(first + n, watchedIds)
+                .filter(sample::canJudge)
                 .map(query -> checkableRead(checkablePages.orSecondPage(query)))
                 .orElse(_ -> CompletableFuture.allOf()));
   }

@@ -136,6 +136,22 @@ final class WriteHistory {
         });
   }
 
+  /** A product's listing in a known snapshot. Batches that overtook others can leave it two. */
+  Stream<ObjectNode> listingsOf(int product, long snapshot) {
+    Market bare = market.withOnly(_ -> false);
+    Stream<String> written =
+        IntStream.iterate(lastEntryByProduct.get(product), entry -> entry > 0, previousByEntry::get)
+            .mapToObj(entry -> update(bare, entry).id());
+    return Stream.concat(Stream.of(market.firstId(product)), written)
+        .distinct()
+        .flatMap(id -> listing(id, snapshot, market).stream());
+  }
+
+  /** How many updates there were from the first load up to a known snapshot. */
+  int updatesUpTo(long snapshot) {
+    return lastEntry(snapshot);
+  }
+
   /** The ids of at most so many updates, drawn evenly from the known seqs of a range. */
   Stream<String> idsWritten(long afterSeq, long upToSeq, int most) {
     int before = lastEntry(afterSeq);

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import tessera.bench.workload.Corpus.Row;
-import tessera.bench.workload.MarketListings.Product;
 
 /**
  * Titles and descriptions from a {@link Corpus}. Products take its rows in turn. Once all have been

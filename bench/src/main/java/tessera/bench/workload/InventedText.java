@@ -5,7 +5,6 @@ import static tessera.bench.workload.Chance.happens;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import tessera.bench.workload.MarketListings.Product;
 
 /** Titles and descriptions of made-up words, each drawn by itself. */
 record InventedText(Traits traits, Vocabulary vocabulary, boolean tiny, boolean brief)

@@ -2,7 +2,6 @@ package tessera.bench.workload;
 
 import java.util.List;
 import java.util.SplittableRandom;
-import tessera.bench.workload.MarketListings.Product;
 
 /** Where the words of a market's listings come from. All are escaped as in a JSON string. */
 interface ListingText {

@@ -9,7 +9,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import tessera.bench.workload.MarketListings.Product;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The {@code market} workload: a marketplace's catalogue, updates and searches, with the untidiness
@@ -35,24 +36,38 @@ public final class Market implements Searches {
 
   /** The members of a listing that no update changes. */
   public static final Set<String> LASTING =
-      Set.of("id", "brand", "category", "seller", "condition", "created", "free_shipping", "specs");
+      Set.of(
+          "id",
+          "brand",
+          "category",
+          "seller",
+          "condition",
+          "created",
+          "free_shipping",
+          "specs",
+          "product",
+          "type",
+          "markets",
+          "rating",
+          "image");
 
   public static final int MIN_LISTINGS = 2;
 
+  private static final int COMMON_WORDS = 100;
   private static final int MAX_BATCH_SIZE = 1_000;
   private static final double GOLDEN_RATIO = 0.6180339887498949;
 
   /** A body for {@code POST /v1/search}, and which of the {@link #CLASSES} it is in. */
   public record Search(String kind, String body) {}
 
-  private final Traits traits;
+  /** What shoppers send, and the shop's rules for synonyms. */
+  private record Shoppers(
+      Searches plain, Searches pages, List<String> commonWords, JsonNode synonyms) {}
 
-  private final Vocabulary vocabulary;
-  private final Watchlist watchlist;
-  private final MarketListings listings;
+  private final Traits traits;
+  private final Listings listings;
   private final MarketWrites writes;
-  private final MarketSearches searches;
-  private final ShopSearches shopSearches;
+  private final Shoppers shoppers;
 
   /** An ordinary day. */
   public Market(long seed, long size) {
@@ -64,37 +79,50 @@ public final class Market implements Searches {
   }
 
   public Market(long seed, long size, Set<Variant> variants, Corpus corpus) {
-    if (size < MIN_LISTINGS) {
-      throw new IllegalArgumentException("a market has at least " + MIN_LISTINGS + " listings");
-    }
-
     var chance = new Chance(seed);
-    traits = new Traits(chance);
-    vocabulary = new Vocabulary(chance, traits);
-    watchlist = new Watchlist(size);
-    listings =
-        new MarketListings(
-            chance, traits, vocabulary, watchlist, size, Set.copyOf(variants), corpus.rows());
-    writes = new MarketWrites(chance, traits, listings, Set.copyOf(variants));
-    searches = new MarketSearches(chance, traits, vocabulary, listings, Set.copyOf(variants));
-    var queries = new ShopQueries(chance, listings, corpus.queries());
-    shopSearches =
-        new ShopSearches(chance, vocabulary, listings, queries, variants.contains(Variant.SPECS));
+    traits = new Traits(chance, Traits.Writes.MARKET);
+    var vocabulary = new Vocabulary(chance, traits);
+    var own =
+        new MarketListings(chance, traits, vocabulary, size, Set.copyOf(variants), corpus.rows());
+    var queries = new ShopQueries(chance, own, corpus.queries());
+    listings = own;
+    writes = new MarketWrites(listings, variants);
+    shoppers =
+        new Shoppers(
+            new MarketSearches(chance, traits, vocabulary, own, variants),
+            new ShopSearches(chance, vocabulary, own, queries, variants.contains(Variant.SPECS)),
+            IntStream.range(0, COMMON_WORDS).mapToObj(vocabulary::shared).toList(),
+            Json.object().arrayNode());
   }
 
-  private Market(Market other, MarketListings listings) {
+  private Market(Listings listings, MarketWrites writes, Shoppers shoppers) {
     this.listings = listings;
-    traits = other.traits;
-    vocabulary = other.vocabulary;
-    watchlist = other.watchlist;
-    writes = other.writes.of(listings);
-    searches = other.searches;
-    shopSearches = other.shopSearches;
+    this.writes = writes;
+    this.shoppers = shoppers;
+    traits = listings.traits;
+  }
+
+  /**
+   * The {@code bazaar} workload: real text, products with variants, and only full results pages.
+   * See journal/bazaar-workload.md.
+   */
+  public static Market bazaar(long seed, long size, PublicText source) {
+    var chance = new Chance(seed);
+    var lexicon = new Lexicon(chance, source);
+    var assortment = new Assortment(chance, source, lexicon);
+    var text = new BazaarText(chance, source, lexicon, assortment);
+    var listings = new BazaarListings(chance, size, assortment, text);
+    var searches = new BazaarSearches(chance, assortment, text, listings);
+    return new Market(
+        listings,
+        new MarketWrites(listings, Set.of()),
+        new Shoppers(searches, searches, List.of(), BazaarSynonyms.of(source.categories())));
   }
 
   /** The same, but other members may be left out of listings and updates, to save time. */
   public Market withOnly(Predicate<String> members) {
-    return new Market(this, listings.withOnly(members));
+    Listings fewer = listings.withOnly(members);
+    return new Market(fewer, writes.of(fewer), shoppers);
   }
 
   /** How many products there are. Each has one listing at a time. */
@@ -136,6 +164,11 @@ public final class Market implements Searches {
     return listings.id(loaded(n), 0);
   }
 
+  /** The id that a product has in the first load. */
+  public String firstId(long product) {
+    return listings.id(listings.product(product), 0);
+  }
+
   /** The n-th update, as a line of a batch. */
   public String write(long n) {
     return writes.write(n);
@@ -171,27 +204,32 @@ public final class Market implements Searches {
 
   /** A shop's full results pages, in place of this class's plain searches. */
   public Searches shopSearches() {
-    return shopSearches;
+    return shoppers.pages;
+  }
+
+  /** The rules that are in force from the first load on. */
+  public JsonNode synonyms() {
+    return shoppers.synonyms.deepCopy();
   }
 
   @Override
   public List<String> classes() {
-    return CLASSES;
+    return shoppers.plain.classes();
   }
 
   @Override
   public Search search(long n) {
-    return searches.search(n);
+    return shoppers.plain.search(n);
   }
 
   @Override
   public Search search(long n, String kind) {
-    return searches.search(n, kind);
+    return shoppers.plain.search(n, kind);
   }
 
   @Override
   public Search searchFor(long product, long n, String kind) {
-    return searches.search(n, kind, _ -> product);
+    return shoppers.plain.searchFor(product, n, kind);
   }
 
   /** A search's body with the cursor that its first page gave. */
@@ -210,13 +248,13 @@ public final class Market implements Searches {
     return intoPeriod < traits.rushSeconds ? traits.rush : swell(seconds);
   }
 
-  /** So many of the words that most listings have. */
+  /** So many of the made-up words that most listings have, up to a hundred. */
   public List<String> commonWords(int count) {
-    return IntStream.range(0, count).mapToObj(vocabulary::shared).toList();
+    return shoppers.commonWords.stream().limit(count).toList();
   }
 
   public Watchlist watchlist() {
-    return watchlist;
+    return listings.watchlist;
   }
 
   /** Listings are not loaded in the order that they are deleted in, nor the hot ones together. */

@@ -10,10 +10,9 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import tessera.bench.workload.Market.Search;
-import tessera.bench.workload.MarketListings.Product;
 
 /** The market's searches. Each is made by a shopper who is after one product of the catalogue. */
-final class MarketSearches {
+final class MarketSearches implements Searches {
   /**
    * Of 10,000 queries in Amazon's Shopping Queries data set (ESCI), how many have one word, two,
    * and so on. The last stands for all the longer ones too.
@@ -84,16 +83,28 @@ final class MarketSearches {
             : List.of("price:asc", "price:asc", "price:asc", "price:desc", "created:desc", latest);
   }
 
-  Search search(long n) {
+  @Override
+  public List<String> classes() {
+    return Market.CLASSES;
+  }
+
+  @Override
+  public Search search(long n) {
     SplittableRandom r = chance.of(30, n, 0);
     return make(shape(r), r.nextLong(listings.count), r);
   }
 
-  Search search(long n, String kind) {
+  @Override
+  public Search search(long n, String kind) {
     return search(n, kind, r -> r.nextLong(listings.count));
   }
 
-  Search search(long n, String kind, ToLongFunction<SplittableRandom> product) {
+  @Override
+  public Search searchFor(long product, long n, String kind) {
+    return search(n, kind, _ -> product);
+  }
+
+  private Search search(long n, String kind, ToLongFunction<SplittableRandom> product) {
     if (!Market.CLASSES.contains(kind)) {
       throw new IllegalArgumentException("no search is of class " + kind);
     }

@@ -1,14 +1,12 @@
 package tessera.bench.workload;
 
 import static tessera.bench.workload.Chance.happens;
-import static tessera.bench.workload.Chance.zipf;
 import static tessera.bench.workload.MarketListings.LARGE_SELLER_ONE_IN;
 
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
-import tessera.bench.workload.MarketListings.Product;
 
 /**
  * The market's updates, as lines of a batch. Products that are not hot take turns to be deleted and
@@ -22,13 +20,13 @@ final class MarketWrites {
 
   private final Chance chance;
   private final Traits traits;
-  private final MarketListings listings;
+  private final Listings listings;
   private final List<Variant> jobs;
   private final long coldCount;
 
-  MarketWrites(Chance chance, Traits traits, MarketListings listings, Set<Variant> variants) {
-    this.chance = chance;
-    this.traits = traits;
+  MarketWrites(Listings listings, Set<Variant> variants) {
+    chance = listings.chance;
+    traits = listings.traits;
     this.listings = listings;
     jobs =
         Stream.of(Variant.RELIST, Variant.SALE, Variant.REFRESH)
@@ -38,8 +36,8 @@ final class MarketWrites {
   }
 
   /** The same updates, of these listings. */
-  MarketWrites of(MarketListings others) {
-    return new MarketWrites(chance, traits, others, Set.copyOf(jobs));
+  MarketWrites of(Listings others) {
+    return new MarketWrites(others, Set.copyOf(jobs));
   }
 
   String write(long n) {
@@ -91,9 +89,7 @@ final class MarketWrites {
       if (isTurnover()) {
         return listings.hotCount + ordinaryBefore / traits.turnoverPeriod % coldCount;
       }
-      return happens(r, traits.hotWrites)
-          ? zipf(r, listings.hotCount, 0.8)
-          : listings.hotCount + r.nextLong(coldCount);
+      return listings.toUpdate(n, r);
     }
 
     private long phase() {
@@ -155,7 +151,7 @@ final class MarketWrites {
       return patch(
           product,
           r.nextBoolean()
-              ? "\"title\":\"" + String.join(" ", listings.title(product, n + 1)) + '"'
+              ? "\"title\":\"" + listings.escapedTitle(product, n + 1) + '"'
               : "\"tags\":" + listings.tags(r));
     }
 

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
-import tessera.bench.workload.MarketListings.Product;
 import tessera.verify.oracle.Json;
 
 /** What shoppers type. A few queries are very popular, and most are rare. */
@@ -97,24 +96,35 @@ final class ShopQueries {
     return listings.product(r.nextLong(listings.count));
   }
 
-  /** A mistake at a space joins two words, and a stray space splits one. */
   private static String asTyped(String text, SplittableRandom r) {
+    String typed = maySlip(text) && happens(r, 0.1) ? withSlip(text, r) : text;
+    if (happens(r, 0.15)) {
+      int end = typed.offsetByCodePoints(0, 1);
+      typed = typed.substring(0, end).toUpperCase(Locale.ROOT) + typed.substring(end);
+    }
+    return typed + (!text.endsWith("s") && happens(r, 0.05) ? "s" : "");
+  }
+
+  /** A mistake at a space joins two words, and a stray space splits one. Short text has none. */
+  static String withSlip(String text, SplittableRandom r) {
+    if (!maySlip(text)) {
+      return text;
+    }
     List<String> letters =
         new ArrayList<>(text.codePoints().mapToObj(Character::toString).toList());
-    if (letters.size() > 3 && happens(r, 0.1)) {
-      int at = 1 + r.nextInt(letters.size() - 1);
-      String stray = Character.toString(r.nextInt('a', 'z' + 1));
-      switch (r.nextInt(6)) {
-        case 0 -> letters.set(at, stray);
-        case 1 -> letters.add(at, stray);
-        case 2 -> letters.add(at - 1, letters.remove(at));
-        case 3 -> letters.add(at, " ");
-        default -> letters.remove(at);
-      }
+    int at = 1 + r.nextInt(letters.size() - 1);
+    String stray = Character.toString(r.nextInt('a', 'z' + 1));
+    switch (r.nextInt(6)) {
+      case 0 -> letters.set(at, stray);
+      case 1 -> letters.add(at, stray);
+      case 2 -> letters.add(at - 1, letters.remove(at));
+      case 3 -> letters.add(at, " ");
+      default -> letters.remove(at);
     }
-    if (happens(r, 0.15)) {
-      letters.set(0, letters.getFirst().toUpperCase(Locale.ROOT));
-    }
-    return String.join("", letters) + (!text.endsWith("s") && happens(r, 0.05) ? "s" : "");
+    return String.join("", letters);
+  }
+
+  private static boolean maySlip(String text) {
+    return text.codePointCount(0, text.length()) > 3;
   }
 }

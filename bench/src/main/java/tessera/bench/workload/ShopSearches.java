@@ -11,7 +11,6 @@ import java.util.SplittableRandom;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import tessera.bench.workload.Market.Search;
-import tessera.bench.workload.MarketListings.Product;
 import tessera.bench.workload.ShopQueries.Intent;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
@@ -126,7 +125,7 @@ final class ShopSearches implements Searches {
     return new Search(CLASSES.get(kind), new Request(intent, r).of(Kind.values()[kind]).toString());
   }
 
-  private static List<JsonNode> choices(String singlyQuoted) {
+  static List<JsonNode> choices(String singlyQuoted) {
     return Json.values(Json.parse('[' + singlyQuoted.replace('\'', '"') + ']'));
   }
 

@@ -9,6 +9,13 @@ import java.util.SplittableRandom;
 final class Traits {
   private static final double SPREAD = 0.1;
 
+  /** The usual figures of the updates, which the fields of the same names describe. */
+  record Writes(
+      int turnoverPeriod, int offerPatches, int popularityPatches, int textPatches, int puts) {
+    static final Writes MARKET = new Writes(20, 50, 12, 8, 20);
+    static final Writes BAZAAR = new Writes(33, 72, 9, 4, 9);
+  }
+
   private final SplittableRandom random;
 
   // Listings.
@@ -60,7 +67,7 @@ final class Traits {
   final double rushSeconds;
   final double rushPeriodSeconds;
 
-  Traits(Chance chance) {
+  Traits(Chance chance, Writes writes) {
     random = chance.of(0, 0, 0);
     words = (int) about(250_000);
     wordSkew = near(0.95);
@@ -75,11 +82,11 @@ final class Traits {
     outOfStock = about(0.15);
     popularitySpread = about(2);
 
-    turnoverPeriod = (int) Math.round(about(20));
-    offerPatches = about(50);
-    popularityPatches = about(12);
-    textPatches = about(8);
-    puts = about(20);
+    turnoverPeriod = (int) Math.round(about(writes.turnoverPeriod));
+    offerPatches = about(writes.offerPatches);
+    popularityPatches = about(writes.popularityPatches);
+    textPatches = about(writes.textPatches);
+    puts = about(writes.puts);
     largePriceMoves = about(1 / 3.0);
     putsWithNewText = about(0.5);
     hotWrites = about(1 / 3.0);

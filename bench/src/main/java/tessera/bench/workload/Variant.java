@@ -22,5 +22,7 @@ public enum Variant {
   /** Half the updates cut every price in turn, and then put every price back. */
   SALE,
   /** Half the updates give every listing in turn a new popularity. */
-  REFRESH
+  REFRESH,
+  /** No text is searched for twice, nor any listing of a category or a seller. */
+  UNIQUE
 }

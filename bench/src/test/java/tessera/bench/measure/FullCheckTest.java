@@ -12,14 +12,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tessera.bench.engine.Engine.Answer;
 import tessera.bench.engine.Query;
 import tessera.bench.engine.Update;
-import tessera.bench.measure.FullCheck.Verdict;
 import tessera.index.schema.Schema;
 import tessera.verify.oracle.Json;
 
 class FullCheckTest {
-  private static final Schema OF_THIS_RELEASE = Schema.listings();
-  private static final Schema OF_0_3_0 = Schema.listings().changedBy("{\"analysis\":3}");
-  private static final Verdict RIGHT = new Verdict(Optional.empty(), false);
 
   private static final String SEARCH =
       "{'q':'toybox','match':'most','typos':true,'sort':'relevance','facets':['brand'],'fields':[]}";
@@ -35,7 +31,7 @@ class FullCheckTest {
 
   @Test
   void eachAnswerIsJudgedAtItsOwnSnapshot() {
-    assertThat(verdicts(OF_THIS_RELEASE, SEARCH, AT_3, AT_2)).containsExactly(RIGHT, RIGHT);
+    assertThat(faults(SEARCH, AT_3, AT_2)).containsExactly(Optional.empty(), Optional.empty());
   }
 
   @ParameterizedTest
@@ -53,12 +49,11 @@ class FullCheckTest {
           'Acme'                | 'Bolt'                | facets
           'fallback':false      | 'fallback':true       | fallback
           """)
-  void aPlantedFaultIsFoundInEitherRelease(String right, String wrong, String member) {
-    for (Schema schema : List.of(OF_THIS_RELEASE, OF_0_3_0)) {
-      Verdict verdict = verdicts(schema, SEARCH, AT_2.replace(right, wrong)).getFirst();
-      assertThat(verdict.fault()).get().asString().contains(member + " should be");
-      assertThat(verdict.differsByFixes()).isFalse();
-    }
+  void aPlantedFaultIsFound(String right, String wrong, String member) {
+    assertThat(faults(SEARCH, AT_2.replace(right, wrong)).getFirst())
+        .get()
+        .asString()
+        .contains(member + " should be");
   }
 
   @Test
@@ -67,22 +62,20 @@ class FullCheckTest {
     String full = AT_2.replace("'fallback'", "'next':'cursor','fallback'");
     String goesOn = full.replace("{'id':'b'},", "");
     String repeats = full.replace(",{'id':'a'}", "");
-    assertThat(verdicts(OF_THIS_RELEASE, search, goesOn, repeats))
-        .map(verdict -> verdict.fault().isPresent())
+    assertThat(faults(search, goesOn, repeats))
+        .map(Optional::isPresent)
         .containsExactly(false, true);
   }
 
   @Test
-  void onlyAnEarlierReleaseMayMissASplitWord() {
+  void aMissedSplitWordIsFound() {
     String lacksToyBox = AT_3.replace("'snapshot':3", "'snapshot':4");
-    assertThat(verdicts(OF_0_3_0, SEARCH, lacksToyBox))
-        .containsExactly(new Verdict(Optional.empty(), true));
-    assertThat(verdicts(OF_THIS_RELEASE, SEARCH, lacksToyBox).getFirst().fault()).isPresent();
+    assertThat(faults(SEARCH, lacksToyBox).getFirst()).isPresent();
   }
 
   /** The batches are acknowledged out of order, and the oracle forgets after each. */
-  private static List<Verdict> verdicts(Schema schema, String search, String... answers) {
-    var check = new FullCheck(schema, 3, 1);
+  private static List<Optional<String>> faults(String search, String... answers) {
+    var check = new FullCheck(Schema.listings(), Json.parse("[]"), 3, 1);
     check.saved(batch("{'delete':{'id':'b'}}"), 3);
     check.saved(batch("{'put':{'id':'b','title':'toybox','brand':'Acme','popularity':1}}"), 2);
     check.saved(batch("{'put':{'id':'c','title':'toy box'}}"), 4);
@@ -92,7 +85,7 @@ class FullCheckTest {
     Stream.of(answers)
         .map(answer -> new Answer(true, () -> Json.parse(json(answer).getBytes(UTF_8))))
         .forEach(answer -> check.keep(new Query("page", json(search)), answer));
-    return check.verdicts(_ -> {});
+    return check.faults(Optional.empty(), _ -> {});
   }
 
   private static Batch batch(String line) {

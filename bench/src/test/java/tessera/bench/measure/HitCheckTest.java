@@ -39,6 +39,10 @@ class HitCheckTest {
       for (String id : ids) {
         assertThat(restored.listing(id, seq, world.market)).isEqualTo(world.oracle.get(seq, id));
       }
+      long snapshot = seq;
+      assertThat(
+              IntStream.range(0, LISTINGS).boxed().flatMap(n -> restored.listingsOf(n, snapshot)))
+          .containsExactlyInAnyOrderElementsOf(world.oracle.export(seq, Json.object()).toList());
     }
   }
 
