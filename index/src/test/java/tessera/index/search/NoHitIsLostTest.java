@@ -136,14 +136,17 @@ class NoHitIsLostTest {
     "grey settee, most, Red settee",
     "grey setee, most typos, Grey mat"
   })
-  void plentyOfMatchesByASynonymHideNoOther(String q, String flags, String other) {
+  void onlyPlentyOfMatchesByASynonymHideNearOnes(String q, String flags, String other) {
     String[] asked = flags.split(" ", -1);
-    List<String> texts = new ArrayList<>(Collections.nCopies(12, "Grey couch"));
+    List<String> texts = new ArrayList<>(Collections.nCopies(9, "Grey couch"));
     texts.add(other);
+    var rules = List.of(List.of("settee", "couch"));
     Shelves shop = Shelves.of("", texts);
 
     assertThat(shop.find(q, asked)).contains(other);
-    assertThat(shop.under(List.of(List.of("settee", "couch"))).find(q, asked)).isEqualTo(texts);
+    assertThat(shop.under(rules).find(q, asked)).isEqualTo(texts);
+    List<String> plenty = Stream.concat(Stream.of("Grey couch"), texts.stream()).toList();
+    assertThat(Shelves.of("", plenty).under(rules).find(q, asked)).containsOnly("Grey couch");
   }
 
   @Test
@@ -249,9 +252,12 @@ class NoHitIsLostTest {
         }
         for (String q : List.of(word, synonym, respelt(word), word + " " + phraseOf(texts))) {
           for (String[] flags : FLAGS) {
+            // Typos and given-up words stand in for too few matches, which a rule may supply.
+            String[] exactly =
+                List.of(flags).contains("prefix") ? new String[] {"prefix"} : new String[0];
             assertThat(after.find(q, flags))
                 .as("%s %s under %s", q, List.of(flags), rules.getLast())
-                .containsAll(before.find(q, flags));
+                .containsAll(givesUpNoWord(q, before) ? before.find(q, exactly) : List.of());
           }
         }
         before = after;

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.index.schema.Field;
@@ -16,7 +15,6 @@ import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tessera.index.text.Analysis;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.MissingNode;
 
 /** Which listings a request's {@code q}, {@code filter} and {@code exclude} select. */
 final class Selection {
@@ -34,9 +32,6 @@ final class Selection {
 
   /** By a listing's telling terms, searched and in the headline. Most matches share theirs. */
   private final Map<List<List<Term>>, Nearness> nearnessByTerms = new HashMap<>();
-
-  /** The same request with no rules, which decides how many words are given up. */
-  private final Supplier<Selection> asTyped;
 
   private final boolean most;
   private final boolean countsWithinFilters;
@@ -70,17 +65,6 @@ final class Selection {
     words.stream().flatMap(Wanted::terms).forEach(telling::add);
     wording.wholeWords.stream().flatMap(List::stream).forEach(telling::addAll);
     most = request.path("match").asString("all").equals("most") && !words.isEmpty();
-    asTyped =
-        () ->
-            synonyms.isEmpty() || listings.guessing() == Oracle.Guessing.AS_LAST_RESORT
-                ? this
-                : new Selection(
-                    request,
-                    MissingNode.getInstance(),
-                    filters,
-                    vocabulary,
-                    all,
-                    countsWithinFilters);
     analysis = schema.analysis();
     candidates =
         Math.max(ENOUGH_MATCHES, Scoring.isAskedFor(request) ? Scoring.window(request, true) : 0);
@@ -170,7 +154,7 @@ final class Selection {
   }
 
   private List<Match> byWords() {
-    int mayLack = most ? asTyped.get().wordsGivenUp() : 0;
+    int mayLack = most ? wordsGivenUp() : 0;
     return listings
         .holding(required, Wanted.cluesOfEach(words), mayLack)
         .filter(this::holdsForAll)

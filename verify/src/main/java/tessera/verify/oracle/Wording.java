@@ -101,8 +101,12 @@ final class Wording {
         rules.completing(query.typed()).forEach(synonym -> add(synonym, true, false, false));
       }
     }
+    List<Synonym> asTyped = alwaysGuesses ? rules.of(query) : List.of();
+    addSynonyms(asTyped, guesses, false);
+    if (alwaysGuesses) {
+      rules.completing(query).forEach(synonym -> add(synonym, true, guesses, false));
+    }
 
-    // This release settles all that depends on other listings before it adds any synonym.
     long exact = extended ? countExact(distinct) + listings.unheld().exactMatches() : 1;
     boolean typos = request.path("typos").asBoolean(false) && exact < PLENTY;
     List<Wanted> lacked =
@@ -130,11 +134,8 @@ final class Wording {
       query.wholeWords().forEach(whole -> addWhole(whole, asWritten));
       return;
     }
-    List<Synonym> asTyped = rules.of(query);
-    asTyped.forEach(synonym -> add(synonym, true, guesses, guesses && typos));
-    query.runs().forEach(run -> addOfBothCharacters(run, asTyped, guesses, guesses && typos));
-    rules.completing(query).forEach(synonym -> add(synonym, true, guesses, false));
     if (guesses && typos) {
+      addSynonyms(asTyped, true, true);
       addDespiteTypos(lacked);
     }
     for (int place = 0; guesses && place < inPlace.size(); place++) {
@@ -233,6 +234,11 @@ final class Wording {
         };
     guesses.forEach(
         terms -> inPlace.stream().skip(guess.from()).forEach(word -> word.addGuess(terms)));
+  }
+
+  private void addSynonyms(List<Synonym> synonyms, boolean guesses, boolean typos) {
+    synonyms.forEach(synonym -> add(synonym, true, guesses, typos));
+    query.runs().forEach(run -> addOfBothCharacters(run, synonyms, guesses, typos));
   }
 
   /** In a run of two, a synonym of each character will do. */

@@ -13,7 +13,7 @@ public interface Census {
 
   /** What is counted. No question depends on an answer of a later kind. */
   enum Kind {
-    /** Listings that have every word as it was typed. */
+    /** Listings that have every word exactly. */
     EXACT_MATCHES,
     /** Listings that have one word of the query, by its place. */
     HOLDERS_OF_WORD,

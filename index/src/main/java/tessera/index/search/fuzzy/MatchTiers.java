@@ -26,7 +26,7 @@ import tessera.index.segment.IndexView;
  *
  * <p>Whether typos count, and how many words a match may lack, is decided by the words alone, among
  * all the listings. Were it decided among those that pass the filters, a further filter could bring
- * in new matches. Synonyms have no say in either, or a new rule could take hits away.
+ * in new matches. A synonym counts as the word itself does.
  */
 public final class MatchTiers {
   /**
@@ -62,7 +62,7 @@ public final class MatchTiers {
   /** How many words a match may lack, or -1 until that is decided. */
   private int givenUp = -1;
 
-  /** The matches of the same words with no filter and no synonym, once they have been needed. */
+  /** The matches of the same words with no filter, once they have been needed. */
   private @Nullable MatchTiers deciding;
 
   /** The matches whose decisions these follow, or else these. */
@@ -204,11 +204,11 @@ public final class MatchTiers {
     if (query.words().isEmpty()) {
       return;
     }
-    if (query.matchOptions().admitsNear() && !areMatchedAsTyped(ENOUGH)) {
+    if (query.matchOptions().admitsNear() && !areMatchedExactly(ENOUGH)) {
       var _ = widen();
       var _ = givenUp();
     }
-    var _ = queryExpansion.givesUpLinks(this::areMatchedAsTyped);
+    var _ = queryExpansion.givesUpLinks(this::areMatchedExactly);
   }
 
   /** Whether words have been given up. No listing here need lack one. */
@@ -236,8 +236,8 @@ public final class MatchTiers {
     return queryExpansion;
   }
 
-  /** Whether so many of the listings that decide have every word exactly, with no synonym. */
-  boolean areMatchedAsTyped(int atLeast) {
+  /** Whether so many of the listings that decide have every word exactly. */
+  boolean areMatchedExactly(int atLeast) {
     return hasAtLeast(
         new Census.Question(Census.Kind.EXACT_MATCHES, subject(0), atLeast),
         MatchTiers::countExact);
@@ -255,12 +255,11 @@ public final class MatchTiers {
   }
 
   private boolean widen() {
-    return queryExpansion.widen(this::areMatchedAsTyped, this::hasCountedMatchAsTyped);
+    return queryExpansion.widen(this::areMatchedExactly, this::hasCountedExactMatch);
   }
 
-  private boolean hasCountedMatchAsTyped() {
-    return (exactCount > 0 && !queryExpansion.hasSynonyms())
-        || (requested.deciding != null && requested.deciding.exactCount > 0);
+  private boolean hasCountedExactMatch() {
+    return exactCount > 0 || (requested.deciding != null && requested.deciding.exactCount > 0);
   }
 
   private int givenUp() {
@@ -272,7 +271,7 @@ public final class MatchTiers {
 
   private int wordsToGiveUp() {
     MatchOptions matchOptions = query.matchOptions();
-    if (!matchOptions.most() || query.words().isEmpty() || areMatchedAsTyped(ENOUGH)) {
+    if (!matchOptions.most() || query.words().isEmpty() || areMatchedExactly(ENOUGH)) {
       return 0;
     }
     var _ = widen();
@@ -300,7 +299,7 @@ public final class MatchTiers {
       Census.Question question, ToLongBiFunction<MatchTiers, Integer> counter) {
     Census.Counter own =
         enough -> {
-          long count = queryExpansion.hasSynonyms() ? 0 : counter.applyAsLong(this, enough);
+          long count = counter.applyAsLong(this, enough);
           return count >= enough || requested.deciding().equals(this)
               ? count
               : counter.applyAsLong(requested.deciding(), enough);
@@ -316,15 +315,12 @@ public final class MatchTiers {
   }
 
   private MatchTiers deciding() {
-    // Widening may have brought in synonyms since the last call.
-    QueryExpansion asTyped = queryExpansion.withoutSynonyms();
-    if (deciding == null || !deciding.queryExpansion.equals(asTyped)) {
+    if (deciding == null) {
       boolean keepsFilters = view.countsWithinFilters() || !query.isFiltered();
       deciding =
-          keepsFilters && asTyped.equals(queryExpansion)
+          keepsFilters
               ? this
-              : new MatchTiers(
-                  view, keepsFilters ? query : query.unfiltered(), asTyped, batch, context);
+              : new MatchTiers(view, query.unfiltered(), queryExpansion, batch, context);
     }
     return deciding;
   }

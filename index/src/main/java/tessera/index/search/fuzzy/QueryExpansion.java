@@ -67,30 +67,11 @@ final class QueryExpansion {
   private @Nullable Boolean widened;
   private boolean hasTypos;
   private boolean hasSynonymsDespiteTypos;
-  private @Nullable QueryExpansion withoutSynonyms;
   private int alternativeCount;
 
   QueryExpansion(
       IndexView view,
       Query query,
-      @Nullable CursorSynonyms ofCursor,
-      Census census,
-      DocBatch batch,
-      SearchContext context) {
-    this(
-        view,
-        query,
-        query.matchOptions().synonyms() ? view.synonyms() : Synonyms.NONE,
-        ofCursor,
-        census,
-        batch,
-        context);
-  }
-
-  private QueryExpansion(
-      IndexView view,
-      Query query,
-      Synonyms rules,
       @Nullable CursorSynonyms ofCursor,
       Census census,
       DocBatch batch,
@@ -105,6 +86,7 @@ final class QueryExpansion {
     typoFinder = new TypoFinder(view, context);
     holders = new HolderCounter(view, query, batch, context);
     synonymForms = new SynonymForms(view, typoFinder, census, holders, context);
+    Synonyms rules = matchOptions.synonyms() ? view.synonyms() : Synonyms.NONE;
     synonyms = new QuerySynonyms(this.query, rules, ofCursor, context);
     // They are not listed, since a long query that repeats a phrase may have millions.
     synonyms.forEach(_ -> countAlternative(), _ -> countAlternative());
@@ -129,23 +111,6 @@ final class QueryExpansion {
 
   CursorSynonyms synonymsForCursor() {
     return synonyms.forCursor(matchOptions.typos() && mayGuess());
-  }
-
-  /** Those that apply despite typos count once this has been {@linkplain #widen widened}. */
-  boolean hasSynonyms() {
-    return hasSynonyms || hasLooseSynonyms();
-  }
-
-  /** This itself, if no rule applies. */
-  QueryExpansion withoutSynonyms() {
-    if (!hasSynonyms()) {
-      return this;
-    }
-    if (withoutSynonyms == null) {
-      withoutSynonyms =
-          new QueryExpansion(view, request, Synonyms.NONE, null, census, batch, context);
-    }
-    return withoutSynonyms;
   }
 
   /** One for each segment. */
@@ -206,8 +171,8 @@ final class QueryExpansion {
    * Lets the words stand for all that ranks as a typo does, and says whether that may find any
    * listing. Call it before anything asks for near matches.
    *
-   * @param areMatched whether so many listings have every word, synonyms and filters aside. It may
-   *     be slow, and is asked only if something depends on it.
+   * @param areMatched whether so many listings have every word, filters aside. It may be slow, and
+   *     is asked only if something depends on it.
    * @param hasOwnMatch whether such a listing is known to be in this index
    */
   boolean widen(IntPredicate areMatched, BooleanSupplier hasOwnMatch) {
@@ -241,8 +206,7 @@ final class QueryExpansion {
 
   /** For questions about the matches. */
   Census census() {
-    return (question, own) ->
-        census.hasAtLeast(question, own, () -> withoutSynonyms().matchesByChance());
+    return (question, own) -> census.hasAtLeast(question, own, this::matchesByChance);
   }
 
   /** Goes by the largest segment. */
@@ -262,13 +226,6 @@ final class QueryExpansion {
     return synonyms;
   }
 
-  /**
-   * Whether any ranks as a typo does. It is known once this has been {@linkplain #widen widened}.
-   */
-  boolean hasLooseSynonyms() {
-    return hasSynonymsOfParts || hasSynonymsDespiteTypos;
-  }
-
   boolean mayGuess() {
     return view.schema().analysis().isExtended()
         && query.words().size() <= MatchOptions.MAX_NEAR_WORDS;
@@ -280,7 +237,8 @@ final class QueryExpansion {
    */
   private long[] wording() {
     String text = request.text();
-    if (hasSynonyms() || !named.isEmpty() || text.length() > MAX_WORDING_CHARS) {
+    boolean hasAnySynonyms = hasSynonyms || hasSynonymsOfParts || hasSynonymsDespiteTypos;
+    if (hasAnySynonyms || !named.isEmpty() || text.length() > MAX_WORDING_CHARS) {
       return new long[0];
     }
     StringBuilder all = new StringBuilder().append((char) text.length()).append(text);
@@ -365,14 +323,14 @@ final class QueryExpansion {
         });
   }
 
-  /** Those that no listing has, unless by a synonym. */
+  /** Those that no listing has. */
   private Set<QueryTerm> unknownWords(boolean hasOwnMatch) {
     Set<QueryTerm> unknown = new LinkedHashSet<>();
     for (int word = 0; word < distinct.size(); word++) {
       int place = word;
       if (!census.hasAtLeast(
           new Census.Question(Census.Kind.HOLDERS_OF_WORD, Integer.toString(place), 1),
-          _ -> hasOwnMatch || withoutSynonyms().isInAnyListing(place) ? 1 : 0)) {
+          _ -> hasOwnMatch || isInAnyListing(place) ? 1 : 0)) {
         unknown.add(distinct.get(word));
       }
     }
