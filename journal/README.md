@@ -110,6 +110,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [A scope, within which the fallbacks are counted](scope.md)
 - [Relevance without statistics](relevance.md)
 - [Ramps, candidates and another engine's hits](ranking-by-values.md)
+- [Defining the page for less work](cheaper-pages.md)
 - [One tokenizer, and what a guess may do](guesses.md)
 
 ## Filters, sorts and facets

@@ -71,8 +71,10 @@ record HitCheck(Schema schema, Market market, Optional<WriteHistory> history, lo
     boolean isOrdered =
         !search.has("match") && !search.path("sort").toString().contains("relevance");
     Unheld hasEachWord = new Unheld(0, Set.copyOf(oracle.unknownWords(oracle.seq(), search)));
+    List<String> uncommon = oracle.uncommonWords(oracle.seq(), search);
     boolean isPossible =
         Stream.of(Unheld.NONE, hasEachWord, Unheld.ONE_MATCH, Unheld.PLENTY)
+            .flatMap(others -> others.withAnyCommon(uncommon))
             .map(others -> oracle.search(oracle.seq(), search, null, others).answer().path("hits"))
             .map(own -> own.valueStream().map(HitCheck::id).toList())
             .anyMatch(own -> isOrdered ? own.equals(ids) : own.containsAll(ids));

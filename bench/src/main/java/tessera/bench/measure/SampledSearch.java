@@ -37,7 +37,7 @@ record SampledSearch(Oracle oracle, Watch watch, long snapshot, ObjectNode searc
     Stream<Unheld> matching =
         confines(search.path("q").asString(""))
             ? Stream.empty()
-            : Stream.of(Unheld.ONE_MATCH, Unheld.PLENTY);
+            : Stream.concat(withCommonWords(Unheld.ONE_MATCH), Stream.of(Unheld.PLENTY));
     return Stream.concat(withoutExactMatches(), matching).map(this::answer);
   }
 
@@ -153,11 +153,10 @@ record SampledSearch(Oracle oracle, Watch watch, long snapshot, ObjectNode searc
    */
   boolean confirmsFirstPage(List<JsonNode> hits, Oracle known) {
     boolean mayHaveMore = hits.size() == search.path("limit").asInt(20);
-    Set<String> ofWatched = wordsOfWatched(known);
     return withoutExactMatches()
-        .map(others -> Stream.concat(ofWatched.stream(), others.words().stream()).collect(toSet()))
+        .map(wordsOfWatched(known)::and)
         .<Function<ObjectNode, JsonNode>>map(
-            had -> request -> known.search(known.seq(), request, null, new Unheld(0, had)).answer())
+            had -> request -> known.search(known.seq(), request, null, had).answer())
         .anyMatch(
             answerTo ->
                 (isByRelevance() && mayHaveMore)
@@ -185,45 +184,49 @@ record SampledSearch(Oracle oracle, Watch watch, long snapshot, ObjectNode searc
     boolean first = !search.has("after");
     List<JsonNode> watched = hits.stream().filter(isWatched).toList();
     ObjectNode bothPages = search.deepCopy().put("limit", 2 * limit);
-    Set<String> known = wordsOfWatched(ofHits);
+    Unheld known = wordsOfWatched(ofHits);
     return withoutExactMatches()
         .anyMatch(
             others -> {
               List<String> all = ids(hits(oracle.search(snapshot, bothPages, null, others)));
               int start = Collections.indexOfSubList(all, ids(watched));
               boolean whole = hits.size() == limit || (watched.isEmpty() && !first);
-              Set<String> had =
-                  Stream.concat(known.stream(), others.words().stream()).collect(toSet());
               List<JsonNode> own =
-                  hits(ofHits.search(ofHits.seq(), search, null, new Unheld(0, had)));
+                  hits(ofHits.search(ofHits.seq(), search, null, known.and(others)));
               return (first ? start == 0 : start >= 0)
                   && (whole || start + watched.size() == all.size())
                   && areSame(own, hits);
             });
   }
 
-  /** Those that some watched listing has, and none of the other oracle's. */
-  private Set<String> wordsOfWatched(Oracle other) {
-    List<String> unknown = oracle.unknownWords(snapshot, search);
-    return other.unknownWords(other.seq(), search).stream()
-        .filter(word -> !unknown.contains(word))
-        .collect(toSet());
+  /** What the watched listings show of the words, and the other oracle's do not. */
+  private Unheld wordsOfWatched(Oracle other) {
+    return new Unheld(
+        0,
+        without(other.unknownWords(other.seq(), search), oracle.unknownWords(snapshot, search)),
+        without(other.uncommonWords(other.seq(), search), oracle.uncommonWords(snapshot, search)));
+  }
+
+  private static Set<String> without(List<String> all, List<String> some) {
+    return all.stream().filter(word -> !some.contains(word)).collect(toSet());
   }
 
   /**
    * The others may have any of the words that no watched listing has, unless it is theirs alone.
    */
   private Stream<Unheld> withoutExactMatches() {
-    List<String> open =
-        oracle.unknownWords(snapshot, search).stream().filter(word -> !confines(word)).toList();
-    return IntStream.range(0, 1 << open.size())
-        .mapToObj(
-            chosen ->
-                IntStream.range(0, open.size())
-                    .filter(n -> (chosen >> n & 1) == 1)
-                    .mapToObj(open::get)
-                    .collect(toSet()))
-        .map(words -> new Unheld(0, words));
+    return Unheld.NONE
+        .withAnyOf(unconfined(oracle.unknownWords(snapshot, search)))
+        .flatMap(this::withCommonWords);
+  }
+
+  /** They may also make any of the words common, with the same exception. */
+  private Stream<Unheld> withCommonWords(Unheld others) {
+    return others.withAnyCommon(unconfined(oracle.uncommonWords(snapshot, search)));
+  }
+
+  private List<String> unconfined(List<String> words) {
+    return words.stream().filter(word -> !confines(word)).toList();
   }
 
   /** Whether only watched listings can have these words exactly. */

@@ -49,6 +49,22 @@ class SampledSearchTest {
     assertThat(sample.checkedInPart()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"9, oak", "10, table"})
+  void aWordsTyposDependOnHowManyOtherHeadlinesHaveIt(int tablets, String first) {
+    ObjectNode search = Json.parse(LENIENT.argument()).asObject();
+    var most = new Query("search", search.put("q", "oak tablet").put("match", "most").toString());
+    put("oak", "watched", "Oak table");
+    put("table", "watched", "Tablet");
+    put("c", "watched", "Lamp");
+    IntStream.range(1, tablets).forEach(n -> put("t" + n, "other", "Tablet"));
+    sample.applyWrites();
+
+    assertThat(engine.answer(most).at("/hits/0/id").asString()).isEqualTo(first);
+    assertThat(fault(most, _ -> {})).isEmpty();
+    assertThat(fault(most, all -> all.add(listing("c")))).isPresent();
+  }
+
   /** With typos, other listings decide what matches, so only the hits can be checked. */
   @ParameterizedTest
   @CsvSource(

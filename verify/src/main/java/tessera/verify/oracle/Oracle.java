@@ -496,6 +496,11 @@ public final class Oracle {
     return selection(snapshot, snapshot, request).unknownWords();
   }
 
+  /** The same, of those that get typos because fewer than ten listings have them. */
+  public List<String> uncommonWords(long snapshot, JsonNode request) {
+    return selection(snapshot, snapshot, Search.speltOut(request)).uncommonWords();
+  }
+
   private Search prepareSearch(Snapshot listings, long began, JsonNode given) {
     JsonNode request = notingId(Search.speltOut(given), listings);
     return new Search(

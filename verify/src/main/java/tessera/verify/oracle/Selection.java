@@ -89,6 +89,10 @@ final class Selection {
     }
   }
 
+  List<String> uncommonWords() {
+    return wording.uncommonWords();
+  }
+
   List<String> unknownWords() {
     return wording.unknownWords();
   }

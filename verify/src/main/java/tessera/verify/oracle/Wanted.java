@@ -86,6 +86,11 @@ final class Wanted {
     guesses.add(terms);
   }
 
+  /** Whether a rule applies to it as it was typed. */
+  boolean hasSynonym() {
+    return !synonyms.isEmpty();
+  }
+
   void allowTypos() {
     if (word.typed().length() >= 5) {
       slips.addAll(vocabulary.wordsWithoutDigits(this::isSlipFor));
@@ -107,6 +112,11 @@ final class Wanted {
     if (unfinished && word.typed().length() == 4 && !alphabet.isEmpty()) {
       slips.addAll(vocabulary.wordsWithoutDigits(this::hasNearStart));
     }
+  }
+
+  /** Whether it gets typos even if some listing has it. */
+  boolean isLongEnoughForTypos() {
+    return word.maxTypos() > 0;
   }
 
   /** Whether it counts as a slip for a word, which is among some terms. */

@@ -48,10 +48,15 @@ final class Wording {
   private final List<Field> searchedFields;
   private final List<Wanted> inPlace = new ArrayList<>();
   private final List<Wanted> distinct;
+
+  /** Those that may be slips. */
+  private final List<Wanted> doubted;
+
   private final Map<String, Term> termsById = new HashMap<>();
   private final Analysis analysis;
   private final Vocabulary vocabulary;
   private final Set<String> unknown = new LinkedHashSet<>();
+  private final Set<String> uncommon = new LinkedHashSet<>();
 
   /** For some words, a term that a listing has if its headline has the word. */
   private final Map<Term, Term> headlineTerms = new HashMap<>();
@@ -109,12 +114,17 @@ final class Wording {
 
     long exact = extended ? countExact(distinct) + listings.unheld().exactMatches() : 1;
     boolean typos = request.path("typos").asBoolean(false) && exact < PLENTY;
+    boolean most = request.path("match").asString("all").equals("most");
+    doubted =
+        distinct.stream()
+            .filter(word -> typos && !(extended && alwaysGuesses && isSpeltRight(word, most)))
+            .toList();
     List<Wanted> lacked =
-        guesses && typos && exact == 0
-            ? distinct.stream().filter(word -> isRare(word, 1)).toList()
+        guesses && exact == 0
+            ? doubted.stream().filter(word -> isRare(word, 1)).toList()
             : List.of();
     if (typos) {
-      distinct.forEach(Wanted::allowTypos);
+      doubted.forEach(Wanted::allowTypos);
       lacked.forEach(Wanted::allowTyposOfUnknown);
       if (request.has("preset")) {
         lacked.forEach(Wanted::allowTypoInShortStart);
@@ -172,6 +182,11 @@ final class Wording {
   /** The words, as typed or in a synonym, that get typos because too few listings have them. */
   List<String> unknownWords() {
     return List.copyOf(unknown);
+  }
+
+  /** The words, as typed, that ten listings could have shown to be spelt right. */
+  List<String> uncommonWords() {
+    return List.copyOf(uncommon);
   }
 
   /** Those of some fields, and that of its id if the query names it. */
@@ -237,8 +252,18 @@ final class Wording {
   }
 
   private void addSynonyms(List<Synonym> synonyms, boolean guesses, boolean typos) {
-    synonyms.forEach(synonym -> add(synonym, true, guesses, typos));
-    query.runs().forEach(run -> addOfBothCharacters(run, synonyms, guesses, typos));
+    for (Synonym synonym : synonyms) {
+      add(synonym, true, guesses, typos && wordsFor(synonym).anyMatch(doubted::contains));
+    }
+    for (UnspacedRun run : query.runs()) {
+      addOfBothCharacters(
+          run, synonyms, guesses, typos && doubted.contains(inPlace.get(run.firstWord())));
+    }
+  }
+
+  /** Those that it stands for. */
+  private Stream<Wanted> wordsFor(Synonym synonym) {
+    return inPlace.subList(synonym.from(), synonym.to()).stream();
   }
 
   /** In a run of two, a synonym of each character will do. */
@@ -345,7 +370,7 @@ final class Wording {
   private void add(Synonym synonym, boolean isExact, boolean guesses, boolean typos) {
     hasSynonyms = true;
     List<Wanted> words = wordsOf(synonym, guesses, typos);
-    inPlace.subList(synonym.from(), synonym.to()).forEach(word -> word.addSynonym(words, isExact));
+    wordsFor(synonym).forEach(word -> word.addSynonym(words, isExact));
   }
 
   private List<Wanted> wordsOf(Synonym synonym, boolean guesses, boolean typos) {
@@ -355,6 +380,7 @@ final class Wording {
       Wanted wanted = new Wanted(word, List.of(), vocabulary);
       if (typos
           && word.mayHaveTypoIfUnknown()
+          && !query.forms().contains(word.word())
           && isRare(wanted, word.maxTypos() > 0 ? PLENTY : 1)) {
         wanted.allowTypos();
         wanted.allowTyposOfUnknown();
@@ -382,7 +408,12 @@ final class Wording {
         IntFunction<List<String>> meant =
             at ->
                 known.stream().filter(word -> inPlace.get(at).mayMean(word, at == chosen)).toList();
-        found.addAll(rules.despiteTypos(query, meant));
+        Predicate<Wanted> isSlip =
+            word ->
+                (doubted.contains(word) && word.isLongEnoughForTypos()) || lacked.contains(word);
+        rules.despiteTypos(query, meant).stream()
+            .filter(synonym -> wordsFor(synonym).anyMatch(isSlip))
+            .forEach(found::add);
       }
     }
     found.forEach(synonym -> add(synonym, false, true, false));
@@ -411,10 +442,32 @@ final class Wording {
     return ways.stream().map(words -> new Alternative(synonym.from(), synonym.to(), words));
   }
 
+  /** A rule's own word is if ten listings have it, and under "most" any that ten headlines have. */
+  private boolean isSpeltRight(Wanted word, boolean most) {
+    if (!most && !word.hasSynonym()) {
+      return false;
+    }
+    List<Field> headline = searchedFields.stream().filter(Field::headline).toList();
+    boolean isCommon =
+        listings.unheld().commonWords().contains(word.typed())
+            || countExact(
+                    List.of(word),
+                    word.hasSynonym() || headline.isEmpty() ? searchedFields : headline)
+                == PLENTY;
+    if (!isCommon) {
+      uncommon.add(word.typed());
+    }
+    return isCommon;
+  }
+
   private long countExact(List<Wanted> words) {
+    return countExact(words, searchedFields);
+  }
+
+  private long countExact(List<Wanted> words, List<Field> fields) {
     return listings
         .holding(List.of(), Wanted.cluesOfEach(words), 0)
-        .map(item -> terms(item, searchedFields))
+        .map(item -> terms(item, fields))
         .filter(terms -> words.stream().allMatch(word -> word.isExactlyIn(terms)))
         .limit(PLENTY)
         .count();

@@ -3,10 +3,12 @@ package tessera.verify.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
 
 /** Which words get typos, and that a synonym counts for that as the word itself does. */
 class WhenTyposCountTest extends ShopFixture {
@@ -41,6 +43,51 @@ class WhenTyposCountTest extends ShopFixture {
     put("right", "'title':'Couch'");
 
     assertThat(ids("'q':'sofa','typos':true")).containsExactly("right");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"title, all", "description, all", "title, most", "description, most"})
+  void aWordThatARuleAnswersHasNoTyposInARareQuery(String field, String match) {
+    rules("'words':['pants','trousers']", "'words':['plants','greenery']");
+    putMany(9, "blue", "'%s':'Blue trousers'".formatted(field));
+    put("typo", "'title':'Red plants'");
+    put("typo-of-synonym", "'title':'Red trousels'");
+    put("synonym-of-typo", "'title':'Red greenery'");
+    String search = "'q':'red pants','typos':true,'match':'%s'".formatted(match);
+    assertThat(lackedBy("typo", search)).isEmpty();
+
+    put("tenth", "'%s':'Blue trousers'".formatted(field));
+
+    for (String id : List.of("typo", "typo-of-synonym", "synonym-of-typo")) {
+      assertThat(lackedBy(id, search)).as(id).containsExactly("pants");
+    }
+  }
+
+  @Test
+  void underMostAWordThatTenHeadlinesHaveHasNoTypos() {
+    putMany(9, "t", "'title':'Tablet','seller':'them'");
+    putMany(20, "d", "'title':'Case','description':'For a tablet'");
+    put("table", "'title':'Walnut table','seller':'me'");
+    String search = "'q':'wallnut tablet','preset':'shopper'";
+    assertThat(lackedBy("table", search)).isEmpty();
+
+    put("tenth", "'title':'Tablets','seller':'them'");
+
+    assertThat(lackedBy("table", search)).containsExactly("tablet");
+    assertThat(lackedBy("table", search + ",'filter':{'seller':'me'}")).containsExactly("tablet");
+    assertThat(lackedBy("table", search + ",'scope':{'seller':'me'}")).isEmpty();
+    assertThat(ids(search + ",'match':'all'")).containsExactly("table");
+
+    catalogue.apply(Stream.of(json("'delete':{'id':'t0'}")));
+    assertThat(lackedBy("table", search)).isEmpty();
+  }
+
+  private List<String> lackedBy(String id, String search) {
+    return answer(search + ",'explain':['%s']".formatted(id))
+        .findValue("missing_words")
+        .valueStream()
+        .map(JsonNode::stringValue)
+        .toList();
   }
 
   private void rules(String... rules) {

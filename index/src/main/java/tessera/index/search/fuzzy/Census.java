@@ -15,6 +15,8 @@ public interface Census {
   enum Kind {
     /** Listings that have every word exactly. */
     EXACT_MATCHES,
+    /** Listings that show one word of the query to be spelt right, by its place. */
+    WITNESSES_OF_WORD,
     /** Listings that have one word of the query, by its place. */
     HOLDERS_OF_WORD,
     /** Listings that have one word of a synonym. */

@@ -3,13 +3,13 @@ package tessera.index.search.fuzzy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -64,8 +64,10 @@ final class QueryExpansion {
   private final List<SegmentTerms> segments = new ArrayList<>();
   private List<PairSynonyms> pairs = List.of();
 
+  /** The words that may be slips. Neither the others nor their synonyms get typos. */
+  private final Set<QueryTerm> doubted = new HashSet<>();
+
   private @Nullable Boolean widened;
-  private boolean hasTypos;
   private boolean hasSynonymsDespiteTypos;
   private int alternativeCount;
 
@@ -85,7 +87,7 @@ final class QueryExpansion {
     matchOptions = query.matchOptions();
     typoFinder = new TypoFinder(view, context);
     holders = new HolderCounter(view, query, batch, context);
-    synonymForms = new SynonymForms(view, typoFinder, census, holders, context);
+    synonymForms = new SynonymForms(view, this.query.forms(), typoFinder, census, holders, context);
     Synonyms rules = matchOptions.synonyms() ? view.synonyms() : Synonyms.NONE;
     synonyms = new QuerySynonyms(this.query, rules, ofCursor, context);
     // They are not listed, since a long query that repeats a phrase may have millions.
@@ -178,12 +180,17 @@ final class QueryExpansion {
   boolean widen(IntPredicate areMatched, BooleanSupplier hasOwnMatch) {
     if (widened == null) {
       boolean extended = view.schema().analysis().isExtended();
-      hasTypos = matchOptions.typos() && !(extended && areMatched.test(MatchTiers.ENOUGH));
-      widened = hasTypos;
-      if (hasTypos) {
+      if (matchOptions.typos() && !(extended && areMatched.test(MatchTiers.ENOUGH))) {
         var _ = segments();
-        distinct.forEach(QueryTerm::allowTypos);
+        for (int word = 0; word < distinct.size(); word++) {
+          if (!extended || !isSpeltRight(word)) {
+            doubted.add(distinct.get(word));
+            distinct.get(word).allowTypos();
+          }
+        }
       }
+      boolean hasTypos = !doubted.isEmpty();
+      widened = hasTypos;
       if (mayGuess()) {
         widened |= addGuesses();
         if (givesUpLinks(areMatched)) {
@@ -276,16 +283,20 @@ final class QueryExpansion {
     }
     if (hasSynonyms) {
       synonyms.forEach(
-          synonym -> addGuess(synonym, synonymForms.loosely(synonym, hasTypos)),
+          synonym -> addGuess(synonym, synonymForms.loosely(synonym, isDoubted(synonym))),
           synonym -> addGuess(synonym, synonymForms.loosely(synonym, false)));
     }
     if (synonymForms.hasLooseForms()) {
-      addPairs(
-          term -> term.guessed,
-          (synonym, all) -> {
-            all.addAll(synonymForms.exactly(synonym));
-            all.addAll(synonymForms.loosely(synonym, hasTypos));
-          });
+      for (PairSynonyms pair : pairs) {
+        QueryTerm term = byPlace.get(pair.run().firstWord());
+        term.guessed.addConjunction(
+            pair.forms(
+                view,
+                (synonym, all) -> {
+                  all.addAll(synonymForms.exactly(synonym));
+                  all.addAll(synonymForms.loosely(synonym, doubted.contains(term)));
+                }));
+      }
     }
     return hasAny || synonymForms.hasLooseForms();
   }
@@ -315,7 +326,9 @@ final class QueryExpansion {
     unknown.forEach(term -> term.allowTyposOfUnknown(matchOptions.shopper(), batch));
     synonyms.forEachDespiteTypos(
         (synonym, place) -> {
-          if (place == Synonyms.ANY_CATALOGUE || unknown.contains(byPlace.get(place))) {
+          if (place == Synonyms.ANY_CATALOGUE
+              ? wordsOf(synonym).stream().anyMatch(QueryTerm::mayHaveTypos)
+              : unknown.contains(byPlace.get(place))) {
             hasSynonymsDespiteTypos = true;
             addGuess(synonym, synonymForms.exactly(synonym));
             addGuess(synonym, synonymForms.loosely(synonym, false));
@@ -328,27 +341,45 @@ final class QueryExpansion {
     Set<QueryTerm> unknown = new LinkedHashSet<>();
     for (int word = 0; word < distinct.size(); word++) {
       int place = word;
-      if (!census.hasAtLeast(
-          new Census.Question(Census.Kind.HOLDERS_OF_WORD, Integer.toString(place), 1),
-          _ -> hasOwnMatch || isInAnyListing(place) ? 1 : 0)) {
+      if (doubted.contains(distinct.get(word))
+          && !census.hasAtLeast(
+              new Census.Question(Census.Kind.HOLDERS_OF_WORD, Integer.toString(word), 1),
+              enough -> hasOwnMatch ? 1 : countHolders(place, false, enough))) {
         unknown.add(distinct.get(word));
       }
     }
     return unknown;
   }
 
-  private boolean isInAnyListing(int word) {
-    for (SegmentTerms segment : segments()) {
-      if (holders.count(segment.exact(word), segment.live, 1) > 0) {
-        return true;
-      }
-    }
-    return false;
+  /**
+   * Whether enough listings show that. Without {@code most}, a neighbour of a common word may be
+   * all that there is to find, so only a rule's own words are spared. See journal/cheaper-pages.md.
+   */
+  private boolean isSpeltRight(int word) {
+    boolean isOfRule = distinct.get(word).hasSynonym;
+    return (isOfRule || matchOptions.most())
+        && census.hasAtLeast(
+            new Census.Question(
+                Census.Kind.WITNESSES_OF_WORD, Integer.toString(word), MatchTiers.ENOUGH),
+            enough -> countHolders(word, !isOfRule, enough));
+  }
+
+  private long countHolders(int word, boolean inHeadline, int enough) {
+    return holders.count(index -> segments.get(index).exact(word), inHeadline, enough);
+  }
+
+  private boolean isDoubted(Synonym synonym) {
+    return wordsOf(synonym).stream().anyMatch(doubted::contains);
+  }
+
+  /** Those that it stands for. */
+  private List<QueryTerm> wordsOf(Synonym synonym) {
+    return byPlace.subList(synonym.from(), synonym.to());
   }
 
   private void addGuess(Synonym synonym, WordForms forms) {
     countAlternative();
-    byPlace.subList(synonym.from(), synonym.to()).forEach(term -> term.guessed.addAll(forms));
+    wordsOf(synonym).forEach(term -> term.guessed.addAll(forms));
   }
 
   /**
@@ -371,19 +402,18 @@ final class QueryExpansion {
       synonyms.forEach(this::addSynonym, this::addSynonym);
 
       pairs = PairSynonyms.of(query, synonyms, this::countAlternative);
-      addPairs(term -> term.exact, (synonym, all) -> all.addAll(synonymForms.exactly(synonym)));
+      for (PairSynonyms pair : pairs) {
+        byPlace
+            .get(pair.run().firstWord())
+            .exact
+            .addConjunction(
+                pair.forms(view, (synonym, all) -> all.addAll(synonymForms.exactly(synonym))));
+      }
     }
     for (Alternative start : query.completions()) {
       byPlace
           .subList(start.from(), start.to())
           .forEach(term -> term.exact.addStart(start.words().getFirst()));
-    }
-  }
-
-  private void addPairs(
-      Function<QueryTerm, WordForms> formsOf, BiConsumer<Synonym, WordForms> add) {
-    for (PairSynonyms pair : pairs) {
-      formsOf.apply(byPlace.get(pair.run().firstWord())).addConjunction(pair.forms(view, add));
     }
   }
 
@@ -401,7 +431,10 @@ final class QueryExpansion {
   private void addSynonym(Synonym synonym) {
     countAlternative();
     WordForms forms = synonymForms.exactly(synonym);
-    byPlace.subList(synonym.from(), synonym.to()).forEach(term -> term.exact.addAll(forms));
+    for (QueryTerm term : wordsOf(synonym)) {
+      term.exact.addAll(forms);
+      term.hasSynonym = true;
+    }
   }
 
   private void countAlternative() {

@@ -23,6 +23,9 @@ final class QueryTerm {
   /** What else counts, as a typo does. */
   final WordForms guessed;
 
+  /** Whether a rule applies to it as it was typed. */
+  boolean hasSynonym;
+
   private final IndexView view;
   private final TypoFinder typoFinder;
   private final int letters;
@@ -57,6 +60,10 @@ final class QueryTerm {
 
   void allowTypos() {
     mayHaveTypos = word.maxTypos() > 0;
+  }
+
+  boolean mayHaveTypos() {
+    return mayHaveTypos;
   }
 
   /** Whether its guesses are all that counts besides its exact forms. */

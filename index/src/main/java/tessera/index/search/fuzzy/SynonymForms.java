@@ -27,6 +27,7 @@ final class SynonymForms {
   private record Key(String text, String beside, Degree degree) {}
 
   private final IndexView view;
+  private final List<String> typed;
   private final TypoFinder typoFinder;
   private final Census census;
   private final HolderCounter holders;
@@ -37,11 +38,13 @@ final class SynonymForms {
 
   SynonymForms(
       IndexView view,
+      List<String> typed,
       TypoFinder typoFinder,
       Census census,
       HolderCounter holders,
       SearchContext context) {
     this.view = view;
+    this.typed = typed;
     this.typoFinder = typoFinder;
     this.census = census;
     this.holders = holders;
@@ -105,12 +108,16 @@ final class SynonymForms {
     return forms;
   }
 
-  /** A word that enough listings have is spelt right, as it would be if it were typed alone. */
+  /**
+   * A word that enough listings have is spelt right, as it would be if it were typed alone. One of
+   * the query's own has been decided on already.
+   */
   private void addTypos(List<QueryWord> words, List<Alternative> others) {
     for (int place = 0; place < words.size(); place++) {
       QueryWord word = words.get(place);
       int enough = word.maxTypos() > 0 ? MatchTiers.ENOUGH : 1;
       if (word.mayHaveTypoIfUnknown()
+          && !typed.contains(word.word())
           && !census.hasAtLeast(
               new Census.Question(Census.Kind.HOLDERS_OF_SYNONYM, word.word(), enough),
               wanted -> holders.count(justWord(word.word()), wanted))) {

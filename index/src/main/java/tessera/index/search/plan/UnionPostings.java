@@ -389,14 +389,21 @@ public final class UnionPostings implements Clause {
     return false;
   }
 
-  /** How many members are not deleted, or any number from {@code enough} on if that many are. */
-  public int countLive(LiveSegment live, int enough, DocBatch batch, SearchContext context) {
+  /**
+   * How many members pass some filters and are not deleted, or any from {@code enough} up to that.
+   */
+  public int countLive(
+      LiveSegment live,
+      List<DocFilter> filters,
+      int enough,
+      DocBatch batch,
+      SearchContext context) {
     int count = 0;
     for (int from = 0, want = enough; from < segmentSize && count < enough && !isEmpty(); ) {
       context.check();
       want = Math.min(4 * want, DocBatch.CAPACITY);
       from = read(from, segmentSize, want, batch);
-      for (int i = 0; i < batch.count; i++) {
+      for (int i = 0, kept = DocFilter.keepAll(filters, batch.docs, batch.count); i < kept; i++) {
         count += live.isLive(batch.docs[i]) ? 1 : 0;
       }
     }
