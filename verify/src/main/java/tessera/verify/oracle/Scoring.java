@@ -60,8 +60,8 @@ final class Scoring {
         .anyMatch(key -> key.asString().equals("relevance"));
   }
 
-  static int window(JsonNode request, boolean fellBack) {
-    return request.path("window").asInt(fellBack ? 300 : 100);
+  static int window(JsonNode request, boolean isDeep) {
+    return request.path("window").asInt(isDeep ? 300 : 100);
   }
 
   ObjectNode score(Match match, List<Match> window) {

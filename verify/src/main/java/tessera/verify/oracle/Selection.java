@@ -19,6 +19,7 @@ import tools.jackson.databind.JsonNode;
 /** Which listings a request's {@code q}, {@code filter} and {@code exclude} select. */
 final class Selection {
   private static final int ENOUGH_MATCHES = 10;
+  private static final int MAX_SHORT_WORDS = 5;
 
   private final Vocabulary vocabulary;
   private final Listings listings;
@@ -67,7 +68,11 @@ final class Selection {
     most = request.path("match").asString("all").equals("most") && !words.isEmpty();
     analysis = schema.analysis();
     candidates =
-        Math.max(ENOUGH_MATCHES, Scoring.isAskedFor(request) ? Scoring.window(request, true) : 0);
+        Math.max(
+            ENOUGH_MATCHES,
+            Scoring.isAskedFor(request)
+                ? Scoring.window(request, words.size() > MAX_SHORT_WORDS)
+                : 0);
     isWordless = words.isEmpty() && !query.isBlank();
     named = Set.copyOf(request.path("also").findValuesAsString("id"));
 

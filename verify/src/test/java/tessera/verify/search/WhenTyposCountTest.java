@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 
-/** Which words get typos, and that a synonym counts for that as the word itself does. */
+/** Which words get typos and how many are given up. A synonym counts as the word itself. */
 class WhenTyposCountTest extends ShopFixture {
   @ParameterizedTest
   @CsvSource({
@@ -80,6 +80,26 @@ class WhenTyposCountTest extends ShopFixture {
 
     catalogue.apply(Stream.of(json("'delete':{'id':'t0'}")));
     assertThat(lackedBy("table", search)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          99  | red oak bar cart lid     | ``            | 100
+          100 | red oak bar cart lid     | ``            | 100
+          100 | red oak bar cart lid     | ,'window':300 | 101
+          100 | red oak bar cart lid top | ``            | 101
+          """)
+  void fiveWordsAreGivenUpOnlyUntilAHundredMatch(int near, String q, String members, int total) {
+    putMany(near, "near", "'title':'Red oak bar cart top'");
+    put("far", "'title':'Red hat'");
+
+    JsonNode answer = answer("'preset':'shopper','q':'%s'%s".formatted(q, members));
+
+    assertThat(answer.at("/total/value").intValue()).isEqualTo(total);
   }
 
   private List<String> lackedBy(String id, String search) {

@@ -67,8 +67,8 @@ final class LevelSurvey {
     this.wording = wording;
     most = options.most();
     isPlainKeystroke = options.prefix() && !most;
-    wanted = Math.max(MatchTiers.ENOUGH, options.candidates());
-    int divisor = options.prefix() && options.candidates() == 0 ? LESS_FOR_A_KEYSTROKE : 1;
+    wanted = Math.max(MatchTiers.ENOUGH, options.candidates(wordCount));
+    int divisor = options.prefix() && options.candidates(wordCount) == 0 ? LESS_FOR_A_KEYSTROKE : 1;
     maxKept = MAX_KEPT / divisor;
     keptOfLarge = KEPT_OF_LARGE / divisor;
     this.batch = batch;

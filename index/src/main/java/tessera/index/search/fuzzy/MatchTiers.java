@@ -278,7 +278,7 @@ public final class MatchTiers {
     int missing = 0;
     for (int enough = ENOUGH;
         missing + 1 < queryExpansion.wordCount() && !areMatchedLacking(missing, enough);
-        enough = Math.max(ENOUGH, matchOptions.candidates())) {
+        enough = Math.max(ENOUGH, matchOptions.candidates(queryExpansion.wordCount()))) {
       missing++;
     }
     return missing;

@@ -12,7 +12,7 @@ import tools.jackson.databind.JsonNode;
  *
  * @param prefix the last word may be the start of a word
  * @param most listings that lack some words may match, if few have them all
- * @param candidates once a word is given up, more are until so many listings have the rest
+ * @param candidatesIfShort see {@link #candidates}
  * @param shopper the text may have {@link QueryOperators}, and a start of four letters a typo
  */
 public record MatchOptions(
@@ -20,10 +20,17 @@ public record MatchOptions(
     boolean typos,
     boolean most,
     boolean synonyms,
-    int candidates,
+    int candidatesIfShort,
+    int candidatesIfLong,
     boolean shopper) {
   public static final int MAX_NEAR_WORDS = 64;
   private static final int MAX_WORDS_OF_TWO_EDITS = 16;
+
+  /**
+   * A longer query is often a pasted title, whose product lies deeper. See
+   * journal/cheaper-pages.md.
+   */
+  private static final int MAX_SHORT_WORDS = 5;
 
   static MatchOptions read(RequestBody body) {
     return new MatchOptions(
@@ -41,8 +48,14 @@ public record MatchOptions(
         // pasted queries, and not to select listings. See journal/most-words.md.
         body.read("match", MatchOptions::isMost).orElse(false),
         body.read("synonyms", RequestBody::flag).orElse(true),
-        Relevance.candidates(body),
+        Relevance.candidates(body, true),
+        Relevance.candidates(body, false),
         Preset.isShopper(body));
+  }
+
+  /** Once one of so many words is given up, more are until this many listings have the rest. */
+  public int candidates(int wordCount) {
+    return wordCount <= MAX_SHORT_WORDS ? candidatesIfShort : candidatesIfLong;
   }
 
   /** Whether there may be matches that do not have every word exactly. */

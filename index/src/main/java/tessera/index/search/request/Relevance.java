@@ -80,9 +80,10 @@ public final class Relevance {
     return Optional.empty();
   }
 
-  /** How many near matches a request needs to fill its window; 0 if it has another sort. */
-  static int candidates(RequestBody body) {
-    return isAskedFor(body) ? readWindow(body).orElse(DEFAULT_FALLBACK_WINDOW) : 0;
+  /** How many near matches a request wants to score; 0 if it has another sort. */
+  static int candidates(RequestBody body, boolean isShort) {
+    int usual = isShort ? DEFAULT_WINDOW : DEFAULT_FALLBACK_WINDOW;
+    return isAskedFor(body) ? readWindow(body).orElse(usual) : 0;
   }
 
   /**
