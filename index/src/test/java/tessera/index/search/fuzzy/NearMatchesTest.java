@@ -23,9 +23,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.index.Json;
 import tessera.index.SearchContext;
-import tessera.index.search.Searcher;
+import tessera.index.memory.HeapBudget;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.request.SearchRequest;
+import tessera.index.search.result.IndexSearch;
+import tessera.index.search.result.SearchBuffers;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tools.jackson.databind.JsonNode;
@@ -61,7 +63,13 @@ class NearMatchesTest {
               segment(n -> n % 101 < 23 && n % 101 > 0),
               segment(n -> n % 101 == 0)));
 
-  private static final Searcher SEARCHER = new Searcher();
+  private static final SearchBuffers BUFFERS = new SearchBuffers(HeapBudget.OF_THIS_JVM);
+
+  /** The words are common here, and still have to get typos. */
+  private static final Census DOUBTING =
+      (question, own) ->
+          question.kind() != Census.Kind.WITNESSES_OF_WORD
+              && Census.OF_ONE_INDEX.hasAtLeast(question, own);
 
   static IntStream wordSets() {
     return IntStream.range(0, 1 << WORDS.size()).filter(set -> set % 3 != 2 && set > 0);
@@ -215,9 +223,9 @@ class NearMatchesTest {
     byte[] body =
         "{'q':'%s','match':'most',%s}".formatted(q, members).replace('\'', '"').getBytes(UTF_8);
     BytesRefBuilder answer = new BytesRefBuilder();
-    var _ =
-        SEARCHER.search(
-            view, SearchRequest.parse(Json.read(body), Titles.SCHEMA), null, context, answer);
+    SearchRequest request = SearchRequest.parse(Json.read(body), Titles.SCHEMA);
+    IndexSearch search = new IndexSearch(view, request, null, DOUBTING, BUFFERS, context);
+    var _ = search.result(null).write(request, search, answer);
     return Json.MAPPER.readTree("{" + answer.get().utf8ToString() + "}");
   }
 
