@@ -33,7 +33,7 @@ public final class Schema {
              "created": {"type": "time"},
              "popularity": {"type": "number"}},
            "rank": "popularity",
-           "analysis": 5}
+           "analysis": 6}
           """);
 
   private final List<Field> fields;

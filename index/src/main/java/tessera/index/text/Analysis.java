@@ -80,19 +80,37 @@ public record Analysis(int version, List<Language> languages) {
     return version > 4 ? GermanCuts.FIFTH : GermanCuts.THIRD;
   }
 
+  /** Whether it has the {@link EscapedHtml} of version 6. */
+  public boolean readsEscapedHtml() {
+    return version > 5;
+  }
+
+  /**
+   * A text in which this version finds the HTML that the newest finds in the given one. A write
+   * goes by that, whatever the index has.
+   */
+  public String withNewestHtml(String text) {
+    if (readsEscapedHtml() || (text.indexOf('<') < 0 && text.indexOf('&') < 0)) {
+      return text;
+    }
+    String html = EscapedHtml.read(wellFormed(text));
+    return isRevised() ? html : Html.strip(new BytesRef(html), false).utf8ToString();
+  }
+
   /** What is left of UTF-8 once any HTML is read. */
   BytesRef shown(BytesRef text) {
     return isRevised()
-        ? Html.strip(text, readsRaisedMarks())
+        ? Html.strip(readsEscapedHtml() ? EscapedHtml.read(text) : text, readsRaisedMarks())
         : isExtended() ? Markup.strip(text) : text;
   }
 
   /** What is left of a text once any HTML and raised marks are read. */
   public String shown(String text) {
     return lowered(
-        text.indexOf('<') < 0 && text.indexOf('&') < 0
-            ? text
-            : shown(new BytesRef(wellFormed(text))).utf8ToString());
+        NumberSign.lowered(
+            text.indexOf('<') < 0 && text.indexOf('&') < 0
+                ? text
+                : shown(new BytesRef(wellFormed(text))).utf8ToString()));
   }
 
   String lowered(String text) {

@@ -5,10 +5,13 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.text.TextPattern.Value;
@@ -22,7 +25,7 @@ public final class CertainWords {
   private record AsWritten(int from, int to, PhraseMatcher phrase) {}
 
   /** A range that it has if it is indexed by a word, which is not just a part of one of its own. */
-  private record Respelt(int from, int to, String word, PhraseMatcher phrase) {
+  private record Respelt(int from, int to, String word, NumberSign sign, PhraseMatcher phrase) {
     /** 1.500 is indexed as 1500 and as 1.5, and the second is a guess. */
     boolean mayBeThousandsIn(List<String> foldings) {
       return NUMBER
@@ -41,9 +44,19 @@ public final class CertainWords {
       }
       // The text spells it otherwise, and its number may be a piece. A size's sides may have units.
       List<String> numbers = NUMBER.matcher(word).results().map(MatchResult::group).toList();
-      return numbers.stream()
+      return IntStream.range(0, numbers.size())
+          .mapToObj(at -> (at == 0 ? sign.mark : "") + numbers.get(at))
           .map(number -> new PhraseMatcher(number).in(foldings, (_, _) -> false))
           .anyMatch(own -> numbers.size() == 1 ? own.isInDoubt() : own == Presence.LIKELY);
+    }
+  }
+
+  /** One plain spelling of the number at a place. */
+  private record Signed(int place, String plain, NumberSign sign) {
+    /** The index does not say which of a text's numbers gave a word, so all must agree. */
+    boolean isInDoubt(Map<String, Set<NumberSign>> signs) {
+      return signs.getOrDefault(plain, Set.of()).stream()
+          .anyMatch(own -> sign.in(own) != Presence.CERTAIN);
     }
   }
 
@@ -56,6 +69,7 @@ public final class CertainWords {
   private final List<String> ownFoldings;
   private final List<AsWritten> written = new ArrayList<>();
   private final List<Respelt> respelt = new ArrayList<>();
+  private final List<Signed> numbers = new ArrayList<>();
 
   /** The words may have HTML, as a listing's text may. */
   public CertainWords(String words, Analysis analysis) {
@@ -67,6 +81,16 @@ public final class CertainWords {
     written.add(new AsWritten(0, count, new PhraseMatcher(analysis.lowered(query.written))));
     BitSet bound = new BitSet();
     List<TextPiece> pieces = query.pieces();
+    Quantities.read(
+        query.folded,
+        pieces,
+        () -> true,
+        number ->
+            numbers.add(
+                new Signed(
+                    query.firstWordOf(number.from()),
+                    number.plain(),
+                    NumberSign.of(query.folded, pieces, number))));
     for (int first = 0, end = 1; end <= pieces.size(); end++) {
       if (end == pieces.size() || !Codes.areLinked(pieces.get(end - 1), pieces.get(end))) {
         addCompound(query, first, end);
@@ -111,7 +135,7 @@ public final class CertainWords {
       runsLike(last, query).forEach(run -> written.add(new AsWritten(from, to, run)));
       return;
     }
-    StringBuilder text = new StringBuilder();
+    StringBuilder text = new StringBuilder(NumberSign.of(query.folded, query.pieces(), first).mark);
     query.pieces().subList(first, end).forEach(each -> text.append(each.text()).append(each.gap()));
     written.add(new AsWritten(from, to, new PhraseMatcher(text.toString())));
     if (to - from > 1) {
@@ -136,7 +160,21 @@ public final class CertainWords {
   }
 
   private void addSpelling(int from, int to, String word) {
-    respelt.add(new Respelt(from, to, word, new PhraseMatcher(Language.isStem(word) ? "" : word)));
+    NumberSign sign =
+        numbersOf(from, from + 1).map(Signed::sign).findFirst().orElse(NumberSign.NONE);
+    PhraseMatcher phrase = new PhraseMatcher(Language.isStem(word) ? "" : sign.mark + word);
+    respelt.add(new Respelt(from, to, word, sign, phrase));
+  }
+
+  private Stream<Signed> numbersOf(int from, int to) {
+    return numbers.stream().filter(number -> from <= number.place && number.place < to);
+  }
+
+  /** A sign that is asked for must be there, and no spelling of the number may have another. */
+  private boolean hasItsSigns(Respelt range, Map<String, Set<NumberSign>> signs) {
+    return numbersOf(range.from, range.to).noneMatch(number -> number.isInDoubt(signs))
+        && (range.sign.in(NumberSign.NONE) == Presence.CERTAIN
+            || numbersOf(range.from, range.to).map(Signed::plain).anyMatch(signs::containsKey));
   }
 
   public boolean areIn(List<Value> values) {
@@ -155,8 +193,10 @@ public final class CertainWords {
     if (held.cardinality() < count) {
       Set<String> indexed = wordsOf(values);
       List<String> all = foldings.stream().flatMap(List::stream).toList();
+      Map<String, Set<NumberSign>> signs = numbers.isEmpty() ? Map.of() : NumberSign.byNumber(all);
       for (Respelt range : respelt) {
         if (indexed.contains(range.word)
+            && hasItsSigns(range, signs)
             && !range.mayBePartIn(all)
             && !range.mayBeThousandsIn(all)
             && !range.mayBeThousandsIn(ownFoldings)) {
@@ -164,7 +204,7 @@ public final class CertainWords {
         }
       }
     }
-    return held.cardinality() == count;
+    return count > 0 && held.cardinality() == count;
   }
 
   /** Those that they are indexed by, but for the parts of German compounds. */

@@ -28,13 +28,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Leaves of a seller's HTML what a browser would show, by the parser of the HTML standard. */
 final class Html {
-  /** Text with none of these is taken as it is, so that {@code Shirt <XL>} keeps its size. */
-  private static final Pattern SIGN =
+  private static final Pattern TAG =
       Pattern.compile(
           "</[a-z]|<(?:w?br|p|li|[ou]l|h[1-6r]|t[dr]|img|div|span|font|strong)[\\s/>]|<!--"
-              + "|<[a-z]{1,16}\\s{1,8}(?:href|src|class|style|id)="
-              + "|&#x?\\p{XDigit}{1,32};|&(\\w{1,32});",
+              + "|<[a-z]{1,16}\\s{1,8}(?:href|src|class|style|id)=",
           Pattern.CASE_INSENSITIVE);
+
+  /** Text with none of these is taken as it is, so that {@code Shirt <XL>} keeps its size. */
+  private static final Pattern SIGN =
+      Pattern.compile(TAG + "|&#x?\\p{XDigit}{1,32};|&(\\w{1,32});", Pattern.CASE_INSENSITIVE);
 
   private static final Set<String> UNSHOWN =
       names("script style template title iframe noembed noframes datalist rp");
@@ -85,6 +87,10 @@ final class Html {
         && SIGN.matcher(text)
             .results()
             .anyMatch(sign -> sign.group(1) == null || Entities.isNamedEntity(sign.group(1)));
+  }
+
+  static boolean hasTag(String text) {
+    return text.indexOf('<') >= 0 && TAG.matcher(text).find();
   }
 
   /** Takes and gives UTF-8. */

@@ -84,7 +84,7 @@ final class Markup {
     return has(text, '<') || has(text, '&');
   }
 
-  private static boolean has(BytesRef text, char wanted) {
+  static boolean has(BytesRef text, char wanted) {
     int end = text.offset + text.length;
     return ByteSearch.indexOf(text.bytes, text.offset, end, wanted) < end;
   }

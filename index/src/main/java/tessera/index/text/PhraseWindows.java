@@ -46,7 +46,7 @@ final class PhraseWindows {
     return windows;
   }
 
-  /** A fraction is read with the number before it, unless that is one too. */
+  /** A number is read with any sign, and a fraction with a number before it that is not one too. */
   private static int startOfContext(String folded, int at) {
     int word = folded.lastIndexOf(' ', at) + 1;
     int end = word;
@@ -54,7 +54,8 @@ final class PhraseWindows {
       end--;
     }
     int before = folded.lastIndexOf(' ', end - 1) + 1;
-    return Ascii.isDigitAt(folded, end - 1) && folded.indexOf('/', before, end) < 0 ? before : word;
+    boolean isWhole = Ascii.isDigitAt(folded, end - 1) && folded.indexOf('/', before, end) < 0;
+    return isWhole || (end > 0 && "-+±∓➖➕".indexOf(folded.charAt(end - 1)) >= 0) ? before : word;
   }
 
   private static int endOfWord(String folded, int at) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
@@ -26,6 +27,9 @@ public record TextPattern(
     List<List<List<String>>> words,
     @Nullable Predicate<List<Value>> check,
     @Nullable ParsedQuery guessedAt) {
+  /** One word, which any text has. */
+  private static final List<List<List<String>>> ANY_TEXT = List.of(List.of(List.of()));
+
   public TextPattern(
       Analysis analysis, List<List<List<String>>> words, @Nullable Predicate<List<Value>> check) {
     this(analysis, words, check, null);
@@ -35,6 +39,10 @@ public record TextPattern(
   public record Value(String text, @Nullable Language language) {
     String shownBy(Analysis analysis) {
       return analysis.shown(Analysis.wellFormed(text));
+    }
+
+    Value withNewestHtml(Analysis analysis) {
+      return new Value(analysis.withNewestHtml(text), language);
     }
   }
 
@@ -51,19 +59,42 @@ public record TextPattern(
 
   /** Every word, without a guess. */
   public static TextPattern ofCertainWords(String text, Analysis analysis) {
+    CertainWords certain = new CertainWords(analysis.withNewestHtml(text), analysis);
     return new TextPattern(
-        analysis, ofWords(text, analysis).words, new CertainWords(text, analysis)::areIn);
+        analysis,
+        ofWords(text, analysis).words,
+        values ->
+            certain.areIn(values.stream().map(value -> value.withNewestHtml(analysis)).toList()));
   }
 
   /** A text's words side by side in one value. It takes no stems, and so no languages. */
   public static TextPattern ofPhrase(String text, Presence least, int analysisVersion) {
     Analysis analysis = new Analysis(analysisVersion, List.of());
-    String shown = new Value(text, null).shownBy(analysis);
-    PhraseMatcher phrase = new PhraseMatcher(shown);
+    Value wanted = new Value(text, null);
+    Function<Value, String> reading =
+        value ->
+            (least == Presence.CERTAIN ? value.withNewestHtml(analysis) : value).shownBy(analysis);
+    PhraseMatcher phrase = new PhraseMatcher(reading.apply(wanted));
     return new TextPattern(
         analysis,
-        spellingsOf(analysis.parse(shown, false)),
-        inAny(value -> phrase.in(value.shownBy(analysis)).compareTo(least) >= 0));
+        spellingsOf(analysis.parse(wanted.shownBy(analysis), false)),
+        inAny(value -> phrase.in(reading.apply(value)).compareTo(least) >= 0));
+  }
+
+  /**
+   * A pattern of the newest analysis, in those texts whose HTML an older one has misread. No list
+   * can lead to them, since the index may lack their words.
+   */
+  public static TextPattern ofMisreadHtml(TextPattern newest, Analysis older) {
+    return new TextPattern(
+        older,
+        ANY_TEXT,
+        inAny(value -> !value.withNewestHtml(older).equals(value)).and(newest::isIn));
+  }
+
+  /** Whether a text may have it whatever words that is indexed by. */
+  public boolean needsNoWord() {
+    return words.equals(ANY_TEXT);
   }
 
   /** A phrase by any guess, which may also put it within German compounds. */

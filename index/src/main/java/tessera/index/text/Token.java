@@ -10,8 +10,9 @@ import static tessera.index.text.Presence.LIKELY;
  *
  * @param text folded, with its plural and without apostrophes
  * @param seam what parts it from the token before
+ * @param sign none, unless it is a number
  */
-record Token(String text, Kind kind, Seam seam) {
+record Token(String text, Kind kind, Seam seam, NumberSign sign) {
   enum Kind {
     LETTERS,
     /** Letters that ended in 's. */

@@ -34,6 +34,7 @@ public final class Tokens {
 
   private final List<Token> tokens = new ArrayList<>();
   private Seam seam = Seam.SPACE;
+  private NumberSign sign = NumberSign.NONE;
 
   private Tokens() {}
 
@@ -72,6 +73,7 @@ public final class Tokens {
     for (int i = 0; i < pieces.size(); i++) {
       TextPiece piece = pieces.get(i);
       TextPiece next = i + 1 < pieces.size() ? pieces.get(i + 1) : null;
+      all.sign = NumberSign.of(folded, pieces, i);
       switch (piece.kind()) {
         case UNSPACED, MARKED -> piece.characters().forEach(each -> all.add(each, Kind.UNSPACED));
         case EMOJI -> all.add(piece.text(), Kind.EMOJI);
@@ -89,7 +91,8 @@ public final class Tokens {
   }
 
   private void add(String text, Kind kind) {
-    tokens.add(new Token(text, kind, seam));
+    tokens.add(new Token(text, kind, seam, sign));
+    sign = NumberSign.NONE;
     seam = Seam.SPACE;
   }
 

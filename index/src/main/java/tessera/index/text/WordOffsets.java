@@ -27,7 +27,9 @@ public final class WordOffsets {
     TextPassage whole = TextPassage.traced(start, written::set);
     shown =
         analysis.isExtended() && Html.isIn(text)
-            ? Html.trace(whole, analysis.readsRaisedMarks())
+            ? Html.trace(
+                analysis.readsEscapedHtml() ? EscapedHtml.read(whole, TextPassage.of(text)) : whole,
+                analysis.readsRaisedMarks())
             : whole;
     analysis.traceWords(
         TextPassage.traced(shown.text, (from, to) -> current = new Span(from, to)),

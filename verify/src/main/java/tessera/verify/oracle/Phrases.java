@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
@@ -45,26 +46,37 @@ record Phrases(Schema schema) {
   /** What lies side by side in a text is the product's to say. PhrasePropertiesTest checks that. */
   Predicate<Item> in(List<Field> fields, String text, boolean isPhrase, Presence least) {
     if (least == Presence.GUESSED) {
-      TextPattern pattern =
-          isPhrase
-              ? TextPattern.ofGuessedPhrase(text, analysisOf(fields))
-              : TextPattern.ofGuessedWords(text, analysisOf(fields));
-      return item -> pattern.isIn(values(item, fields));
+      TextPattern own = guessed(text, isPhrase, analysisOf(fields));
+      TextPattern newest =
+          guessed(text, isPhrase, new Analysis(Analysis.VERSION, own.analysis().languages()));
+      return item ->
+          own.isIn(values(item, fields, UnaryOperator.identity()))
+              || (!values(item, fields, schema.analysis()::withNewestHtml)
+                      .equals(values(item, fields, UnaryOperator.identity()))
+                  && newest.isIn(values(item, fields, UnaryOperator.identity())));
     }
+    UnaryOperator<String> html =
+        least == Presence.CERTAIN ? schema.analysis()::withNewestHtml : UnaryOperator.identity();
     if (isPhrase) {
       ParsedQuery query = analysisOf(List.of()).parse(shown(text), false);
-      PhraseMatcher phrase = new PhraseMatcher(shown(text));
+      PhraseMatcher phrase = new PhraseMatcher(shown(html.apply(text)));
       return item ->
           hasWords(item, fields, query)
-              && values(item, fields).stream()
+              && values(item, fields, html).stream()
                   .map(value -> phrase.in(shown(value.text())))
                   .anyMatch(found -> found.compareTo(least) >= 0);
     }
     ParsedQuery query = analysisOf(fields).parseEveryWord(shown(text));
-    CertainWords words = new CertainWords(text, analysisOf(fields));
+    CertainWords words = new CertainWords(html.apply(text), analysisOf(fields));
     return item ->
         hasWords(item, fields, query)
-            && (least != Presence.CERTAIN || words.areIn(values(item, fields)));
+            && (least != Presence.CERTAIN || words.areIn(values(item, fields, html)));
+  }
+
+  private static TextPattern guessed(String text, boolean isPhrase, Analysis analysis) {
+    return isPhrase
+        ? TextPattern.ofGuessedPhrase(text, analysis)
+        : TextPattern.ofGuessedWords(text, analysis);
   }
 
   Reading read(JsonNode request) {
@@ -188,10 +200,13 @@ record Phrases(Schema schema) {
     return new Filters(schema).values(item, field.name()).stream().map(JsonNode::stringValue);
   }
 
-  private List<TextPattern.Value> values(Item item, List<Field> fields) {
+  private List<TextPattern.Value> values(
+      Item item, List<Field> fields, UnaryOperator<String> html) {
     return fields.stream()
         .flatMap(
-            field -> texts(item, field).map(text -> new TextPattern.Value(text, field.language())))
+            field ->
+                texts(item, field)
+                    .map(text -> new TextPattern.Value(html.apply(text), field.language())))
         .toList();
   }
 

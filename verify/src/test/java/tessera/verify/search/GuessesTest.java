@@ -104,6 +104,48 @@ class GuessesTest extends ShopFixture {
           title | vitamine d    | Vitamine d'origine         | GUESS
           title | men shoe      | Men's shoes                | YES
           title | i 🍕 you       | I 🍺 you 🍕                  | NO
+          title | -2.50         | Lens -2.50                 | YES
+          title | -2.50         | Lens (−2,50)               | YES
+          title | –2.50         | SPH:－２.５０                  | YES
+          title | -2.50         | +1.00/-2.50                | YES
+          title | -2.50         | 度数-2.50                    | YES
+          title | -2.50         | Lens +2.50                 | GUESS
+          title | −2.50         | Lens ＋2.50                 | GUESS
+          title | -2.50         | Lens ±2.50                 | GUESS
+          title | -2.50         | Lens +/-2.50               | GUESS
+          title | -2.50         | Lens 2.50                  | GUESS
+          title | -2.50         | Lens ➕2.50                 | GUESS
+          title | -2.50         | Lens - 2.50                | LIKELY
+          title | -20           | Ages 10-20                 | LIKELY
+          title | -20           | 10°-20°                    | LIKELY
+          title | -10°C         | Bag +10°C                  | GUESS
+          title | -10°C         | From -10°C to +10°C        | YES
+          title | -5            | -10...-5                   | YES
+          title | -.50          | Lens +.50                  | GUESS
+          title | -1/2          | Offset +1/2                | GUESS
+          title | -$5           | Voucher +$5                | GUESS
+          title | +2.50         | Lens -2.50                 | GUESS
+          title | +2.50         | Cable 2.50 m               | LIKELY
+          title | ±2.50         | Lens +/-2.50               | YES
+          title | 2.50          | Lens +2.50                 | YES
+          title | 2.50          | Lens -2.50                 | LIKELY
+          title | 2.50          | Lens ➖2.50                 | LIKELY
+          title | 2.50          | Lens ˗2.50                 | LIKELY
+          title | 2.50          | Lens ⁻2.50                 | LIKELY
+          title | 2.50          | Lens <sup>-</sup>2.50      | LIKELY
+          title | ⁻2.50         | Lens ⁺2.50                 | GUESS
+          title | ﹣2.50         | Lens ﹢2.50                 | GUESS
+          title | -2.50         | Lens &minus;2.50           | YES
+          title | -2.50         | Lens <b>-</b>2.50          | YES
+          title | 2 pack        | Socks - 2 pack             | YES
+          title | 2 pack        | Socks--2 pack              | YES
+          title | lens -2.50    | Lens +2.50                 | GUESS
+          title | sph-2.50      | SPH+2.50                   | GUESS
+          title | sph-2.50      | SPH -2.50                  | YES
+          title | - 2.50        | Lens + 2.50                | GUESS
+          title | 3+1           | Set 3-1                    | GUESS
+          title | 10-20         | Ages 10 – 20               | YES
+          title | x 1234        | X-1234                     | YES
           """)
   void aPhraseNeedsTheWordsThemselves(String field, String phrase, String text, Has has) {
     ObjectNode filter = filter(field, "phrase", phrase);
@@ -181,6 +223,27 @@ class GuessesTest extends ShopFixture {
           title | Men&#39;s hat | Men's hat                  | YES
           title | <b>red</b> pan | Pan, red                  | YES
           title | &amp;lt; pan  | &amp;lt; pan               | YES
+          title | -2.50 lens    | Lens -2.50                 | YES
+          title | -2.50 lens    | Lens +2.50                 | GUESS
+          title | lens -2.50    | +2.50 lens                 | GUESS
+          title | lens -2.50    | 2.50 lens                  | GUESS
+          title | lens ˗2.50    | +2.50 lens                 | GUESS
+          title | lens ➖2.50    | +2.50 lens ➖               | GUESS
+          title | lens 2.50     | -2.50 lens                 | GUESS
+          title | lens -2.5     | -2.50 lens                 | YES
+          title | lens -2.50    | -2,5 lens                  | YES
+          title | lens -2.5     | +2.50 lens                 | GUESS
+          title | lens 2.5      | -2.50 lens                 | GUESS
+          title | lens 2.5      | +2.50 lens                 | YES
+          title | -1.00 +2.50   | +1.00 -2.50                | GUESS
+          title | -1.00 +2.50   | +2.50 -1.00                | YES
+          title | -5 volt       | Regulator -5V              | YES
+          title | -5 volt       | Regulator +5V              | GUESS
+          title | -5 volt       | Regulator +5V, -5 °C       | GUESS
+          title | -5"           | Offset +5 inch             | GUESS
+          title | -12500        | Balance +12 500            | GUESS
+          title | sph-2.50      | SPH+2.50                   | GUESS
+          title | socks - 2 pk  | 2 pack of socks            | YES
           """)
   void wordsTakeAGuessOnlyToShowOrSpare(String field, String words, String text, Has has) {
     ObjectNode filter = filter(field, "words", words);

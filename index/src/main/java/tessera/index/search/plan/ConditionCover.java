@@ -125,7 +125,7 @@ final class ConditionCover implements Shortcut {
           knownSize += list.size();
           isExact = false;
         }
-        yield true;
+        yield !text.pattern().needsNoWord();
       }
       case Condition.Exists _, Condition.Not _ -> false;
     };

@@ -94,7 +94,7 @@ record ConditionFilters(
 
   private DocFilter ofText(Condition.Text text, boolean holds, int depth) {
     TextFilter filter = new TextFilter(text, this);
-    if (filter.cover().isEmpty()) {
+    if (filter.passesNone()) {
       return constant(!holds);
     }
     return holds ? filter : new Complement(filter, batch.nested(depth));

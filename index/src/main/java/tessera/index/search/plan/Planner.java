@@ -271,7 +271,7 @@ public final class Planner {
     if (text.readsListings()) {
       costlyFilters.add(filter::keepByText);
     }
-    return !filter.cover().isEmpty();
+    return !filter.passesNone();
   }
 
   private boolean requireCovered(Condition condition, @Nullable ConditionCover cover) {

@@ -29,13 +29,17 @@ final class TextFilter implements DocFilter {
     this.condition = condition;
     this.segment = segment;
     for (List<List<String>> spellings : condition.pattern().allSpellings()) {
-      if (!addWord(spellings)) {
+      if (condition.pattern().needsNoWord() || !addWord(spellings)) {
         break;
       }
     }
   }
 
-  /** Empty if no doc passes. */
+  boolean passesNone() {
+    return cover.isEmpty() && !condition.pattern().needsNoWord();
+  }
+
+  /** Empty if no doc passes, or if any may. */
   List<Postings> cover() {
     return cover;
   }

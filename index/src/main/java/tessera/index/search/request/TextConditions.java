@@ -40,7 +40,17 @@ final class TextConditions {
     if (!text.isString()) {
       throw RequestBody.badField(field.name(), operator + " must be a string");
     }
-    return of(List.of(field), text.stringValue(), operator.equals("phrase"), effect);
+    boolean isPhrase = operator.equals("phrase");
+    Condition.Text listed = of(List.of(field), text.stringValue(), isPhrase, effect);
+    Analysis own = analysisOf(listed.fields(), schema);
+    if (effect != Effect.SPARES || own.readsEscapedHtml()) {
+      return listed;
+    }
+    Analysis newest = new Analysis(Analysis.VERSION, own.languages());
+    TextPattern misread =
+        TextPattern.ofMisreadHtml(patternOf(text.stringValue(), isPhrase, effect, newest), own);
+    return new Condition.Any(
+        List.of(listed, conditionOf(listed.fields(), misread, '&' + listed.meaning())));
   }
 
   /** The fields are searched ones, in the schema's order. */
@@ -51,20 +61,19 @@ final class TextConditions {
               .formatted(MAX_COUNT, MAX_CHARS));
     }
     TextPattern pattern = patternOf(text, isPhrase, effect, analysisOf(fields, schema));
-    boolean needsHeadline = fields.stream().allMatch(Field::headline);
-    long alike =
-        schema.fields().stream().filter(needsHeadline ? Field::headline : Field::searched).count();
     StringBuilder meaning = new StringBuilder().append(schema.analysis().version());
     fields.forEach(field -> meaning.append(',').append(field.ordinal()).append(field.language()));
     meaning.append(effect);
     meaning.append(isPhrase ? '"' : ' ').append(text);
+    return conditionOf(fields, pattern, meaning.toString());
+  }
+
+  private Condition.Text conditionOf(List<Field> fields, TextPattern pattern, String meaning) {
+    boolean needsHeadline = fields.stream().allMatch(Field::headline);
+    long alike =
+        schema.fields().stream().filter(needsHeadline ? Field::headline : Field::searched).count();
     return new Condition.Text(
-        fields,
-        pattern,
-        needsHeadline,
-        alike == fields.size(),
-        meaning.toString(),
-        LocalDigest.of(meaning.toString()));
+        fields, pattern, needsHeadline, alike == fields.size(), meaning, LocalDigest.of(meaning));
   }
 
   private TextPattern patternOf(String text, boolean isPhrase, Effect effect, Analysis analysis) {

@@ -1,0 +1,126 @@
+package tessera.index.text;
+
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * What stands before a number. The index has no signs, so only a text can tell -2.50 from +2.50.
+ * Folding has made a hyphen of every dash.
+ */
+enum NumberSign {
+  NONE("", 0),
+  MINUS("-", -1),
+  PLUS("+", 1),
+  BOTH("±", 0),
+  /** It may be a minus, but is more often a hyphen or a range: "X-1234", "10-20", "Socks - 2". */
+  DASH("- ", -1),
+  /** The same of a plus: "3+1". */
+  AND("+ ", 1);
+
+  /** The end of the gap before a number. A currency may stand on either side of its sign. */
+  private static final Pattern MARK =
+      Pattern.compile(
+          "(?<opening>(?:[\\s(\\[{:=,;/~<>≤≥≈|→、【「]|\\.\\.)[\"'“„«]?\\p{Sc}?)?"
+              + "(?<mark>\\+/?-|-/?\\+|[-+±∓])\\p{Sc}?(?<space>\\s+)?\\z");
+
+  /** More than {@link #MARK} needs of a gap. */
+  private static final int MAX_GAP_CHARS = 16;
+
+  private static final Pattern RAISED =
+      Pattern.compile(
+          "(?<![\\p{L}\\p{N}])(?:([˗⁻]|%s)|[˖⁺]|%s)(?=[.,]?\\d)"
+              .formatted(RaisedMarks.raised('-'), RaisedMarks.raised('+')));
+
+  /** What gives a number this sign at the start of a text. */
+  final String mark;
+
+  private final int direction;
+
+  NumberSign(String mark, int direction) {
+    this.mark = mark;
+    this.direction = direction;
+  }
+
+  /** Keeps a raised sign from being dropped as a footnote or an accent. */
+  static String lowered(String text) {
+    return Folding.isAscii(text)
+        ? text
+        : RAISED.matcher(text).replaceAll(sign -> sign.group(1) == null ? "+" : "-");
+  }
+
+  /** That of one of a folded text's pieces. */
+  static NumberSign of(String folded, List<TextPiece> pieces, int index) {
+    TextPiece piece = pieces.get(index);
+    if (!piece.startsWithDigit() || folded.startsWith("+", piece.start())) {
+      return NONE;
+    }
+    if (index == 0) {
+      return after(" " + folded.substring(0, piece.start()));
+    }
+    TextPiece before = pieces.get(index - 1);
+    return switch (before.kind()) {
+      case WORD -> after(before.gap());
+      case UNSPACED, MARKED -> after(" " + before.gap());
+      case EMOJI -> after(" " + before.text().replace('➖', '-').replace('➕', '+') + before.gap());
+    };
+  }
+
+  private static NumberSign after(String gap) {
+    if (gap.isBlank()) {
+      return NONE;
+    }
+    Matcher found = MARK.matcher(gap);
+    if (!found.find(Math.max(0, gap.length() - MAX_GAP_CHARS))) {
+      return NONE;
+    }
+    boolean isSure = found.group("opening") != null && found.group("space") == null;
+    return switch (found.group("mark")) {
+      case "-" -> isSure ? MINUS : DASH;
+      case "+" -> isSure ? PLUS : AND;
+      default -> BOTH;
+    };
+  }
+
+  /** For each plain spelling of a number in some folded texts, the signs that it has there. */
+  static Map<String, Set<NumberSign>> byNumber(List<String> foldings) {
+    Map<String, Set<NumberSign>> signs = new HashMap<>();
+    for (String folded : foldings) {
+      List<TextPiece> pieces = Analysis.piecesByNewestRules(folded);
+      Quantities.read(
+          folded,
+          pieces,
+          () -> true,
+          number ->
+              signs
+                  .computeIfAbsent(number.plain(), _ -> EnumSet.noneOf(NumberSign.class))
+                  .add(of(folded, pieces, number)));
+    }
+    return signs;
+  }
+
+  static NumberSign of(String folded, List<TextPiece> pieces, Quantities.Spelling number) {
+    return number.before().isEmpty() ? of(folded, pieces, number.from()) : NONE;
+  }
+
+  /** Whether a number that is wanted with this sign is the one that a text has with its own. */
+  Presence in(NumberSign own) {
+    if (this == own) {
+      return Presence.CERTAIN;
+    }
+    if (direction * own.direction < 0) {
+      return Presence.GUESSED;
+    }
+    return switch (this) {
+      case NONE -> own == MINUS || own == BOTH ? Presence.LIKELY : Presence.CERTAIN;
+      case DASH, AND -> own == BOTH ? Presence.LIKELY : Presence.CERTAIN;
+      case MINUS -> own == DASH ? Presence.LIKELY : Presence.GUESSED;
+      case PLUS -> own == BOTH ? Presence.GUESSED : Presence.LIKELY;
+      case BOTH -> Presence.GUESSED;
+    };
+  }
+}
