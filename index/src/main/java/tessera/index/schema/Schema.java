@@ -50,7 +50,9 @@ public final class Schema {
     analysis =
         new Analysis(
             analysisVersion,
-            fields.stream().map(Field::language).filter(Objects::nonNull).distinct().toList());
+            fields.stream().map(Field::language).filter(Objects::nonNull).distinct().toList(),
+            fields.stream()
+                .anyMatch(field -> field.type() == FieldType.TEXT && field.language() == null));
     fields.forEach(field -> byName.put(field.name(), field));
     json = SchemaFile.write(fields, rank, analysisVersion);
     // A schema's names have no character that JSON escapes.

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,9 @@ import tessera.index.text.RaisedMarks.Reading;
  * @param version changes whenever any text would give other words, as it may after an upgrade of a
  *     library. Older versions are kept as they are, for the listings that were indexed by them.
  * @param languages those of the schema's fields, each once
+ * @param hasTextOfNoLanguage whether some text field names none
  */
-public record Analysis(int version, List<Language> languages) {
+public record Analysis(int version, List<Language> languages, boolean hasTextOfNoLanguage) {
   public static final int OLDEST_VERSION = 1;
   public static final int VERSION = 6;
 
@@ -43,6 +45,20 @@ public record Analysis(int version, List<Language> languages) {
   /** No word is longer than this as UTF-8, and none is empty. */
   public static final int MAX_WORD_BYTES =
       WordSplitter.MAX_WORD_CHARS * UnicodeUtil.MAX_UTF8_BYTES_PER_CHAR;
+
+  public Analysis(int version, List<Language> languages) {
+    this(version, languages, false);
+  }
+
+  /** Whether there is a text field to which some other field's language must not apply. */
+  public boolean mixesLanguages() {
+    return languages.size() > (hasTextOfNoLanguage ? 0 : 1);
+  }
+
+  /** Whether each text field has a language that passes a test. */
+  public boolean isAllOf(Predicate<Language> test) {
+    return !hasTextOfNoLanguage && !languages.isEmpty() && languages.stream().allMatch(test);
+  }
 
   public Analysis withLanguages(List<Language> others) {
     return new Analysis(version, others);

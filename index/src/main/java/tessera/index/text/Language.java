@@ -69,8 +69,13 @@ public enum Language {
     }
   }
 
-  static boolean isStem(String word) {
+  public static boolean isStem(String word) {
     return word.startsWith("~");
+  }
+
+  /** What each of its stems starts with, as a word of the index. */
+  public String stemMark() {
+    return "~" + code + "0";
   }
 
   /**
@@ -84,7 +89,7 @@ public enum Language {
       OffsetAttribute offsets = tokens.getAttribute(OffsetAttribute.class);
       tokens.reset();
       while (tokens.incrementToken()) {
-        String stem = "~" + code + "0" + Folding.fold(term.toString());
+        String stem = stemMark() + Folding.fold(term.toString());
         if (stem.length() <= WordSplitter.MAX_WORD_CHARS && !Ascii.hasDigit(term)) {
           stems.accept(text.substring(offsets.startOffset(), offsets.endOffset()), stem);
         }

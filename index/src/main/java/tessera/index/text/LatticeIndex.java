@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import tessera.index.SearchContext;
 
@@ -62,12 +63,16 @@ final class LatticeIndex {
     return packed.toString();
   }
 
-  void find(SpellingLattice query, Matches matches, SearchContext context) {
+  /**
+   * @param counts says which of the query's words may be used
+   */
+  void find(
+      SpellingLattice query, Predicate<String> counts, Matches matches, SearchContext context) {
     long[] reached = new long[query.size() + 1];
     for (int from = 0; from < query.size(); from++) {
       for (int phrase : thatMayBeginWith(query.edgesFrom(from))) {
         context.check();
-        walk(query, from, phrase, reached, matches);
+        walk(query, counts, from, phrase, reached, matches);
       }
     }
   }
@@ -91,7 +96,13 @@ final class LatticeIndex {
    * @param reached for each unit of the query, the phrase's units that a common path leads to. It
    *     is all zeros before and after.
    */
-  private void walk(SpellingLattice query, int from, int phrase, long[] reached, Matches matches) {
+  private void walk(
+      SpellingLattice query,
+      Predicate<String> counts,
+      int from,
+      int phrase,
+      long[] reached,
+      Matches matches) {
     String edges = phrases.get(phrase);
     int size = edges.charAt(edges.length() - 1) - FIRST_UNIT;
     reached[from] = 1;
@@ -104,6 +115,9 @@ final class LatticeIndex {
       for (; own != 0 && unit < query.size(); own &= own - 1) {
         char place = (char) (FIRST_UNIT + Long.numberOfTrailingZeros(own));
         for (SpellingLattice.Edge edge : query.edgesFrom(unit)) {
+          if (!counts.test(edge.word())) {
+            continue;
+          }
           String sought = "" + EDGE + place + edge.word() + (edge.isStart() ? "" : END);
           for (int at = edges.indexOf(sought); at >= 0; at = edges.indexOf(sought, at + 1)) {
             if (!edge.isStart()) {

@@ -2,6 +2,7 @@ package tessera.index.text;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param completions like those, but the one word of each is the start of any word
  * @param fallbacks the {@link WordGuesses} that cannot be made from the words alone, with any
  *     plural
- * @param links the places of other languages' stop words. If no listing has every word, one has
- *     each of these if it has the {@linkplain #firstTellingPlace first other word} in any way.
+ * @param links the places of the stop words that are none in some text field. If no listing has
+ *     every word, one has each of these if it has the {@linkplain #firstTellingPlace first other
+ *     word} in any way.
  * @param wholeWords a listing is a better match if its headline has all these too: each code that
  *     was typed with links, as one word, or else the unfinished word as it stands
  * @param ids a listing with one of these ids has every word
@@ -68,6 +70,30 @@ public record ParsedQuery(
             wholeWords,
             ids)
         : this;
+  }
+
+  /** A finished query of which each word that has stems is found only by those. */
+  ParsedQuery byStems() {
+    List<Alternative> stems =
+        alternatives.stream().filter(other -> Language.isStem(other.words().getFirst())).toList();
+    List<QueryWord> stemmed = new ArrayList<>(words);
+    for (Alternative stem : stems) {
+      String word = stem.words().getFirst();
+      stemmed.set(stem.from(), new QueryWord(word, word, false));
+    }
+    return new ParsedQuery(
+        stemmed,
+        IntStream.range(0, stemmed.size())
+            .mapToObj(place -> new TypedWord(stemmed.get(place), place, true, false))
+            .toList(),
+        List.of(),
+        List.of(),
+        stems,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of());
   }
 
   /** The last word, if it may be just the start of one. */

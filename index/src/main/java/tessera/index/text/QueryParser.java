@@ -56,6 +56,9 @@ final class QueryParser {
       query.pieces().getLast().withoutElision().ifPresent(starts::add);
     }
     QuerySpellings spellings = new QuerySpellings(query, unfinished);
+    List<Alternative> completions = spellings.completions();
+    completions.addAll(
+        starts.isEmpty() ? QueryStarts.ofUnspaced(query, unfinished) : QueryStarts.of(query));
     List<Alternative> whole = Codes.of(query);
     return new ParsedQuery(
         words,
@@ -63,7 +66,7 @@ final class QueryParser {
         spellings.runs(),
         starts,
         spellings.alternatives(),
-        starts.isEmpty() ? QueryStarts.ofUnspaced(query, unfinished) : QueryStarts.of(query),
+        completions,
         spellings.fallbacks(),
         query.links(),
         whole.isEmpty() ? wholeStart(words, starts) : whole,

@@ -1,6 +1,7 @@
 package tessera.index.text;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ final class QuerySpellings {
   private final List<Alternative> compounds = new ArrayList<>(0);
   private final List<Alternative> alternatives = new ArrayList<>(0);
   private final List<Alternative> fallbacks = new ArrayList<>(0);
+  private final List<Alternative> completions = new ArrayList<>(0);
   private final List<UnspacedRun> runs = new ArrayList<>(0);
 
   QuerySpellings(QueryText query, boolean unfinished) {
@@ -34,6 +36,7 @@ final class QuerySpellings {
     pieces = query.pieces();
     addCompounds();
     query.analysis.languages().forEach(this::addStems);
+    query.linksByLanguage().forEach((language, links) -> addLinks(language, links, unfinished));
     addOfWords(pieces);
     Folding.withUmlautsSpeltOut(query.written)
         .map(speltOut -> new QueryText(query.analysis, speltOut))
@@ -65,6 +68,10 @@ final class QuerySpellings {
 
   List<Alternative> fallbacks() {
     return fallbacks;
+  }
+
+  List<Alternative> completions() {
+    return completions;
   }
 
   List<UnspacedRun> runs() {
@@ -101,6 +108,35 @@ final class QuerySpellings {
     }
     if (!query.analysis.isRevised()) {
       addStemsAsWritten(language);
+    }
+  }
+
+  /**
+   * A listing may lack a language's stop words if it has a word beside them in that language. Only
+   * a stem says in which kind of field a word is, so that word's stem stands for them too.
+   */
+  private void addLinks(Language language, BitSet links, boolean unfinished) {
+    List<Alternative> stems =
+        alternatives.stream()
+            .filter(other -> other.words().getFirst().startsWith(language.stemMark()))
+            .toList();
+    for (Alternative stem : stems) {
+      if (stem.from() > 0 && links.get(stem.from() - 1)) {
+        int from = links.previousClearBit(stem.from() - 1) + 1;
+        alternatives.add(new Alternative(from, stem.to(), stem.words()));
+      }
+      if (links.get(stem.to())) {
+        alternatives.add(new Alternative(stem.from(), links.nextClearBit(stem.to()), stem.words()));
+      }
+    }
+    int last = query.words().size() - 1;
+    if (unfinished && links.length() == last) {
+      int from = links.previousClearBit(last - 1) + 1;
+      String start = language.stemMark() + query.words().getLast().typed();
+      if (start.length() <= WordSplitter.MAX_WORD_CHARS
+          && stems.stream().noneMatch(stem -> stem.to() == from)) {
+        completions.add(new Alternative(from, last, List.of(start)));
+      }
     }
   }
 

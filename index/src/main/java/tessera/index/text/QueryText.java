@@ -1,7 +1,10 @@
 package tessera.index.text;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import tessera.index.text.TextPiece.Kind;
 
 /** A query's text, cut into pieces, and the words that each piece gives. */
@@ -17,6 +20,7 @@ final class QueryText {
 
   private final List<TypedWord> typed = new ArrayList<>();
   private final List<Integer> links = new ArrayList<>(0);
+  private final Map<Language, BitSet> linksByLanguage = new TreeMap<>();
 
   /** For each piece, and for the end, how many words come before it. */
   private final int[] firstWords;
@@ -31,11 +35,16 @@ final class QueryText {
     folded = analysis.fold(written);
     pieces = analysis.queryPieces(folded);
     firstWords = new int[pieces.size() + 1];
-    StopWords stopWords = new StopWords(written, pieces, analysis.languages());
+    StopWords stopWords = new StopWords(written, pieces, analysis);
     for (int i = 0; i < pieces.size(); i++) {
       boolean counts = keepsStopWords || !stopWords.isLeftOut(i);
       if (counts && stopWords.mayBeOne(i)) {
         links.add(words.size());
+        for (Language language : keepsStopWords ? List.<Language>of() : analysis.languages()) {
+          if (stopWords.isOf(language, i)) {
+            linksByLanguage.computeIfAbsent(language, _ -> new BitSet()).set(words.size());
+          }
+        }
       }
       addWords(pieces.get(i), counts);
       firstWords[i + 1] = words.size();
@@ -58,9 +67,14 @@ final class QueryText {
     return typed;
   }
 
-  /** The places of the stop words of languages that no field has. */
+  /** The places of the stop words that are none in some text field. */
   List<Integer> links() {
     return links;
+  }
+
+  /** Those of them that are stop words in some other field, by its language. */
+  Map<Language, BitSet> linksByLanguage() {
+    return linksByLanguage;
   }
 
   /** The index of a piece's first word. One that is left out has none of its own. */

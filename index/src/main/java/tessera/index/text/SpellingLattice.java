@@ -55,7 +55,11 @@ final class SpellingLattice {
     }
     unitOf[words.size()] = size();
     query.alternatives().forEach(other -> add(other, false));
-    query.completions().forEach(start -> add(start, true));
+    for (Alternative start : query.completions()) {
+      if (!Language.isStem(start.words().getFirst())) {
+        add(start, true);
+      }
+    }
     query.starts().forEach(start -> add(words.size() - 1, start, true));
   }
 

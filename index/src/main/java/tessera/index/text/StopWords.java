@@ -22,14 +22,14 @@ final class StopWords {
       BY_LANGUAGE.values().stream().flatMap(Set::stream).collect(toUnmodifiableSet());
 
   private final List<TextPiece> pieces;
-  private final List<Language> languages;
+  private final Analysis analysis;
 
   /** The text of each piece with its accents, since "thé" is tea. */
   private final List<String> accented = new ArrayList<>();
 
-  StopWords(String written, List<TextPiece> pieces, List<Language> languages) {
+  StopWords(String written, List<TextPiece> pieces, Analysis analysis) {
     this.pieces = pieces;
-    this.languages = languages;
+    this.analysis = analysis;
     Map<String, Queue<String>> byFolded = new HashMap<>();
     if (!Folding.isAscii(written)) {
       for (TextPiece piece : WordSplitter.split(Folding.keepingAccents(written))) {
@@ -44,7 +44,7 @@ final class StopWords {
     }
   }
 
-  /** Whether a piece is left out: it is a stop word of English, or of one of the languages. */
+  /** Whether a piece is left out: it is a stop word of English, or in every text field. */
   boolean isLeftOut(int index) {
     if (accented.get(index).equals("a")) {
       // It is an article in "case for a phone", but not in "vitamin a serum".
@@ -61,9 +61,11 @@ final class StopWords {
   }
 
   private boolean isListed(int index) {
-    return Stream.concat(Stream.of(Language.ENGLISH), languages.stream())
-        .anyMatch(
-            language -> BY_LANGUAGE.getOrDefault(language, Set.of()).contains(accented.get(index)));
+    return isOf(Language.ENGLISH, index) || analysis.isAllOf(language -> isOf(language, index));
+  }
+
+  boolean isOf(Language language, int index) {
+    return BY_LANGUAGE.getOrDefault(language, Set.of()).contains(accented.get(index));
   }
 
   /** The last word links nothing ("slip on"), and these are no links: "all-in-one", "55 in tv". */

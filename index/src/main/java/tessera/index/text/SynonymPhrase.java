@@ -10,8 +10,30 @@ import java.util.List;
  * @param written its words, and from analysis 2 on those run together
  */
 public record SynonymPhrase(ParsedQuery query, List<List<String>> written) {
+  /** It comes before a language's mark, in the text of a synonym, and so in cursors. */
+  private static final char CONFINED = '\2';
+
+  /** The text of a synonym that counts only in the fields of one language. */
+  public static String confined(String text, Language language) {
+    return CONFINED + language.stemMark() + text;
+  }
+
+  /** Reads a synonym's text. One that is confined has stems in place of its words. */
+  public static ParsedQuery parse(String text, Analysis analysis) {
+    for (Language language : analysis.languages()) {
+      String mark = confined("", language);
+      if (text.startsWith(mark)) {
+        return analysis
+            .withLanguages(List.of(language))
+            .parse(text.substring(mark.length()), false)
+            .byStems();
+      }
+    }
+    return analysis.parse(text, false);
+  }
+
   public static SynonymPhrase of(String text, Analysis analysis) {
-    ParsedQuery query = analysis.parse(text, false);
+    ParsedQuery query = parse(text, analysis);
     List<List<String>> written = new ArrayList<>(1);
     if (!query.words().isEmpty()) {
       written.add(query.forms());

@@ -7,6 +7,7 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -110,18 +111,42 @@ final class SynonymTable {
       return synonyms;
     }
 
-    /** Gives those of the phrases that a query has in any spelling, and of those that it starts. */
+    /**
+     * Gives those of the phrases that a query has in any spelling, and of those that it starts.
+     * What only one language's stems lead to is confined to that language.
+     */
     void ofSpellings(
         SpellingLattice query,
         Consumer<Synonym> found,
         Consumer<Synonym> completed,
         SearchContext context) {
+      Set<Match> inAnyField = new HashSet<>();
+      boolean mixes = analysis.mixesLanguages();
       lattices.find(
           query,
-          (from, to, phrase, isStart) ->
-              textsOf(IntStream.of(rulesOfLattices[phrase]))
-                  .forEach(text -> query.replace(from, to, text, isStart ? completed : found)),
+          word -> !(mixes && Language.isStem(word)),
+          (from, to, phrase, isStart) -> {
+            if (mixes) {
+              inAnyField.add(new Match(from, to, phrase, isStart));
+            }
+            textsOf(IntStream.of(rulesOfLattices[phrase]))
+                .forEach(text -> query.replace(from, to, text, isStart ? completed : found));
+          },
           context);
+      for (Language language : mixes ? analysis.languages() : List.<Language>of()) {
+        String mark = language.stemMark();
+        lattices.find(
+            query,
+            word -> !Language.isStem(word) || word.startsWith(mark),
+            (from, to, phrase, isStart) -> {
+              if (!inAnyField.contains(new Match(from, to, phrase, isStart))) {
+                textsOf(IntStream.of(rulesOfLattices[phrase]))
+                    .map(text -> SynonymPhrase.confined(text, language))
+                    .forEach(text -> query.replace(from, to, text, isStart ? completed : found));
+              }
+            },
+            context);
+      }
     }
 
     /** Takes the keys that start with a phrase's text, and whose next char is below a bound. */
@@ -181,6 +206,9 @@ final class SynonymTable {
         ? words.getFirst().word().word()
         : counted(words).stream().map(typed -> typed.word().word()).collect(joining(" "));
   }
+
+  /** A range of a query's units that is a phrase, or its start. */
+  private record Match(int from, int to, int phrase, boolean isStart) {}
 
   /** A phrase of a rule. */
   private record Given(String text, ParsedQuery parsed) {}

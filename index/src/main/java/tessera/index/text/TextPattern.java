@@ -10,6 +10,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,8 @@ public record TextPattern(
     List<List<List<String>>> words,
     @Nullable Predicate<List<Value>> check,
     @Nullable ParsedQuery guessedAt) {
+  private static final Pattern NO_SPACE = Pattern.compile("(?U)\\S++");
+
   /** One word, which any text has. */
   private static final List<List<List<String>>> ANY_TEXT = List.of(List.of(List.of()));
 
@@ -90,6 +95,18 @@ public record TextPattern(
         older,
         ANY_TEXT,
         inAny(value -> !value.withNewestHtml(older).equals(value)).and(newest::isIn));
+  }
+
+  /** The same, but not in values of which one is some text, however it is spaced. */
+  public TextPattern unlessOneIs(String text) {
+    List<String> wanted = NO_SPACE.matcher(text).results().map(MatchResult::group).toList();
+    Predicate<Value> isIt =
+        value -> {
+          Matcher own = NO_SPACE.matcher(value.text);
+          return wanted.stream().allMatch(word -> own.find() && own.group().equals(word))
+              && !own.find();
+        };
+    return new TextPattern(analysis, words, inAny(isIt).negate().and(this::passesCheck), guessedAt);
   }
 
   /** Whether a text may have it whatever words that is indexed by. */

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tessera.index.text.Analysis;
 import tessera.index.text.CertainWords;
@@ -91,12 +92,8 @@ record Phrases(Schema schema) {
           left > 0 && (at == 0 || Character.isWhitespace(q.charAt(at - 1)))
               ? endOfOperator(q, at)
               : -1;
-      if (end < 0
-          || (isOrdinaryHyphen(q, at)
-              && !(lastMinusEnd > 0
-                  && q.substring(lastMinusEnd, at)
-                      .strip()
-                      .matches("(?i)|[&,/]|" + joiningWords())))) {
+      List<Field> own = end < 0 ? fields : fieldsOfOperator(q, at, lastMinusEnd, fields);
+      if (end < 0 || isBetweenHyphens(q, at) || (own.size() < fields.size() && hasNoText(own))) {
         words.append(q.charAt(at++));
         continue;
       }
@@ -111,11 +108,9 @@ record Phrases(Schema schema) {
         operators.add(
             new Operator(
                 typed,
-                in(
-                    fields,
-                    text,
-                    true,
-                    typed.startsWith("-") ? Presence.CERTAIN : Presence.LIKELY)));
+                typed.startsWith("-")
+                    ? in(own, text, true, Presence.CERTAIN).and(item -> !isPasted(q, item, own))
+                    : in(own, text, true, Presence.LIKELY)));
         lastMinusEnd = operators.getLast().isNegated() ? end : 0;
         words.append(operators.getLast().isNegated() ? "" : text + " ");
       }
@@ -124,24 +119,53 @@ record Phrases(Schema schema) {
     return new Reading(words.toString(), operators);
   }
 
-  private boolean isOrdinaryHyphen(String q, int at) {
-    return q.charAt(at) == '-'
-        && Character.isLetter(q.codePointAt(at + 1))
-        && q.substring(0, at).strip().matches("(?siU).*([&,/]|\\b(" + joiningWords() + "))");
+  private static boolean hasNoText(List<Field> fields) {
+    return fields.stream().noneMatch(field -> field.type() == FieldType.TEXT);
   }
 
-  private String joiningWords() {
-    return schema.analysis().languages().stream()
-        .map(
-            language ->
-                switch (language.code()) {
-                  case "nl" -> "|en|of";
-                  case "sv" -> "|och|eller";
-                  case "da", "no" -> "|og|eller";
-                  case "fi" -> "|ja|tai";
-                  default -> "";
-                })
-        .reduce("und|u[.]|oder|sowie|bzw[.]?", String::concat);
+  private static boolean startsMinusWord(String q, int at) {
+    return q.charAt(at) == '-' && Character.isLetter(q.codePointAt(at + 1));
+  }
+
+  /** Whether some word ends in a dash before another starts with a hyphen. */
+  private static boolean isBetweenHyphens(String q, int at) {
+    String rest = q.substring(at + 1).split("(?U)\\s-", 2)[0];
+    return startsMinusWord(q, at)
+        && rest.matches(
+            "(?sU).{0,%d}\\S\\p{Pd}[^\\s\\p{L}\\p{N}]*(\\s.*)?".formatted(MAX_CHARS - 1));
+  }
+
+  private boolean isPasted(String q, Item item, List<Field> fields) {
+    UnaryOperator<String> spaced = text -> text.replaceAll("(?U)\\s+", " ").strip();
+    return q.codePoints().anyMatch(Character::isUpperCase)
+        && fields.stream()
+            .flatMap(field -> texts(item, field))
+            .anyMatch(text -> spaced.apply(text).equals(spaced.apply(q)));
+  }
+
+  /** Leaves out those in whose language the hyphen stands for the start of a compound. */
+  private static List<Field> fieldsOfOperator(
+      String q, int at, int lastMinusEnd, List<Field> fields) {
+    String before = q.substring(0, at).strip();
+    String sinceMinus = lastMinusEnd > 0 ? q.substring(lastMinusEnd, at).strip() : "none";
+    return fields.stream()
+        .filter(
+            field ->
+                !startsMinusWord(q, at)
+                    || !before.matches("(?siU).*([&,/]|\\b(" + joiningWords(field) + "))")
+                    || sinceMinus.matches("(?i)|[&,/]|" + joiningWords(field)))
+        .toList();
+  }
+
+  private static String joiningWords(Field field) {
+    return "und|u[.]|oder|sowie|bzw[.]?"
+        + switch (field.language() == null ? "" : field.language().code()) {
+          case "nl" -> "|en|of";
+          case "sv" -> "|och|eller";
+          case "da", "no" -> "|og|eller";
+          case "fi" -> "|ja|tai";
+          default -> "";
+        };
   }
 
   /** -1 if none starts there. */

@@ -6,6 +6,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.index.text.Alternative;
+import tessera.index.text.Language;
 import tessera.index.text.ParsedQuery;
 import tessera.index.text.Synonym;
 import tessera.index.text.UnspacedRun;
@@ -45,7 +46,24 @@ final class Spelling {
       }
     }
     text.alternatives().forEach(other -> add(other, false));
-    text.completions().forEach(other -> add(other, true));
+    text.completions().stream()
+        .filter(other -> !Language.isStem(other.words().getFirst()))
+        .forEach(other -> add(other, true));
+  }
+
+  private Spelling() {}
+
+  /** The same with no stems but those of some languages. */
+  Spelling within(List<Language> languages) {
+    Spelling some = new Spelling();
+    some.units.addAll(units);
+    for (Step step : steps) {
+      if (!Language.isStem(step.word)
+          || languages.stream().anyMatch(language -> step.word.startsWith(language.stemMark()))) {
+        some.steps.add(step);
+      }
+    }
+    return some;
   }
 
   Stream<String> words() {

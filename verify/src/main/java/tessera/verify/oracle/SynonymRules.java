@@ -12,10 +12,12 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import tessera.index.text.Analysis;
 import tessera.index.text.Compounds;
+import tessera.index.text.Language;
 import tessera.index.text.ParsedQuery;
 import tessera.index.text.Plurals;
 import tessera.index.text.QueryWord;
 import tessera.index.text.Synonym;
+import tessera.index.text.SynonymPhrase;
 import tessera.index.text.TypedWord;
 import tools.jackson.databind.JsonNode;
 
@@ -88,7 +90,22 @@ final class SynonymRules {
     for (JsonNode rule : rules) {
       for (String phrase : phrases(rule, "from")) {
         var spelling = new Spelling(parse(phrase), _ -> List.of());
-        found.addAll(query.replace(spelling, ofStarts, phrases(rule, "to")));
+        if (!analysis.mixesLanguages()) {
+          found.addAll(query.replace(spelling, ofStarts, phrases(rule, "to")));
+          continue;
+        }
+        List<Synonym> plain =
+            query.within(List.of()).replace(spelling, ofStarts, phrases(rule, "to"));
+        found.addAll(plain);
+        for (Language language : analysis.languages()) {
+          for (Synonym one :
+              query.within(List.of(language)).replace(spelling, ofStarts, phrases(rule, "to"))) {
+            if (!plain.contains(one)) {
+              String text = SynonymPhrase.confined(one.text(), language);
+              found.add(new Synonym(one.from(), one.to(), text, one.beside()));
+            }
+          }
+        }
       }
     }
     return found;

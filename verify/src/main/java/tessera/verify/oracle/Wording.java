@@ -18,6 +18,7 @@ import tessera.index.text.HalfTypedGuess;
 import tessera.index.text.ParsedQuery;
 import tessera.index.text.QueryWord;
 import tessera.index.text.Synonym;
+import tessera.index.text.SynonymPhrase;
 import tessera.index.text.TypedWord;
 import tessera.index.text.UnspacedRun;
 import tessera.index.text.WordGuesses;
@@ -374,7 +375,7 @@ final class Wording {
   }
 
   private List<Wanted> wordsOf(Synonym synonym, boolean guesses, boolean typos) {
-    ParsedQuery phrase = analysis.parse(synonym.text(), false);
+    ParsedQuery phrase = SynonymPhrase.parse(synonym.text(), analysis);
     List<Wanted> words = new ArrayList<>();
     for (QueryWord word : phrase.words()) {
       Wanted wanted = new Wanted(word, List.of(), vocabulary);
@@ -433,7 +434,7 @@ final class Wording {
   }
 
   private Stream<Alternative> inOnePiece(Synonym synonym) {
-    ParsedQuery phrase = analysis.parse(synonym.text(), false);
+    ParsedQuery phrase = SynonymPhrase.parse(synonym.text(), analysis);
     List<List<String>> ways = new ArrayList<>(rules.asOneWord(phrase));
     ways.add(phrase.forms());
     phrase.alternatives().stream()

@@ -89,9 +89,13 @@ class WordsByFieldTest extends ShopFixture {
     for (String link : List.of(",", " &", " und")) {
       assertThat(typed("lamp -oak" + link + " -sofa")).as(link).containsExactly("b");
     }
-    for (String link : "/ u. bzw. sowie en of".split(" ", -1)) {
+    for (String link : "/ u. bzw. sowie".split(" ", -1)) {
       put("e", "'title':'Tuintafels " + link + " -stoelen'");
       assertThat(typed("Tuintafels " + link + " -stoelen")).as(link).containsExactly("e");
+    }
+    for (String link : List.of("en", "of")) {
+      put("e", "'naam':'Tuintafels " + link + " -stoelen'");
+      assertThat(typed("tuintafels " + link + " -stoelen")).as(link).startsWith("e");
     }
     put("f", "'title':'Jordan OG kids'");
     assertThat(typed("jordan og -kids")).as("with no Danish field").doesNotContain("f");

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.text.Language;
@@ -21,17 +22,22 @@ import tessera.index.text.Language;
  */
 record QueryOperators(
     String words, List<FilterReader.Entry> phrases, List<FilterReader.Entry> negated) {
+  /** What follows the first hyphen of "-NEW-" or "-Brand New-". */
+  private static final String CLOSED =
+      "(?s:(?!\\s-).){1,%d}?(?<!\\s)\\p{Pd}[^\\s\\p{L}\\p{N}]*+(?!\\S)"
+          .formatted(TextConditions.MAX_CHARS);
+
   /** An operator stands between spaces. So 27" is a size, t-shirt a word and -20 a number. */
   private static final Pattern OPERATOR =
       Pattern.compile(
-          "(?U)(?<!\\S)(?:(?<not>-)?[\"“„](?<phrase>(?!\\s)[^\"“”„]{1,%d})[\"”“]|-(?<word>\\p{L}\\S{0,%d}))(?!\\S)"
-              .formatted(TextConditions.MAX_CHARS, TextConditions.MAX_CHARS - 1));
+          "(?U)(?<!\\S)(?:(?<not>-)?[\"“„](?<phrase>(?!\\s)[^\"“”„]{1,%d})[\"”“]|-(?=\\p{L})(?!%s)(?<word>\\p{L}\\S{0,%d}))(?!\\S)"
+              .formatted(TextConditions.MAX_CHARS, CLOSED, TextConditions.MAX_CHARS - 1));
 
   /** A hyphen after these stands for the start of a compound: "Gartentische &amp; -stühle". */
   private static final Set<String> JOINERS =
       Set.of("&", ",", "/", "und", "u.", "oder", "sowie", "bzw", "bzw.");
 
-  /** These mean other things elsewhere: "Jordan OG", "Mai Tai". */
+  /** These mean other things in other fields: "Jordan OG", "Mai Tai". */
   private static final Map<Language, Set<String>> JOINERS_BY_LANGUAGE =
       Map.of(
           Language.DUTCH,
@@ -57,50 +63,49 @@ record QueryOperators(
     List<FilterReader.Entry> negated = new ArrayList<>();
     StringBuilder words = new StringBuilder();
     Matcher found = OPERATOR.matcher(text);
-    for (int i = 0, lastMinusEnd = -1;
-        i < TextConditions.MAX_COUNT && findNext(found, text, lastMinusEnd, schema);
-        i++) {
+    for (int count = 0, from = 0, lastMinusEnd = -1;
+        count < TextConditions.MAX_COUNT && found.find();
+        from = found.start()) {
       String phrase = found.group("phrase");
+      String before =
+          phrase == null
+              ? wordBefore(
+                  text.substring(Math.max(from, lastMinusEnd), found.start()), lastMinusEnd >= from)
+              : "";
+      if (JOINERS.contains(before) || schema.analysis().isAllOf(own -> joins(before, own))) {
+        continue;
+      }
       boolean isWanted = phrase != null && found.group("not") == null;
       Condition.Text condition =
-          conditions.of(
-              fields,
-              phrase == null ? found.group("word") : phrase,
-              true,
-              isWanted ? Effect.SHOWS : Effect.HIDES);
+          isWanted
+              ? conditions.of(fields, phrase, true, Effect.SHOWS)
+              : conditions.ofMinus(
+                  fields.stream().filter(field -> !joins(before, field.language())).toList(),
+                  phrase == null ? found.group("word") : phrase,
+                  text);
       if (!condition.pattern().words().isEmpty()) {
-        (isWanted ? phrases : negated).add(new FilterReader.Entry(i, found.group(), condition));
+        (isWanted ? phrases : negated).add(new FilterReader.Entry(count, found.group(), condition));
         lastMinusEnd = isWanted ? -1 : found.end();
         found.appendReplacement(words, isWanted ? Matcher.quoteReplacement(phrase + " ") : "");
       }
+      count++;
     }
     return new QueryOperators(found.appendTail(words).toString(), phrases, negated);
   }
 
-  private static boolean findNext(Matcher operator, String text, int lastMinusEnd, Schema schema) {
-    for (int from = 0; operator.find(); from = operator.start()) {
-      if (operator.group("word") == null
-          || !followsJoiner(
-              text.substring(Math.max(from, lastMinusEnd), operator.start()),
-              lastMinusEnd >= from,
-              schema)) {
-        return true;
-      }
-    }
-    return false;
+  /**
+   * The end of a text, if that may be a joiner. One between two minus signs is none: "sofa
+   * -leather, -velvet".
+   */
+  private static String wordBefore(String before, boolean isAfterMinus) {
+    Matcher last = LAST_WORD.matcher(before);
+    return !last.find() || (isAfterMinus && before.substring(0, last.start()).isBlank())
+        ? ""
+        : last.group(1).toLowerCase(Locale.ROOT);
   }
 
-  /** One that only joins two minus signs does not count: "sofa -leather, -velvet". */
-  private static boolean followsJoiner(String before, boolean isAfterMinus, Schema schema) {
-    Matcher last = LAST_WORD.matcher(before);
-    if (!last.find() || (isAfterMinus && before.substring(0, last.start()).isBlank())) {
-      return false;
-    }
-    String word = last.group(1).toLowerCase(Locale.ROOT);
-    return JOINERS.contains(word)
-        || schema.analysis().languages().stream()
-            .anyMatch(
-                language -> JOINERS_BY_LANGUAGE.getOrDefault(language, Set.of()).contains(word));
+  private static boolean joins(String word, @Nullable Language language) {
+    return language != null && JOINERS_BY_LANGUAGE.getOrDefault(language, Set.of()).contains(word);
   }
 
   boolean isEmpty() {

@@ -1,0 +1,71 @@
+package tessera.verify.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.index.schema.Schema;
+
+/** One field's language does not change how another is matched. */
+class FieldLanguagesTest extends ShopFixture {
+  @Override
+  Schema schema() {
+    return Schema.listings()
+        .with(
+            json("'de':{'type':'text','language':'de'},'nl':{'type':'text','language':'nl'},"
+                    + "'fr':{'type':'text','language':'fr'},'da':{'type':'text','language':'da'}")
+                .toString());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "die cutter, Die cutter, Pizza cutter",
+    "metal die set, Metal die set, Metal set",
+    "van rack, Van rack, Shoe rack",
+    "la poster, LA poster, Cat poster",
+    "pour over kettle, Pour over kettle, Kettle over fire"
+  })
+  void aStopWordOfOneFieldCountsInAnother(String q, String meant, String other) {
+    put("meant", "'title':'%s'".formatted(meant));
+    put("other", "'title':'%s','de':'Messer','nl':'Rek','popularity':9".formatted(other));
+    assertThat(ids("'q':'%s'".formatted(q))).containsExactly("meant");
+    assertThat(ids("'q':'%s','prefix':true".formatted(q))).containsExactly("meant");
+    assertThat(ids("'q':'%s','preset':'shopper'".formatted(q))).startsWith("meant");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "die schuhe, false",
+    "die schu, true",
+    "schuhe für den garten, false",
+    "schuhe von nike, false",
+    "schuhe für s24, false"
+  })
+  void inItsOwnFieldItIsLeftOut(String q, boolean prefix) {
+    put("with", "'de':'Die Schuhe von Nike für den Garten, für S24'");
+    put("without", "'de':'Schuh, Garten, S24','brand':'Nike'");
+    assertThat(ids("'q':'%s','prefix':%s".formatted(q, prefix))).containsExactly("with", "without");
+  }
+
+  @Test
+  void aRuleThatAStemLeadsToAppliesInThatLanguage() {
+    catalogue.setSynonyms(
+        json("'all':[{'from':'corn','to':'maize'},{'from':'Schuh Garten','to':'Clog'}]")
+            .path("all"));
+    put("english", "'title':'Maize clog'");
+    put("german", "'de':'Maize Clog'");
+    assertThat(ids("'q':'corn'")).containsExactly("english", "german");
+    assertThat(ids("'q':'corner'")).containsExactly("german");
+    assertThat(ids("'q':'schuhe für den garten'")).containsExactly("german");
+  }
+
+  @Test
+  void aHyphenAfterItsWordForAndIsTextOnlyInItsOwnField() {
+    put("adults", "'title':'Jordan OG'");
+    put("kids", "'title':'Jordan OG kids'");
+    put("dutch", "'nl':'Houten tuintafels en -stoelen'");
+    assertThat(ids("'q':'jordan og -kids','preset':'shopper'")).containsExactly("adults");
+    assertThat(ids("'q':'tuintafels en -stoelen','preset':'shopper'")).containsExactly("dutch");
+  }
+}
