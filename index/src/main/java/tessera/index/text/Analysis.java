@@ -96,6 +96,11 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
     return version > 4 ? GermanCuts.FIFTH : GermanCuts.THIRD;
   }
 
+  /** Whether it has the {@link WholeMeasures} of version 6. */
+  boolean hasWholeMeasures() {
+    return version > 5;
+  }
+
   /** Whether it has the {@link EscapedHtml} of version 6. */
   public boolean readsEscapedHtml() {
     return version > 5;
@@ -329,6 +334,9 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
       List<TextPiece> pieces =
           Symbols.THIRD.inListing(folded, WordSplitter.splitByIcu(folded.text), written);
       Spellings.revised(folded, pieces, written);
+      if (hasWholeMeasures()) {
+        WholeMeasures.index(folded, pieces, written);
+      }
       for (TextPiece piece : pieces) {
         folded.point(piece);
         Plurals.hiddenStart(piece.typed()).ifPresent(written);

@@ -11,7 +11,7 @@ import tessera.index.text.TextPiece.Kind;
 /** The codes of a query: its chains of linked pieces, each as the one word that a listing has. */
 final class Codes {
   /** A query with more codes than this is no search for one part. */
-  private static final int MAX_CODES = 8;
+  static final int MAX_CODES = 8;
 
   private record Chain(int from, int to) {}
 

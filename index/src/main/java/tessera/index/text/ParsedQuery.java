@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *     every word, one has each of these if it has the {@linkplain #firstTellingPlace first other
  *     word} in any way.
  * @param wholeWords a listing is a better match if its headline has all these too: each code that
- *     was typed with links, as one word, or else the unfinished word as it stands
+ *     was typed with links, as one word, and its {@link WholeMeasures}, or else the unfinished word
+ *     as it stands
  * @param ids a listing with one of these ids has every word
  */
 public record ParsedQuery(
@@ -110,6 +111,11 @@ public record ParsedQuery(
     return place;
   }
 
+  /** Whether a headline may have every word, and yet have one only as a piece of 1-1/2. */
+  public boolean hasMeasure() {
+    return wholeWords.stream().anyMatch(whole -> WholeMeasures.isOne(whole.words().getFirst()));
+  }
+
   /** The {@link QueryWord#word} of each. */
   public List<String> forms() {
     List<String> forms = new ArrayList<>(words.size());
@@ -119,14 +125,21 @@ public record ParsedQuery(
 
   /**
    * Whether another spelling or a synonym may stand for one of the {@link #wholeWords}: it covers
-   * all of that, and is not just the query's own words.
+   * all of that, and is not just the query's own words. Nor may it have a measure's number, which
+   * could be a piece of another.
    */
   public boolean standsFor(Alternative whole, Alternative other) {
     return other.from() <= whole.from()
         && whole.to() <= other.to()
+        && !(WholeMeasures.isOne(whole.words().getFirst())
+            && other.words().stream().anyMatch(word -> word.contains(numberAt(whole.from()))))
         && !words.subList(other.from(), other.to()).stream()
             .map(QueryWord::word)
             .toList()
             .equals(other.words());
+  }
+
+  private String numberAt(int place) {
+    return words.get(place).word().replaceFirst("\\D+$", "");
   }
 }

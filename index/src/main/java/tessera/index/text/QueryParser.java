@@ -59,7 +59,8 @@ final class QueryParser {
     List<Alternative> completions = spellings.completions();
     completions.addAll(
         starts.isEmpty() ? QueryStarts.ofUnspaced(query, unfinished) : QueryStarts.of(query));
-    List<Alternative> whole = Codes.of(query);
+    List<Alternative> whole =
+        analysis.hasWholeMeasures() ? WholeMeasures.with(Codes.of(query), query) : Codes.of(query);
     return new ParsedQuery(
         words,
         query.typed(),

@@ -24,6 +24,9 @@ public final class Tokens {
   private static final Pattern WHOLE = Pattern.compile("(?:[^/]*x)?\\d+");
   private static final Pattern FRACTION = Pattern.compile("\\d++/");
 
+  /** It is no whole number before a fraction: a screw may be "#8 1/2". */
+  private static final Pattern GAUGE = Pattern.compile("#\\d++(?= )");
+
   /** Thousands as number formats part them. A plain space may part two numbers: "13 128 GB". */
   private static final Pattern GROUP_SEPARATOR =
       Pattern.compile(
@@ -38,17 +41,35 @@ public final class Tokens {
 
   private Tokens() {}
 
-  /** The words of a text that has no HTML, with their plurals. A fraction is one. */
+  /**
+   * The words of a text that has no HTML, with their plurals. A fraction is one, and so is 1-1/2.
+   */
   public static List<String> of(String shown) {
     List<String> words = new ArrayList<>();
-    for (Token token : ofFolded(Analysis.foldByNewestRules(shown))) {
+    String folded = Analysis.foldByNewestRules(shown);
+    List<Token> all =
+        ofFolded(folded.indexOf('#') < 0 ? folded : GAUGE.matcher(folded).replaceAll("$0,"));
+    for (int at = 0; at < all.size(); at++) {
+      Token token = all.get(at);
       if (token.seam().isFraction()) {
         words.add(words.removeLast() + "/" + token.text());
+      } else if (followsWholeNumber(all, at)) {
+        words.add(words.removeLast() + "-" + token.text());
       } else if (token.kind() != Kind.UNIT_MARK && token.kind() != Kind.SIGN) {
         words.add(token.text());
       }
     }
     return words;
+  }
+
+  /** Whether a token is the numerator of a mixed number. */
+  private static boolean followsWholeNumber(List<Token> all, int at) {
+    Seam seam = all.get(at).seam();
+    return (seam == Seam.IN_NUMBER || seam == Seam.BOND)
+        && at + 1 < all.size()
+        && all.get(at + 1).seam().isFraction()
+        && all.get(at - 1).kind() == Kind.NUMBER
+        && all.get(at - 1).seam().startOfWord == Presence.CERTAIN;
   }
 
   /** Those of letters that are surely whole words, as the M of "H&amp;M" is not. */
@@ -175,10 +196,15 @@ public final class Tokens {
     if (gap.equals(GROUP_MARK) && piece.endsWithDigit() && next.startsWithDigit()) {
       return Seam.IN_NUMBER;
     }
+    // Folding puts a space before the fraction of 1-½.
+    if (piece.endsWithDigit()
+        && (piece.gap().isBlank() || piece.gap().equals("- "))
+        && WHOLE.matcher(piece.text()).matches()
+        && FRACTION.matcher(next.text()).lookingAt()) {
+      return Seam.IN_NUMBER;
+    }
     if (gap.isBlank()) {
-      boolean isWhole =
-          piece.endsWithDigit() && piece.gap().isBlank() && WHOLE.matcher(piece.text()).matches();
-      return isWhole && FRACTION.matcher(next.text()).lookingAt() ? Seam.IN_NUMBER : Seam.SPACE;
+      return Seam.SPACE;
     }
     if (!piece.isLinked()) {
       return Seam.PUNCTUATION;

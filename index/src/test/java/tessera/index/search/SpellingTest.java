@@ -41,6 +41,7 @@ class SpellingTest {
     check(2, row);
     check(3, row);
     check(5, row);
+    check(6, row);
   }
 
   @ParameterizedTest
@@ -48,6 +49,7 @@ class SpellingTest {
   void findsMoreOfItByTheWordsThatAnalysis3Stores(ArgumentsAccessor row) {
     check(3, row);
     check(5, row);
+    check(6, row);
   }
 
   @ParameterizedTest

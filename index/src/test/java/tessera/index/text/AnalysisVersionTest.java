@@ -30,10 +30,12 @@ class AnalysisVersionTest {
           4,
           1_666_344_228_793_386L,
           5,
+          1_666_344_228_793_386L,
+          6,
           1_666_344_228_793_386L);
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void everyCharacterGivesTheWordsThatItDidWhenThisVersionWasReleased(int version) {
     Analysis analysis = new Analysis(version, List.of());
     long checksum =

@@ -38,6 +38,7 @@ final class Scoring {
   private final List<String> typed;
   private final List<String> words;
   private final boolean unfinished;
+  private final boolean hasMeasure;
 
   /** How many words are matched, which are not those that are compared with a title. */
   private final int wordCount;
@@ -51,6 +52,7 @@ final class Scoring {
     unfinished = request.path("prefix").asBoolean(false) && q.equals(q.stripTrailing());
     ParsedQuery query =
         schema.analysis().parse(q, request.path("prefix").asBoolean(false)).withWordForId();
+    hasMeasure = query.hasMeasure();
     int starts = query.starts().isEmpty() ? 0 : 1;
     wordCount = starts + Set.copyOf(query.forms().subList(0, query.words().size() - starts)).size();
   }
@@ -136,7 +138,9 @@ final class Scoring {
   private void addNearness(Nearness nearness, ObjectNode parts) {
     int halves = 2 * (wordCount - nearness.wordsLacked()) - (nearness.typo() ? 1 : 0);
     parts.put("words", share(halves, 2L * wordCount));
-    parts.put("headline", nearness.allInHeadline() ? 1 : 0);
+    boolean isExact = nearness.wordsLacked() == 0 && !nearness.typo();
+    boolean lacksMeasure = hasMeasure && isExact && !nearness.whole();
+    parts.put("headline", nearness.allInHeadline() && !lacksMeasure ? 1 : 0);
   }
 
   private void addHeadline(Item item, ObjectNode parts) {

@@ -21,6 +21,7 @@ import tessera.index.text.Synonym;
 import tessera.index.text.SynonymPhrase;
 import tessera.index.text.TypedWord;
 import tessera.index.text.UnspacedRun;
+import tessera.index.text.WholeMeasures;
 import tessera.index.text.WordGuesses;
 import tessera.index.text.WordSplit;
 import tools.jackson.databind.JsonNode;
@@ -423,11 +424,15 @@ final class Wording {
   private void addWhole(Alternative whole, List<Synonym> synonyms) {
     List<List<Term>> phrases = new ArrayList<>();
     phrases.add(termsOf(whole.words()));
+    // Another spelling of 1/2 may be a piece of 1-1/2 too.
+    boolean isMeasure = WholeMeasures.isOne(whole.words().getFirst());
+    String number = query.forms().get(whole.from()).replaceFirst("\\D+$", "");
     if (analysis.isRevised()) {
       termsById.values().forEach(term -> phrases.add(List.of(term)));
       Stream.concat(query.alternatives().stream(), synonyms.stream().flatMap(this::inOnePiece))
           .filter(other -> other.from() <= whole.from() && other.to() >= whole.to())
           .filter(other -> !other.words().equals(query.forms().subList(other.from(), other.to())))
+          .filter(other -> !isMeasure || !String.join(" ", other.words()).contains(number))
           .forEach(other -> phrases.add(termsOf(other.words())));
     }
     wholeWords.add(phrases);

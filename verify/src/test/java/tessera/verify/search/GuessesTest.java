@@ -63,6 +63,7 @@ class GuessesTest extends ShopFixture {
           de    | jacke rot     | Damenlederjacke, rot       | GUESS
           title | 1/2 inch      | Pipe 1 1/2 inch            | LIKELY
           title | 1/2 inch      | 1½ inch                    | LIKELY
+          title | 1/2 inch      | 1-½ inch                   | LIKELY
           title | size 10       | Size 10½                   | LIKELY
           title | 1 1/2 inch    | 1½ inch                    | YES
           title | 500 W         | 1\u202f500 W               | LIKELY

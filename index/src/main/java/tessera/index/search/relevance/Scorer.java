@@ -30,7 +30,7 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
     List<Score> scores = new ArrayList<>(window.size());
     window.forEach(_ -> scores.add(new Score()));
     if (sought.count() > 0) {
-      addNearness(window, sought, scores);
+      addNearness(window, sought, query.parsed().hasMeasure(), scores);
     }
     HeadlineMatcher matcher =
         new HeadlineMatcher(query.text(), query.matchOptions().prefix(), view.schema());
@@ -79,7 +79,8 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
   }
 
   /** It counts in half words, since that is what any typos or guesses cost. */
-  private static void addNearness(List<Hit> window, QueryTerms sought, List<Score> scores) {
+  private static void addNearness(
+      List<Hit> window, QueryTerms sought, boolean hasMeasure, List<Score> scores) {
     for (int i = 0; i < window.size(); i++) {
       Hit hit = window.get(i);
       if (hit.key() == AlsoMatches.KEY) {
@@ -92,7 +93,9 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
       boolean inHeadline =
           quality.hasAllInHeadline()
               || (hit.lowerTier() && sought.areLooselyInHeadline(hit.segment(), hit.doc()));
-      scores.get(i).set(Signal.HEADLINE, inHeadline ? 1 : 0, 1);
+      // An exact match that is not whole may have 1/2 only as a piece of 1-1/2.
+      boolean mayHavePiece = hasMeasure && hit.key() == 0;
+      scores.get(i).set(Signal.HEADLINE, inHeadline && !mayHavePiece ? 1 : 0, 1);
     }
   }
 
