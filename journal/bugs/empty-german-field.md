@@ -28,4 +28,6 @@ So `~de0schuh` satisfies both words of `die schuhe`, and only a German field has
 - A keyword has no language. In a shop whose text fields are all German, "die" is left out for its brands too.
 - A synonym that has no stem, such as `ps5`, cannot be confined.
 
+**Real text.** With an empty field in each of the 14 languages, the first ten hits of WANDS's 320 labelled queries are the same as without, under six kinds of request.
+
 **Tests.** `FieldLanguagesTest`, where 7 of 12 cases failed before; the others guard German fields. `WordsByFieldTest` relied on the leak, with Dutch in a field of no language, and now has it in the Dutch one.

@@ -21,4 +21,7 @@ For `relevance`, a mixed number is now one token, under every analysis.
 **What failed.** The token alone was not enough. For `1 inch`, "1¼ inch" has the word "inch" and "1in" has not, so popularity still decided. An exact match now earns `headline` only if its measures are whole.
 The first version also marked the "2 cups" of "2 1/2 cups", and read "#8 1/2" as eight and a half. And "1-½" was no mixed number even to writes, since folding puts a space into it.
 
+**Cost.** WANDS's listings get 0.1% more words. Of its 480 queries, 20 now have the tier, against 6. Reading a query took 3.5 µs against 3.3, on a busy machine; whole searches were not timed.
+The preset's nDCG@10 is 0.751, and 0.752 with the designed schema, as without this change, and no page is empty.
+
 **Tests.** `MixedNumbersTest`, all 16 rows of which failed before, each in `best_match`, with `prefix` and under the preset.
